@@ -1,0 +1,5 @@
+/** The HTTP API, metrics and console. */
+@NullMarked
+package io.kestrel.admin;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.kestrel</groupId>
+    <artifactId>kestrel</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>kestrel-check</artifactId>
+  <description>Recorded histories, and the checker of the promises</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-aka</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

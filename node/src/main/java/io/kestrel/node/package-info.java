@@ -1,0 +1,5 @@
+/** The HSS node: subscribers, lanes and procedures. */
+@NullMarked
+package io.kestrel.node;
+
+import org.jspecify.annotations.NullMarked;

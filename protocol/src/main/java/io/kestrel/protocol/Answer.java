@@ -1,0 +1,171 @@
+package io.kestrel.protocol;
+
+import io.kestrel.wire.Decoder;
+import io.kestrel.wire.Encodable;
+import io.kestrel.wire.Encoder;
+import io.kestrel.wire.Endpoint;
+import io.kestrel.wire.MalformedException;
+import java.util.List;
+
+/** A node's answer to a {@link Request}. */
+public sealed interface Answer extends Encodable {
+  Answer DONE = new Done();
+
+  record Refused(Refusal reason) implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(1).putEnum(reason);
+    }
+  }
+
+  record Done() implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(2);
+    }
+  }
+
+  /**
+   * Vectors of 72 bytes each, in the order of issue: RAND (16), XRES (8), AUTN (16), then KASME
+   * (32) for E-UTRAN, or CK and IK (16 each) for UTRAN.
+   */
+  record Vectors(byte[] eutran, byte[] utran) implements Answer {
+    public static final int VECTOR_BYTES = 72;
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(3).putBytes(eutran).putBytes(utran);
+    }
+  }
+
+  record Registered(Subscription subscription) implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(4).put(subscription);
+    }
+  }
+
+  record SmsRoute(long imsi, ServingNode mme) implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(5).putLong(imsi).put(mme);
+    }
+  }
+
+  /** The subscriber cannot take a text now. The last three make MWD-Status. */
+  record Absent(
+      long imsi, boolean purged, boolean centreStored, boolean notReachable, boolean memoryFull)
+      implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(6)
+          .putLong(imsi)
+          .putBoolean(purged)
+          .putBoolean(centreStored)
+          .putBoolean(notReachable)
+          .putBoolean(memoryFull);
+    }
+  }
+
+  /** A directory entry. A number that was never claimed has IMSI NONE and version 0. */
+  record Claim(long imsi, int version) implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(7).putLong(imsi).putInt(version);
+    }
+  }
+
+  record Found(SubscriberState state) implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(8).put(state);
+    }
+  }
+
+  /** No such subscriber. A deleted or disowned one still has a version. */
+  record Missing(int version) implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(9).putInt(version);
+    }
+  }
+
+  record Stored(int version, boolean created) implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(10).putInt(version).putBoolean(created);
+    }
+  }
+
+  record Profiles(List<Profile> profiles) implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(11).putAll(profiles, out::put);
+    }
+  }
+
+  /**
+   * Part of a partition.
+   *
+   * @param deleted tombstones, for their SEQ
+   * @param nextRow -1 at the end
+   */
+  record Page(List<SubscriberState> subscribers, List<Subscriber> deleted, int nextRow)
+      implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(12).putAll(subscribers, out::put).putAll(deleted, out::put).putInt(nextRow);
+    }
+  }
+
+  /** A shard, and the other shards that it hears. */
+  record Status(List<ReplicaStatus> replicas, List<Counter> counters, List<Endpoint> reachable)
+      implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(13)
+          .putAll(replicas, out::put)
+          .putAll(counters, out::put)
+          .putAll(reachable, out::put);
+    }
+  }
+
+  static Answer decode(Decoder in) {
+    int tag = in.getByte();
+    return switch (tag) {
+      case 1 -> new Refused(in.getEnum(Refusal.values()));
+      case 2 -> new Done();
+      case 3 -> new Vectors(in.getBytes(), in.getBytes());
+      case 4 -> new Registered(Subscription.decode(in));
+      case 5 -> new SmsRoute(in.getLong(), ServingNode.decode(in));
+      case 6 ->
+          new Absent(
+              in.getLong(), in.getBoolean(), in.getBoolean(), in.getBoolean(), in.getBoolean());
+      case 7 -> new Claim(in.getLong(), in.getInt());
+      case 8 -> new Found(SubscriberState.decode(in));
+      case 9 -> new Missing(in.getInt());
+      case 10 -> new Stored(in.getInt(), in.getBoolean());
+      case 11 -> new Profiles(in.getAll(Profile::decode));
+      case 12 ->
+          new Page(in.getAll(SubscriberState::decode), in.getAll(Subscriber::decode), in.getInt());
+      case 13 ->
+          new Status(
+              in.getAll(ReplicaStatus::decode),
+              in.getAll(Counter::decode),
+              in.getAll(Endpoint::decode));
+      default -> throw MalformedException.unknown("Answer", tag);
+    };
+  }
+}

@@ -1,0 +1,35 @@
+package io.kestrel.protocol;
+
+/**
+ * An IMSI or E.164 number packed into a long: the digits behind a leading 1, so that leading zeros
+ * count.
+ */
+public final class Digits {
+  /** No number. */
+  public static final long NONE = 0;
+
+  public static final int MAX_DIGITS = 15;
+
+  private Digits() {}
+
+  /** Packs 1 to 15 digits. Any other text gives {@link #NONE}. */
+  public static long pack(CharSequence text) {
+    if (text.isEmpty() || text.length() > MAX_DIGITS) {
+      return NONE;
+    }
+    long packed = 1;
+    for (int i = 0; i < text.length(); i++) {
+      int digit = text.charAt(i) - '0';
+      if (digit < 0 || digit > 9) {
+        return NONE;
+      }
+      packed = packed * 10 + digit;
+    }
+    return packed;
+  }
+
+  /** The digits, or an empty string for {@link #NONE}. */
+  public static String unpack(long packed) {
+    return Long.toString(packed).substring(1);
+  }
+}

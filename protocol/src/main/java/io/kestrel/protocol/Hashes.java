@@ -1,0 +1,28 @@
+package io.kestrel.protocol;
+
+/** Hashes that are part of the disk and wire formats, and so never change. */
+public final class Hashes {
+  private Hashes() {}
+
+  /** Spreads every input bit over the result, one to one (the SplitMix64 finaliser). */
+  public static long mix(long value) {
+    long z = (value ^ value >>> 30) * 0xbf58476d1ce4e5b9L;
+    z = (z ^ z >>> 27) * 0x94d049bb133111ebL;
+    return z ^ z >>> 31;
+  }
+
+  /** The key of a DiameterIdentity, which is compared without case. It is never 0. */
+  public static long hostKey(String host) {
+    long hash = 0;
+    for (int i = 0; i < host.length(); i++) {
+      char c = host.charAt(i);
+      hash = mix(hash + (c >= 'A' && c <= 'Z' ? c + ('a' - 'A') : c));
+    }
+    return hash == 0 ? 1 : hash;
+  }
+
+  /** Names a request and its retransmissions (RFC 6733 section 3). */
+  public static long requestKey(long hostKey, int endToEndId) {
+    return mix(hostKey + endToEndId);
+  }
+}

@@ -1,0 +1,32 @@
+package io.kestrel.protocol;
+
+/** Why a request was not served. */
+public enum Refusal {
+  /** It has not taken effect and never will. Trying again, here or elsewhere, is safe. */
+  BUSY,
+  /** This shard does not serve the partition just now. Nothing happened: try another replica. */
+  NOT_HERE,
+  /** The change may have taken effect, or may yet. */
+  FATE_UNKNOWN,
+  /** No safe vector can be made for this subscriber just now. */
+  VECTORS_UNAVAILABLE,
+  /** The owner has confirmed that there is no such subscriber. */
+  USER_UNKNOWN,
+  NO_EPS_SUBSCRIPTION,
+  RAT_NOT_ALLOWED,
+  ROAMING_NOT_ALLOWED,
+  /** The sender is not the registered MME, and nothing changed. */
+  NOT_SERVING_NODE,
+  SMS_NOT_SUBSCRIBED,
+  BARRED,
+  WAITING_LIST_FULL,
+  /** The condition of a write does not hold. */
+  CONFLICT,
+  UNKNOWN_PROFILE,
+  /** A new subscriber came without keys. */
+  KEYS_MISSING;
+
+  public Answer answer() {
+    return new Answer.Refused(this);
+  }
+}

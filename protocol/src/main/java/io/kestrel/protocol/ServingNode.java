@@ -1,0 +1,23 @@
+package io.kestrel.protocol;
+
+import io.kestrel.wire.Decoder;
+import io.kestrel.wire.Encodable;
+import io.kestrel.wire.Encoder;
+
+/**
+ * An MME.
+ *
+ * @param smsNumber its MME-Number-for-MT-SMS, or {@link Digits#NONE} if it is not registered for
+ *     SMS
+ */
+public record ServingNode(Host host, long smsNumber) implements Encodable {
+
+  public static ServingNode decode(Decoder in) {
+    return new ServingNode(Host.decode(in), in.getLong());
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.put(host).putLong(smsNumber);
+  }
+}

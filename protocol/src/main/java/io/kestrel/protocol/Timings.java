@@ -1,0 +1,58 @@
+package io.kestrel.protocol;
+
+import java.time.Duration;
+
+/**
+ * Every protocol timer, derived from the longest round trip between two sites. All processes of a
+ * cluster must use one value.
+ */
+public record Timings(long roundTripNanos) {
+  private static final long MS = 1_000_000;
+
+  /** Sites that are 60 ms apart by round trip, or closer. */
+  public static final Timings DEFAULT = new Timings(60 * MS);
+
+  public static Timings forRoundTrip(Duration roundTrip) {
+    return new Timings(Math.max(roundTrip.toNanos(), DEFAULT.roundTripNanos));
+  }
+
+  /** The gap between heartbeats, on links and in the ownership log. */
+  public long heartbeatNanos() {
+    return 50 * MS;
+  }
+
+  /** A link that was silent for this long is avoided while there is another way. */
+  public long suspectNanos() {
+    return 200 * MS;
+  }
+
+  /** An owner that was silent for this long is replaced. */
+  public long electionNanos() {
+    return 280 * MS + 2 * roundTripNanos;
+  }
+
+  /** A ULR older than this may not replace a registration that was made after it arrived. */
+  public long stragglerNanos() {
+    return 380 * MS + 2 * roundTripNanos;
+  }
+
+  /** A retransmitted ULR may not replace another MME's registration that is younger than this. */
+  public long retransmissionNanos() {
+    return 30_000 * MS;
+  }
+
+  /** A notice reaches its peer within this time of last being known as owed, or never. */
+  public long noticeNanos() {
+    return 380 * MS + 2 * roundTripNanos;
+  }
+
+  /** A node answers every call within this time of the request's arrival at the agent. */
+  public long callNanos() {
+    return electionNanos() + noticeNanos() + 10 * roundTripNanos;
+  }
+
+  /** A successful ULA reaches its peer within this time of its ULR's arrival, or never. */
+  public long answerNanos() {
+    return callNanos() + 380 * MS + 2 * roundTripNanos;
+  }
+}

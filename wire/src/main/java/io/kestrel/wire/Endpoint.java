@@ -1,0 +1,28 @@
+package io.kestrel.wire;
+
+/**
+ * One end of a link: a single thread of a process.
+ *
+ * @param site 0, 1 or 2
+ * @param process the id of the node or agent, unique for its role and site
+ * @param thread a node's shard, or an agent's event loop
+ */
+public record Endpoint(Role role, int site, int process, int thread) implements Encodable {
+  /** Every cluster has this many sites. */
+  public static final int SITES = 3;
+
+  /** What a process is. Its certificate says so. */
+  public enum Role {
+    NODE,
+    AGENT
+  }
+
+  public static Endpoint decode(Decoder in) {
+    return new Endpoint(in.getEnum(Role.values()), in.getByte(), in.getShort(), in.getShort());
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.putEnum(role).putByte(site).putShort(process).putShort(thread);
+  }
+}
