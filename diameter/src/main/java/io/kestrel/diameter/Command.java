@@ -1,0 +1,55 @@
+package io.kestrel.diameter;
+
+/** A request and its answer: RFC 6733 section 5, TS 29.272 7.2.2 and TS 29.338 5.3.2.2. */
+public enum Command {
+  CAPABILITIES_EXCHANGE(257, Application.BASE, "CER"),
+  DEVICE_WATCHDOG(280, Application.BASE, "DWR"),
+  DISCONNECT_PEER(282, Application.BASE, "DPR"),
+  UPDATE_LOCATION(316, Application.S6A, "ULR"),
+  CANCEL_LOCATION(317, Application.S6A, "CLR"),
+  AUTHENTICATION_INFORMATION(318, Application.S6A, "AIR"),
+  INSERT_SUBSCRIBER_DATA(319, Application.S6A, "IDR"),
+  DELETE_SUBSCRIBER_DATA(320, Application.S6A, "DSR"),
+  PURGE_UE(321, Application.S6A, "PUR"),
+  RESET(322, Application.S6A, "RSR"),
+  NOTIFY(323, Application.S6A, "NOR"),
+  SEND_ROUTING_INFO_FOR_SM(8388647, Application.S6C, "SRR"),
+  ALERT_SERVICE_CENTRE(8388648, Application.S6C, "ALR"),
+  REPORT_SM_DELIVERY_STATUS(8388649, Application.S6C, "RDR"),
+  /** Any other. */
+  UNKNOWN(0, Application.BASE, "other");
+
+  private static final Command[] ALL = values();
+
+  private final int code;
+  private final Application application;
+  private final String abbreviation;
+
+  Command(int code, Application application, String abbreviation) {
+    this.code = code;
+    this.application = application;
+    this.abbreviation = abbreviation;
+  }
+
+  public int code() {
+    return code;
+  }
+
+  public Application application() {
+    return application;
+  }
+
+  /** The usual short name of the request. */
+  public String abbreviation() {
+    return abbreviation;
+  }
+
+  static Command find(int code, int applicationId) {
+    for (Command command : ALL) {
+      if (command.code == code && command.application.id() == applicationId) {
+        return command;
+      }
+    }
+    return UNKNOWN;
+  }
+}

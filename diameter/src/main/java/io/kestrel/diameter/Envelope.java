@@ -1,0 +1,76 @@
+package io.kestrel.diameter;
+
+import org.jspecify.annotations.Nullable;
+
+/** What an answer copies from its request (RFC 6733 6.2). It outlives the request's bytes. */
+public final class Envelope {
+  private static final byte[] NONE = {};
+
+  private final int proxiable;
+  private final int commandCode;
+  private final int applicationId;
+  private final int hopByHopId;
+  private final int endToEndId;
+  private byte[] sessionId = NONE;
+  private @Nullable MessageWriter proxyInfo;
+
+  /** Takes the header alone: pass the AVPs to {@link #keep} while reading them. */
+  public Envelope(Message request) {
+    proxiable = request.flags() & Message.PROXIABLE;
+    commandCode = request.commandCode();
+    applicationId = request.applicationId();
+    hopByHopId = request.hopByHopId();
+    endToEndId = request.endToEndId();
+  }
+
+  /** Takes the header, and the AVPs as far as they can be read. */
+  public static Envelope of(Message request) {
+    Envelope envelope = new Envelope(request);
+    try {
+      for (AvpReader avps = request.avps(); avps.next(); ) {
+        envelope.keep(avps);
+      }
+      return envelope;
+    } catch (DiameterException malformed) {
+      return envelope;
+    }
+  }
+
+  /** Keeps the reader's AVP if it is the Session-Id or a Proxy-Info. */
+  public void keep(AvpReader avps) {
+    if (avps.avp() == Avp.SESSION_ID && sessionId.length == 0) {
+      sessionId = avps.encoded();
+    } else if (avps.avp() == Avp.PROXY_INFO) {
+      if (proxyInfo == null) {
+        proxyInfo = new MessageWriter();
+      }
+      proxyInfo.putEncoded(avps.encoded());
+    }
+  }
+
+  public int hopByHopId() {
+    return hopByHopId;
+  }
+
+  public int endToEndId() {
+    return endToEndId;
+  }
+
+  /** How much of the request is held. */
+  public int heldBytes() {
+    return sessionId.length + (proxyInfo == null ? 0 : proxyInfo.length());
+  }
+
+  /** Starts the answer: the header, Session-Id (first, by RFC 6733 8.8) and the result. */
+  public MessageWriter beginAnswer(MessageWriter out, Result result) {
+    int flags = proxiable | (result.isProtocolError() ? Message.ERROR : 0);
+    return out.begin(flags, commandCode, applicationId, hopByHopId, endToEndId)
+        .putEncoded(sessionId)
+        .putResult(result);
+  }
+
+  /** Completes the answer, with every Proxy-Info in order. */
+  public MessageWriter endAnswer(MessageWriter out) {
+    return (proxyInfo == null ? out : out.putEncoded(proxyInfo.toBytes())).end();
+  }
+}

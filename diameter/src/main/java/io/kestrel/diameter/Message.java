@@ -1,0 +1,107 @@
+package io.kestrel.diameter;
+
+import java.util.Arrays;
+
+/**
+ * A reusable view of one whole message (RFC 6733 section 3).
+ *
+ * <pre>
+ *  0  version | length (3)
+ *  4  R P E T | command code (3)
+ *  8  application id
+ * 12  Hop-by-Hop id
+ * 16  End-to-End id
+ * 20  AVPs
+ * </pre>
+ */
+public final class Message {
+  public static final int VERSION = 1;
+  public static final int HEADER_BYTES = 20;
+
+  /** A longer message ends its connection. */
+  public static final int MAX_BYTES = 64 << 10;
+
+  static final int REQUEST = 0x80;
+  static final int PROXIABLE = 0x40;
+  static final int ERROR = 0x20;
+  static final int RETRANSMITTED = 0x10;
+
+  private final AvpReader avps = new AvpReader(0);
+  private byte[] bytes = new byte[0];
+  private int offset;
+  private Command command = Command.UNKNOWN;
+
+  /** Views a framed message: its length field is at least a header's, and that much is there. */
+  public Message wrap(byte[] bytes, int offset) {
+    this.bytes = bytes;
+    this.offset = offset;
+    command = Command.find(commandCode(), applicationId());
+    return this;
+  }
+
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public int offset() {
+    return offset;
+  }
+
+  public byte[] copy() {
+    return Arrays.copyOfRange(bytes, offset, offset + length());
+  }
+
+  public int version() {
+    return bytes[offset] & 0xff;
+  }
+
+  public int length() {
+    return BigEndian.getInt(bytes, offset) & 0xffffff;
+  }
+
+  public boolean isRequest() {
+    return (flags() & REQUEST) != 0;
+  }
+
+  public boolean isProxiable() {
+    return (flags() & PROXIABLE) != 0;
+  }
+
+  public boolean isError() {
+    return (flags() & ERROR) != 0;
+  }
+
+  public boolean isRetransmitted() {
+    return (flags() & RETRANSMITTED) != 0;
+  }
+
+  /** UNKNOWN unless the code and the application id belong together. */
+  public Command command() {
+    return command;
+  }
+
+  public int commandCode() {
+    return BigEndian.getInt(bytes, offset + 4) & 0xffffff;
+  }
+
+  public int applicationId() {
+    return BigEndian.getInt(bytes, offset + 8);
+  }
+
+  public int hopByHopId() {
+    return BigEndian.getInt(bytes, offset + 12);
+  }
+
+  public int endToEndId() {
+    return BigEndian.getInt(bytes, offset + 16);
+  }
+
+  /** This view's one reader, rewound to before the first AVP. */
+  public AvpReader avps() {
+    return avps.over(bytes, offset + HEADER_BYTES, offset + length());
+  }
+
+  int flags() {
+    return bytes[offset + 4] & 0xff;
+  }
+}

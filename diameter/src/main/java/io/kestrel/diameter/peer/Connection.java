@@ -1,0 +1,46 @@
+package io.kestrel.diameter.peer;
+
+import io.kestrel.diameter.Message;
+import java.util.List;
+
+/** An ordered stream of messages to one peer. Sockets and the simulator implement it. */
+public interface Connection {
+  /** A connection's events, on the thread that owns it. */
+  interface Listener {
+    /**
+     * The message is valid during this call alone.
+     *
+     * @param arrivedNanos the earliest time at which its bytes can have arrived
+     */
+    void onMessage(Message message, long arrivedNanos);
+
+    /** The last event, whoever closed. It never runs inside a call to the connection. */
+    void onClose();
+  }
+
+  /** Our own address, for Host-IP-Address: 4 or 16 octets. */
+  byte[] localAddress();
+
+  /** The DNS names in the peer's verified certificate; none without TLS. */
+  default List<String> certifiedNames() {
+    return List.of();
+  }
+
+  /** Copies a whole message, to be written at the end of the turn. Does nothing once closed. */
+  void send(byte[] bytes, int offset, int length);
+
+  /**
+   * Sends a message that the peer gets by the deadline or never: the connection is reset if it is
+   * still undelivered by then.
+   */
+  void sendBy(byte[] bytes, int offset, int length, long deadlineNanos);
+
+  /** False while the queue is long: hold back whatever can wait or be dropped. */
+  boolean isWritable();
+
+  /** Closes once what was sent has been delivered. No more messages are read. */
+  void close();
+
+  /** Closes at once, and drops whatever is undelivered. */
+  void reset();
+}

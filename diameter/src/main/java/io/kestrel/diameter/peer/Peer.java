@@ -1,0 +1,297 @@
+package io.kestrel.diameter.peer;
+
+import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.DiameterException;
+import io.kestrel.diameter.Envelope;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The base protocol on one connection (RFC 6733 section 5). It handles CER, DWR and DPR, and passes
+ * application messages on.
+ *
+ * <pre>
+ * WAIT_CER (accepted) or WAIT_CEA (dialled) -> OPEN -> CLOSING (we sent a DPR) -> CLOSED
+ * </pre>
+ *
+ * Any state can go straight to CLOSED. There is no election: every connection counts as an instance
+ * of its own (RFC 6733 2.1).
+ */
+public final class Peer implements Connection.Listener {
+  /** Disconnect-Cause: the peer may come back. */
+  public static final int REBOOTING = 0;
+
+  /** Disconnect-Cause: the peer should not come back. */
+  public static final int DO_NOT_WANT_TO_TALK_TO_YOU = 2;
+
+  private static final long EXCHANGE_NANOS = 10_000_000_000L;
+  private static final long DISCONNECT_NANOS = 3_000_000_000L;
+
+  /** The application above a peer. */
+  public interface Handler {
+    /** Whether the peer may connect. If not, its CER gets 3010. */
+    default boolean admits(RemoteNode remote) {
+      return true;
+    }
+
+    void onOpen(RemoteNode remote);
+
+    /**
+     * A request of a common application, or any application's answer. A {@link DiameterException}
+     * thrown for a request becomes its error answer; one thrown for an answer resets the
+     * connection.
+     */
+    void onMessage(Message message, long arrivedNanos);
+
+    /** The connection has gone, whether or not it had opened. */
+    void onClose();
+
+    /** A request was refused here, or a fault ended the connection. */
+    default void onFault(Command command, Result result) {}
+  }
+
+  private enum State {
+    WAIT_CER,
+    WAIT_CEA,
+    OPEN,
+    CLOSING,
+    CLOSED
+  }
+
+  private final MessageWriter out = new MessageWriter();
+  private final Connection connection;
+  private final LocalNode local;
+  private final byte[] origin;
+  private final Handler handler;
+  private final LongSupplier clock;
+  private final RandomGenerator random;
+  private final Watchdog watchdog;
+  private List<Application> applications = List.of();
+  private State state = State.WAIT_CER;
+  private long deadlineNanos;
+  private int hopByHopId;
+
+  /**
+   * Waits for a CER, unless {@link #initiate} is called.
+   *
+   * @param clock the owner's time, in nanoseconds
+   */
+  public Peer(
+      Connection connection,
+      LocalNode local,
+      Handler handler,
+      LongSupplier clock,
+      RandomGenerator random) {
+    this.connection = connection;
+    this.local = local;
+    this.origin = local.origin();
+    this.handler = handler;
+    this.clock = clock;
+    this.random = random;
+    watchdog = new Watchdog(local.watchdogNanos(), random, clock.getAsLong());
+    deadlineNanos = clock.getAsLong() + EXCHANGE_NANOS;
+    hopByHopId = random.nextInt();
+  }
+
+  /** Sends the CER, on a connection that we dialled. */
+  public void initiate() {
+    state = State.WAIT_CEA;
+    local.putCapabilities(beginRequest(Command.CAPABILITIES_EXCHANGE), connection.localAddress());
+    send();
+  }
+
+  /** Whether new requests may be sent. */
+  public boolean isOpen() {
+    return state == State.OPEN && !watchdog.isSuspect();
+  }
+
+  public int nextHopByHopId() {
+    return ++hopByHopId;
+  }
+
+  /** Runs the timers. Call it several times a second. */
+  public void poll() {
+    long nowNanos = clock.getAsLong();
+    if (state == State.OPEN) {
+      switch (watchdog.poll(nowNanos)) {
+        case NONE -> {}
+        case PROBE -> {
+          beginRequest(Command.DEVICE_WATCHDOG);
+          send();
+        }
+        case CLOSE -> reset();
+      }
+    } else if (state != State.CLOSED && nowNanos - deadlineNanos >= 0) {
+      reset();
+    }
+  }
+
+  /** Sends a DPR, and closes when it is answered or after a short wait. */
+  public void disconnect(int cause) {
+    if (state == State.OPEN) {
+      state = State.CLOSING;
+      deadlineNanos = clock.getAsLong() + DISCONNECT_NANOS;
+      beginRequest(Command.DISCONNECT_PEER).putInt32(Avp.DISCONNECT_CAUSE, cause);
+      send();
+    } else if (state != State.CLOSING) {
+      close();
+    }
+  }
+
+  @Override
+  public void onMessage(Message message, long arrivedNanos) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    boolean exchanging = state == State.WAIT_CER || state == State.WAIT_CEA;
+    if (exchanging
+        && (message.command() != Command.CAPABILITIES_EXCHANGE
+            || message.isRequest() != (state == State.WAIT_CER))) {
+      reset();
+      return;
+    }
+    watchdog.onMessage(clock.getAsLong());
+    boolean framed = message.version() == Message.VERSION && message.length() % 4 == 0;
+    try {
+      if (!framed) {
+        throw new DiameterException(
+            message.version() == Message.VERSION
+                ? Result.INVALID_MESSAGE_LENGTH
+                : Result.UNSUPPORTED_VERSION);
+      }
+      if (message.isRequest()) {
+        onRequest(message, arrivedNanos);
+      } else {
+        onAnswer(message, arrivedNanos);
+      }
+    } catch (DiameterException fault) {
+      handler.onFault(message.command(), fault.result());
+      if (!message.isRequest()) {
+        reset();
+        return;
+      }
+      answer(message, fault.result(), fault);
+      // After a bad header, nothing says where the next message starts.
+      if (exchanging || !framed) {
+        close();
+      }
+    }
+  }
+
+  @Override
+  public void onClose() {
+    state = State.CLOSED;
+    handler.onClose();
+  }
+
+  private void onRequest(Message request, long arrivedNanos) {
+    if (request.isError()) {
+      throw new DiameterException(Result.INVALID_HDR_BITS);
+    }
+    switch (request.command()) {
+      case CAPABILITIES_EXCHANGE -> {
+        RemoteNode remote = RemoteNode.read(request, local);
+        // RFC 6733 5.6: a second CER is answered, and changes nothing.
+        if (state == State.WAIT_CER) {
+          admit(remote);
+          answer(request, Result.SUCCESS, null);
+          open(remote);
+        } else {
+          answer(request, Result.SUCCESS, null);
+        }
+      }
+      case DEVICE_WATCHDOG -> answer(request, Result.SUCCESS, null);
+      case DISCONNECT_PEER -> {
+        answer(request, Result.SUCCESS, null);
+        close();
+      }
+      default -> {
+        Application application = Application.find(request.applicationId());
+        if (application == Application.BASE) {
+          throw new DiameterException(Result.COMMAND_UNSUPPORTED);
+        }
+        if (application == null || !applications.contains(application)) {
+          throw new DiameterException(Result.APPLICATION_UNSUPPORTED);
+        }
+        handler.onMessage(request, arrivedNanos);
+      }
+    }
+  }
+
+  private void onAnswer(Message answer, long arrivedNanos) {
+    switch (answer.command()) {
+      case CAPABILITIES_EXCHANGE -> {
+        if (state == State.WAIT_CEA) {
+          Result result = Result.of(answer);
+          if (!result.isSuccess()) {
+            throw new DiameterException(result);
+          }
+          RemoteNode remote = RemoteNode.read(answer, local);
+          admit(remote);
+          open(remote);
+        }
+      }
+      case DEVICE_WATCHDOG -> watchdog.onWatchdogAnswer();
+      case DISCONNECT_PEER -> {
+        if (state == State.CLOSING) {
+          close();
+        }
+      }
+      default -> handler.onMessage(answer, arrivedNanos);
+    }
+  }
+
+  private void admit(RemoteNode remote) {
+    if (!handler.admits(remote)) {
+      throw new DiameterException(Result.UNKNOWN_PEER);
+    }
+  }
+
+  private void open(RemoteNode remote) {
+    state = State.OPEN;
+    applications = remote.applications();
+    handler.onOpen(remote);
+  }
+
+  private void answer(Message request, Result result, @Nullable DiameterException fault) {
+    Envelope envelope = Envelope.of(request);
+    envelope.beginAnswer(out, result).putEncoded(origin);
+    if (!result.isProtocolError()) {
+      if (request.command() == Command.CAPABILITIES_EXCHANGE) {
+        local.putCapabilities(out, connection.localAddress());
+      } else if (request.applicationId() != Application.BASE.id()) {
+        out.putNoStateMaintained();
+      }
+    }
+    if (fault != null) {
+      fault.putFailedAvp(out);
+    }
+    envelope.endAnswer(out);
+    send();
+  }
+
+  private MessageWriter beginRequest(Command command) {
+    return out.beginRequest(command, nextHopByHopId(), random.nextInt()).putEncoded(origin);
+  }
+
+  private void send() {
+    connection.send(out.end().array(), 0, out.length());
+  }
+
+  private void close() {
+    state = State.CLOSED;
+    connection.close();
+  }
+
+  private void reset() {
+    state = State.CLOSED;
+    connection.reset();
+  }
+}

@@ -1,0 +1,52 @@
+package io.kestrel.diameter.peer;
+
+import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.DiameterException;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.Result;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What a peer said in its CER or CEA.
+ *
+ * @param applications those that we have in common
+ * @param relay whether it offered the relay application, which matches all (RFC 6733 2.4)
+ */
+public record RemoteNode(String host, String realm, List<Application> applications, boolean relay) {
+  private static final int RELAY = 0xffffffff;
+  private static final int NO_INBAND_SECURITY = 0;
+
+  static RemoteNode read(Message message, LocalNode local) {
+    String host = message.avps().require(Avp.ORIGIN_HOST).identity();
+    String realm = message.avps().require(Avp.ORIGIN_REALM).identity();
+    Set<Integer> offered = new HashSet<>();
+    Set<Integer> security = new HashSet<>();
+    for (AvpReader avps = message.avps(); avps.next(); ) {
+      switch (avps.avp()) {
+        case AUTH_APPLICATION_ID, ACCT_APPLICATION_ID -> offered.add(avps.int32());
+        case VENDOR_SPECIFIC_APPLICATION_ID -> {
+          for (AvpReader members = avps.group(); members.find(Avp.AUTH_APPLICATION_ID); ) {
+            offered.add(members.int32());
+          }
+        }
+        case INBAND_SECURITY_ID -> security.add(avps.int32());
+        default -> avps.ignore();
+      }
+    }
+    // TLS starts with the connection (RFC 6733 13.1); the older upgrade after the CEA is not done.
+    if (!security.isEmpty() && !security.contains(NO_INBAND_SECURITY)) {
+      throw new DiameterException(Result.NO_COMMON_SECURITY);
+    }
+    boolean relay = offered.contains(RELAY);
+    List<Application> common =
+        local.applications().stream().filter(ours -> relay || offered.contains(ours.id())).toList();
+    if (common.isEmpty()) {
+      throw new DiameterException(Result.NO_COMMON_APPLICATION);
+    }
+    return new RemoteNode(host, realm, common, relay);
+  }
+}
