@@ -1,0 +1,87 @@
+package io.kestrel.client;
+
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.wire.Endpoint;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One request, from the caller's asking to its one answer, over any number of attempts. */
+final class Call {
+  final Request request;
+  final long arrivedNanos;
+  final Consumer<Answer> done;
+
+  /** The only shard that may be asked; null if the partition decides. */
+  @Nullable Endpoint target;
+
+  int partition = -1;
+
+  /** A bit for each site that may never be asked. */
+  int forbiddenSites;
+
+  /** A bit for each site that has said NOT_HERE since the last wait. */
+  int declinedSites;
+
+  long deadlineNanos;
+
+  /** How long it has waited for a replica. */
+  long waitedNanos;
+
+  /** Where the attempt under way went. */
+  @Nullable ShardLink shard;
+
+  long attemptId;
+
+  /** Whether an attempt was given up without an answer. */
+  boolean abandoned;
+
+  boolean answered;
+
+  /** Neighbours in {@link CallList}. */
+  @Nullable Call older;
+
+  @Nullable Call newer;
+
+  Call(Request request, long arrivedNanos, Consumer<Answer> done) {
+    this.request = request;
+    this.arrivedNanos = arrivedNanos;
+    this.done = done;
+  }
+
+  /** Whether a replica that reaches no owner can only wait or refuse. */
+  boolean needsOwner() {
+    return switch (request) {
+      case Request.Authenticate _ -> false;
+      case Request.FindNumber find -> find.fresh();
+      case Request.Get get -> get.fresh();
+      case Request.Scan scan -> scan.fresh();
+      default -> true;
+    };
+  }
+
+  /** Withdraws a refusal's claim that nothing happened, if an abandoned attempt may belie it. */
+  Answer honest(Answer answer) {
+    if (!abandoned || !(answer instanceof Answer.Refused(Refusal reason)) || !writes()) {
+      return answer;
+    }
+    // A conditional write that took effect is just what makes its own repeat fail.
+    boolean conditional = request instanceof Request.Put || request instanceof Request.Delete;
+    return reason == Refusal.BUSY || conditional ? Refusal.FATE_UNKNOWN.answer() : answer;
+  }
+
+  private boolean writes() {
+    return switch (request) {
+      case Request.RouteSms route -> !route.waitingCentre().isEmpty();
+      case Request.Authenticate _,
+          Request.FindNumber _,
+          Request.Get _,
+          Request.GetProfiles _,
+          Request.Scan _,
+          Request.GetStatus _ ->
+          false;
+      default -> true;
+    };
+  }
+}

@@ -1,0 +1,171 @@
+package io.kestrel.client;
+
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+
+/**
+ * Writes subscribers so that a number never belongs to two of them.
+ *
+ * <p>A write reads the record's version, then claims the number, then puts on that version. To take
+ * a claim over, it first raises the claimant's version, which voids any put that rests on the old
+ * claim, and then swaps the claim only if nobody has renewed it meanwhile.
+ */
+public final class Provisioning {
+  /** As a condition: only if there is no such subscriber. */
+  public static final int ABSENT = 0;
+
+  private static final int MAX_RACES = 8;
+  private static final int UNCLAIMED = 0;
+
+  private final NodeClient client;
+
+  public Provisioning(NodeClient client) {
+    this.client = client;
+  }
+
+  /**
+   * Creates or replaces a subscriber. The answer is {@link Answer.Stored}; or the {@link
+   * Answer.Claim} of the subscriber who has the number; or a refusal, where CONFLICT means that
+   * {@code ifVersion} does not hold.
+   */
+  public void put(Subscriber subscriber, OptionalInt ifVersion, Consumer<Answer> done) {
+    new Put(subscriber, ifVersion, done).begin();
+  }
+
+  /** An unconditional {@link #put} that saves a round trip if the IMSI was never seen. */
+  public void putLikelyNew(Subscriber subscriber, Consumer<Answer> done) {
+    new Put(subscriber, OptionalInt.empty(), done).writeOn(0, false);
+  }
+
+  /** The answer is {@link Answer.Done} or a refusal: USER_UNKNOWN, CONFLICT or a transient one. */
+  public void delete(long imsi, OptionalInt ifVersion, Consumer<Answer> done) {
+    new Write(imsi, ifVersion, done) {
+      @Override
+      void writeOn(int version, boolean exists) {
+        if (exists) {
+          commit(new Request.Delete(imsi, version));
+        } else {
+          done.accept(Refusal.USER_UNKNOWN.answer());
+        }
+      }
+    }.begin();
+  }
+
+  private static boolean is(Answer answer, Refusal refusal) {
+    return answer instanceof Answer.Refused(Refusal reason) && reason == refusal;
+  }
+
+  /** Reads a version and writes on it, again if another writer comes between. */
+  private abstract class Write {
+    private final long imsi;
+    private final OptionalInt ifVersion;
+    private final Consumer<Answer> done;
+    private int races;
+
+    Write(long imsi, OptionalInt ifVersion, Consumer<Answer> done) {
+      this.imsi = imsi;
+      this.ifVersion = ifVersion;
+      this.done = done;
+    }
+
+    abstract void writeOn(int version, boolean exists);
+
+    final void begin() {
+      call(
+          new Request.Get(imsi, true),
+          answer -> {
+            switch (answer) {
+              case Answer.Found found -> onVersion(found.state().version(), true);
+              case Answer.Missing missing -> onVersion(missing.version(), false);
+              default -> giveUp(answer);
+            }
+          });
+    }
+
+    final void commit(Request write) {
+      call(
+          write,
+          answer -> {
+            if (is(answer, Refusal.CONFLICT)) {
+              afterRace(this::begin);
+            } else {
+              done.accept(answer);
+            }
+          });
+    }
+
+    final void afterRace(Runnable again) {
+      if (++races > MAX_RACES) {
+        giveUp(Refusal.BUSY.answer());
+      } else {
+        again.run();
+      }
+    }
+
+    /** Ends before the record is written, so its fate is known whatever became of a claim. */
+    final void giveUp(Answer answer) {
+      done.accept(is(answer, Refusal.FATE_UNKNOWN) ? Refusal.BUSY.answer() : answer);
+    }
+
+    final void call(Request request, Consumer<Answer> next) {
+      client.call(request, client.nowNanos(), next);
+    }
+
+    private void onVersion(int version, boolean exists) {
+      if (ifVersion.isPresent() && ifVersion.getAsInt() != (exists ? version : ABSENT)) {
+        giveUp(Refusal.CONFLICT.answer());
+      } else {
+        writeOn(version, exists);
+      }
+    }
+  }
+
+  private final class Put extends Write {
+    private final Subscriber subscriber;
+
+    Put(Subscriber subscriber, OptionalInt ifVersion, Consumer<Answer> done) {
+      super(subscriber.imsi(), ifVersion, done);
+      this.subscriber = subscriber;
+    }
+
+    @Override
+    void writeOn(int version, boolean exists) {
+      if (subscriber.msisdn() == Digits.NONE) {
+        commit(new Request.Put(subscriber, version));
+      } else {
+        claim(UNCLAIMED, version);
+      }
+    }
+
+    private void claim(int takeOverVersion, int version) {
+      call(
+          new Request.ClaimNumber(subscriber.msisdn(), subscriber.imsi(), takeOverVersion),
+          answer -> {
+            if (!(answer instanceof Answer.Claim claim)) {
+              giveUp(answer);
+            } else if (claim.imsi() == subscriber.imsi()) {
+              commit(new Request.Put(subscriber, version));
+            } else {
+              afterRace(() -> takeOver(claim, version));
+            }
+          });
+    }
+
+    private void takeOver(Answer.Claim rival, int version) {
+      call(
+          new Request.Disown(rival.imsi(), subscriber.msisdn()),
+          answer -> {
+            if (answer instanceof Answer.Done) {
+              claim(rival.version(), version);
+            } else {
+              giveUp(is(answer, Refusal.CONFLICT) ? rival : answer);
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package io.kestrel.client;
+
+import io.kestrel.wire.Link;
+import io.kestrel.wire.PeerClock;
+
+/** A link to a shard, and what is known of its health. */
+final class ShardLink {
+  final Link link;
+  final PeerClock clock = new PeerClock();
+
+  /** Whether a heartbeat has come, without which no time can be translated. */
+  boolean greeted;
+
+  /** Greeted, open and not silent. */
+  boolean usable;
+
+  /** When the last message came, on the clock of time spent listening. */
+  long heardNanos;
+
+  int attempts;
+
+  ShardLink(Link link) {
+    this.link = link;
+  }
+}
