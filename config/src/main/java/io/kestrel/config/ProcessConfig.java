@@ -1,0 +1,53 @@
+package io.kestrel.config;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file of one process: where its own things are. {@link Configuration} checks it.
+ *
+ * @param dataDir a node's logs and snapshots, or an agent's audit log
+ * @param witnessDir a node's folder in memory, which outlives the process but not the machine
+ * @param tls for links between processes
+ * @param masterKeys a node's key files: the first encrypts, and all decrypt
+ * @param via by site name, a host to dial in place of that site's nodes, on their own ports
+ */
+public record ProcessConfig(
+    String name,
+    Path cluster,
+    Path dataDir,
+    @Nullable Path witnessDir,
+    Tls tls,
+    @Default("[]") List<Path> masterKeys,
+    @Default("[]") List<TokenFile> adminTokens,
+    @Nullable Tls adminTls,
+    @Nullable Tls diameterTls,
+    @Default("{}") Map<String, String> via) {
+
+  /** PEM files. The key is PKCS #8, and {@code ca} holds the authorities that are trusted. */
+  public record Tls(Path ca, Path certificate, Path key) {}
+
+  /** A bearer token. The audit log shows its name. */
+  public record TokenFile(String name, Access role, Path file) {}
+
+  /** What a token may do. */
+  public enum Access {
+    @JsonProperty("read-only")
+    READ_ONLY,
+    @JsonProperty("read-write")
+    READ_WRITE;
+
+    @Override
+    public String toString() {
+      return this == READ_ONLY ? "read-only" : "read-write";
+    }
+  }
+
+  /** Reads the file alone, without what it refers to. */
+  public static ProcessConfig read(Path file) {
+    return YamlFile.open(file).as(ProcessConfig.class);
+  }
+}

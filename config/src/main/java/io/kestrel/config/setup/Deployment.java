@@ -1,0 +1,176 @@
+package io.kestrel.config.setup;
+
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.ConfigException;
+import io.kestrel.config.Member;
+import io.kestrel.config.ProcessConfig;
+import io.kestrel.config.ProcessConfig.Access;
+import io.kestrel.config.ProcessConfig.TokenFile;
+import io.kestrel.config.Secrets;
+import io.kestrel.config.YamlFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * The folder that {@code hss init} fills. The authority's key stays in it; each host gets a copy of
+ * its own subfolder alone.
+ *
+ * <pre>
+ * authority/     ca.pem, ca-key.pem, master-N.key, admin.token, monitor.token, cluster.yaml
+ * hosts/HOST/    cluster.yaml, ca.pem, and for each process NAME.yaml, NAME.pem, NAME-key.pem,
+ *                with the master keys where a node runs and the tokens where an agent does
+ * </pre>
+ */
+public final class Deployment {
+  private static final Path CLUSTER = Path.of("cluster.yaml");
+  private static final Path CA = Path.of("ca.pem");
+  private static final Path CA_KEY = Path.of("ca-key.pem");
+  private static final TokenFile ADMIN =
+      new TokenFile("admin", Access.READ_WRITE, Path.of("admin.token"));
+  private static final TokenFile MONITOR =
+      new TokenFile("monitor", Access.READ_ONLY, Path.of("monitor.token"));
+
+  /**
+   * What new process files say about their machines.
+   *
+   * @param via gives a process's {@link ProcessConfig#via}
+   */
+  public record Layout(
+      Path dataRoot, Path witnessRoot, Function<Member, Map<String, String>> via) {}
+
+  private final Path root;
+  private final Path authority;
+
+  public Deployment(Path root) {
+    this.root = root;
+    authority = root.resolve("authority");
+  }
+
+  /**
+   * Adds whatever the cluster needs and the folder lacks, and refreshes each host's copy of the
+   * cluster file. No key, certificate or process file is ever replaced.
+   *
+   * @return the processes that are new
+   */
+  public List<Member> update(Path clusterFile, Layout layout)
+      throws IOException, GeneralSecurityException {
+    String text = YamlFile.textOf(clusterFile);
+    ClusterConfig cluster = ClusterConfig.parse(clusterFile, text);
+    if (Files.exists(authority.resolve(CLUSTER))) {
+      cluster.checkSuccessorOf(cluster());
+    } else {
+      found();
+    }
+    PrivateFiles.write(authority.resolve(CLUSTER), text);
+    List<Member> added = new ArrayList<>();
+    for (Member member : cluster.members()) {
+      if (!Files.exists(processFile(member))) {
+        add(member, cluster, layout);
+        added.add(member);
+      }
+    }
+    for (Path folder : cluster.members().stream().map(this::hostFolder).distinct().toList()) {
+      PrivateFiles.write(folder.resolve(CLUSTER), text);
+    }
+    return added;
+  }
+
+  /** The cluster as of the last update. */
+  public ClusterConfig cluster() {
+    if (!Files.exists(authority.resolve(CLUSTER))) {
+      throw new ConfigException(root + " was not made by 'hss init'; name the folder that was");
+    }
+    return ClusterConfig.read(authority.resolve(CLUSTER));
+  }
+
+  public Path hostFolder(Member member) {
+    return root.resolve("hosts").resolve(member.host());
+  }
+
+  public Path processFile(Member member) {
+    return hostFolder(member).resolve(member.name() + ".yaml");
+  }
+
+  public String adminToken() {
+    return Secrets.token(authority.resolve(ADMIN.file()));
+  }
+
+  private void found() throws IOException, GeneralSecurityException {
+    if (Files.exists(root.resolve("hosts"))) {
+      // New keys would lock the existing hosts out, and their data with them.
+      throw new ConfigException(
+          authority.resolve(CLUSTER) + " is missing; restore that folder, or use an empty one");
+    }
+    Authority.create(authority.resolve(CA), authority.resolve(CA_KEY));
+    for (Path secret : List.of(masterKey(1), ADMIN.file(), MONITOR.file())) {
+      PrivateFiles.write(authority.resolve(secret), Secrets.generate() + "\n");
+    }
+  }
+
+  private void add(Member member, ClusterConfig cluster, Layout layout)
+      throws IOException, GeneralSecurityException {
+    List<Path> keys = member.isNode() ? masterKeys() : List.of();
+    List<TokenFile> tokens = member.isNode() ? List.of() : List.of(ADMIN, MONITOR);
+    handOut(member, List.of(CA));
+    handOut(member, keys);
+    handOut(member, tokens.stream().map(TokenFile::file).toList());
+    ProcessConfig.Tls tls = issue(member, cluster);
+    var agent = member.isNode() ? null : cluster.agent(member.site(), member.id());
+    var process =
+        new ProcessConfig(
+            member.name(),
+            CLUSTER,
+            layout.dataRoot.resolve(member.name()),
+            member.isNode() ? layout.witnessRoot.resolve(member.name()) : null,
+            tls,
+            keys,
+            tokens,
+            agent != null && !agent.admin().onLoopback() ? tls : null,
+            agent != null && agent.diameterTls() != null ? tls : null,
+            layout.via.apply(member));
+    PrivateFiles.write(processFile(member), YamlFile.format(process));
+  }
+
+  private ProcessConfig.Tls issue(Member member, ClusterConfig cluster)
+      throws IOException, GeneralSecurityException {
+    var tls =
+        new ProcessConfig.Tls(
+            CA, Path.of(member.name() + ".pem"), Path.of(member.name() + "-key.pem"));
+    Path folder = hostFolder(member);
+    new Authority(authority.resolve(CA), authority.resolve(CA_KEY))
+        .issue(
+            member,
+            cluster.hssHost(),
+            folder.resolve(tls.certificate()),
+            folder.resolve(tls.key()));
+    return tls;
+  }
+
+  private void handOut(Member member, List<Path> files) throws IOException {
+    for (Path file : files) {
+      Path copy = hostFolder(member).resolve(file);
+      if (!Files.exists(copy)) {
+        PrivateFiles.write(copy, YamlFile.textOf(authority.resolve(file)));
+      }
+    }
+  }
+
+  /** The newest first. */
+  private List<Path> masterKeys() {
+    List<Path> keys = new ArrayList<>();
+    do {
+      keys.addFirst(masterKey(keys.size() + 1));
+    } while (Files.exists(authority.resolve(masterKey(keys.size() + 1))));
+    return keys;
+  }
+
+  private static Path masterKey(int number) {
+    return Path.of("master-" + number + ".key");
+  }
+}
