@@ -1,0 +1,39 @@
+package io.kestrel.cli;
+
+import io.kestrel.config.setup.InitCommand;
+import java.util.ResourceBundle;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The {@code hss} command. Each module brings its own subcommands. */
+@Command(
+    name = "hss",
+    description = "Kestrel HSS: a home subscriber server for three sites.",
+    mixinStandardHelpOptions = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    versionProvider = Hss.Version.class,
+    subcommands = {
+      InitCommand.class,
+    })
+public final class Hss {
+  private Hss() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Hss())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler((e, _) -> Errors.reportUsage(e))
+        .setExecutionExceptionHandler((e, command, _) -> Errors.reportFailure(e, command));
+  }
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = ResourceBundle.getBundle("io.kestrel.cli.build").getString("version");
+      return new String[] {"Kestrel HSS " + version};
+    }
+  }
+}
