@@ -1,0 +1,108 @@
+package io.kestrel.transport.diameter;
+
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.peer.Connection;
+import io.kestrel.transport.Reactor;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The Diameter connections of one reactor. It writes what each has gathered once a turn. */
+public final class DiameterSockets {
+  private static final int CONNECT_MILLIS = 3000;
+
+  private final Reactor reactor;
+  private final List<SocketConnection> connections = new ArrayList<>();
+  private final byte[] frame = new byte[Message.MAX_BYTES];
+  private final Message message = new Message();
+  private long thisPollNanos = System.nanoTime();
+  private long lastPollNanos = thisPollNanos;
+
+  public DiameterSockets(Reactor reactor) {
+    this.reactor = reactor;
+    SendQueue.prepare();
+    reactor.beforeSleep(this::endTurn);
+  }
+
+  /** Dials over plain TCP. */
+  public void dial(
+      InetSocketAddress address,
+      Function<Connection, Connection.Listener> opened,
+      Consumer<Throwable> failed) {
+    dial(address, null, opened, failed);
+  }
+
+  /** Any thread may call this. Exactly one of the two callbacks runs, on the reactor. */
+  public void dial(
+      InetSocketAddress address,
+      @Nullable DiameterTls tls,
+      Function<Connection, Connection.Listener> opened,
+      Consumer<Throwable> failed) {
+    long startNanos = System.nanoTime();
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(reactor.eventLoop())
+            .channel(EpollSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+            .option(ChannelOption.AUTO_READ, false)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(address);
+    connecting.addListener(done ->
+        reactor.execute(() -> {
+          if (done.isSuccess()) {
+            Channel channel = connecting.channel();
+            adopt(channel, tls == null ? null : tls.client(channel), false, startNanos, opened);
+          } else {
+            failed.accept(done.cause());
+          }
+        }));
+  }
+
+  /** Takes over a connected channel that is registered here and has not yet read. */
+  void adopt(
+      Channel channel,
+      @Nullable SslHandler tls,
+      boolean accepted,
+      long sinceNanos,
+      Function<Connection, Connection.Listener> opened) {
+    SocketConnection connection = new SocketConnection(this, channel, accepted, sinceNanos);
+    connections.add(connection);
+    connection.start(tls, opened);
+  }
+
+  Reactor reactor() {
+    return reactor;
+  }
+
+  /** A socket that the last turn left empty holds nothing that arrived before this. */
+  long lastPollNanos() {
+    return lastPollNanos;
+  }
+
+  /** A view of a frame, valid until the next call. */
+  Message view(ByteBuf bytes) {
+    bytes.getBytes(bytes.readerIndex(), frame, 0, bytes.readableBytes());
+    return message.wrap(frame, 0);
+  }
+
+  private void endTurn() {
+    for (int i = connections.size() - 1; i >= 0; i--) {
+      if (!connections.get(i).endTurn()) {
+        connections.remove(i);
+      }
+    }
+    lastPollNanos = thisPollNanos;
+    thisPollNanos = System.nanoTime();
+  }
+}

@@ -1,0 +1,276 @@
+package io.kestrel.transport.diameter;
+
+import io.kestrel.diameter.peer.Connection;
+import io.kestrel.transport.Reactor;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One TCP or TLS connection. A turn's messages leave in one write. The socket lingers for no time,
+ * so that even a killed process leaves nothing behind to arrive late.
+ */
+final class SocketConnection implements Connection {
+  private static final int READ_BYTES = 32 << 10;
+  private static final int READS_PER_TURN = 8;
+  private static final WriteBufferWaterMark LONG_QUEUE =
+      new WriteBufferWaterMark(256 << 10, 1 << 20);
+  private static final long MAX_QUEUED_BYTES = 16 << 20;
+
+  /** A deadline is checked this early, since turns are up to 5 ms apart and may run late. */
+  private static final long MARGIN_NANOS = 25_000_000;
+
+  private static final long CLOSE_NANOS = 2_000_000_000;
+
+  private final DiameterSockets sockets;
+  private final Reactor reactor;
+  private final Channel channel;
+  private final byte[] localAddress;
+  private final boolean accepted;
+  private final ArrivalClock arrivals;
+  private final Deadlines deadlines = new Deadlines();
+  private @Nullable ByteBuf gathered;
+  private boolean gatheredHasDeadline;
+  private long gatheredDeadlineNanos;
+  private long writtenBytes;
+  private long kernelTimeoutNanos = Long.MAX_VALUE;
+  private boolean closing;
+  private long closeByNanos;
+
+  SocketConnection(DiameterSockets sockets, Channel channel, boolean accepted, long sinceNanos) {
+    this.sockets = sockets;
+    this.reactor = sockets.reactor();
+    this.channel = channel;
+    this.accepted = accepted;
+    localAddress =
+        channel.localAddress() instanceof InetSocketAddress local
+            ? local.getAddress().getAddress()
+            : new byte[4];
+    arrivals = new ArrivalClock(sinceNanos, System.nanoTime());
+  }
+
+  void start(@Nullable SslHandler tls, Function<Connection, Listener> opened) {
+    setOption(ChannelOption.TCP_NODELAY, true);
+    setOption(ChannelOption.SO_LINGER, 0);
+    channel.config().setWriteBufferWaterMark(LONG_QUEUE);
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(READS_PER_TURN));
+    channel.pipeline().addLast(new Meter());
+    if (tls != null) {
+      channel.pipeline().addLast(tls);
+    }
+    Listener listener = opened.apply(this);
+    channel.pipeline().addLast(new Framer(), new Receiver(listener));
+    channel.closeFuture().addListener(closed -> reactor.execute(listener::onClose));
+    channel.config().setAutoRead(true);
+  }
+
+  @Override
+  public byte[] localAddress() {
+    return localAddress;
+  }
+
+  @Override
+  public List<String> certifiedNames() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    return tls == null ? List.of() : DiameterTls.peerNames(tls);
+  }
+
+  @Override
+  public void send(byte[] bytes, int offset, int length) {
+    if (closing || !channel.isOpen()) {
+      return;
+    }
+    if (gathered == null) {
+      gathered = channel.alloc().ioBuffer(8 << 10);
+    }
+    gathered.writeBytes(bytes, offset, length);
+  }
+
+  @Override
+  public void sendBy(byte[] bytes, int offset, int length, long deadlineNanos) {
+    send(bytes, offset, length);
+    if (!gatheredHasDeadline || deadlineNanos - gatheredDeadlineNanos < 0) {
+      gatheredHasDeadline = true;
+      gatheredDeadlineNanos = deadlineNanos;
+    }
+  }
+
+  @Override
+  public boolean isWritable() {
+    return channel.isWritable()
+        && (gathered == null || gathered.readableBytes() < LONG_QUEUE.high());
+  }
+
+  @Override
+  public void close() {
+    if (!closing) {
+      closing = true;
+      closeByNanos = reactor.nowNanos() + CLOSE_NANOS;
+    }
+  }
+
+  @Override
+  public void reset() {
+    closing = true;
+    // Past the TLS handler, whose orderly close would first flush what is queued.
+    channel.unsafe().close(channel.voidPromise());
+  }
+
+  /** Writes what was gathered and keeps the deadlines. False once the connection has gone. */
+  boolean endTurn() {
+    if (gathered != null) {
+      flush(gathered);
+      gathered = null;
+    }
+    long nowNanos = reactor.nowNanos();
+    if (channel.isOpen() && (closing || deadlines.remainingNanos(nowNanos) < MARGIN_NANOS)) {
+      checkDelivery(nowNanos);
+    }
+    return channel.isOpen();
+  }
+
+  private void flush(ByteBuf bytes) {
+    // A fresh clock: the process may have been paused since these messages were judged.
+    long remainingNanos =
+        gatheredHasDeadline ? gatheredDeadlineNanos - System.nanoTime() : Long.MAX_VALUE;
+    if (remainingNanos < MARGIN_NANOS || channel.bytesBeforeWritable() > MAX_QUEUED_BYTES) {
+      bytes.release();
+      reset();
+      return;
+    }
+    if (remainingNanos < kernelTimeoutNanos - MARGIN_NANOS) {
+      setKernelTimeout(remainingNanos);
+    }
+    var _ = channel.writeAndFlush(bytes, channel.voidPromise());
+    if (gatheredHasDeadline) {
+      deadlines.add(writtenBytes, gatheredDeadlineNanos);
+      gatheredHasDeadline = false;
+    }
+  }
+
+  private void checkDelivery(long nowNanos) {
+    long undeliveredBytes = SendQueue.undeliveredBytes(channel);
+    deadlines.onDelivered(writtenBytes - undeliveredBytes);
+    long remainingNanos = deadlines.remainingNanos(nowNanos);
+    if (remainingNanos < MARGIN_NANOS || (closing && nowNanos - closeByNanos > 0)) {
+      reset();
+    } else if (closing && undeliveredBytes == 0) {
+      setOption(ChannelOption.SO_LINGER, -1);
+      var _ = channel.close();
+    } else {
+      setKernelTimeout(remainingNanos);
+    }
+  }
+
+  /** Has the kernel give up on a silent peer by the deadline, even while this process is paused. */
+  private void setKernelTimeout(long remainingNanos) {
+    kernelTimeoutNanos = remainingNanos;
+    long millis =
+        remainingNanos == Long.MAX_VALUE
+            ? 0
+            : Math.max(1, (remainingNanos - MARGIN_NANOS) / 1_000_000);
+    setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int) millis);
+  }
+
+  private <T> void setOption(ChannelOption<T> option, T value) {
+    if (channel.isOpen()) {
+      channel.config().setOption(option, value);
+    }
+  }
+
+  /** Sits next to the socket, below TLS: counts what is written and times what is read. */
+  private final class Meter extends ChannelDuplexHandler {
+    private boolean filled;
+
+    @Override
+    public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
+      writtenBytes += ((ByteBuf) bytes).readableBytes();
+      var _ = context.write(bytes, promise);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      reactor.tick();
+      filled = ((ByteBuf) bytes).readableBytes() == READ_BYTES;
+      arrivals.onRead(filled, sockets.lastPollNanos(), reactor.nowNanos());
+      context.fireChannelRead(bytes);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      if (filled) {
+        arrivals.onBacklog(System.nanoTime());
+      }
+      context.fireChannelReadComplete();
+    }
+
+    /** Decoders ask for more when they hold part of a message, even while reading is paused. */
+    @Override
+    public void read(ChannelHandlerContext context) {
+      if (channel.config().isAutoRead()) {
+        context.read();
+      }
+    }
+
+    /**
+     * A peer that does not read its answers is not read either. The side that dialled reads on, or
+     * two of us could wait for each other.
+     */
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      if (accepted) {
+        long nowNanos = System.nanoTime();
+        if (channel.isWritable()) {
+          arrivals.onBacklog(nowNanos);
+        } else {
+          arrivals.onRead(false, sockets.lastPollNanos(), nowNanos);
+        }
+        channel.config().setAutoRead(channel.isWritable());
+      }
+    }
+  }
+
+  private final class Receiver extends SimpleChannelInboundHandler<ByteBuf> {
+    private final Listener listener;
+
+    Receiver(Listener listener) {
+      this.listener = listener;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+      if (closing) {
+        return;
+      }
+      try {
+        listener.onMessage(sockets.view(frame), arrivals.arrivedNanos());
+      } catch (RuntimeException | Error failure) {
+        reactor.fail(failure);
+      }
+    }
+
+    /** A broken socket, failed TLS or a stream that cannot be framed (RFC 6733 2.1). */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      LoggerFactory.getLogger(SocketConnection.class)
+          .debug("Resetting {}: {}", channel.remoteAddress(), cause.toString());
+      reset();
+    }
+  }
+}
