@@ -26,6 +26,7 @@
     <module>agent</module>
     <module>transport</module>
     <module>config</module>
+    <module>api</module>
     <module>admin</module>
     <module>server</module>
     <module>check</module>

@@ -11,13 +11,29 @@
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>
-      <artifactId>kestrel-client</artifactId>
+      <artifactId>kestrel-api</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.kestrel</groupId>
-      <artifactId>kestrel-aka</artifactId>
+      <artifactId>kestrel-client</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.javalin</groupId>
+      <artifactId>javalin</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-registry-prometheus</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -1,4 +1,4 @@
-/** The HTTP API, metrics and console. */
+/** The admin server, which an agent process runs. */
 @NullMarked
 package io.kestrel.admin;
 

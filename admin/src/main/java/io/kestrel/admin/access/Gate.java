@@ -1,0 +1,62 @@
+package io.kestrel.admin.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.kestrel.api.ApiException;
+import java.security.MessageDigest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Admits requests by their token. Only a GET is open to a read-only one. */
+public final class Gate {
+  private static final String SCHEME = "Bearer ";
+  private static final String HOLDER = "holder";
+
+  private volatile List<Token> tokens;
+
+  public Gate(List<Token> tokens) {
+    this.tokens = tokens;
+  }
+
+  public void replaceTokens(List<Token> tokens) {
+    this.tokens = tokens;
+  }
+
+  public void admit(Context http) {
+    Token token = find(requireNonNullElse(http.header("Authorization"), ""));
+    if (token == null) {
+      http.header("WWW-Authenticate", "Bearer");
+      throw new ApiException(ApiException.UNAUTHORIZED, "a valid bearer token is needed");
+    }
+    http.attribute(HOLDER, token.name());
+    if (!token.mayWrite() && !isRead(http)) {
+      throw new ApiException(ApiException.FORBIDDEN, "this token is read-only");
+    }
+  }
+
+  static boolean isRead(Context http) {
+    return http.method() == HandlerType.GET || http.method() == HandlerType.HEAD;
+  }
+
+  static @Nullable String holder(Context http) {
+    return http.attribute(HOLDER);
+  }
+
+  private @Nullable Token find(String header) {
+    if (!header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+      return null;
+    }
+    byte[] offered = header.substring(SCHEME.length()).getBytes(UTF_8);
+    Token found = null;
+    for (Token token : tokens) {
+      // The time that this takes depends on the length of its first argument alone.
+      if (MessageDigest.isEqual(offered, token.secret().getBytes(UTF_8))) {
+        found = token;
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,158 @@
+package io.kestrel.admin.cluster;
+
+import io.kestrel.api.ApiException;
+import io.kestrel.client.NodeClient;
+import io.kestrel.client.Provisioning;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Topology;
+import io.kestrel.wire.Endpoint;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** The nodes, for threads other than the reactor's. */
+public final class Cluster {
+  /** Starts work on the reactor's thread, which must end in one answer. */
+  @FunctionalInterface
+  public interface Operation {
+    void start(Consumer<Answer> done);
+  }
+
+  private static final int ATTEMPTS = 4;
+  private static final long RETRY_PAUSE_NANOS = 250_000_000;
+
+  private final Executor reactor;
+  private final NodeClient client;
+  private final Provisioning provisioning;
+  private final List<String> siteNames;
+  private final int site;
+  private volatile Topology topology;
+
+  public Cluster(
+      Executor reactor, NodeClient client, List<String> siteNames, int site, Topology topology) {
+    this.reactor = reactor;
+    this.client = client;
+    this.provisioning = new Provisioning(client);
+    this.siteNames = siteNames;
+    this.site = site;
+    this.topology = topology;
+  }
+
+  public void reconfigure(Topology topology) {
+    this.topology = topology;
+  }
+
+  public Topology topology() {
+    return topology;
+  }
+
+  public List<String> siteNames() {
+    return siteNames;
+  }
+
+  /** The agent's own site. */
+  public int site() {
+    return site;
+  }
+
+  public int siteNamed(String name) {
+    int index = siteNames.indexOf(name);
+    if (index < 0) {
+      throw new ApiException(
+          ApiException.NOT_FOUND, "no such site; the sites are " + String.join(", ", siteNames));
+    }
+    return index;
+  }
+
+  public Executor reactor() {
+    return reactor;
+  }
+
+  /** For use inside an {@link Operation} alone. */
+  public Provisioning provisioning() {
+    return provisioning;
+  }
+
+  public boolean isReady() {
+    return CompletableFuture.supplyAsync(client::isReady, reactor).join();
+  }
+
+  public Operation call(Request request) {
+    return done -> client.call(request, client.nowNanos(), done);
+  }
+
+  public Operation callSite(int at, Request request) {
+    return done -> client.callSite(at, request, done);
+  }
+
+  public Operation callShard(Endpoint shard, Request request) {
+    return done -> client.callShard(shard, request, done);
+  }
+
+  /** Starts the operations in one batch, and waits for their answers. */
+  public List<Answer> runAll(List<Operation> operations) {
+    List<CompletableFuture<Answer>> answers =
+        operations.stream().map(_ -> new CompletableFuture<Answer>()).toList();
+    reactor.execute(() -> {
+      for (int i = 0; i < operations.size(); i++) {
+        operations.get(i).start(answers.get(i)::complete);
+      }
+    });
+    return answers.stream().map(CompletableFuture::join).toList();
+  }
+
+  /** Runs an operation, and repeats it through a handover while nothing has happened. */
+  public Answer run(Operation operation) {
+    return repeat(operation, Refusals::isBusy);
+  }
+
+  /** As {@link #run}, for an operation that may take effect twice. */
+  public Answer runIdempotent(Operation operation) {
+    return repeat(operation, Refusals::isTransient);
+  }
+
+  /** Asks what may be asked twice, and throws unless it is served. */
+  public <A extends Answer> A ask(Request request, Class<A> expected) {
+    return Refusals.expect(runIdempotent(call(request)), expected);
+  }
+
+  /** Asks every partition what may be asked twice, and gives the answers in order. */
+  public List<Answer> askEveryPartition(IntFunction<Request> request) {
+    List<Operation> calls =
+        IntStream.range(0, topology.partitions())
+            .mapToObj(partition -> call(request.apply(partition)))
+            .toList();
+    List<Answer> answers = new ArrayList<>(runAll(calls));
+    for (int attempt = 1;
+        attempt < ATTEMPTS && answers.stream().anyMatch(Refusals::isTransient);
+        attempt++) {
+      LockSupport.parkNanos(RETRY_PAUSE_NANOS);
+      List<Integer> open =
+          IntStream.range(0, calls.size())
+              .filter(i -> Refusals.isTransient(answers.get(i)))
+              .boxed()
+              .toList();
+      Iterator<Answer> again = runAll(open.stream().map(calls::get).toList()).iterator();
+      open.forEach(i -> answers.set(i, again.next()));
+    }
+    return answers;
+  }
+
+  private Answer repeat(Operation operation, Predicate<Answer> again) {
+    for (int attempt = 1; ; attempt++) {
+      Answer answer = runAll(List.of(operation)).getFirst();
+      if (attempt == ATTEMPTS || !again.test(answer)) {
+        return answer;
+      }
+      LockSupport.parkNanos(RETRY_PAUSE_NANOS);
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.kestrel.admin.cluster;
+
+import io.kestrel.api.ApiException;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Refusal;
+
+/** What a node's refusal means to a user of the API. */
+public final class Refusals {
+  private Refusals() {}
+
+  public static boolean is(Answer answer, Refusal reason) {
+    return answer instanceof Answer.Refused refused && refused.reason() == reason;
+  }
+
+  public static boolean isBusy(Answer answer) {
+    return is(answer, Refusal.BUSY) || is(answer, Refusal.NOT_HERE);
+  }
+
+  public static boolean isTransient(Answer answer) {
+    return isBusy(answer) || is(answer, Refusal.FATE_UNKNOWN);
+  }
+
+  public static <A extends Answer> A expect(Answer answer, Class<A> expected) {
+    if (!expected.isInstance(answer)) {
+      throw explain(answer);
+    }
+    return expected.cast(answer);
+  }
+
+  /** The error for any answer but the one that was wanted. */
+  public static ApiException explain(Answer answer) {
+    if (answer instanceof Answer.Claim holder) {
+      return new ApiException(
+          ApiException.CONFLICT, "the msisdn belongs to " + Digits.unpack(holder.imsi()));
+    }
+    Refusal reason =
+        answer instanceof Answer.Missing
+            ? Refusal.USER_UNKNOWN
+            : ((Answer.Refused) answer).reason();
+    return switch (reason) {
+      case USER_UNKNOWN -> new ApiException(ApiException.NOT_FOUND, "no such subscriber");
+      case CONFLICT ->
+          new ApiException(
+              ApiException.PRECONDITION_FAILED,
+              "the subscriber is not at the version that the request names");
+      case UNKNOWN_PROFILE -> ApiException.invalid("no such profile");
+      case KEYS_MISSING -> ApiException.invalid("a new subscriber needs k, and op or opc");
+      case FATE_UNKNOWN ->
+          new ApiException(
+              ApiException.UNAVAILABLE,
+              "the change may or may not have been stored: send it again");
+      case BUSY, NOT_HERE ->
+          new ApiException(
+              ApiException.UNAVAILABLE,
+              "the cluster is busy, or two sites cannot be reached: try again");
+      default -> new ApiException(ApiException.CONFLICT, "refused: " + reason);
+    };
+  }
+}

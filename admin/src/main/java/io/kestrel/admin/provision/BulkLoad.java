@@ -1,0 +1,236 @@
+package io.kestrel.admin.provision;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.admin.cluster.Refusals;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.BulkResult;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Subscriber;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pipelines many writes, with the result that they would have one by one. One thread feeds it and
+ * does the bookkeeping; the reactor only starts the writes, in batches.
+ *
+ * <p>A row waits for the earlier rows that name its IMSI or its number. It may also need a number
+ * that an earlier row gives up without naming it, so a conflict is final only if every earlier
+ * update had been stored before the row was sent.
+ */
+final class BulkLoad {
+  private static final int BATCH_ROWS = 128;
+  private static final long RETRY_PAUSE_NANOS = 100_000_000;
+
+  private static final class Row {
+    final long line;
+    final @Nullable Subscriber subscriber;
+    final List<Row> followers = new ArrayList<>(0);
+    int awaitedRows;
+    long sentTurn;
+    long answeredTurn;
+    long retryNanos;
+    @Nullable Answer conflict;
+    boolean settled;
+    boolean created;
+    @Nullable String error;
+
+    Row(long line, @Nullable Subscriber subscriber) {
+      this.line = line;
+      this.subscriber = subscriber;
+    }
+  }
+
+  private record Reply(Row row, Answer answer) {}
+
+  private final Executor reactor;
+  private final BiConsumer<Subscriber, Consumer<Answer>> write;
+  private final int windowRows;
+  private final long patienceNanos;
+
+  private final ArrayDeque<Row> window = new ArrayDeque<>();
+  private final Long2ObjectHashMap<Row> lastByImsi = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<Row> lastByNumber = new Long2ObjectHashMap<>();
+  private final ArrayDeque<Row> retries = new ArrayDeque<>();
+
+  /** Bounded by the window. */
+  private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
+
+  private final List<BulkResult.LineError> errors = new ArrayList<>();
+  private List<Row> batch = new ArrayList<>();
+  private long turn;
+  private long lastUpdateTurn = -1;
+  private long progressNanos = System.nanoTime();
+  private long created;
+  private long updated;
+  private long failed;
+
+  /**
+   * A load gives up when its oldest row has found the cluster busy for longer than its patience.
+   */
+  BulkLoad(
+      Executor reactor,
+      BiConsumer<Subscriber, Consumer<Answer>> write,
+      int windowRows,
+      Duration patience) {
+    this.reactor = reactor;
+    this.write = write;
+    this.windowRows = windowRows;
+    this.patienceNanos = patience.toNanos();
+  }
+
+  void add(long line, Subscriber subscriber) {
+    Row row = admit(new Row(line, subscriber));
+    follow(lastByImsi.put(subscriber.imsi(), row), row);
+    if (subscriber.msisdn() != Digits.NONE) {
+      follow(lastByNumber.put(subscriber.msisdn(), row), row);
+    }
+    if (row.awaitedRows == 0) {
+      send(row);
+    }
+  }
+
+  /** Counts a line that could not be read. */
+  void reject(long line, String error) {
+    Row row = admit(new Row(line, null));
+    row.error = error;
+    row.settled = true;
+  }
+
+  BulkResult finish() {
+    shrinkWindowTo(0);
+    return new BulkResult(created, updated, failed, errors);
+  }
+
+  private Row admit(Row row) {
+    if (window.size() >= windowRows) {
+      shrinkWindowTo(windowRows - 1);
+    } else if (batch.isEmpty()) {
+      advance();
+    }
+    window.add(row);
+    return row;
+  }
+
+  private static void follow(@Nullable Row earlier, Row row) {
+    if (earlier != null) {
+      earlier.followers.add(row);
+      row.awaitedRows++;
+    }
+  }
+
+  private void shrinkWindowTo(int rows) {
+    progressNanos = System.nanoTime();
+    for (advance(); window.size() > rows; advance()) {
+      if (System.nanoTime() - progressNanos > patienceNanos) {
+        throw new ApiException(
+            ApiException.UNAVAILABLE,
+            "the cluster stopped taking changes at line "
+                + window.getFirst().line
+                + ": sending the rows again is safe");
+      }
+      flush();
+      // Polling gathers the replies, and spares the reactor a wake-up for each.
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  private void advance() {
+    long nowNanos = System.nanoTime();
+    for (Reply reply; (reply = replies.poll()) != null; ) {
+      onAnswer(reply.row, reply.answer, nowNanos);
+    }
+    while (!retries.isEmpty() && nowNanos - retries.getFirst().retryNanos >= 0) {
+      send(retries.removeFirst());
+    }
+    while (!window.isEmpty() && retire(window.getFirst())) {
+      window.removeFirst();
+      progressNanos = nowNanos;
+    }
+  }
+
+  private void onAnswer(Row row, Answer answer, long nowNanos) {
+    row.answeredTurn = ++turn;
+    if (Refusals.isTransient(answer)) {
+      row.retryNanos = nowNanos + RETRY_PAUSE_NANOS;
+      retries.add(row);
+    } else if (answer instanceof Answer.Claim) {
+      row.conflict = answer;
+    } else {
+      settle(row, answer);
+    }
+  }
+
+  private void settle(Row row, Answer answer) {
+    row.settled = true;
+    if (answer instanceof Answer.Stored stored) {
+      row.created = stored.created();
+    } else {
+      row.error = Refusals.explain(answer).reason();
+    }
+    Subscriber subscriber = requireNonNull(row.subscriber);
+    lastByImsi.remove(subscriber.imsi(), row);
+    lastByNumber.remove(subscriber.msisdn(), row);
+    for (Row follower : row.followers) {
+      if (--follower.awaitedRows == 0) {
+        send(follower);
+      }
+    }
+  }
+
+  /** Counts the oldest row, if its result is final. */
+  private boolean retire(Row row) {
+    if (row.conflict != null && row.sentTurn < lastUpdateTurn) {
+      window.stream().filter(each -> each.conflict != null).forEach(this::send);
+    } else if (row.conflict != null) {
+      settle(row, row.conflict);
+    }
+    if (!row.settled) {
+      return false;
+    }
+    if (row.error != null) {
+      if (failed++ < BulkResult.MAX_ERRORS) {
+        errors.add(new BulkResult.LineError(row.line, row.error));
+      }
+    } else if (row.created) {
+      created++;
+    } else {
+      updated++;
+      lastUpdateTurn = Math.max(lastUpdateTurn, row.answeredTurn);
+    }
+    return true;
+  }
+
+  private void send(Row row) {
+    row.conflict = null;
+    row.sentTurn = turn;
+    batch.add(row);
+    if (batch.size() == BATCH_ROWS) {
+      flush();
+    }
+  }
+
+  private void flush() {
+    if (batch.isEmpty()) {
+      return;
+    }
+    List<Row> rows = batch;
+    batch = new ArrayList<>(BATCH_ROWS);
+    reactor.execute(() -> {
+      for (Row row : rows) {
+        write.accept(requireNonNull(row.subscriber), answer -> replies.add(new Reply(row, answer)));
+      }
+    });
+  }
+}

@@ -1,0 +1,84 @@
+package io.kestrel.admin.provision;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.javalin.http.Context;
+import io.kestrel.admin.access.AuditLog;
+import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.BulkResult;
+import io.kestrel.api.Fields;
+import io.kestrel.api.Json;
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.protocol.Subscriber;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+
+/** Loads a stream of subscribers, one JSON object a line. */
+public final class BulkRoute {
+  /** A row takes two wide-area round trips, so this allows some 230,000 rows a second. */
+  private static final int WINDOW_ROWS = 32_768;
+
+  private static final int MAX_LOADS = 4;
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private final Cluster cluster;
+  private final Semaphore loads = new Semaphore(MAX_LOADS);
+
+  public BulkRoute(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  public void post(Context http) throws IOException {
+    if (!loads.tryAcquire()) {
+      throw new ApiException(
+          ApiException.UNAVAILABLE, "this agent already runs " + MAX_LOADS + " bulk loads");
+    }
+    try {
+      BulkResult result = load(http.bodyInputStream());
+      AuditLog.note(
+          http, new BulkResult(result.created(), result.updated(), result.failed(), List.of()));
+      http.json(result);
+    } catch (ApiException e) {
+      // Most clients read no answer until they have sent everything.
+      http.bodyInputStream().transferTo(OutputStream.nullOutputStream());
+      throw e;
+    } finally {
+      loads.release();
+    }
+  }
+
+  private BulkResult load(InputStream body) throws IOException {
+    var load =
+        new BulkLoad(
+            cluster.reactor(), cluster.provisioning()::putLikelyNew, WINDOW_ROWS, PATIENCE);
+    Lines.read(
+        body,
+        new Lines.Listener() {
+          @Override
+          public void onLine(long number, byte[] bytes, int offset, int length) {
+            long line = number;
+            Subscriber subscriber;
+            try {
+              SubscriberWrite row = Json.parse(bytes, offset, length, SubscriberWrite.class);
+              line = requireNonNullElse(row.line(), number);
+              subscriber = row.toSubscriber(Fields.imsi(row.imsi()));
+            } catch (ApiException e) {
+              load.reject(line, e.reason());
+              return;
+            }
+            load.add(line, subscriber);
+          }
+
+          @Override
+          public void onTooLong(long number) {
+            load.reject(number, "the line is longer than " + Lines.MAX_LINE_BYTES + " bytes");
+          }
+        });
+    return load.finish();
+  }
+}

@@ -1,0 +1,144 @@
+package io.kestrel.admin.provision;
+
+import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
+import io.kestrel.admin.access.AuditLog;
+import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Refusals;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.Fields;
+import io.kestrel.api.Json;
+import io.kestrel.api.SubscriberView;
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.api.Written;
+import io.kestrel.client.Provisioning;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads and changes one subscriber. The ETag is the record's version. */
+public final class SubscriberRoutes {
+  private static final Pattern ETAG = Pattern.compile("\"?([0-9]{1,9})\"?");
+  private static final int PATCH_ATTEMPTS = 5;
+
+  /** What the audit log keeps of a write. */
+  record Change(String msisdn, String profile, boolean barred, boolean newKeys, long seq) {}
+
+  private final Cluster cluster;
+
+  public SubscriberRoutes(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  public void get(Context http) {
+    show(http, read(imsi(http)));
+  }
+
+  public void getByNumber(Context http) {
+    long msisdn = Fields.msisdn(http.pathParam("msisdn"));
+    long imsi = cluster.ask(new Request.FindNumber(msisdn, true), Answer.Claim.class).imsi();
+    // A claim outlives its use, so the record has the last word.
+    SubscriberState state = imsi == Digits.NONE ? null : read(imsi);
+    if (state == null || state.subscriber().msisdn() != msisdn) {
+      throw Refusals.explain(Refusal.USER_UNKNOWN.answer());
+    }
+    show(http, state);
+  }
+
+  public void put(Context http) {
+    Subscriber subscriber = body(http).toSubscriber(imsi(http));
+    OptionalInt ifVersion =
+        "*".equals(http.header("If-None-Match"))
+            ? OptionalInt.of(Provisioning.ABSENT)
+            : ifMatch(http);
+    answer(http, subscriber, write(subscriber, ifVersion));
+  }
+
+  public void patch(Context http) {
+    SubscriberWrite changes = body(http);
+    OptionalInt ifVersion = ifMatch(http);
+    for (int attempt = 1; ; attempt++) {
+      SubscriberState stored = read(imsi(http));
+      Subscriber subscriber = changes.over(stored.subscriber());
+      Answer answer = write(subscriber, OptionalInt.of(ifVersion.orElse(stored.version())));
+      if (!Refusals.is(answer, Refusal.CONFLICT)
+          || ifVersion.isPresent()
+          || attempt == PATCH_ATTEMPTS) {
+        answer(http, subscriber, answer);
+        return;
+      }
+    }
+  }
+
+  public void delete(Context http) {
+    long imsi = imsi(http);
+    OptionalInt ifVersion = ifMatch(http);
+    Answer answer = cluster.run(done -> cluster.provisioning().delete(imsi, ifVersion, done));
+
+    Refusals.expect(answer, Answer.Done.class);
+    http.json(Map.of("deleted", Digits.unpack(imsi)));
+  }
+
+  private Answer write(Subscriber subscriber, OptionalInt ifVersion) {
+    return cluster.run(done -> cluster.provisioning().put(subscriber, ifVersion, done));
+  }
+
+  private void answer(Context http, Subscriber subscriber, Answer answer) {
+    AuditLog.note(
+        http,
+        new Change(
+            Digits.unpack(subscriber.msisdn()),
+            subscriber.profile(),
+            subscriber.barred(),
+            subscriber.keys().length > 0,
+            subscriber.seq()));
+
+    Answer.Stored stored = Refusals.expect(answer, Answer.Stored.class);
+    tag(http, stored.version())
+        .status(stored.created() ? HttpStatus.CREATED : HttpStatus.OK)
+        .json(new Written(Digits.unpack(subscriber.imsi()), stored.version(), stored.created()));
+  }
+
+  private SubscriberState read(long imsi) {
+    return cluster.ask(new Request.Get(imsi, true), Answer.Found.class).state();
+  }
+
+  private OptionalInt ifMatch(Context http) {
+    String header = http.header("If-Match");
+    if (header == null) {
+      return OptionalInt.empty();
+    }
+    if (header.equals("*")) {
+      return OptionalInt.of(read(imsi(http)).version());
+    }
+    Matcher etag = ETAG.matcher(header);
+    if (!etag.matches()) {
+      throw ApiException.invalid("If-Match must be one ETag from this API");
+    }
+    return OptionalInt.of(Integer.parseInt(etag.group(1)));
+  }
+
+  private static void show(Context http, SubscriberState state) {
+
+    tag(http, state.version()).json(SubscriberView.of(state));
+  }
+
+  private static Context tag(Context http, int version) {
+    return http.header("ETag", "\"" + version + "\"");
+  }
+
+  private static long imsi(Context http) {
+    return Fields.imsi(http.pathParam("imsi"));
+  }
+
+  private static SubscriberWrite body(Context http) {
+    return Json.parse(http.bodyAsBytes(), SubscriberWrite.class);
+  }
+}

@@ -1,0 +1,131 @@
+package io.kestrel.admin.watch;
+
+import io.kestrel.api.ClusterStatus;
+import io.kestrel.api.ClusterStatus.Alarm;
+import io.kestrel.api.ClusterStatus.Site;
+import io.kestrel.api.ClusterStatus.SiteLink;
+import io.kestrel.api.ClusterStatus.State;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** What an operator should look at. The runbook has an entry for each kind. */
+final class Alarms {
+  enum Kind {
+    SITE_UNREACHABLE,
+    SHARD_UNREACHABLE,
+    LINK_DOWN,
+    NO_OWNER,
+    RECOVERING,
+    RECOVERY_BLOCKED,
+    REPLICATION_LAG,
+    NOTICE_BACKLOG,
+    EPOCHS_LOW,
+    SITE_DRAINED
+  }
+
+  private static final long MAX_LAG_ENTRIES = 500_000;
+  private static final long MAX_NOTICES_OWED = 200_000;
+
+  /** A lane keeps its last epochs for restarts. */
+  private static final long RESERVED_EPOCHS = 3;
+
+  private final List<Alarm> raised = new ArrayList<>();
+
+  private Alarms() {}
+
+  static List<Alarm> of(
+      Survey survey, List<Site> sites, List<SiteLink> links, List<Integer> owners) {
+    var alarms = new Alarms();
+    int unowned = Collections.frequency(owners, -1);
+    alarms.raiseIf(
+        unowned > 0,
+        Kind.NO_OWNER,
+        "",
+        unowned + " partitions have no owner within reach, so they refuse changes");
+    Set<String> silent = new HashSet<>();
+    for (int site = 0; site < sites.size(); site++) {
+      if (sites.get(site).state() == State.UNREACHABLE) {
+        silent.add(sites.get(site).name());
+        alarms.raiseIf(
+            true, Kind.SITE_UNREACHABLE, sites.get(site).name(), "none of its nodes answers");
+      } else {
+        alarms.checkSite(sites.get(site), survey.replicas(site), sites);
+      }
+    }
+    for (SiteLink link : links) {
+      alarms.raiseIf(
+          !link.up() && !silent.contains(link.from()) && !silent.contains(link.to()),
+          Kind.LINK_DOWN,
+          link.from(),
+          "its link with site " + link.to() + " is down");
+    }
+    return alarms.raised;
+  }
+
+  private void checkSite(Site site, List<ReplicaStatus> replicas, List<Site> sites) {
+    String name = site.name();
+    List<Integer> nodes =
+        site.shards().stream()
+            .filter(shard -> !shard.reachable())
+            .map(ClusterStatus.Shard::node)
+            .distinct()
+            .toList();
+    raiseIf(!nodes.isEmpty(), Kind.SHARD_UNREACHABLE, name, "no answer from nodes " + nodes);
+    raiseIf(
+        site.recovering() > 0,
+        Kind.RECOVERING,
+        name,
+        site.recovering() + " partitions are catching up");
+    int awaited =
+        replicas.stream().mapToInt(ReplicaStatus::awaitedSites).reduce(0, (a, b) -> a | b);
+    for (int other = 0; other < sites.size(); other++) {
+      String lost = sites.get(other).name();
+      raiseIf(
+          (awaited >> other & 1) != 0 && sites.get(other).state() == State.UNREACHABLE,
+          Kind.RECOVERY_BLOCKED,
+          name,
+          "recovery waits for site "
+              + lost
+              + ": bring it back or, if it is lost for good, run `hss site waive "
+              + lost
+              + "`");
+    }
+    raiseIf(
+        site.lagEntries() > MAX_LAG_ENTRIES,
+        Kind.REPLICATION_LAG,
+        name,
+        site.lagEntries() + " log entries behind");
+    raiseIf(
+        site.noticesOwed() > MAX_NOTICES_OWED,
+        Kind.NOTICE_BACKLOG,
+        name,
+        site.noticesOwed() + " notices are owed to peers");
+    long low =
+        replicas.stream()
+            .filter(replica ->
+                replica.readiness() == Readiness.ISOLATED
+                    && replica.ceiling() - replica.epoch() <= RESERVED_EPOCHS)
+            .count();
+    raiseIf(
+        low > 0,
+        Kind.EPOCHS_LOW,
+        name,
+        low + " cut-off partitions can restart at most " + RESERVED_EPOCHS + " more times");
+    raiseIf(
+        site.drained(),
+        Kind.SITE_DRAINED,
+        name,
+        "it owns nothing until `hss site undrain " + name + "`");
+  }
+
+  private void raiseIf(boolean condition, Kind kind, String site, String detail) {
+    if (condition) {
+      raised.add(new Alarm(kind.name(), site, detail));
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.kestrel.admin.provision;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.api.BulkResult;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Subscriber;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class BulkLoadTest {
+  /** Applies writes in a random order on another thread, and is often busy. */
+  private static final class Nodes {
+    final Map<Long, Long> numbers = new HashMap<>();
+    final List<Runnable> pending = new ArrayList<>();
+    final Random random = new Random(7);
+    int mostPending;
+
+    void write(Subscriber subscriber, Consumer<Answer> done) {
+      pending.add(
+          () -> done.accept(random.nextInt(50) == 0 ? Refusal.BUSY.answer() : apply(subscriber)));
+      mostPending = Math.max(mostPending, pending.size());
+    }
+
+    Answer apply(Subscriber subscriber) {
+      if (numbers.containsValue(subscriber.msisdn())
+          && !Objects.equals(numbers.get(subscriber.imsi()), subscriber.msisdn())) {
+        return new Answer.Claim(1, 1);
+      }
+      return new Answer.Stored(1, numbers.put(subscriber.imsi(), subscriber.msisdn()) == null);
+    }
+
+    void answerAll() {
+      Collections.shuffle(pending, random);
+      pending.forEach(Runnable::run);
+      pending.clear();
+    }
+
+    BulkLoad load(int windowRows) {
+      return new BulkLoad(
+          batch -> {
+            batch.run();
+            answerAll();
+          },
+          this::write,
+          windowRows,
+          Duration.ofSeconds(30));
+    }
+  }
+
+  private static Subscriber row(long imsi, long msisdn) {
+    return new Subscriber(imsi, msisdn, new byte[32], 0, 0, "default", false, List.of());
+  }
+
+  @Test
+  void rowsForOneImsiKeepTheirOrder() {
+    var nodes = new Nodes();
+    BulkLoad load = nodes.load(100);
+    for (int line = 1; line <= 600; line++) {
+      load.add(line, row(1 + (line - 1) / 3, 1000 + line));
+    }
+    assertThat(load.finish()).isEqualTo(new BulkResult(200, 400, 0, List.of()));
+    nodes.numbers.forEach((imsi, number) -> assertThat(number).isEqualTo(1000 + 3 * imsi));
+    assertThat(nodes.mostPending).isBetween(10, 100);
+  }
+
+  @Test
+  void theFirstRowToNameANumberGetsIt() {
+    BulkLoad load = new Nodes().load(1000);
+    for (int line = 1; line <= 200; line++) {
+      load.add(line, row(line, 1000 + (line + 1) / 2));
+    }
+    load.reject(201, "unreadable");
+    BulkResult result = load.finish();
+    assertThat(result.errors())
+        .hasSize(101)
+        .allMatch(error -> error.line() % 2 == 0 || error.line() == 201);
+  }
+
+  @Test
+  void aNumberThatAnEarlierRowGivesUpCanBeTaken() {
+    var nodes = new Nodes();
+    LongStream.rangeClosed(1, 30).forEach(imsi -> nodes.numbers.put(imsi, 1000 + imsi));
+    BulkLoad load = nodes.load(1000);
+    for (int imsi = 1; imsi <= 30; imsi++) {
+      load.add(imsi, row(imsi, 999 + imsi));
+    }
+    assertThat(load.finish()).isEqualTo(new BulkResult(0, 30, 0, List.of()));
+  }
+
+  @Test
+  void givesUpOnAClusterThatStaysBusy() {
+    var load =
+        new BulkLoad(
+            Runnable::run,
+            (_, done) -> done.accept(Refusal.FATE_UNKNOWN.answer()),
+            10,
+            Duration.ofMillis(50));
+    load.add(17, row(1, 2));
+    assertThatThrownBy(load::finish).hasMessageContaining("at line 17");
+  }
+
+  @Test
+  void linesKeepTheirNumbersPastBlankAndOverlongOnes() throws IOException {
+    List<String> seen = new ArrayList<>();
+    Lines.read(
+        new ByteArrayInputStream(("a\n\r\n" + "x".repeat(200_000) + "\nb").getBytes(UTF_8)),
+        new Lines.Listener() {
+          @Override
+          public void onLine(long number, byte[] bytes, int offset, int length) {
+            seen.add(number + new String(bytes, offset, length, UTF_8));
+          }
+
+          @Override
+          public void onTooLong(long number) {
+            seen.add(number + " too long");
+          }
+        });
+    assertThat(seen).containsExactly("1a", "3 too long", "4b");
+  }
+}

@@ -1,0 +1,168 @@
+package io.kestrel.api;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.protocol.Digits;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** A blocking, thread-safe client of one agent's admin API. Failures throw {@link ApiException}. */
+public final class AdminClient implements AutoCloseable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+  private static final int CHUNK_BYTES = 64 * 1024;
+
+  private final URI base;
+  private final String token;
+  private final HttpClient http;
+
+  public AdminClient(URI base, String token) {
+    this(base, token, Optional.empty());
+  }
+
+  public AdminClient(URI base, String token, Optional<SSLContext> tls) {
+    this.base = base;
+    this.token = token;
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT);
+    tls.ifPresent(builder::sslContext);
+    http = builder.build();
+  }
+
+  /** Whether the agent answers, and every partition is served at its site. */
+  public boolean isReady() {
+    try {
+      call("GET", "/readyz", null, JsonNode.class);
+      return true;
+    } catch (ApiException e) {
+      return false;
+    }
+  }
+
+  public ClusterStatus status() {
+    return call("GET", "/v1/status", null, ClusterStatus.class);
+  }
+
+  public SubscriberView get(String imsi) {
+    return call("GET", subscriberPath(imsi), null, SubscriberView.class);
+  }
+
+  public Written put(String imsi, SubscriberWrite subscriber) {
+    return call("PUT", subscriberPath(imsi), subscriber, Written.class);
+  }
+
+  public Written patch(String imsi, SubscriberWrite changes) {
+    return call("PATCH", subscriberPath(imsi), changes, Written.class);
+  }
+
+  public void delete(String imsi) {
+    call("DELETE", subscriberPath(imsi), null, JsonNode.class);
+  }
+
+  /** Streams the rows, in constant memory. The iterator is called on another thread. */
+  public BulkResult bulk(Iterator<SubscriberWrite> rows) {
+    Iterator<byte[]> chunks =
+        new Iterator<>() {
+          @Override
+          public boolean hasNext() {
+            return rows.hasNext();
+          }
+
+          @Override
+          public byte[] next() {
+            var chunk = new ByteArrayOutputStream(2 * CHUNK_BYTES);
+            do {
+              chunk.writeBytes(Json.bytes(rows.next()));
+              chunk.write('\n');
+            } while (chunk.size() < CHUNK_BYTES && rows.hasNext());
+            return chunk.toByteArray();
+          }
+        };
+    return read(
+        open(request("POST", "/v1/subscribers:bulk", BodyPublishers.ofByteArrays(() -> chunks))),
+        BulkResult.class);
+  }
+
+  /** Any call whose body, if it has one, and answer are JSON. Headers come as name, value. */
+  public <T> T call(
+      String method, String path, @Nullable Object body, Class<T> answer, String... headers) {
+    HttpRequest.Builder request = request(method, path, jsonOrNothing(body)).timeout(CALL_TIMEOUT);
+    return read(open(headers.length == 0 ? request : request.headers(headers)), answer);
+  }
+
+  /** Any call whose answer is a stream, which the caller closes. */
+  public InputStream download(String method, String path, @Nullable Object body) {
+    return open(request(method, path, jsonOrNothing(body)));
+  }
+
+  public static String subscriberPath(String imsi) {
+    return "/v1/subscribers/" + Digits.unpack(Fields.imsi(imsi));
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+
+  private static BodyPublisher jsonOrNothing(@Nullable Object body) {
+    return body == null ? BodyPublishers.noBody() : BodyPublishers.ofByteArray(Json.bytes(body));
+  }
+
+  private HttpRequest.Builder request(String method, String path, BodyPublisher body) {
+    return HttpRequest.newBuilder(base.resolve(path))
+        .header("Authorization", "Bearer " + token)
+        .method(method, body);
+  }
+
+  private InputStream open(HttpRequest.Builder request) {
+    try {
+      HttpResponse<InputStream> response =
+          http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+      if (response.statusCode() / 100 == 2) {
+        return response.body();
+      }
+      throw new ApiException(
+          response.statusCode(), read(response.body(), ApiException.Body.class).error());
+    } catch (IOException e) {
+      throw unreachable(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw unreachable(e);
+    }
+  }
+
+  private <T> T read(InputStream body, Class<T> type) {
+    try (body) {
+      // A newer server may send more fields.
+      return Json.MAPPER
+          .readerFor(type)
+          .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .readValue(body);
+    } catch (JsonProcessingException e) {
+      throw new ApiException(
+          ApiException.UNAVAILABLE, base + " does not answer as an admin API does");
+    } catch (IOException e) {
+      throw unreachable(e);
+    }
+  }
+
+  private ApiException unreachable(Exception cause) {
+    return new ApiException(
+        ApiException.UNAVAILABLE, "no answer from the admin API at " + base + " (" + cause + ")");
+  }
+}

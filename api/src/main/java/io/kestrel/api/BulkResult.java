@@ -1,0 +1,14 @@
+package io.kestrel.api;
+
+import java.util.List;
+
+/**
+ * What became of a bulk load's rows.
+ *
+ * @param errors the first {@link #MAX_ERRORS}, in the order of the lines
+ */
+public record BulkResult(long created, long updated, long failed, List<LineError> errors) {
+  public static final int MAX_ERRORS = 10_000;
+
+  public record LineError(long line, String error) {}
+}

@@ -1,0 +1,52 @@
+package io.kestrel.api;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The cluster as one agent sees it.
+ *
+ * @param seenFrom the agent's site
+ * @param owners each partition's owner, as an index into the sites, or -1
+ */
+public record ClusterStatus(
+    String seenFrom,
+    long subscribers,
+    List<Site> sites,
+    List<SiteLink> links,
+    List<Integer> owners,
+    List<Alarm> alarms) {
+
+  public enum State {
+    SERVING,
+    DEGRADED,
+    RECOVERING,
+    ISOLATED,
+    UNREACHABLE
+  }
+
+  /**
+   * One site. Its counts are of partitions, where they name nothing else.
+   *
+   * @param noticesOwed in the partitions that it owns
+   */
+  public record Site(
+      String name,
+      State state,
+      boolean drained,
+      int owned,
+      int serving,
+      int recovering,
+      long subscribers,
+      long lagEntries,
+      long noticesOwed,
+      List<Shard> shards) {}
+
+  public record Shard(
+      int node, int shard, boolean reachable, int replicas, Map<String, Long> counters) {}
+
+  public record SiteLink(String from, String to, boolean up) {}
+
+  /** Its name is a heading of the runbook. */
+  public record Alarm(String name, String site, String detail) {}
+}

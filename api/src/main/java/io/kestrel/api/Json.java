@@ -1,0 +1,83 @@
+package io.kestrel.api;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.type.LogicalType;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** JSON as the API speaks it. Nothing is coerced: a number is no IMSI, and a string no SQN. */
+public final class Json {
+  public static final ObjectMapper MAPPER =
+      JsonMapper.builder()
+          .defaultPropertyInclusion(
+              JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+          .withCoercionConfig(
+              LogicalType.Textual,
+              text ->
+                  text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
+          .build();
+
+  /** Too short to be a key. */
+  private static final Pattern FIELD_NAME = Pattern.compile("\\w{1,28}");
+
+  private Json() {}
+
+  /** Reads a user's JSON. Jackson's own messages quote the input, which may hold a key. */
+  public static <T> T parse(byte[] bytes, int offset, int length, Class<T> type) {
+    try {
+      T value = MAPPER.readValue(bytes, offset, length, type);
+      if (value == null) {
+        throw ApiException.invalid("expected a JSON object");
+      }
+      return value;
+    } catch (UnrecognizedPropertyException e) {
+      throw ApiException.invalid("unknown field " + path(e));
+    } catch (JsonMappingException e) {
+      throw ApiException.invalid(
+          e.getPath().isEmpty()
+              ? "expected one JSON object"
+              : "wrong JSON type or syntax in " + path(e));
+    } catch (IOException e) {
+      throw ApiException.invalid("not valid JSON");
+    }
+  }
+
+  public static <T> T parse(byte[] bytes, Class<T> type) {
+    return parse(bytes, 0, bytes.length, type);
+  }
+
+  public static byte[] bytes(Object value) {
+    try {
+      return MAPPER.writeValueAsBytes(value);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static String path(JsonMappingException e) {
+    return e.getPath().stream()
+        .map(step -> requireNonNullElse(step.getFieldName(), Integer.toString(step.getIndex())))
+        .map(name -> FIELD_NAME.matcher(name).matches() ? name : "?")
+        .collect(Collectors.joining("."));
+  }
+}

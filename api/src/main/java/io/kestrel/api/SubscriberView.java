@@ -1,0 +1,66 @@
+package io.kestrel.api;
+
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A subscriber as the API shows it. It has no field that could hold a key.
+ *
+ * @param sqn an SQN that no site has passed
+ */
+public record SubscriberView(
+    String imsi,
+    @Nullable String msisdn,
+    String amf,
+    long sqn,
+    String profile,
+    boolean barred,
+    Map<String, String> staticAddresses,
+    int version,
+    State state) {
+
+  /**
+   * What the network has done, as one site knows it.
+   *
+   * @param nextSeq the upper 43 bits of the next SQN that this site would issue
+   * @param noticesOwed the peers that are owed a CLR, IDR or ALR
+   */
+  public record State(
+      @Nullable String mme,
+      boolean registeredForSms,
+      boolean purged,
+      long nextSeq,
+      List<String> noticesOwed,
+      List<String> waitingCentres) {}
+
+  public static SubscriberView of(SubscriberState state) {
+    Subscriber subscriber = state.subscriber();
+    ServingNode mme = state.servingNode().isEmpty() ? null : state.servingNode().getFirst();
+    Map<String, String> addresses = new TreeMap<>();
+    subscriber.staticAddresses().forEach(each -> addresses.put(each.apn(), each.address()));
+    return new SubscriberView(
+        Digits.unpack(subscriber.imsi()),
+        subscriber.msisdn() == Digits.NONE ? null : Digits.unpack(subscriber.msisdn()),
+        HexFormat.of().toHexDigits((short) subscriber.amf()),
+        Fields.sqnOf(subscriber.seq()),
+        subscriber.profile(),
+        subscriber.barred(),
+        addresses,
+        state.version(),
+        new State(
+            mme == null ? null : mme.host().name(),
+            mme != null && mme.smsNumber() != Digits.NONE,
+            state.purged(),
+            state.nextSeq(),
+            state.noticesOwed().stream().map(Host::name).toList(),
+            state.waitingCentres().stream().map(centre -> centre.host().name()).toList()));
+  }
+}

@@ -1,0 +1,128 @@
+package io.kestrel.api;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import io.kestrel.aka.Milenage;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.StaticAddress;
+import io.kestrel.protocol.Subscriber;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of a PUT or PATCH, or a line of a bulk load. The read-only fields of a {@link
+ * SubscriberView} are ignored, so that one can be edited and sent back.
+ *
+ * @param msisdn empty for no number
+ * @param sqn the highest SQN used so far; the stored one never falls
+ * @param staticAddresses an IP address for each APN name
+ * @param line in a bulk load, the number to report in place of the line's own
+ */
+@JsonIgnoreProperties({"version", "state"})
+public record SubscriberWrite(
+    @Nullable String imsi,
+    @Nullable String msisdn,
+    @Nullable String k,
+    @Nullable String op,
+    @Nullable String opc,
+    @Nullable String amf,
+    @Nullable Long sqn,
+    @Nullable String profile,
+    @Nullable Boolean barred,
+    @Nullable Map<String, String> staticAddresses,
+    @Nullable Long line) {
+  private static final int DEFAULT_AMF = 0x8000;
+  private static final int MAX_STATIC_ADDRESSES = 16;
+
+  /** A subscriber on the default profile. */
+  public static SubscriberWrite of(
+      String imsi, String msisdn, String k, String opc, String amf, long sqn) {
+    return new SubscriberWrite(imsi, msisdn, k, null, opc, amf, sqn, null, null, null, null);
+  }
+
+  /** Checks the fields, and gives the default to each that is absent. */
+  public Subscriber toSubscriber(long packedImsi) {
+    return over(
+        new Subscriber(
+            packedImsi,
+            Digits.NONE,
+            new byte[0],
+            DEFAULT_AMF,
+            0,
+            Profile.DEFAULT.name(),
+            false,
+            List.of()));
+  }
+
+  /** Checks the fields, and keeps the stored value of each that is absent. */
+  public Subscriber over(Subscriber stored) {
+    if (imsi != null && Fields.imsi(imsi) != stored.imsi()) {
+      throw ApiException.invalid("imsi differs from the one in the path");
+    }
+    return new Subscriber(
+        stored.imsi(),
+        msisdn == null ? stored.msisdn() : msisdn.isEmpty() ? Digits.NONE : Fields.msisdn(msisdn),
+        keys(),
+        amf == null ? stored.amf() : Fields.amf(amf),
+        sqn == null ? 0 : Fields.seqOf(sqn),
+        profile == null ? stored.profile() : Fields.name("profile", profile),
+        barred == null ? stored.barred() : barred,
+        staticAddresses == null ? stored.staticAddresses() : addresses(staticAddresses));
+  }
+
+  /** Keeps the keys out of logs. */
+  @Override
+  public String toString() {
+    return "SubscriberWrite";
+  }
+
+  private byte[] keys() {
+    if (k == null) {
+      if (op != null || opc != null) {
+        throw ApiException.invalid("op or opc needs k beside it");
+      }
+      return new byte[0];
+    }
+    byte[] key = Fields.key("k", k);
+    byte[] derived = op == null ? null : new Milenage().opc(key, Fields.key("op", op));
+    byte[] given = opc == null ? derived : Fields.key("opc", opc);
+    if (given == null) {
+      throw ApiException.invalid("k needs op or opc beside it");
+    }
+    if (derived != null && !Arrays.equals(derived, given)) {
+      throw ApiException.invalid("op and opc disagree");
+    }
+    return ByteBuffer.allocate(Subscriber.KEYS_BYTES).put(key).put(given).array();
+  }
+
+  private static List<StaticAddress> addresses(Map<String, String> byApn) {
+    Fields.inRange("the number of staticAddresses", byApn.size(), 0, MAX_STATIC_ADDRESSES);
+    List<StaticAddress> addresses = new ArrayList<>();
+    new TreeMap<>(byApn)
+        .forEach((apn, address) ->
+            addresses.add(new StaticAddress(Fields.name("an APN", apn), literal(address))));
+    return addresses;
+  }
+
+  private static String literal(@Nullable String address) {
+    try {
+      InetAddress parsed = InetAddress.ofLiteral(requireNonNullElse(address, ""));
+      // The JDK also reads "10.1" as an IPv4 address, which here is a slip.
+      if (parsed.getAddress().length > Integer.BYTES || parsed.getHostAddress().equals(address)) {
+        return requireNonNull(address);
+      }
+    } catch (IllegalArgumentException _) {
+      // Reported below, without the value.
+    }
+    throw ApiException.invalid("a static address must be an IPv4 or IPv6 address");
+  }
+}
