@@ -1,0 +1,85 @@
+package io.kestrel.storage;
+
+import io.kestrel.wire.Decoder;
+import io.kestrel.wire.Encoder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
+
+/**
+ * The start of every file. The size, the version and the checksum keep their place in all versions.
+ *
+ * <pre>
+ * magic 4 | version 4 | keyId 8 | id 8 | salt 8 | subject 8 | position 8 | previousId 8 |
+ * previousLast 8 | CRC-32C 4
+ * </pre>
+ *
+ * @param keyId the master key
+ * @param id random, and with {@code salt} makes the file's key unique
+ * @param subject a segment's sequence number or a snapshot's partition, as in the file's name
+ * @param position the batch that a segment's numbers follow, or the last that a snapshot covers
+ * @param previousId the id of the segment before this one
+ * @param previousLast the last batch that counts in that segment
+ */
+record Header(
+    long keyId,
+    long id,
+    long salt,
+    long subject,
+    long position,
+    long previousId,
+    long previousLast) {
+  static final int BYTES = 68;
+  private static final int MAGIC = 0x5353484b; // "KHSS"
+  private static final int VERSION = 1;
+
+  static Header fresh(Keyring keys, RandomGenerator random, long subject, long position) {
+    return new Header(
+        keys.currentId(), random.nextLong(), random.nextLong(), subject, position, 0, 0);
+  }
+
+  Header after(long segmentId, long lastBatch) {
+    return new Header(keyId, id, salt, subject, position, segmentId, lastBatch);
+  }
+
+  static Header read(Folder folder, String name) throws IOException {
+    byte[] bytes;
+    try (InputStream file = folder.read(name)) {
+      bytes = file.readNBytes(BYTES);
+    }
+    Decoder in = new Decoder(bytes);
+    if (bytes.length < BYTES
+        || new Decoder(bytes, BYTES - Integer.BYTES, Integer.BYTES).getInt() != checksum(bytes)
+        || in.getInt() != MAGIC) {
+      throw new DamagedException(name + " has a damaged header");
+    }
+    int version = in.getInt();
+    if (version != VERSION) {
+      throw new UnreadableException(
+          "%s has format version %d, but this release reads version %d: run a newer release"
+              .formatted(name, version, VERSION));
+    }
+    return new Header(
+        in.getLong(),
+        in.getLong(),
+        in.getLong(),
+        in.getLong(),
+        in.getLong(),
+        in.getLong(),
+        in.getLong());
+  }
+
+  byte[] toBytes() {
+    Encoder out = new Encoder(BYTES).putInt(MAGIC).putInt(VERSION);
+    out.putLong(keyId).putLong(id).putLong(salt).putLong(subject).putLong(position);
+    out.putLong(previousId).putLong(previousLast);
+    return out.putInt(checksum(out.array())).toBytes();
+  }
+
+  private static int checksum(byte[] header) {
+    CRC32C crc = new CRC32C();
+    crc.update(header, 0, BYTES - Integer.BYTES);
+    return (int) crc.getValue();
+  }
+}
