@@ -1,0 +1,42 @@
+# The log, the witness and the tables
+
+Figures are from short runs on a shared 32-core virtual machine with ext4, while other builds ran.
+
+## What the witness must know
+
+The first idea was an id and a count of batches. That misses three single-file faults, each of which
+loses acknowledged data: a deleted snapshot; an older snapshot put back that the log still covers,
+though the newer one came from a peer and not from this log; and a missing first segment, for a
+partition that has no snapshot yet. So the witness also holds the truncation point and a digest of
+the set of snapshots. A rename and a store to memory cannot be atomic together, so it holds two
+digests, and accepts either while a change is under way.
+
+## Cutting a torn tail
+
+Truncating the file and appending to it would reuse AES-GCM nonces on the torn frames. Each start
+therefore begins a new segment, whose header says where the previous one ends. Nothing is ever
+rewritten.
+
+## Sync time
+
+2 KiB appends with `fdatasync`, 3,000 a run, alternately, in microseconds:
+
+| | p50 | p99 | p99.9 |
+|---|---|---|---|
+| plain append | 170, 169, 164 | 272, 246, 235 | 411, 386, 328 |
+| 256 KiB of zeros written ahead | 87, 87, 87 | 186, 221, 198 | 474, 539, 519 |
+
+Writing ahead halves the median and slightly worsens the one sync in 128 that extends the file. It is
+used for the log, except after batches of 64 KiB or more, where it would only double the bytes.
+
+## Frames
+
+With 8 KiB frames, a cold JVM read 984 MiB of cached snapshots at 1,184 and 788 MB/s on one thread,
+and wrote them at 614 MB/s with a sync every 512 KiB. Other frame sizes were not measured.
+
+## Tables
+
+`Arena` memory counts against `MaxDirectMemorySize` and is zeroed at once, which costs the simulator
+dearly. Chunks come from `aligned_alloc` instead, and rows are zeroed as they are added. With 10
+million rows of 112 bytes in 64 tables, the index takes 6.7 bytes a row, an insertion 335 ns with
+its share of rehashing and page faults, and a random look-up with an update 161 ns.
