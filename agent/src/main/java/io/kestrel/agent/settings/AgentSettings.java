@@ -1,0 +1,80 @@
+package io.kestrel.agent.settings;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything about Diameter that an agent can be told. All but the names can change while it runs.
+ *
+ * @param hssHost the Origin-Host of all S6a and S6c messages, the same at every site
+ * @param peerHost this agent's name in CER, DWR and DPR. It may be hssHost, unless a peer connects
+ *     to several agents and allows only one connection for a name
+ * @param otherRealms further values of Destination-Realm that are served here
+ * @param homePlmns networks, as MCC and MNC digits, that are home besides the IMSI's own
+ * @param peers the allow list; the first rule that matches counts
+ * @param dial the connections that we open; each peer must also be on the allow list
+ * @param routes the first that matches counts
+ */
+public record AgentSettings(
+    String hssHost,
+    String peerHost,
+    String realm,
+    List<String> otherRealms,
+    List<String> homePlmns,
+    List<PeerRule> peers,
+    List<DialledPeer> dial,
+    List<Route> routes,
+    Limits limits) {
+
+  public AgentSettings {
+    Checks.requireName(hssHost);
+    Checks.requireName(peerHost);
+    Checks.requireName(realm);
+    otherRealms.forEach(Checks::requireName);
+    for (String plmn : homePlmns) {
+      Checks.require(
+          plmn.matches("[0-9]{5,6}"), "give a PLMN as 5 or 6 digits, not '" + plmn + "'");
+    }
+    for (DialledPeer peer : dial) {
+      PeerRule rule = ruleFor(peers, peer.host());
+      Checks.require(rule != null, "add the dialled peer " + peer.host() + " to the allow list");
+    }
+    for (Route route : routes) {
+      Checks.require(
+          !realm.equalsIgnoreCase(route.realm()), "route our own realm by IMSI range only");
+      for (String host : route.via()) {
+        PeerRule rule = ruleFor(peers, host);
+        Checks.require(
+            rule != null && rule.has(Role.HSS),
+            "a route leads to " + host + ", so give that peer the role hss");
+      }
+    }
+  }
+
+  /** One name, an allow list, and defaults for the rest. */
+  public static AgentSettings of(String hssHost, String realm, List<PeerRule> peers) {
+    return new AgentSettings(
+        hssHost, hssHost, realm, List.of(), List.of(), peers, List.of(), List.of(), Limits.DEFAULT);
+  }
+
+  public @Nullable PeerRule ruleFor(String host) {
+    return ruleFor(peers, host);
+  }
+
+  public boolean isOurHost(String host) {
+    return hssHost.equalsIgnoreCase(host) || peerHost.equalsIgnoreCase(host);
+  }
+
+  public boolean servesRealm(String name) {
+    return realm.equalsIgnoreCase(name) || otherRealms.stream().anyMatch(name::equalsIgnoreCase);
+  }
+
+  private static @Nullable PeerRule ruleFor(List<PeerRule> rules, String host) {
+    for (PeerRule rule : rules) {
+      if (rule.matches(host)) {
+        return rule;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,50 @@
+package io.kestrel.agent.settings;
+
+import java.util.Set;
+
+/**
+ * An entry of the allow list.
+ *
+ * @param host an Origin-Host, or "*." and a suffix; case does not count
+ * @param busyCode the result when nothing has happened and a retry is safe
+ * @param fateUnknownCode the result when the change may have taken effect
+ * @param requireTls whether plain connections are refused
+ * @param maxRequestsPerSecond for each host on each connection; 0 sets no limit
+ */
+public record PeerRule(
+    String host,
+    Set<Role> roles,
+    int busyCode,
+    int fateUnknownCode,
+    boolean requireTls,
+    int maxRequestsPerSecond) {
+  public static final int DEFAULT_BUSY_CODE = 3004;
+  public static final int DEFAULT_FATE_UNKNOWN_CODE = 3002;
+
+  public PeerRule {
+    Checks.requireName(host.startsWith("*.") ? host.substring(2) : host);
+    Checks.require(!roles.isEmpty(), "give the peer " + host + " at least one role");
+    for (int code : new int[] {busyCode, fateUnknownCode}) {
+      Checks.require(
+          code == 3002 || code == 3004 || code == 5012,
+          "use 3002, 3004 or 5012 as a refusal's code, not " + code);
+    }
+    Checks.require(maxRequestsPerSecond >= 0, "a rate limit cannot be negative");
+  }
+
+  public static PeerRule of(String host, Role... roles) {
+    return new PeerRule(
+        host, Set.of(roles), DEFAULT_BUSY_CODE, DEFAULT_FATE_UNKNOWN_CODE, false, 0);
+  }
+
+  public boolean has(Role role) {
+    return roles.contains(role);
+  }
+
+  boolean matches(String name) {
+    int suffix = host.length() - 1;
+    return host.startsWith("*")
+        ? name.regionMatches(true, name.length() - suffix, host, 1, suffix)
+        : host.equalsIgnoreCase(name);
+  }
+}

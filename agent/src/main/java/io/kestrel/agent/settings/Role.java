@@ -1,0 +1,13 @@
+package io.kestrel.agent.settings;
+
+/** What a peer may do. */
+public enum Role {
+  /** Send S6a requests, and so get vectors. */
+  MME,
+  /** Send S6c requests. */
+  SMS_CENTRE,
+  /** Carry other hosts' requests, of the kinds that its other roles allow. */
+  RELAY,
+  /** Take the requests that a route sends away, and send its own to our MMEs through us. */
+  HSS
+}

@@ -1,0 +1,39 @@
+package io.kestrel.agent.settings;
+
+import java.util.List;
+
+/**
+ * Sends requests to another HSS, by Destination-Realm or by IMSI. What is not used is empty.
+ *
+ * @param firstImsi with lastImsi, an inclusive range of leading digits, both of one length
+ * @param via the peers to use, by preference
+ */
+public record Route(String realm, String firstImsi, String lastImsi, List<String> via) {
+  public Route {
+    Checks.require(
+        realm.isEmpty() != (firstImsi + lastImsi).isEmpty(),
+        "give a route either a realm or an IMSI range");
+    if (realm.isEmpty()) {
+      Checks.require(
+          firstImsi.matches("[0-9]{1,15}")
+              && lastImsi.matches("[0-9]{" + firstImsi.length() + "}")
+              && firstImsi.compareTo(lastImsi) <= 0,
+          "an IMSI range is two prefixes of one length, the lower one first");
+    } else {
+      Checks.requireName(realm);
+    }
+    Checks.require(!via.isEmpty(), "give a route at least one peer");
+  }
+
+  /** The IMSI is empty if the request has none. */
+  public boolean matches(String destinationRealm, String imsi) {
+    if (!realm.isEmpty()) {
+      return realm.equalsIgnoreCase(destinationRealm);
+    }
+    if (imsi.length() < firstImsi.length()) {
+      return false;
+    }
+    String prefix = imsi.substring(0, firstImsi.length());
+    return firstImsi.compareTo(prefix) <= 0 && prefix.compareTo(lastImsi) <= 0;
+  }
+}
