@@ -1,0 +1,112 @@
+package io.kestrel.transport.link;
+
+import io.kestrel.wire.Endpoint;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one connection to one shard, dialling again whenever there is none. */
+// Each outcome is taken by a listener.
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Dialler {
+  private static final long REDIAL_NANOS = 150_000_000;
+
+  private final Links links;
+  private final Endpoint wanted;
+  private final InetSocketAddress address;
+  private @Nullable SocketLink link;
+  private boolean busy;
+  private boolean stopped;
+  private long dueNanos;
+
+  Dialler(Links links, Endpoint wanted, InetSocketAddress address) {
+    this.links = links;
+    this.wanted = wanted;
+    this.address = address;
+    this.dueNanos = links.reactor().nowNanos();
+  }
+
+  InetSocketAddress address() {
+    return address;
+  }
+
+  void dialIfDue() {
+    if (!busy && links.reactor().nowNanos() - dueNanos >= 0) {
+      busy = true;
+      // A name is looked up afresh for each dial, and off the reactor, since that can block.
+      Thread.startVirtualThread(() -> {
+        var resolved = new InetSocketAddress(address.getHostString(), address.getPort());
+        if (!links.reactor().eventLoop().isShuttingDown()) {
+          links.reactor().execute(() -> connect(resolved));
+        }
+      });
+    }
+  }
+
+  void stop() {
+    stopped = true;
+    if (link != null) {
+      link.close();
+    }
+  }
+
+  private void connect(InetSocketAddress resolved) {
+    if (resolved.isUnresolved()) {
+      onFailure("the host name is unknown");
+      return;
+    }
+    // A cut is silent: a new SYN soon beats the kernel's ever slower repeats.
+    long timeoutNanos = 2 * links.settings().roundTripNanos() + REDIAL_NANOS;
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(links.reactor().eventLoop())
+            .channel(EpollSocketChannel.class)
+            .option(
+                ChannelOption.CONNECT_TIMEOUT_MILLIS,
+                (int) TimeUnit.NANOSECONDS.toMillis(timeoutNanos))
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(resolved);
+    connecting.addListener(outcome -> {
+      if (outcome.isSuccess()) {
+        links.reactor().guard(() -> onConnected(connecting.channel()));
+      } else if (outcome.cause() instanceof ConnectTimeoutException) {
+        onFailure("no answer");
+      } else {
+        onFailure(Complaints.reason(outcome.cause()));
+      }
+    });
+  }
+
+  private void onConnected(Channel channel) {
+    if (stopped) {
+      channel.close();
+      return;
+    }
+    link = links.adopt(channel, wanted);
+    channel.closeFuture().addListener(_ -> rest());
+  }
+
+  private void onFailure(String reason) {
+    links.complain(
+        "Cannot reach "
+            + LinkTls.nameOf(wanted)
+            + " at "
+            + address.getHostString()
+            + ": "
+            + reason);
+    rest();
+  }
+
+  private void rest() {
+    link = null;
+    busy = false;
+    dueNanos = links.reactor().nowNanos() + REDIAL_NANOS;
+  }
+}

@@ -1,0 +1,73 @@
+package io.kestrel.transport.link;
+
+import io.kestrel.wire.Decoder;
+import io.kestrel.wire.Encodable;
+import io.kestrel.wire.Encoder;
+import io.kestrel.wire.Endpoint;
+import io.kestrel.wire.MalformedException;
+
+/**
+ * The first message each way. A link speaks the highest wire version in both ranges. This layout
+ * never changes, though later versions may append to it.
+ */
+record Hello(
+    int minVersion, int maxVersion, Endpoint from, Endpoint to, int partitions, long roundTripNanos)
+    implements Encodable {
+  static final int MIN_VERSION = 1;
+  static final int MAX_VERSION = 1;
+
+  static Hello of(Endpoint from, Endpoint to, LinkSettings settings) {
+    return new Hello(
+        MIN_VERSION, MAX_VERSION, from, to, settings.partitions(), settings.roundTripNanos());
+  }
+
+  static Hello decode(Decoder in) {
+    return new Hello(
+        in.getShort(),
+        in.getShort(),
+        Endpoint.decode(in),
+        Endpoint.decode(in),
+        in.getInt(),
+        in.getLong());
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.putShort(minVersion).putShort(maxVersion).put(from).put(to);
+    out.putInt(partitions).putLong(roundTripNanos);
+  }
+
+  /** Throws, with the reason, unless the peer's hello is a counterpart of ours. */
+  void requireMatch(Hello theirs) {
+    if (theirs.minVersion > maxVersion || theirs.maxVersion < minVersion) {
+      throw new MalformedException(
+          "it speaks wire versions %d to %d and we speak %d to %d; upgrade the older process"
+              .formatted(theirs.minVersion, theirs.maxVersion, minVersion, maxVersion));
+    }
+    if (!theirs.from.equals(to)) {
+      throw misdialled(to, theirs.from);
+    }
+    if (!theirs.to.equals(from)) {
+      throw misdialled(theirs.to, from);
+    }
+    if (theirs.partitions != partitions || theirs.roundTripNanos != roundTripNanos) {
+      throw new MalformedException(
+          "it has %s and we have %s; give both the same cluster file"
+              .formatted(theirs.terms(), terms()));
+    }
+  }
+
+  private String terms() {
+    return partitions + " partitions and a round trip of " + roundTripNanos / 1_000_000 + " ms";
+  }
+
+  private static MalformedException misdialled(Endpoint wanted, Endpoint reached) {
+    return new MalformedException(
+        "the address of %s shard %d leads to %s shard %d; check the cluster file"
+            .formatted(
+                LinkTls.nameOf(wanted),
+                wanted.thread(),
+                LinkTls.nameOf(reached),
+                reached.thread()));
+  }
+}

@@ -1,0 +1,13 @@
+package io.kestrel.transport.link;
+
+import java.util.function.Supplier;
+
+/**
+ * What all links of a process share.
+ *
+ * @param partitions both ends must agree on it, or they would hash subscribers differently
+ * @param roundTripNanos both ends must agree on it, since all deadlines derive from it
+ * @param tls asked at each connection, so that certificates can change while the process runs
+ */
+public record LinkSettings(
+    int partitions, long roundTripNanos, Supplier<LinkTls> tls, Complaints complaints) {}
