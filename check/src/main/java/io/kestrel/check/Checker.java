@@ -1,0 +1,120 @@
+package io.kestrel.check;
+
+import io.kestrel.check.Event.Sent;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Holds a history against every {@link Promise}, event by event. Its memory grows with the
+ * subscribers and the open calls, and not with the length of the history.
+ */
+public final class Checker implements Consumer<Event> {
+  private final Findings findings = new Findings();
+  private final Long2ObjectHashMap<Sent> open = new Long2ObjectHashMap<>();
+  private final SplitCheck splits;
+  private final Restarts restarts;
+  private final VectorCheck vectors;
+  private final RegistrationCheck registrations;
+  private final NumberCheck numbers;
+
+  public Checker(Conditions conditions) {
+    splits = new SplitCheck(conditions, findings);
+    restarts = new Restarts(conditions);
+    vectors = new VectorCheck(conditions.subscribers(), restarts, findings);
+    registrations = new RegistrationCheck(conditions, findings);
+    numbers = new NumberCheck(conditions, findings);
+  }
+
+  /**
+   * Takes the next event.
+   *
+   * @throws IllegalArgumentException if it ends a call that is not open, or begins one that is
+   */
+  @Override
+  public void accept(Event event) {
+    switch (event) {
+      case Sent sent -> onSent(sent);
+      case Event.Ended ended -> onEnded(close(ended.call()), ended);
+      case Event.Vectors answer -> {
+        Sent sent = close(answer.call());
+        vectors.onVectors(sent, answer);
+        splits.onVectors(sent, answer);
+        registrations.onAuthenticated(sent, answer.nanos());
+      }
+      case Event.Challenged challenge -> vectors.onChallenged(challenge);
+      case Event.SimMoved moved -> vectors.onSimMoved(moved.subscriber());
+      case Event.Cancelled cancel -> registrations.onCancelled(cancel);
+      case Event.Marked mark -> {
+        splits.onMarked(mark);
+        restarts.onMarked(mark);
+      }
+      case Event.Quiet quiet -> {
+        splits.judge(quiet.nanos());
+        registrations.onQuiet(quiet.nanos());
+      }
+    }
+  }
+
+  /** How many violations there are so far. It is cheap enough to ask after every event. */
+  public long violations() {
+    return findings.violations();
+  }
+
+  /** A verdict for each promise, in the order of {@link Promise}. */
+  public List<Verdict> verdicts() {
+    return findings.verdicts();
+  }
+
+  /**
+   * The subscribers whose MME is uncertain or that wait for a cancel, in ascending order. Query
+   * them once more before {@link Event.Quiet}, so that the last checks know who is registered.
+   */
+  public int[] unsettledSubscribers() {
+    return registrations.unsettled();
+  }
+
+  private void onSent(Sent sent) {
+    if (open.put(sent.call(), sent) != null) {
+      throw new IllegalArgumentException("call " + sent.call() + " is already open");
+    }
+    switch (sent.procedure()) {
+      case AUTHENTICATE, RESYNCHRONISE -> {
+        vectors.onSent(sent);
+        registrations.onSent(sent);
+      }
+      case REGISTER, PURGE, QUERY, CREATE, DELETE -> registrations.onSent(sent);
+      case GIVE_NUMBER, RELEASE_NUMBER, QUERY_NUMBER -> numbers.onSent(sent);
+    }
+  }
+
+  private void onEnded(Sent sent, Event.Ended ended) {
+    findings.checked(Promise.RIGHT_ANSWER);
+    if (ended.outcome() == Outcome.WRONG) {
+      findings.violated(
+          Promise.RIGHT_ANSWER,
+          ended.nanos(),
+          sent.subject(),
+          () -> sent.procedure() + " at site " + sent.site() + " got result " + ended.value());
+    }
+    switch (sent.procedure()) {
+      case AUTHENTICATE, RESYNCHRONISE -> {
+        vectors.onNoVectors(sent, ended.nanos());
+        if (!registrations.isReprovisioned(sent.subject())) {
+          splits.onNoVectors(sent);
+        }
+        registrations.onEnded(sent, ended);
+      }
+      case REGISTER, PURGE, QUERY, CREATE, DELETE -> registrations.onEnded(sent, ended);
+      case GIVE_NUMBER, RELEASE_NUMBER, QUERY_NUMBER -> numbers.onEnded(sent, ended);
+    }
+  }
+
+  private Sent close(long call) {
+    Sent sent = open.remove(call);
+    if (sent == null) {
+      throw new IllegalArgumentException("call " + call + " is not open");
+    }
+    return sent;
+  }
+}

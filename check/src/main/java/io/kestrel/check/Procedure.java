@@ -1,0 +1,25 @@
+package io.kestrel.check;
+
+/** What a call asks for. One provisioning request can be several calls, which end together. */
+public enum Procedure {
+  /** AIR. */
+  AUTHENTICATE,
+  /** AIR with an AUTS. */
+  RESYNCHRONISE,
+  /** ULR that also registers for SMS. */
+  REGISTER,
+  /** PUR. The MME stops believing that it serves the subscriber when it sends this. */
+  PURGE,
+  /** SRR for a known subscriber: by IMSI, or by an MSISDN that never moves. */
+  QUERY,
+  /** PUT of a subscriber. It is a success only if it created one; an update is REFUSED. */
+  CREATE,
+  /** DELETE. It is a success only if there was such a subscriber. */
+  DELETE,
+  /** A PUT that gives the party this MSISDN. */
+  GIVE_NUMBER,
+  /** A PUT or DELETE that leaves the party without this MSISDN, which it may have had. */
+  RELEASE_NUMBER,
+  /** SRR by an MSISDN that moves, to learn whose it is. */
+  QUERY_NUMBER
+}

@@ -1,0 +1,28 @@
+package io.kestrel.check;
+
+/** What the checker holds a history against. */
+public enum Promise {
+  UNIQUE_SQN("no SQN is issued twice, and each site keeps to its own INDs"),
+  RIGHT_ANSWER("every answer is well formed, with the right MAC, XRES and KASME"),
+  FRESH_VECTOR("every vector passes the SIM's freshness check"),
+  RESYNCHRONISATION("the vector that answers a resynchronisation passes"),
+  HELD_VECTOR("a held vector outlasts the fetches of 4 other MMEs"),
+  LATEST_REGISTRATION("a query returns the last acknowledged MME or a newer one"),
+  BUSY_HAS_NO_EFFECT("a change that is refused as busy never takes effect"),
+  NO_TAKE_BACK("a retry or straggler never takes a subscriber from a newer MME"),
+  REPLACED_IS_CANCELLED("every replaced MME gets Cancel-Location"),
+  REGISTERED_IS_NOT_CANCELLED("the registered MME is not left cancelled"),
+  PROVISIONING_KEPT("provisioned subscribers are known, and deleted ones are not"),
+  ONE_HOLDER("a number belongs to the one subscriber that was given it"),
+  AUTHENTICATES_IN_SPLIT("every site keeps authenticating in a split");
+
+  private final String statement;
+
+  Promise(String statement) {
+    this.statement = statement;
+  }
+
+  public String statement() {
+    return statement;
+  }
+}

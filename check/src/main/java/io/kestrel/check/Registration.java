@@ -1,0 +1,106 @@
+package io.kestrel.check;
+
+import org.agrona.collections.IntArrayList;
+
+/**
+ * Where one subscriber may be registered, and what its MMEs believe. Once settled, it packs into
+ * one word: the value, the last MME that failed, and flags.
+ */
+final class Registration {
+  private static final int VALUE_BIAS = 8;
+  private static final long BELIEVED = 1L << 32;
+  private static final long CANCELLED = 1L << 33;
+  private static final long FAILED_AS_BUSY = 1L << 34;
+  private static final long DOUBTED = 1L << 35;
+
+  final Register register;
+
+  /** The MMEs whose last news was a successful ULA. */
+  final IntArrayList believers = new IntArrayList();
+
+  /** The MMEs whose last ULR succeeded, and that have been cancelled since. */
+  final IntArrayList cancelled = new IntArrayList();
+
+  /** The believers whose last ULR failed, so that they may be left cancelled. */
+  private final IntArrayList doubters = new IntArrayList();
+
+  /** The last MME whose ULR may no longer take effect, or ABSENT. It only explains violations. */
+  int failedMme;
+
+  boolean failedAsBusy;
+
+  /** What the latest query found, and when it was sent. */
+  int lastSeen;
+
+  long lastSeenNanos = Write.LONG_AGO;
+
+  Registration(long word, long stragglerNanos) {
+    int value = ((int) word & 0xffff) - VALUE_BIAS;
+    register = new Register(value, stragglerNanos);
+    failedMme = ((int) word >>> 16) - 1;
+    failedAsBusy = (word & FAILED_AS_BUSY) != 0;
+    if ((word & BELIEVED) != 0) {
+      believers.addInt(value);
+    }
+    if ((word & CANCELLED) != 0) {
+      cancelled.addInt(value);
+    }
+    if ((word & DOUBTED) != 0) {
+      doubters.addInt(value);
+    }
+  }
+
+  /** The word of a subscriber that no MME has heard of. It is never 0. */
+  static long word(int value) {
+    return (long) value + VALUE_BIAS;
+  }
+
+  static boolean isCancelled(long word) {
+    return (word & CANCELLED) != 0;
+  }
+
+  static boolean isBelieved(long word) {
+    return (word & BELIEVED) != 0;
+  }
+
+  /** The word, or 0 while there is more to remember than a word holds. */
+  long pack() {
+    if (!register.isSettled()) {
+      return 0;
+    }
+    int value = register.writes().getFirst().value;
+    boolean believed = believers.containsInt(value);
+    if (believers.size() > (believed ? 1 : 0)) {
+      return 0;
+    }
+    return word(value)
+        | (long) (failedMme + 1) << 16
+        | (believed ? BELIEVED : 0)
+        | (cancelled.containsInt(value) ? CANCELLED : 0)
+        | (doubters.containsInt(value) ? DOUBTED : 0)
+        | (failedAsBusy ? FAILED_AS_BUSY : 0);
+  }
+
+  void onUpdateEnded(int mme, boolean success) {
+    boolean believes = success || believers.containsInt(mme);
+    forget(mme);
+    if (believes) {
+      believers.addInt(mme);
+    }
+    if (believes && !success) {
+      doubters.addInt(mme);
+    }
+  }
+
+  void onCancelled(int mme) {
+    if (believers.fastUnorderedRemoveInt(mme) && !doubters.fastUnorderedRemoveInt(mme)) {
+      cancelled.addInt(mme);
+    }
+  }
+
+  void forget(int mme) {
+    believers.fastUnorderedRemoveInt(mme);
+    cancelled.fastUnorderedRemoveInt(mme);
+    doubters.fastUnorderedRemoveInt(mme);
+  }
+}

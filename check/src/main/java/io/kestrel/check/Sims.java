@@ -1,0 +1,112 @@
+package io.kestrel.check;
+
+import static io.kestrel.aka.BigEndian.getLong;
+import static io.kestrel.aka.BigEndian.putLong;
+
+import io.kestrel.aka.Kasme;
+import io.kestrel.aka.Milenage;
+import io.kestrel.aka.Sqn;
+import io.kestrel.aka.Vector;
+import java.util.Arrays;
+
+/** The SIMs of a range of test subscribers (TS 33.102 clause 6.3.3 and Annex C.2). */
+public final class Sims {
+  /** The age limit L of a card that applies none. */
+  public static final long NO_AGE_LIMIT = Long.MAX_VALUE;
+
+  /** The age limit L that eSIM profiles have by default. */
+  public static final long ESIM_AGE_LIMIT = 1L << 28;
+
+  /** In place of an SQN: the vector's MAC, AMF, XRES or KASME is wrong. */
+  public static final long FORGED = -1;
+
+  private final TestSubscribers rule;
+  private final long ageLimit;
+  private final SlotTable acceptedSeqs;
+  private final Milenage milenage = new Milenage();
+  private final Kasme kasme = new Kasme();
+  private final byte[] keys = new byte[Kasme.BYTES];
+  private int keyedSubscriber = -1;
+
+  public Sims(Range subscribers, long seed, long ageLimit) {
+    this.rule = new TestSubscribers(seed);
+    this.ageLimit = ageLimit;
+    this.acceptedSeqs = new SlotTable(subscribers, 1);
+  }
+
+  /**
+   * Checks all the cryptography of an E-UTRAN {@link Vector} and changes no card.
+   *
+   * @return its SQN, or {@link #FORGED}
+   */
+  public long verify(int subscriber, int visitedPlmn, byte[] vector, int offset) {
+    long autn = getLong(vector, offset + Vector.AUTN);
+    int amf = (int) autn & 0xffff;
+    compute(subscriber, vector, offset);
+    long sqn = autn >>> 16 ^ milenage.ak();
+    milenage.recomputeMacs(sqn, amf);
+    milenage.ckThenIk(keys, 0);
+    kasme.derive(visitedPlmn, autn >>> 16, keys, 0);
+    boolean right =
+        (amf & Vector.SEPARATION_BIT) != 0
+            && milenage.macA() == getLong(vector, offset + Vector.MAC_A)
+            && milenage.res() == getLong(vector, offset + Vector.XRES)
+            && Arrays.equals(
+                keys, 0, keys.length, vector, offset + Vector.KEYS, offset + Vector.BYTES);
+    return right ? sqn : FORGED;
+  }
+
+  /** Presents a verified SQN to the card, which remembers it if it is fresh. */
+  public Freshness challenge(int subscriber, long sqn) {
+    long seq = Sqn.seq(sqn);
+    long highest = Sqn.seq(highestSqn(subscriber));
+    if (seq - highest > Sqn.DELTA) {
+      return Freshness.TOO_FAR_AHEAD;
+    }
+    if (highest - seq >= ageLimit) {
+      return Freshness.TOO_OLD;
+    }
+    if (seq <= acceptedSeqs.get(subscriber, Sqn.ind(sqn), 0)) {
+      return Freshness.OVERTAKEN;
+    }
+    acceptedSeqs.put(subscriber, Sqn.ind(sqn), 0, seq);
+    return Freshness.FRESH;
+  }
+
+  /** The Re-Synchronization-Info, RAND and then AUTS, with which the card refuses this vector. */
+  public byte[] resynchronisation(int subscriber, byte[] vector, int offset) {
+    long sqn = highestSqn(subscriber);
+    compute(subscriber, vector, offset);
+    milenage.recomputeMacs(sqn, Vector.RESYNCHRONISATION_AMF);
+    byte[] info = Arrays.copyOfRange(vector, offset, offset + Vector.RESYNCHRONISATION_BYTES);
+    putLong(info, Vector.AUTS, (sqn ^ milenage.resynchronisationAk()) << 16);
+    putLong(info, Vector.MAC_S, milenage.macS());
+    return info;
+  }
+
+  /** Moves every slot this far above the card's highest SEQ, as service by another HSS would. */
+  public void advance(int subscriber, long seqs) {
+    long seq = Sqn.seq(highestSqn(subscriber)) + seqs;
+    for (int ind = 0; ind < Sqn.IND_COUNT; ind++) {
+      acceptedSeqs.put(subscriber, ind, 0, seq);
+    }
+  }
+
+  /** SQN_MS. */
+  public long highestSqn(int subscriber) {
+    long highest = 0;
+    for (int used = acceptedSeqs.used(subscriber); used != 0; used &= used - 1) {
+      int ind = Integer.numberOfTrailingZeros(used);
+      highest = Math.max(highest, Sqn.of(acceptedSeqs.get(subscriber, ind, 0), ind));
+    }
+    return highest;
+  }
+
+  private void compute(int subscriber, byte[] rand, int offset) {
+    if (keyedSubscriber != subscriber) {
+      milenage.setKeys(rule.keys(subscriber));
+      keyedSubscriber = subscriber;
+    }
+    milenage.compute(rand, offset, 0, 0);
+  }
+}

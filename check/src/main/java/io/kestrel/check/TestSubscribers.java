@@ -1,0 +1,64 @@
+package io.kestrel.check;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/**
+ * The rule that gives each test subscriber its identities and keys. One thread uses an instance.
+ */
+public final class TestSubscribers {
+  public static final int AMF = 0x8000;
+
+  /** The octets of Visited-PLMN-Id for 001/01. */
+  public static final int PLMN = 0x00f110;
+
+  /** An MSISDN has room for this many subscribers. */
+  public static final int MAX_COUNT = 1_000_000_000;
+
+  private static final long FIRST_PACKED_IMSI = 1_00101_0000000000L;
+  private static final long FIRST_PACKED_MSISDN = 1_999_000000000L;
+
+  private final byte[] prefix;
+  private final MessageDigest sha256;
+
+  public TestSubscribers(long seed) {
+    prefix = (seed + ":").getBytes(US_ASCII);
+    try {
+      sha256 = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  /** K and then OPc: the SHA-256 of "seed:imsi". */
+  public byte[] keys(int subscriber) {
+    sha256.update(prefix);
+    return sha256.digest(imsi(subscriber).getBytes(US_ASCII));
+  }
+
+  public static String imsi(int subscriber) {
+    return Long.toString(packedImsi(subscriber)).substring(1);
+  }
+
+  public static String msisdn(int subscriber) {
+    return Long.toString(packedMsisdn(subscriber)).substring(1);
+  }
+
+  /** The IMSI's digits behind a leading 1. */
+  public static long packedImsi(int subscriber) {
+    return FIRST_PACKED_IMSI + subscriber;
+  }
+
+  /** The MSISDN's digits behind a leading 1. */
+  public static long packedMsisdn(int subscriber) {
+    return FIRST_PACKED_MSISDN + subscriber;
+  }
+
+  /** The subscriber with this IMSI, or -1 if the rule has none. */
+  public static int ofPackedImsi(long imsi) {
+    long subscriber = imsi - FIRST_PACKED_IMSI;
+    return subscriber >= 0 && subscriber < MAX_COUNT ? (int) subscriber : -1;
+  }
+}

@@ -1,0 +1,235 @@
+package io.kestrel.check;
+
+import io.kestrel.aka.Sqn;
+import io.kestrel.check.Event.Sent;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.function.Supplier;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Checks the vectors. It remembers only the highest SEQ of each subscriber and IND, and the vectors
+ * that arrived while another AIR was open. That finds every repeat, because a vector must be above
+ * all those of its IND that had arrived when it was asked for.
+ */
+final class VectorCheck {
+  private static final int OTHER_MMES = 4;
+
+  /** How long an AIR that was given up may still be served. */
+  private static final long LINGER_NANOS = 30_000_000_000L;
+
+  private static final int ISSUE = 0;
+  private static final int ASKED_NANOS = 1;
+
+  /** A vector that arrived, and the highest SEQ of its IND until then. */
+  private record Arrival(long nanos, long sqn, long previousSeq) {}
+
+  /** A subscriber's open AIRs, oldest first, and what has arrived since the oldest was sent. */
+  private static final class Overlap {
+    final ArrayDeque<Sent> open = new ArrayDeque<>(1);
+    final ArrayDeque<Arrival> arrivals = new ArrayDeque<>(0);
+  }
+
+  private final Range subscribers;
+  private final Restarts restarts;
+  private final Findings findings;
+  private final SlotTable issued;
+  private final UnseenFetches unseen;
+  private final BitSet moved = new BitSet();
+  private final Int2ObjectHashMap<Overlap> overlaps = new Int2ObjectHashMap<>();
+
+  VectorCheck(Range subscribers, Restarts restarts, Findings findings) {
+    this.subscribers = subscribers;
+    this.restarts = restarts;
+    this.findings = findings;
+    issued = new SlotTable(subscribers, 2);
+    unseen = new UnseenFetches(subscribers);
+  }
+
+  void onSent(Sent sent) {
+    overlaps.computeIfAbsent(sent.subject(), _ -> new Overlap()).open.add(sent);
+  }
+
+  void onVectors(Sent sent, Event.Vectors answer) {
+    Overlap overlap = overlaps.get(sent.subject());
+    long previous = Sims.FORGED;
+    for (long sqn : answer.sqns()) {
+      findings.checked(Promise.RIGHT_ANSWER);
+      if (sqn == Sims.FORGED) {
+        fail(Promise.RIGHT_ANSWER, sent, answer.nanos(), () -> "a wrong MAC, AMF, XRES or KASME");
+        continue;
+      }
+      if (previous != Sims.FORGED && (sqn < previous || Sqn.ind(sqn) != Sqn.ind(previous))) {
+        fail(Promise.FRESH_VECTOR, sent, answer.nanos(), () -> "a batch that is out of order");
+      }
+      if (Slices.isSpare(Sqn.ind(sqn)) && sent.procedure() != Procedure.RESYNCHRONISE) {
+        fail(Promise.UNIQUE_SQN, sent, answer.nanos(), () -> name(sqn) + ", on a spare IND");
+      }
+      onVector(sent, answer.nanos(), sqn, overlap);
+      previous = sqn;
+    }
+    close(sent, overlap);
+  }
+
+  void onNoVectors(Sent sent, long nanos) {
+    unseen.add(sent.subject(), nanos);
+    close(sent, overlaps.get(sent.subject()));
+  }
+
+  void onSimMoved(int subscriber) {
+    moved.set(subscriber - subscribers.first());
+  }
+
+  void onChallenged(Event.Challenged challenge) {
+    int subscriber = challenge.subscriber();
+    boolean resynchronised = challenge.afterResynchronisation();
+    if (!resynchronised && moved.get(subscriber - subscribers.first())) {
+      return;
+    }
+    Promise promise = resynchronised ? Promise.RESYNCHRONISATION : Promise.FRESH_VECTOR;
+    findings.checked(promise);
+    if (challenge.verdict() == Freshness.FRESH) {
+      return;
+    }
+    // Whether another MME should have been given this IND was judged when that happened.
+    long issue = issued.get(subscriber, Sqn.ind(challenge.sqn()), ISSUE);
+    boolean superseded = seq(issue) - Sqn.seq(challenge.sqn()) >= laterInBatch(issue, challenge);
+    if (challenge.verdict() != Freshness.OVERTAKEN || !superseded) {
+      findings.violated(
+          promise,
+          challenge.nanos(),
+          subscriber,
+          () -> "the SIM refused " + name(challenge.sqn()) + " as " + challenge.verdict());
+    }
+  }
+
+  /** How far above a vector the SEQ of its IND must be for a later batch to have overtaken it. */
+  private static int laterInBatch(long issue, Event.Challenged challenge) {
+    return challenge.afterResynchronisation() ? batchSize(issue) : 1;
+  }
+
+  private void onVector(Sent sent, long nanos, long sqn, Overlap overlap) {
+    int subscriber = sent.subject();
+    int ind = Sqn.ind(sqn);
+    long last = issued.get(subscriber, ind, ISSUE);
+    long lastAskedNanos = issued.get(subscriber, ind, ASKED_NANOS);
+    boolean sameBatch = mme(last) == sent.party() && lastAskedNanos == sent.nanos() && last != 0;
+    long issue = issue(Sqn.seq(sqn), sameBatch ? batchSize(last) + 1 : 1, sent.party());
+    findings.checked(Promise.UNIQUE_SQN);
+    if (seq(issue) > seq(last)) {
+      if (last != 0) {
+        checkHeld(sent, nanos, ind, last, lastAskedNanos, issue, overlap);
+      }
+      issued.put(subscriber, ind, ISSUE, issue);
+      issued.put(subscriber, ind, ASKED_NANOS, sent.nanos());
+    } else if (checkLateArrival(sent, nanos, sqn, seq(last), overlap)) {
+      checkHeld(sent, nanos, ind, issue, sent.nanos(), last, overlap);
+    }
+    if (overlap.open.size() > 1) {
+      overlap.arrivals.add(new Arrival(nanos, sqn, seq(last)));
+    }
+  }
+
+  /** A vector below the highest of its IND is right only if the answers crossed on their way. */
+  private boolean checkLateArrival(Sent sent, long nanos, long sqn, long highest, Overlap overlap) {
+    long highestWhenAsked = highest;
+    boolean repeated = Sqn.seq(sqn) == highest;
+    for (Arrival arrival : overlap.arrivals) {
+      repeated |= arrival.sqn() == sqn;
+      if (Sqn.ind(arrival.sqn()) == Sqn.ind(sqn) && arrival.nanos() >= sent.nanos()) {
+        highestWhenAsked = Math.min(highestWhenAsked, arrival.previousSeq());
+      }
+    }
+    if (!repeated && Sqn.seq(sqn) > highestWhenAsked) {
+      return true;
+    }
+    String what = repeated ? " again" : " after SEQ " + highestWhenAsked + " on that IND";
+    fail(Promise.UNIQUE_SQN, sent, nanos, () -> name(sqn) + what);
+    return false;
+  }
+
+  /** The later issue makes the earlier one stale when it is used, so enough others came between. */
+  private void checkHeld(
+      Sent sent, long nanos, int ind, long earlier, long askedNanos, long later, Overlap overlap) {
+    if (mme(earlier) == mme(later) || Slices.isSpare(ind)) {
+      return;
+    }
+    findings.checked(Promise.HELD_VECTOR);
+    int subscriber = sent.subject();
+    int site = Slices.site(ind);
+    // Those that may have fetched unseen count too. The open AIRs include the one answered now.
+    int others = overlap.open.size() + unseen.since(subscriber, askedNanos - LINGER_NANOS);
+    int slots = issued.used(subscriber) & Slices.mask(site) & ~(1 << ind);
+    for (; slots != 0; slots &= slots - 1) {
+      long other = issued.get(subscriber, Integer.numberOfTrailingZeros(slots), ISSUE);
+      if (seq(other) > seq(earlier)) {
+        if (mme(other) == mme(earlier)) {
+          return; // It has fetched anew, and dropped what it held.
+        }
+        others++;
+      }
+    }
+    // An answer that was overtaken on its way cannot see who had its IND between the two.
+    boolean crossed = askedNanos == sent.nanos() && overlap.arrivals.size() > OTHER_MMES;
+    if (others <= OTHER_MMES
+        && !crossed
+        && !restarts.mayHaveForgotten(site, askedNanos, seq(later) - seq(earlier))) {
+      int count = others;
+      findings.violated(
+          Promise.HELD_VECTOR,
+          nanos,
+          subscriber,
+          () ->
+              "IND %d went from MME %d (SEQ %d, asked at %s) to MME %d (SEQ %d), other MME %d at most"
+                  .formatted(
+                      ind,
+                      mme(earlier),
+                      seq(earlier),
+                      Findings.seconds(askedNanos),
+                      mme(later),
+                      seq(later),
+                      count));
+    }
+  }
+
+  private void close(Sent sent, Overlap overlap) {
+    overlap.open.remove(sent);
+    Sent oldest = overlap.open.peek();
+    if (oldest == null) {
+      overlaps.remove(sent.subject());
+      return;
+    }
+    while (!overlap.arrivals.isEmpty() && overlap.arrivals.element().nanos() < oldest.nanos()) {
+      overlap.arrivals.remove();
+    }
+  }
+
+  private void fail(Promise promise, Sent sent, long nanos, Supplier<String> what) {
+    findings.violated(
+        promise,
+        nanos,
+        sent.subject(),
+        () -> "MME " + sent.party() + " at site " + sent.site() + " got " + what.get());
+  }
+
+  private static String name(long sqn) {
+    return "SEQ " + Sqn.seq(sqn) + " with IND " + Sqn.ind(sqn);
+  }
+
+  /** Packs the last vector of an IND: its SEQ, the size of its batch (up to 7) and its MME. */
+  private static long issue(long seq, int batchSize, int mme) {
+    return seq << 19 | (long) Math.min(batchSize, 7) << 16 | mme;
+  }
+
+  private static long seq(long issue) {
+    return issue >>> 19;
+  }
+
+  private static int batchSize(long issue) {
+    return (int) issue >>> 16 & 7;
+  }
+
+  private static int mme(long issue) {
+    return (int) issue & 0xffff;
+  }
+}

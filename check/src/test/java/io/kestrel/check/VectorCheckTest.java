@@ -1,0 +1,109 @@
+package io.kestrel.check;
+
+import static io.kestrel.check.Procedure.AUTHENTICATE;
+import static io.kestrel.check.Procedure.RESYNCHRONISE;
+import static io.kestrel.check.Promise.AUTHENTICATES_IN_SPLIT;
+import static io.kestrel.check.Promise.FRESH_VECTOR;
+import static io.kestrel.check.Promise.HELD_VECTOR;
+import static io.kestrel.check.Promise.RESYNCHRONISATION;
+import static io.kestrel.check.Promise.RIGHT_ANSWER;
+import static io.kestrel.check.Promise.UNIQUE_SQN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class VectorCheckTest {
+  private final Story story = new Story();
+
+  @Test
+  void oneSeqMayBeUsedOnTwoInds() {
+    assertThat(story.fetch(1, 0, 1, 2).fetch(2, 10, 1, 2).fetch(1, 0, 3).broken()).isEmpty();
+  }
+
+  @Test
+  void findsARepeatLongAfterwards() {
+    story.fetch(1, 0, 1, 2, 3).waitSeconds(600).fetch(1, 0, 9).fetch(1, 0, 2);
+    assertThat(story.broken()).containsExactly(UNIQUE_SQN);
+  }
+
+  @Test
+  void answersMayCrossButNotOverlap() {
+    long first = story.send(AUTHENTICATE, 1);
+    long second = story.send(AUTHENTICATE, 1);
+    assertThat(story.fetch(1, 0, 5, 6).vectors(first, 0, 1, 2).broken()).isEmpty();
+    assertThat(story.vectors(second, 0, 2, 3).broken()).containsExactly(UNIQUE_SQN);
+  }
+
+  @Test
+  void findsAForgedVector() {
+    story.events.add(new Event.Vectors(1, story.send(AUTHENTICATE, 1), new long[] {Sims.FORGED}));
+    assertThat(story.broken()).containsExactly(RIGHT_ANSWER);
+  }
+
+  @Test
+  void spareIndsAreForResynchronisation() {
+    assertThat(story.vectors(story.send(RESYNCHRONISE, 1), 30, 1).broken()).isEmpty();
+    assertThat(story.fetch(1, 30, 2).broken()).containsExactly(UNIQUE_SQN);
+  }
+
+  @Test
+  void anIsolatedSiteKeepsToItsSlice() {
+    assertThat(story.fetch(1, 10, 1).broken()).isEmpty();
+    assertThat(story.mark(Fault.ISOLATED, 0).fetch(1, 10, 2).broken()).containsExactly(UNIQUE_SQN);
+  }
+
+  @Test
+  void findsAVectorBeyondDelta() {
+    story.fetch(1, 0, 1 << 29).challenge(1 << 29, 0, Freshness.TOO_FAR_AHEAD, false);
+    assertThat(story.broken()).containsExactly(FRESH_VECTOR);
+  }
+
+  @Test
+  void aMovedSimMayRefuseAllButTheAnswerToItsResynchronisation() {
+    story.moveSim().fetch(1, 0, 1).challenge(1, 0, Freshness.OVERTAKEN, false);
+    assertThat(story.broken()).isEmpty();
+    story.vectors(story.send(RESYNCHRONISE, 1), 0, 2, 3).challenge(2, 0, Freshness.OVERTAKEN, true);
+    assertThat(story.broken()).containsExactly(RESYNCHRONISATION);
+  }
+
+  @Test
+  void theFourthOtherMmeMayNotTakeAnInd() {
+    story.fetch(1, 0, 1).fetch(2, 1, 2).fetch(3, 2, 3).fetch(4, 3, 4).fetch(5, 0, 5);
+    assertThat(story.broken()).containsExactly(HELD_VECTOR);
+  }
+
+  @Test
+  void theFifthOtherMmeMayTakeAnIndEvenIfOneFetchedUnseen() {
+    story.fetch(1, 0, 1).fetch(2, 1, 2).fetch(3, 2, 3).fetch(4, 3, 4);
+    story.call(AUTHENTICATE, 5, Outcome.IN_DOUBT).fetch(6, 0, 6);
+    assertThat(story.challenge(1, 0, Freshness.OVERTAKEN, false).broken()).isEmpty();
+  }
+
+  @Test
+  void racingMmesMayNotShareAnInd() {
+    long first = story.send(AUTHENTICATE, 1);
+    assertThat(story.fetch(2, 0, 2).vectors(first, 0, 1).broken()).containsExactly(HELD_VECTOR);
+  }
+
+  @Test
+  void oneRestartExcusesNothing() {
+    story.fetch(1, 0, 1).mark(Fault.DISK_LOST, 0).fetch(2, 0, 20_000);
+    assertThat(story.broken()).containsExactly(HELD_VECTOR);
+  }
+
+  @Test
+  void twoRestartsExcuseOnlyAnAssignmentThatWasNotOnDisk() {
+    story.fetch(1, 0, 1).waitSeconds(10).fetch(2, 1, 2);
+    story.mark(Fault.NODE_STOPPED, 0).waitSeconds(10).mark(Fault.NODE_STOPPED, 0);
+    assertThat(story.fetch(3, 1, 40_000).broken()).isEmpty();
+    assertThat(story.fetch(4, 0, 40_001).broken()).containsExactly(HELD_VECTOR);
+  }
+
+  @Test
+  void aServingSiteMustAuthenticateInASplit() {
+    story.mark(Fault.NODE_STOPPED, 0).mark(Fault.SPLIT, 0).call(AUTHENTICATE, 1, Outcome.REFUSED);
+    assertThat(story.mark(Fault.HEALED, 0).broken()).isEmpty();
+    story.mark(Fault.SERVING, 0).mark(Fault.SPLIT, 0).call(AUTHENTICATE, 1, Outcome.REFUSED);
+    assertThat(story.mark(Fault.HEALED, 0).broken()).containsExactly(AUTHENTICATES_IN_SPLIT);
+  }
+}
