@@ -40,3 +40,9 @@ and wrote them at 614 MB/s with a sync every 512 KiB. Other frame sizes were not
 dearly. Chunks come from `aligned_alloc` instead, and rows are zeroed as they are added. With 10
 million rows of 112 bytes in 64 tables, the index takes 6.7 bytes a row, an insertion 335 ns with
 its share of rehashing and page faults, and a random look-up with an update 161 ns.
+
+## What the fuzzer found
+
+The first header had no field for the kind of file. Within seconds the fuzzer copied the identity
+file over a segment, which then read as a wrong master key and not as damage. A snapshot under a
+segment's name could likewise have been replayed as batches. The header now names its file in full.

@@ -11,7 +11,7 @@ import java.util.zip.CRC32C;
  * The start of every file. The size, the version and the checksum keep their place in all versions.
  *
  * <pre>
- * magic 4 | version 4 | keyId 8 | id 8 | salt 8 | subject 8 | position 8 | previousId 8 |
+ * magic 4 | version 2 | kind 2 | keyId 8 | id 8 | salt 8 | subject 8 | position 8 | previousId 8 |
  * previousLast 8 | CRC-32C 4
  * </pre>
  *
@@ -23,6 +23,7 @@ import java.util.zip.CRC32C;
  * @param previousLast the last batch that counts in that segment
  */
 record Header(
+    Kind kind,
     long keyId,
     long id,
     long salt,
@@ -34,13 +35,14 @@ record Header(
   private static final int MAGIC = 0x5353484b; // "KHSS"
   private static final int VERSION = 1;
 
-  static Header fresh(Keyring keys, RandomGenerator random, long subject, long position) {
+  static Header fresh(
+      Kind kind, Keyring keys, RandomGenerator random, long subject, long position) {
     return new Header(
-        keys.currentId(), random.nextLong(), random.nextLong(), subject, position, 0, 0);
+        kind, keys.currentId(), random.nextLong(), random.nextLong(), subject, position, 0, 0);
   }
 
   Header after(long segmentId, long lastBatch) {
-    return new Header(keyId, id, salt, subject, position, segmentId, lastBatch);
+    return new Header(kind, keyId, id, salt, subject, position, segmentId, lastBatch);
   }
 
   static Header read(Folder folder, String name) throws IOException {
@@ -54,24 +56,38 @@ record Header(
         || in.getInt() != MAGIC) {
       throw new DamagedException(name + " has a damaged header");
     }
-    int version = in.getInt();
+    int version = in.getShort();
     if (version != VERSION) {
       throw new UnreadableException(
           "%s has format version %d, but this release reads version %d: run a newer release"
               .formatted(name, version, VERSION));
     }
-    return new Header(
-        in.getLong(),
-        in.getLong(),
-        in.getLong(),
-        in.getLong(),
-        in.getLong(),
-        in.getLong(),
-        in.getLong());
+    int kind = in.getShort();
+    if (kind >= Kind.values().length) {
+      throw new DamagedException(name + " has a damaged header");
+    }
+    Header header =
+        new Header(
+            Kind.values()[kind],
+            in.getLong(),
+            in.getLong(),
+            in.getLong(),
+            in.getLong(),
+            in.getLong(),
+            in.getLong(),
+            in.getLong());
+    if (!header.fileName().equals(name)) {
+      throw new DamagedException(name + " was written as " + header.fileName());
+    }
+    return header;
+  }
+
+  String fileName() {
+    return kind.fileName(subject);
   }
 
   byte[] toBytes() {
-    Encoder out = new Encoder(BYTES).putInt(MAGIC).putInt(VERSION);
+    Encoder out = new Encoder(BYTES).putInt(MAGIC).putShort(VERSION).putShort(kind.ordinal());
     out.putLong(keyId).putLong(id).putLong(salt).putLong(subject).putLong(position);
     out.putLong(previousId).putLong(previousLast);
     return out.putInt(checksum(out.array())).toBytes();

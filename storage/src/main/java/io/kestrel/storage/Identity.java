@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
  * needs no master key, so that it never holds up a rotation.
  */
 final class Identity {
-  private static final String NAME = "identity";
+  private static final String NAME = Kind.IDENTITY.fileName(0);
 
   private Identity() {}
 
@@ -29,7 +29,7 @@ final class Identity {
   /** A crash may tear the file, which is harmless: the witness does not hold the id yet. */
   static void write(Folder folder, long id) throws IOException {
     try (Folder.Output file = folder.create(NAME, 0)) {
-      file.append(new Header(0, id, 0, 0, 0, 0, 0).toBytes(), Header.BYTES);
+      file.append(new Header(Kind.IDENTITY, 0, id, 0, 0, 0, 0, 0).toBytes(), Header.BYTES);
       file.sync();
     }
     folder.syncNames();

@@ -1,6 +1,5 @@
 package io.kestrel.storage;
 
-import io.kestrel.storage.StoredFile.Kind;
 import io.kestrel.storage.Witness.Slot;
 import io.kestrel.wire.Invariant;
 import java.io.IOException;
@@ -101,9 +100,14 @@ final class Log {
   private StoredFile nextSegment(long previousLast) {
     Header previous = segments.isEmpty() ? null : segments.getLast().header();
     Header header =
-        Header.fresh(keys, random, previous == null ? 1 : previous.subject() + 1, lastBatch)
+        Header.fresh(
+                Kind.SEGMENT,
+                keys,
+                random,
+                previous == null ? 1 : previous.subject() + 1,
+                lastBatch)
             .after(previous == null ? 0 : previous.id(), previousLast);
-    return StoredFile.of(Kind.SEGMENT, header, keys);
+    return StoredFile.of(header, keys);
   }
 
   private RecordWriter switchTo(StoredFile segment) throws IOException {

@@ -1,6 +1,5 @@
 package io.kestrel.storage;
 
-import io.kestrel.storage.StoredFile.Kind;
 import io.kestrel.storage.Witness.Slot;
 import io.kestrel.wire.Decoder;
 import java.io.IOException;
@@ -105,7 +104,7 @@ final class Scan {
 
   private static boolean isOurs(String name) {
     String installed = name.replace(RecordWriter.TEMPORARY, "");
-    return Stream.of(Kind.values()).anyMatch(kind -> kind.names(installed));
+    return Kind.SEGMENT.names(installed) || Kind.SNAPSHOT.names(installed);
   }
 
   private List<StoredFile> find(Kind kind) throws IOException {
@@ -113,7 +112,7 @@ final class Scan {
     for (String name : names) {
       try {
         if (kind.names(name)) {
-          found.add(StoredFile.find(folder, kind, name, keys));
+          found.add(StoredFile.find(folder, name, keys));
         }
       } catch (DamagedException e) {
         damage.add(e.getMessage());

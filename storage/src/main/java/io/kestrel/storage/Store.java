@@ -1,6 +1,5 @@
 package io.kestrel.storage;
 
-import io.kestrel.storage.StoredFile.Kind;
 import io.kestrel.storage.Witness.Slot;
 import io.kestrel.wire.Invariant;
 import java.io.IOException;
@@ -102,8 +101,8 @@ public final class Store {
     Invariant.check(lastBegun == null || lastBegun.isFinished(), "one snapshot at a time");
     Invariant.check(position <= log.lastBatch(), "a snapshot covers durable batches alone");
     Invariant.check(position >= log.truncated(), "the log goes on where a snapshot ends");
-    Header header = Header.fresh(keys, random, partition, position);
-    StoredFile file = StoredFile.of(Kind.SNAPSHOT, header, keys);
+    Header header = Header.fresh(Kind.SNAPSHOT, keys, random, partition, position);
+    StoredFile file = StoredFile.of(header, keys);
     lastBegun = new SnapshotWriter(folder, file, snapshotWorker, snapshots);
     return lastBegun;
   }

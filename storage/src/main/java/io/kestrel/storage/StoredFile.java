@@ -5,40 +5,13 @@ import javax.crypto.SecretKey;
 
 /** A file of the store, with a sound header and a known key. */
 record StoredFile(String name, Header header, SecretKey key) {
-  /** What a file holds. Its name is the prefix and then its header's subject. */
-  enum Kind {
-    SEGMENT("log-"),
-    SNAPSHOT("snapshot-");
-
-    private final String prefix;
-
-    Kind(String prefix) {
-      this.prefix = prefix;
-    }
-
-    /** Names sort as their subjects do. */
-    String fileName(long subject) {
-      String digits = Long.toString(subject);
-      return prefix + "0".repeat(Math.max(0, 10 - digits.length())) + digits;
-    }
-
-    boolean names(String name) {
-      return name.startsWith(prefix)
-          && name.chars().skip(prefix.length()).allMatch(Character::isDigit);
-    }
-  }
-
-  static StoredFile of(Kind kind, Header header, Keyring keys) {
-    String name = kind.fileName(header.subject());
+  static StoredFile of(Header header, Keyring keys) {
+    String name = header.fileName();
     return new StoredFile(name, header, keys.fileKey(name, header));
   }
 
-  static StoredFile find(Folder folder, Kind kind, String name, Keyring keys) throws IOException {
-    StoredFile file = of(kind, Header.read(folder, name), keys);
-    if (!file.name.equals(name)) {
-      throw new DamagedException(name + " was written as " + file.name);
-    }
-    return file;
+  static StoredFile find(Folder folder, String name, Keyring keys) throws IOException {
+    return of(Header.read(folder, name), keys);
   }
 
   RecordWriter create(Folder folder, int reserveBytes) throws IOException {

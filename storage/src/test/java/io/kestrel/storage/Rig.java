@@ -79,11 +79,11 @@ final class Rig implements Witness, Replay, AutoCloseable {
   }
 
   Path segment(int sequence) {
-    return directory.resolve(StoredFile.Kind.SEGMENT.fileName(sequence));
+    return directory.resolve(Kind.SEGMENT.fileName(sequence));
   }
 
   Path snapshotFile(int partition) {
-    return directory.resolve(StoredFile.Kind.SNAPSHOT.fileName(partition));
+    return directory.resolve(Kind.SNAPSHOT.fileName(partition));
   }
 
   Map<String, byte[]> copy() throws IOException {
