@@ -73,9 +73,7 @@ final class Dispatcher {
   }
 
   void endTurn(long nowNanos) {
-    if (waiting.isEmpty()) {
-      lastRetryNanos = nowNanos;
-    } else if (nowNanos - lastRetryNanos >= RETRY_NANOS) {
+    if (!waiting.isEmpty() && nowNanos - lastRetryNanos >= RETRY_NANOS) {
       retryWaiting(nowNanos);
     }
     for (int left = refused.size(); left > 0; left--) {
@@ -96,10 +94,11 @@ final class Dispatcher {
   }
 
   private void retryWaiting(long nowNanos) {
+    long elapsedNanos = nowNanos - lastRetryNanos;
     for (int left = waiting.size(); left > 0; left--) {
       Call call = waiting.remove();
       if (!call.answered) {
-        call.waitedNanos += nowNanos - lastRetryNanos;
+        call.waitedNanos += elapsedNanos;
         call.declinedSites = 0;
         attempt(call, nowNanos);
       }
@@ -118,6 +117,9 @@ final class Dispatcher {
       long arrivedNanos = shard.clock.toPeer(call.arrivedNanos);
       shard.link.send(new ToNode.Call(call.attemptId, arrivedNanos, call.request));
     } else if (shard == null && !stale && call.waitedNanos < timings.suspectNanos()) {
+      if (waiting.isEmpty()) {
+        lastRetryNanos = nowNanos;
+      }
       waiting.add(call);
     } else {
       // A full link is overload. Spilling it to another site would only spread that.

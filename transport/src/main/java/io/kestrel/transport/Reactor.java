@@ -7,9 +7,11 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -24,8 +26,9 @@ import org.slf4j.LoggerFactory;
  * until its pace has passed, and the next one finds a batch. An idle reactor reacts at once.
  */
 public final class Reactor implements Executor, AutoCloseable {
-  /** The least time between the starts of two busy turns. */
-  public static final Duration DEFAULT_PACE = Duration.ofNanos(400_000);
+  /** The least time between the starts of two busy turns. A JVM property can change it. */
+  public static final Duration DEFAULT_PACE =
+      Duration.of(Long.getLong("hss.paceMicros", 400), ChronoUnit.MICROS);
 
   private static final long IDLE_WAIT_NANOS = 5_000_000;
 
@@ -34,6 +37,7 @@ public final class Reactor implements Executor, AutoCloseable {
   private final Consumer<Throwable> onFailure;
   private final List<Runnable> flushHooks = new ArrayList<>();
   private @Nullable Core core;
+  private volatile boolean closing;
   private boolean inTurn;
   private long turnStartNanos;
   private long nowNanos = System.nanoTime();
@@ -69,7 +73,7 @@ public final class Reactor implements Executor, AutoCloseable {
   /** Gives the core its time and its turns from now on. Any thread may call this. */
   public void drive(Core core) {
     onThread(() -> {
-      Invariant.check(this.core == null, "a reactor drives one core");
+      Invariant.check(this.core == null || this.core.equals(core), "a reactor drives one core");
       this.core = core;
       tick();
     });
@@ -97,10 +101,14 @@ public final class Reactor implements Executor, AutoCloseable {
     return nowNanos;
   }
 
-  /** Queues a task as an event of its own. Any thread may call this. */
+  /** Queues a task as an event of its own. Any thread may call this. Once closed, it drops them. */
   @Override
   public void execute(Runnable task) {
-    loop.execute(() -> guard(task));
+    try {
+      loop.execute(() -> guard(task));
+    } catch (RejectedExecutionException rejected) {
+      Invariant.check(closing, "only a closed reactor rejects tasks");
+    }
   }
 
   /**
@@ -121,10 +129,11 @@ public final class Reactor implements Executor, AutoCloseable {
     onFailure.accept(failure);
   }
 
-  /** Closes every channel and waits for the thread to end. */
+  /** Lets one more turn flush, closes every channel, and waits for the thread to end. */
   @Override
   public void close() {
-    loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    closing = true;
+    loop.terminationFuture().awaitUninterruptibly();
   }
 
   private void onThread(Runnable task) {
@@ -136,21 +145,24 @@ public final class Reactor implements Executor, AutoCloseable {
   }
 
   private void run() {
-    while (!loop.isTerminated()) {
+    boolean last;
+    do {
+      last = closing;
       try {
         turn();
       } catch (RuntimeException | Error failure) {
         fail(failure);
       }
+    } while (!last);
+    var termination = loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    while (!termination.isDone()) {
+      loop.run(IDLE_WAIT_NANOS);
     }
   }
 
   private void turn() {
     inTurn = false;
     boolean busy = loop.run(IDLE_WAIT_NANOS) > 0;
-    if (loop.isShuttingDown()) {
-      return;
-    }
     tick();
     if (core != null) {
       core.endTurn();

@@ -43,9 +43,7 @@ final class Dialler {
       // A name is looked up afresh for each dial, and off the reactor, since that can block.
       Thread.startVirtualThread(() -> {
         var resolved = new InetSocketAddress(address.getHostString(), address.getPort());
-        if (!links.reactor().eventLoop().isShuttingDown()) {
-          links.reactor().execute(() -> connect(resolved));
-        }
+        links.reactor().execute(() -> connect(resolved));
       });
     }
   }

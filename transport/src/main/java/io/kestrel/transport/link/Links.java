@@ -113,9 +113,7 @@ public final class Links {
   }
 
   void closeLater(SocketLink link) {
-    if (reactor.eventLoop().isShuttingDown()) {
-      return;
-    }
+
     reactor.execute(() -> {
       connected.remove(link);
       if (open.values().remove(link)) {

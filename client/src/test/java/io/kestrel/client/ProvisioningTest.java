@@ -1,0 +1,190 @@
+package io.kestrel.client;
+
+import static io.kestrel.protocol.Refusal.BUSY;
+import static io.kestrel.protocol.Refusal.CONFLICT;
+import static io.kestrel.protocol.Refusal.FATE_UNKNOWN;
+import static io.kestrel.protocol.Refusal.USER_UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
+import io.kestrel.protocol.ToAgent;
+import io.kestrel.protocol.ToNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ProvisioningTest {
+  private static final OptionalInt ALWAYS = OptionalInt.empty();
+  private static final int SEEDS = 300;
+
+  private final World world = new World(true);
+
+  @Test
+  void aTakenNumberNamesItsHolderUntilThatOneGivesItUp() {
+    assertThat(world.put(1, 100, ALWAYS)).isEqualTo(new Answer.Stored(1, true));
+    assertThat(world.put(2, 100, ALWAYS)).isEqualTo(new Answer.Claim(1, 1));
+    world.put(1, 101, ALWAYS);
+    assertThat(world.put(2, 100, ALWAYS)).isInstanceOf(Answer.Stored.class);
+  }
+
+  @Test
+  void aConditionThatFailsIsAConflict() {
+    OptionalInt absent = OptionalInt.of(Provisioning.ABSENT);
+    world.put(1, 100, absent);
+    assertThat(world.put(1, 100, absent)).isEqualTo(CONFLICT.answer());
+    assertThat(world.delete(1, OptionalInt.of(7))).isEqualTo(CONFLICT.answer());
+    assertThat(world.delete(1, OptionalInt.of(1))).isEqualTo(Answer.DONE);
+    assertThat(world.delete(1, ALWAYS)).isEqualTo(USER_UNKNOWN.answer());
+    assertThat(world.put(1, 100, absent)).isEqualTo(new Answer.Stored(3, true));
+  }
+
+  @Test
+  void aLikelyNewSubscriberTakesTwoCallsAndAnOldOneStillWorks() {
+    world.provisioning.putLikelyNew(subscriber(1, 100), world.answers::add);
+    assertThat(world.settle()).isEqualTo(new Answer.Stored(1, true));
+    assertThat(world.served).isEqualTo(2);
+    world.provisioning.putLikelyNew(subscriber(1, 100), world.answers::add);
+    assertThat(world.settle()).isEqualTo(new Answer.Stored(2, false));
+  }
+
+  @Test
+  void anUncertainClaimLeavesTheRecordCertainlyUnwritten() {
+    world.provisioning.putLikelyNew(subscriber(1, 100), world.answers::add);
+    world.shard.answer(FATE_UNKNOWN.answer());
+    assertThat(world.answers).containsExactly(BUSY.answer());
+  }
+
+  @Test
+  void noRaceGivesANumberTwoHoldersOrAHolderWithoutItsClaim() {
+    assertThat(IntStream.range(0, SEEDS).filter(seed -> !new World(true).survives(seed))).isEmpty();
+  }
+
+  @Test
+  void theRacesCatchANodeWhoseDisownRaisesNoVersion() {
+    assertThat(IntStream.range(0, SEEDS).filter(seed -> !new World(false).survives(seed)))
+        .isNotEmpty();
+  }
+
+  private static Subscriber subscriber(long imsi, long msisdn) {
+    return new Subscriber(imsi, msisdn, new byte[0], 0, 0, "", false, List.of());
+  }
+
+  /** A node that does just what each request's contract says. */
+  private static final class World {
+    final Rig rig = new Rig();
+    final Rig.Shard shard = rig.serving(0);
+    final Provisioning provisioning = new Provisioning(rig.client);
+    final List<Answer> answers = new ArrayList<>();
+    int served;
+    private final Map<Long, Subscriber> records = new HashMap<>();
+    private final Map<Long, Integer> versions = new HashMap<>();
+    private final Map<Long, Answer.Claim> claims = new HashMap<>();
+    private final boolean disownRaises;
+
+    World(boolean disownRaises) {
+      this.disownRaises = disownRaises;
+    }
+
+    Answer put(long imsi, long msisdn, OptionalInt ifVersion) {
+      provisioning.put(subscriber(imsi, msisdn), ifVersion, answers::add);
+      return settle();
+    }
+
+    Answer delete(long imsi, OptionalInt ifVersion) {
+      provisioning.delete(imsi, ifVersion, answers::add);
+      return settle();
+    }
+
+    Answer settle() {
+      while (!shard.calls.isEmpty()) {
+        shard.answer(serve(shard.calls.getFirst().request()));
+      }
+      return answers.getLast();
+    }
+
+    /** Writers race for two numbers. Calls are served in any order, and some again much later. */
+    boolean survives(int seed) {
+      Random random = new Random(seed);
+      List<Request> stragglers = new ArrayList<>();
+      int started = 0;
+      while (started < 40 || !shard.calls.isEmpty()) {
+        if (started < 40 && (shard.calls.isEmpty() || random.nextInt(4) == 0)) {
+          started++;
+          Subscriber wanted = subscriber(1 + random.nextInt(4), 100 + random.nextInt(2));
+          switch (random.nextInt(3)) {
+            case 0 -> provisioning.put(wanted, ALWAYS, answers::add);
+            case 1 -> provisioning.putLikelyNew(wanted, answers::add);
+            default -> provisioning.delete(wanted.imsi(), ALWAYS, answers::add);
+          }
+        } else if (!stragglers.isEmpty() && random.nextInt(8) == 0) {
+          serve(stragglers.get(random.nextInt(stragglers.size())));
+        } else {
+          ToNode.Call call = shard.calls.remove(random.nextInt(shard.calls.size()));
+          stragglers.add(call.request());
+          shard.say(new ToAgent.Reply(call.id(), serve(call.request())));
+        }
+        if (!isSound()) {
+          return false;
+        }
+      }
+      return answers.size() == started;
+    }
+
+    private boolean isSound() {
+      Set<Long> numbers = new HashSet<>();
+      return records.values().stream()
+          .allMatch(
+              each -> numbers.add(each.msisdn()) && claim(each.msisdn()).imsi() == each.imsi());
+    }
+
+    private Answer serve(Request request) {
+      served++;
+      long key = ((Request.Keyed) request).key();
+      Subscriber held = records.get(key);
+      int version = versions.getOrDefault(key, 0);
+      return switch (request) {
+        case Request.Get _ when held == null -> new Answer.Missing(version);
+        case Request.Get _ ->
+            new Answer.Found(
+                new SubscriberState(held, version, List.of(), false, 0, List.of(), List.of()));
+        case Request.ClaimNumber wish -> {
+          Answer.Claim standing = claim(key);
+          if (standing.version() == wish.takeOverVersion() || standing.imsi() == wish.imsi()) {
+            claims.put(key, new Answer.Claim(wish.imsi(), standing.version() + 1));
+          }
+          yield claim(key);
+        }
+        case Request.Disown disown when held == null || held.msisdn() != disown.msisdn() -> {
+          versions.put(key, disownRaises ? version + 1 : version);
+          yield Answer.DONE;
+        }
+        case Request.Put put when put.expectedVersion() == version -> {
+          records.put(key, put.subscriber());
+          versions.put(key, version + 1);
+          yield new Answer.Stored(version + 1, held == null);
+        }
+        case Request.Delete delete when delete.expectedVersion() == version -> {
+          records.remove(key);
+          versions.put(key, version + 1);
+          yield Answer.DONE;
+        }
+        default -> CONFLICT.answer();
+      };
+    }
+
+    private Answer.Claim claim(long msisdn) {
+      return claims.getOrDefault(msisdn, new Answer.Claim(Digits.NONE, 0));
+    }
+  }
+}
