@@ -1,6 +1,8 @@
 package io.kestrel.cli;
 
 import io.kestrel.config.setup.InitCommand;
+import io.kestrel.lab.command.LabCommand;
+import java.time.Duration;
 import java.util.ResourceBundle;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -14,6 +16,7 @@ import picocli.CommandLine.Command;
     versionProvider = Hss.Version.class,
     subcommands = {
       InitCommand.class,
+      LabCommand.class,
     })
 public final class Hss {
   private Hss() {}
@@ -24,6 +27,7 @@ public final class Hss {
 
   static CommandLine commandLine() {
     return new CommandLine(new Hss())
+        .registerConverter(Duration.class, Durations::parse)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((e, _) -> Errors.reportUsage(e))
         .setExecutionExceptionHandler((e, command, _) -> Errors.reportFailure(e, command));

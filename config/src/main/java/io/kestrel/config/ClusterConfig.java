@@ -28,7 +28,8 @@ public record ClusterConfig(
     String hssHost,
     @Default("" + Topology.DEFAULT_PARTITIONS) int partitions,
     @Default("60") int roundTripMillis,
-    List<Site> sites) {
+    List<Site> sites,
+    DiameterConfig diameter) {
 
   private static final int HIGHEST_ID = 9999;
   private static final int MOST_THREADS = 64;
@@ -39,6 +40,7 @@ public record ClusterConfig(
     requireRange("partitions", partitions, 1, 4096);
     requireRange("roundTripMillis", roundTripMillis, 0, 2000);
     require(sites.size() == Endpoint.SITES, "sites", "list exactly three sites");
+    diameter.settings(hssHost, hssHost, realm);
     Set<String> names = new HashSet<>();
     Map<Address, String> listeners = new HashMap<>();
     for (int i = 0; i < sites.size(); i++) {
@@ -114,6 +116,7 @@ public record ClusterConfig(
    * @param diameter where it listens for Diameter over TCP
    * @param diameterTls where it listens for Diameter over TLS, if it does
    * @param diameterSctp where it listens for Diameter over SCTP, if it does
+   * @param peerHost its name in the capabilities exchange, if that is not hssHost
    */
   public record Agent(
       int id,
@@ -122,10 +125,14 @@ public record ClusterConfig(
       @Nullable Address diameterTls,
       @Nullable Address diameterSctp,
       @Default("127.0.0.1:8080") Address admin,
-      @Default("4") int threads) {
+      @Default("4") int threads,
+      @Nullable String peerHost) {
     public Agent {
       requireRange("id", id, 1, HIGHEST_ID);
       requireHost("host", host);
+      if (peerHost != null) {
+        requireHost("peerHost", peerHost);
+      }
       requireRange("threads", threads, 1, MOST_THREADS);
     }
   }

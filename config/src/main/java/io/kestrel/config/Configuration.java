@@ -1,5 +1,6 @@
 package io.kestrel.config;
 
+import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.config.ProcessConfig.Access;
 import io.kestrel.wire.Endpoint;
 import java.io.IOException;
@@ -53,6 +54,12 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
   /** This agent's entry in the cluster file. */
   public ClusterConfig.Agent agent() {
     return cluster.agent(self.site(), self.id());
+  }
+
+  /** What this agent's cores are told about Diameter. */
+  public AgentSettings agentSettings() {
+    String peerHost = Objects.requireNonNullElse(agent().peerHost(), cluster.hssHost());
+    return cluster.diameter().settings(cluster.hssHost(), peerHost, cluster.realm());
   }
 
   /** Where this process dials a shard. */

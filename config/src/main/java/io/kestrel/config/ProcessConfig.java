@@ -1,6 +1,5 @@
 package io.kestrel.config;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -35,15 +34,8 @@ public record ProcessConfig(
 
   /** What a token may do. */
   public enum Access {
-    @JsonProperty("read-only")
     READ_ONLY,
-    @JsonProperty("read-write")
-    READ_WRITE;
-
-    @Override
-    public String toString() {
-      return this == READ_ONLY ? "read-only" : "read-write";
-    }
+    READ_WRITE
   }
 
   /** Reads the file alone, without what it refers to. */

@@ -3,15 +3,20 @@ package io.kestrel.config;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.EnumNamingStrategies;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
@@ -26,7 +31,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
@@ -37,7 +41,7 @@ public final class YamlFile {
       YAMLMapper.builder()
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
-          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .enumNamingStrategy(EnumNamingStrategies.KEBAB_CASE)
           .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
           .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER)
           .enable(YAMLGenerator.Feature.MINIMIZE_QUOTES)
@@ -56,12 +60,7 @@ public final class YamlFile {
   YamlFile(Path file, String text) {
     this.file = file;
     try (JsonParser parser = MAPPER.createParser(text)) {
-      while (parser.nextToken() != null) {
-        lines.putIfAbsent(
-            parser.getParsingContext().pathAsPointer().toString(),
-            parser.currentTokenLocation().getLineNr());
-      }
-      tree = MAPPER.readTree(text);
+      tree = parser.nextToken() == null ? NullNode.instance : readNode(parser);
     } catch (JsonProcessingException e) {
       throw e.getCause() instanceof MarkedYAMLException yaml
           ? notYaml(yaml.getProblemMark().getLine() + 1, yaml.getProblem())
@@ -116,6 +115,34 @@ public final class YamlFile {
     String setting = pointer.replaceAll("/(\\d+)", "[$1]").replace('/', '.');
     String prefix = setting.isEmpty() ? "" : setting.substring(1) + ": ";
     return new ConfigException(file + ":" + lines.getOrDefault(known, 1) + ": " + prefix + message);
+  }
+
+  /** Scalars stay text until their type is known, since YAML reads the PLMN 00101 as octal. */
+  private JsonNode readNode(JsonParser parser) throws IOException {
+    noteLine(parser);
+    if (parser.isExpectedStartObjectToken()) {
+      ObjectNode object = MAPPER.createObjectNode();
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        noteLine(parser);
+        parser.nextToken();
+        object.set(name, readNode(parser));
+      }
+      return object;
+    } else if (parser.isExpectedStartArrayToken()) {
+      ArrayNode array = MAPPER.createArrayNode();
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        array.add(readNode(parser));
+      }
+      return array;
+    }
+    boolean empty = parser.hasToken(JsonToken.VALUE_NULL) || parser.getText().isBlank();
+    return empty ? NullNode.instance : TextNode.valueOf(parser.getText());
+  }
+
+  private void noteLine(JsonParser parser) {
+    lines.putIfAbsent(
+        parser.getParsingContext().pathAsPointer().toString(),
+        parser.currentTokenLocation().getLineNr());
   }
 
   /** Refuses unknown and missing settings, and fills in the defaults. */
@@ -179,7 +206,7 @@ public final class YamlFile {
 
   private static String describe(Class<?> type) {
     if (type.isEnum()) {
-      return "one of " + Arrays.toString(type.getEnumConstants()).toLowerCase(Locale.ROOT);
+      return "one of " + MAPPER.convertValue(type.getEnumConstants(), List.class);
     } else if (type == boolean.class || type == Boolean.class) {
       return "true or false";
     } else if (type.isPrimitive() || Number.class.isAssignableFrom(type)) {

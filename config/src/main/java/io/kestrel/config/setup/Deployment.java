@@ -16,6 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The folder that {@code hss init} fills. The authority's key stays in it; each host gets a copy of
@@ -99,6 +102,46 @@ public final class Deployment {
 
   public String adminToken() {
     return Secrets.token(authority.resolve(ADMIN.file()));
+  }
+
+  /** An id that no node of the site has ever had, since a removed node may leave data behind. */
+  public int nextNodeId(String site) throws IOException {
+    Pattern processFile = Pattern.compile(Pattern.quote(site) + "-node(\\d+)\\.yaml");
+    try (Stream<Path> files = Files.walk(root.resolve("hosts"), 2)) {
+      return files
+          .map(file -> processFile.matcher(String.valueOf(file.getFileName())))
+          .filter(Matcher::matches)
+          .mapToInt(name -> Integer.parseInt(name.group(1)) + 1)
+          .max()
+          .orElse(1);
+    }
+  }
+
+  /** Gives every process a new key and certificate, under the same authority. */
+  public void renewCertificates() throws IOException, GeneralSecurityException {
+    ClusterConfig cluster = cluster();
+    for (Member member : cluster.members()) {
+      issue(member, cluster);
+    }
+  }
+
+  /** Puts a new master key first in every node's list. The old ones stay, to read older files. */
+  public Path addMasterKey() throws IOException {
+    List<Member> nodes = cluster().members().stream().filter(Member::isNode).toList();
+    Path key = masterKey(masterKeys().size() + 1);
+    PrivateFiles.write(authority.resolve(key), Secrets.generate() + "\n");
+    for (Member node : nodes) {
+      handOut(node, List.of(key));
+      var document = new YamlDocument(YamlFile.textOf(processFile(node)));
+      document.list("masterKeys").addFirst(document.nodeOf(key.toString()));
+      PrivateFiles.write(processFile(node), document.text());
+    }
+    return authority.resolve(key);
+  }
+
+  /** The certificate that signs all others. */
+  public Path authorityCertificate() {
+    return authority.resolve(CA);
   }
 
   private void found() throws IOException, GeneralSecurityException {

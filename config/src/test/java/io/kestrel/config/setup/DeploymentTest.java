@@ -1,0 +1,152 @@
+package io.kestrel.config.setup;
+
+import static io.kestrel.wire.Endpoint.Role.AGENT;
+import static io.kestrel.wire.Endpoint.Role.NODE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.config.Address;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.Configuration;
+import io.kestrel.config.Member;
+import io.kestrel.config.ProcessConfig.Access;
+import io.kestrel.wire.Endpoint;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DeploymentTest {
+  @TempDir Path dir;
+  private Path clusterFile;
+  private Path host;
+  private Deployment deployment;
+
+  @BeforeEach
+  void init() throws Exception {
+    clusterFile = Files.copy(Path.of("../packaging/cluster.yaml"), dir.resolve("cluster.yaml"));
+    deployment = new Deployment(dir.resolve("out"));
+    host = dir.resolve("out/hosts/192.0.2.11");
+    assertThat(update()).hasSize(6);
+  }
+
+  @Test
+  void eachProcessLoadsWithItsSecrets() {
+    assertThat(node().masterKeys()).singleElement().satisfies(key -> assertThat(key).hasSize(32));
+    assertThat(node().addressOf(new Endpoint(NODE, 1, 1, 2))).isEqualTo(new Address("gate", 7402));
+    assertThat(node().addressOf(new Endpoint(NODE, 2, 1, 0)).host()).isEqualTo("192.0.2.31");
+    assertThat(agent().adminTokens())
+        .extracting(Configuration.Token::role)
+        .containsExactly(Access.READ_WRITE, Access.READ_ONLY);
+    assertThat(agent().agentSettings().ruleFor("m1.mme." + agent().cluster().realm())).isNotNull();
+    assertThat(host.resolve("ca-key.pem")).doesNotExist();
+  }
+
+  @Test
+  void aRenewedCertificateHasTheSameNameAndAuthority() throws Exception {
+    X509Certificate first = certificate("a-node1.pem");
+    deployment.renewCertificates();
+    X509Certificate second = certificate("a-node1.pem");
+    second.verify(certificate("ca.pem").getPublicKey());
+    assertThat(second.getSubjectX500Principal().getName()).isEqualTo("CN=node-0-1");
+    assertThat(second.getPublicKey()).isNotEqualTo(first.getPublicKey());
+  }
+
+  @Test
+  void aNewNodeAddsOnlyWhatIsMissing() throws Exception {
+    String key = Files.readString(host.resolve("a-node1-key.pem"));
+    new ClusterEditor(clusterFile).add(0, new ClusterConfig.Node(2, "192.0.2.12", 7400, 4, false));
+    assertThat(update()).extracting(Member::name).containsExactly("a-node2");
+    assertThat(host.resolve("a-node1-key.pem")).hasContent(key);
+    assertThat(node().cluster().topology().nodes()).hasSize(4);
+    assertThat(dir.resolve("out/hosts/192.0.2.12/master-1.key"))
+        .hasSameTextualContentAs(host.resolve("master-1.key"));
+  }
+
+  @Test
+  void editsKeepCommentsAndNeverReuseAnId() throws Exception {
+    var editor = new ClusterEditor(clusterFile);
+    String original = Files.readString(clusterFile);
+    assertThatThrownBy(() -> editor.markLeaving(editor.node("a-node1")))
+        .hasMessageContaining("keep at least one node");
+    editor.add(0, new ClusterConfig.Node(2, "192.0.2.12", 7400, 4, false));
+    update();
+    editor.markLeaving(editor.node("a-node2"));
+    assertThat(ClusterConfig.read(clusterFile).node(0, 2).leaving()).isTrue();
+    editor.remove(editor.node("a-node2"));
+    update();
+    assertThat(clusterFile).hasContent(original);
+    assertThat(deployment.nextNodeId("a")).isEqualTo(3);
+  }
+
+  @Test
+  void aNewMasterKeyComesFirstAndTheOldOneStays() throws Exception {
+    byte[] old = node().masterKeys().getFirst();
+    deployment.addMasterKey();
+    assertThat(node().masterKeys()).hasSize(2).endsWith(old);
+    assertThat(node().masterKeys().getFirst()).isNotEqualTo(old);
+  }
+
+  @Test
+  void aLostAuthorityIsNotReplaced() throws Exception {
+    Files.move(dir.resolve("out/authority"), dir.resolve("elsewhere"));
+    assertThatThrownBy(this::update).hasMessageContaining("restore that folder");
+  }
+
+  @Test
+  void aSecretThatOthersCanReadIsRefused() throws Exception {
+    Files.setPosixFilePermissions(
+        host.resolve("master-1.key"), PosixFilePermissions.fromString("rw-r-----"));
+    assertThatThrownBy(this::node).hasMessageMatching(".*a-node1.yaml:\\d+: .*chmod 600.*");
+  }
+
+  @Test
+  void aMasterKeyInTheDataFolderIsRefusedThroughALinkToo() throws Exception {
+    Files.createDirectories(dir.resolve("data"));
+    Files.createSymbolicLink(dir.resolve("data/a-node1"), host);
+    assertThatThrownBy(this::node).hasMessageContaining("move the key out of dataDir");
+  }
+
+  @Test
+  void theAdminApiLeavesLoopbackOnlyWithTls() throws Exception {
+    Files.writeString(clusterFile, Files.readString(clusterFile).replace("127.0.0.1", "0.0.0.0"));
+    update();
+    assertThatThrownBy(this::agent).hasMessageContaining("add 'adminTls'");
+    Files.delete(host.resolve("a-agent1.yaml"));
+    update();
+    assertThat(agent().process().adminTls()).isNotNull();
+  }
+
+  @Test
+  void theWrongCommandForAFileIsNamed() {
+    assertThatThrownBy(() -> Configuration.load(host.resolve("a-node1.yaml"), AGENT))
+        .hasMessageEndingWith("start a-node1 with 'hss node'");
+  }
+
+  private List<Member> update() throws Exception {
+    return deployment.update(
+        clusterFile,
+        new Deployment.Layout(dir.resolve("data"), dir.resolve("run"), _ -> Map.of("b", "gate")));
+  }
+
+  private Configuration node() {
+    return Configuration.load(host.resolve("a-node1.yaml"), NODE);
+  }
+
+  private Configuration agent() {
+    return Configuration.load(host.resolve("a-agent1.yaml"), AGENT);
+  }
+
+  private X509Certificate certificate(String name) throws Exception {
+    try (InputStream in = Files.newInputStream(host.resolve(name))) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+    }
+  }
+}

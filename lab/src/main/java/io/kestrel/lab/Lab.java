@@ -1,0 +1,161 @@
+package io.kestrel.lab;
+
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.ClusterStatus;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.Member;
+import io.kestrel.lab.process.Daemon;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Three sites on this machine, made of the processes that a real deployment runs. */
+public final class Lab {
+  private static final Duration READY_LIMIT = Duration.ofMinutes(10);
+
+  private final LabFolder folder;
+  private final Processes processes;
+  private final Network network;
+
+  public Lab(Path dir) throws IOException {
+    folder = new LabFolder(dir);
+    processes = new Processes(folder);
+    network = new Network(folder);
+  }
+
+  public LabFolder folder() {
+    return folder;
+  }
+
+  public Processes processes() {
+    return processes;
+  }
+
+  public Network network() {
+    return network;
+  }
+
+  /**
+   * Makes the lab in this shape, or restarts the one that is there with its own, and returns when
+   * all sites serve. A failure leaves nothing running that this call started.
+   */
+  public void up(LabShape shape, Consumer<String> progress)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    boolean founding = !folder.isComplete();
+    if (founding) {
+      create(shape);
+    }
+    List<Member> members = folder.cluster().members();
+    List<Daemon> started = new ArrayList<>();
+    processes.stoppedAmong(members).forEach(member -> started.add(folder.daemon(member.name())));
+    if (!network.daemon().isRunning()) {
+      started.add(network.daemon());
+    }
+    progress.accept("starting " + started.size() + " processes in " + folder.root());
+    try {
+      network.launch();
+      processes.launch(members, founding);
+      processes.resume(members);
+      folder.writeCuts(Set.of());
+      network.reload();
+      processes.awaitListening(members);
+      awaitServing();
+      if (founding) {
+        new SubscriberLoader(this, progress).load();
+      }
+      folder.writeManifest();
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      Processes.killAll(started);
+      throw e;
+    }
+  }
+
+  /** Stops every process. The data and the witnesses stay. */
+  public void down() throws IOException, InterruptedException {
+    List<Daemon> servers = new ArrayList<>(folder.daemons());
+    servers.remove(network.daemon());
+    Processes.stopAll(servers);
+    Processes.killAll(List.of(network.daemon()));
+  }
+
+  /** Kills every process, and deletes all that the lab made, in memory too. */
+  public void destroy() throws IOException, InterruptedException {
+    folder.requireRoom();
+    killAll();
+    folder.erase();
+  }
+
+  /** Waits until every process runs, and every agent sees all three sites serve all partitions. */
+  public void awaitServing() throws IOException, InterruptedException {
+    List<Member> members = folder.cluster().members();
+    for (Member agent : agents()) {
+      try (AdminClient admin = admin(agent)) {
+        Waiting.until(
+            agent.name() + " to see all sites serve",
+            READY_LIMIT,
+            () -> {
+              processes.requireRunning(members);
+              return admin.isReady() && ask(admin).filter(Lab::allServe).isPresent();
+            });
+      }
+    }
+  }
+
+  /** The cluster as the first agent that answers sees it. */
+  public Optional<ClusterStatus> status() {
+    for (Member agent : agents()) {
+      if (folder.daemon(agent.name()).stat().filter(stat -> !stat.paused()).isPresent()) {
+        try (AdminClient admin = admin(agent)) {
+          Optional<ClusterStatus> status = ask(admin);
+          if (status.isPresent()) {
+            return status;
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  public List<Member> agents() {
+    return folder.cluster().members().stream().filter(member -> !member.isNode()).toList();
+  }
+
+  public AdminClient admin(Member agent) {
+    var address = folder.cluster().agent(agent.site(), agent.id()).admin();
+    return new AdminClient(URI.create("http://" + address), folder.deployment().adminToken());
+  }
+
+  private void create(LabShape shape)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    ClusterConfig cluster = shape.cluster();
+    destroy();
+    cluster.members().forEach(member -> Ports.requireFree(Ports.of(cluster, member)));
+    folder.create(shape);
+  }
+
+  private void killAll() throws IOException, InterruptedException {
+    if (folder.hasRun()) {
+      Processes.killAll(folder.daemons());
+    }
+  }
+
+  private static boolean allServe(ClusterStatus status) {
+    return status.sites().stream().allMatch(site -> site.state() == ClusterStatus.State.SERVING);
+  }
+
+  private static Optional<ClusterStatus> ask(AdminClient admin) {
+    try {
+      return Optional.of(admin.status());
+    } catch (ApiException e) {
+      return Optional.empty();
+    }
+  }
+}

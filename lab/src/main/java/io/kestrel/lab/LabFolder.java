@@ -1,0 +1,224 @@
+package io.kestrel.lab;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.Member;
+import io.kestrel.config.YamlFile;
+import io.kestrel.config.setup.Deployment;
+import io.kestrel.config.setup.PrivateFiles;
+import io.kestrel.lab.process.Daemon;
+import io.kestrel.lab.wan.Link;
+import io.kestrel.lab.wan.Route;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * Where a lab keeps things.
+ *
+ * <pre>
+ * shape.json     what it was made with; written first
+ * cluster.yaml   its cluster file
+ * deployment/    what 'hss init' makes of that
+ * data/NAME/     logs/NAME.log
+ * run            a link to a folder in memory: witnesses, pids, cuts and the WAN's socket
+ * lab.json       written once the subscribers are loaded
+ * </pre>
+ */
+public final class LabFolder {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final List<String> CONTENTS =
+      List.of("lab.json", "cluster.yaml", "deployment", "data", "logs", "run", "shape.json");
+
+  private final Path root;
+  private final Path memory;
+
+  public LabFolder(Path dir) throws IOException {
+    root = dir.toFile().getCanonicalFile().toPath();
+    // Named after the path, so that a copy of a lab shares nothing with the original.
+    UUID id = UUID.nameUUIDFromBytes(root.toString().getBytes(UTF_8));
+    memory = Path.of("/dev/shm/kestrel-lab-" + id);
+  }
+
+  public Path root() {
+    return root;
+  }
+
+  public Path manifestFile() {
+    return root.resolve("lab.json");
+  }
+
+  public Path clusterFile() {
+    return root.resolve("cluster.yaml");
+  }
+
+  public Path dataDir(Member member) {
+    return root.resolve("data").resolve(member.name());
+  }
+
+  public Path witnessDir(Member member) {
+    return memory.resolve(member.name());
+  }
+
+  public Path wanSocket() {
+    return memory.resolve("wan.socket");
+  }
+
+  public Deployment deployment() {
+    return new Deployment(root.resolve("deployment"));
+  }
+
+  public ClusterConfig cluster() {
+    requireLab();
+    return deployment().cluster();
+  }
+
+  public LabShape shape() {
+    requireLab();
+    return read(shapeFile(), LabShape.class);
+  }
+
+  /** Whether {@code lab up} has ever succeeded here. */
+  public boolean isComplete() {
+    return Files.exists(manifestFile()) && Files.exists(shapeFile());
+  }
+
+  public Set<Link> cuts() {
+    return Files.exists(cutsFile()) ? Set.of(read(cutsFile(), Link[].class)) : Set.of();
+  }
+
+  public Daemon daemon(String name) {
+    return new Daemon(name, memory.resolve(name + ".pid"), root.resolve("logs/" + name + ".log"));
+  }
+
+  /** All that were ever started, even if the lab's own folder has been deleted. */
+  List<Daemon> daemons() throws IOException {
+    if (!Files.exists(memory)) {
+      requireLab();
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(memory)) {
+      return files
+          .map(file -> String.valueOf(file.getFileName()))
+          .filter(name -> name.endsWith(".pid"))
+          .map(name -> daemon(name.substring(0, name.lastIndexOf('.'))))
+          .toList();
+    }
+  }
+
+  /** Lays out a new lab, in place of any that never came up. */
+  void create(LabShape shape) throws IOException, GeneralSecurityException {
+    erase();
+    write(shapeFile(), shape);
+    PrivateFiles.write(clusterFile(), YamlFile.format(shape.cluster()));
+    deploy();
+  }
+
+  /** Refuses a folder in which a lab would overwrite someone's files. */
+  void requireRoom() {
+    for (String name : CONTENTS) {
+      if (!Files.exists(shapeFile())
+          && Files.exists(root.resolve(name), LinkOption.NOFOLLOW_LINKS)) {
+        throw new LabException(root + " is no lab, yet holds '" + name + "'; use another --dir");
+      }
+    }
+  }
+
+  /** Brings the processes' files up to date with the cluster file. */
+  List<Member> deploy() throws IOException, GeneralSecurityException {
+    Path fromHostFolder = Path.of("../../..");
+    var layout =
+        new Deployment.Layout(
+            fromHostFolder.resolve("data"), fromHostFolder.resolve("run"), LabFolder::throughWan);
+    return deployment().update(clusterFile(), layout);
+  }
+
+  /** Makes what a reboot, or a copy of the folder, has lost. */
+  void prepare() throws IOException {
+    PrivateFiles.createFolder(root.resolve("logs"));
+    PrivateFiles.createFolder(memory);
+    Path link = root.resolve("run");
+    if (!Files.isSymbolicLink(link) || !Files.readSymbolicLink(link).equals(memory)) {
+      deleteTree(link);
+      Files.createSymbolicLink(link, memory);
+    }
+  }
+
+  void writeManifest() throws IOException {
+    write(manifestFile(), Manifest.of(this));
+  }
+
+  void writeCuts(Set<Link> cuts) throws IOException {
+    write(cutsFile(), cuts);
+  }
+
+  /** Deletes the lab's own files, and no others. */
+  void erase() throws IOException {
+    requireRoom();
+    deleteTree(memory);
+    for (String name : CONTENTS) {
+      deleteTree(root.resolve(name));
+    }
+  }
+
+  boolean hasRun() {
+    return Files.exists(memory);
+  }
+
+  /** Follows no links. */
+  public static void deleteTree(Path path) throws IOException {
+    if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+      try (Stream<Path> tree = Files.walk(path)) {
+        for (Path each : tree.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(each);
+        }
+      }
+    }
+  }
+
+  private static Map<String, String> throughWan(Member member) {
+    Map<String, String> via = new TreeMap<>();
+    LabShape.SITES.forEach(site -> via.put(site, Route.gatewayOf(member.site())));
+    via.remove(member.siteName());
+    return via;
+  }
+
+  private void requireLab() {
+    if (!Files.exists(shapeFile())) {
+      throw new LabException("there is no lab in " + root + "; make one with 'hss lab up'");
+    }
+  }
+
+  private Path shapeFile() {
+    return root.resolve("shape.json");
+  }
+
+  private Path cutsFile() {
+    return memory.resolve("cuts.json");
+  }
+
+  private static <T> T read(Path file, Class<T> type) {
+    try {
+      return JSON.readValue(file.toFile(), type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void write(Path file, Object value) throws IOException {
+    PrivateFiles.write(
+        file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+  }
+}

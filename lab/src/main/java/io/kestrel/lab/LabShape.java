@@ -1,0 +1,63 @@
+package io.kestrel.lab;
+
+import io.kestrel.agent.settings.Role;
+import io.kestrel.config.Address;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.DiameterConfig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a lab is made with.
+ *
+ * @param shards of each node
+ * @param wanDelayMicros one way
+ * @param basePort the first of {@link #ports()} in a row
+ */
+public record LabShape(
+    int subscribers,
+    long seed,
+    int nodesPerSite,
+    int agentsPerSite,
+    int shards,
+    int agentThreads,
+    int partitions,
+    long wanDelayMicros,
+    int basePort) {
+
+  public static final String HOST = "127.0.0.1";
+  public static final String REALM = "epc.mnc001.mcc001.3gppnetwork.org";
+  public static final List<String> SITES = List.of("a", "b", "c");
+
+  public Duration wanDelay() {
+    return Duration.ofNanos(wanDelayMicros * 1000);
+  }
+
+  public int ports() {
+    return SITES.size() * (2 * agentsPerSite + nodesPerSite * shards);
+  }
+
+  ClusterConfig cluster() {
+    List<ClusterConfig.Site> sites = new ArrayList<>();
+    int port = basePort;
+    for (String site : SITES) {
+      List<ClusterConfig.Agent> agents = new ArrayList<>();
+      for (int id = 1; id <= agentsPerSite; id++) {
+        var diameter = new Address(HOST, port++);
+        var admin = new Address(HOST, port++);
+        agents.add(
+            new ClusterConfig.Agent(id, HOST, diameter, null, null, admin, agentThreads, null));
+      }
+      List<ClusterConfig.Node> nodes = new ArrayList<>();
+      for (int id = 1; id <= nodesPerSite; id++) {
+        nodes.add(new ClusterConfig.Node(id, HOST, port, shards, false));
+        port += shards;
+      }
+      sites.add(new ClusterConfig.Site(site, nodes, agents));
+    }
+    int roundTripMillis = (int) wanDelay().multipliedBy(2).toMillis();
+    var peers = DiameterConfig.admitting("*." + REALM, Role.MME, Role.SMS_CENTRE, Role.RELAY);
+    return new ClusterConfig(REALM, "hss." + REALM, partitions, roundTripMillis, sites, peers);
+  }
+}

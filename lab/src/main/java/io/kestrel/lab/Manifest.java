@@ -1,0 +1,43 @@
+package io.kestrel.lab;
+
+import io.kestrel.config.ClusterConfig;
+import java.util.List;
+
+/** The contents of lab.json, through which outside tools find the lab. */
+public record Manifest(
+    String realm,
+    String adminToken,
+    int subscribers,
+    long seed,
+    long wanDelayMicros,
+    List<Site> sites,
+    List<Entry> processes) {
+
+  /** A site: every agent's Diameter address, and its first agent's admin API. */
+  public record Site(String name, List<String> diameter, String admin) {}
+
+  /** A node or an agent. */
+  public record Entry(String name, String site, String role, String dataDir) {}
+
+  static Manifest of(LabFolder folder) {
+    ClusterConfig cluster = folder.cluster();
+    LabShape shape = folder.shape();
+    return new Manifest(
+        cluster.realm(),
+        folder.deployment().adminToken(),
+        shape.subscribers(),
+        shape.seed(),
+        shape.wanDelayMicros(),
+        cluster.sites().stream().map(Manifest::describe).toList(),
+        cluster.members().stream()
+            .map(m -> new Entry(m.name(), m.siteName(), m.roleName(), "" + folder.dataDir(m)))
+            .toList());
+  }
+
+  private static Site describe(ClusterConfig.Site site) {
+    return new Site(
+        site.name(),
+        site.agents().stream().map(agent -> agent.diameter().toString()).toList(),
+        "http://" + site.agents().getFirst().admin());
+  }
+}

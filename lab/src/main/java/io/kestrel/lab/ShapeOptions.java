@@ -1,0 +1,106 @@
+package io.kestrel.lab;
+
+import io.kestrel.protocol.Topology;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that shape a new lab. What is not given is sized to the machine. */
+public final class ShapeOptions {
+  private static final int SMALL_LAB_SUBSCRIBERS = 100_000;
+  private static final int SMALL_LAB_PARTITIONS = 32;
+  private static final int SMALL_LAB_THREADS = 2;
+  private static final int MOST_THREADS = 16;
+  private static final int HIGHEST_PORT = 65_535;
+
+  @Option(
+      names = "--subscribers",
+      paramLabel = "N",
+      description = "Test subscribers to load (default: ${DEFAULT-VALUE}).")
+  int subscribers;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "S",
+      description = "Fixes the subscribers' keys, and any traffic and faults (default: 1).")
+  long seed = 1;
+
+  @Option(names = "--nodes-per-site", paramLabel = "K", description = "Default: 1.")
+  int nodesPerSite = 1;
+
+  @Option(names = "--agents-per-site", paramLabel = "A", description = "Default: 1.")
+  int agentsPerSite = 1;
+
+  @Option(names = "--shards", paramLabel = "N", description = "Of each node (default: by cores).")
+  @Nullable Integer shards;
+
+  @Option(
+      names = "--agent-threads",
+      paramLabel = "N",
+      description = "Of each agent (default: by cores).")
+  @Nullable Integer agentThreads;
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "Default: 256, or 32 up to 100,000 subscribers.")
+  @Nullable Integer partitions;
+
+  @Option(
+      names = "--wan-delay",
+      paramLabel = "TIME",
+      description = "One way, between any two sites (default: 30ms).")
+  Duration wanDelay = Duration.ofMillis(30);
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "The first port of the lab's range (default: a free range).")
+  @Nullable Integer basePort;
+
+  public ShapeOptions(int defaultSubscribers) {
+    subscribers = defaultSubscribers;
+  }
+
+  public LabShape shape() {
+    require("--subscribers", subscribers, 0, 1_000_000_000);
+    require("--nodes-per-site", nodesPerSite, 1, 16);
+    require("--agents-per-site", agentsPerSite, 1, 16);
+    require("--wan-delay in ms", wanDelay.toMillis(), 0, 1000);
+    int ports = shapeAt(0).ports();
+    return shapeAt(
+        basePort == null
+            ? Ports.findFree(ports)
+            : require("--base-port", basePort, 1, HIGHEST_PORT + 1 - ports));
+  }
+
+  private LabShape shapeAt(int port) {
+    boolean small = subscribers <= SMALL_LAB_SUBSCRIBERS;
+    // Three sites, the WAN and the load share the machine.
+    int cores = Runtime.getRuntime().availableProcessors();
+    int most = small ? SMALL_LAB_THREADS : MOST_THREADS;
+    return new LabShape(
+        subscribers,
+        seed,
+        nodesPerSite,
+        agentsPerSite,
+        shards == null
+            ? Math.clamp(cores / 8 / nodesPerSite, 1, most)
+            : require("--shards", shards, 1, 64),
+        agentThreads == null
+            ? Math.clamp(cores / 10 / agentsPerSite, 1, most)
+            : require("--agent-threads", agentThreads, 1, 64),
+        partitions == null
+            ? (small ? SMALL_LAB_PARTITIONS : Topology.DEFAULT_PARTITIONS)
+            : require("--partitions", partitions, 1, 4096),
+        wanDelay.toNanos() / 1000,
+        port);
+  }
+
+  private static int require(String option, long value, int least, int most) {
+    if (value < least || value > most) {
+      throw new LabException(option + " must be from " + least + " to " + most + ", not " + value);
+    }
+    return (int) value;
+  }
+}

@@ -1,0 +1,80 @@
+package io.kestrel.lab.process;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A background process, known by its pid file, so that a later command can find it. */
+public record Daemon(String name, Path pidFile, Path log) {
+
+  /** What a process can be sent. */
+  public enum Signal {
+    TERM,
+    KILL,
+    STOP,
+    CONT
+  }
+
+  /** Starts {@code hss} from this program's own jars, so that a rebuild changes nothing. */
+  public void startHss(List<String> arguments) throws IOException {
+    List<String> command = new ArrayList<>(List.of(System.getProperty("hss.launcher", "hss")));
+    command.addAll(arguments);
+    start(command);
+  }
+
+  /** Its own session keeps it from the terminal's signals. */
+  void start(List<String> command) throws IOException {
+    var builder =
+        new ProcessBuilder(Stream.concat(Stream.of("setsid"), command.stream()).toList())
+            .redirectInput(new File("/dev/null"))
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
+            .redirectErrorStream(true);
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder.environment().put("HSS_CLASSPATH", System.getProperty("java.class.path"));
+    Optional<ProcessStat> started = ProcessStat.of(builder.start().pid());
+    if (started.isPresent()) {
+      Path draft = pidFile.resolveSibling(name + ".new");
+      Files.writeString(draft, started.get().identity());
+      Files.move(draft, pidFile, StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  /** Empty unless the very process that was started still runs. */
+  public Optional<ProcessStat> stat() {
+    try {
+      String identity = Files.readString(pidFile);
+      return ProcessStat.of(Long.parseLong(identity.substring(0, identity.indexOf(' '))))
+          .filter(stat -> stat.identity().equals(identity));
+    } catch (IOException e) {
+      return Optional.empty();
+    }
+  }
+
+  public boolean isRunning() {
+    return stat().isPresent();
+  }
+
+  /** Signals those that run, all in one call, so that a site fails at one moment. */
+  public static void signal(List<Daemon> daemons, Signal signal)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of("bash", "-c", "kill -s $0 $@", signal.name()));
+    daemons.forEach(daemon -> daemon.stat().ifPresent(stat -> command.add("" + stat.pid())));
+    // It fails only if the processes have ended by themselves.
+    new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start().waitFor();
+  }
+
+  /** The last line of its log that is no part of a stack trace. */
+  public String lastWords() throws IOException {
+    try (Stream<String> lines = Files.lines(log)) {
+      return lines
+          .filter(line -> !line.isBlank() && !line.startsWith("\t"))
+          .reduce("it logged nothing", (_, later) -> later);
+    }
+  }
+}
