@@ -20,14 +20,17 @@ public final class MessageWriter {
     return begin(flags, command.code(), command.application().id(), hopByHopId, endToEndId);
   }
 
-  /** Starts with a copy of a message, to relay it under another Hop-by-Hop id. */
-  public MessageWriter beginCopy(Message message, int hopByHopId) {
-    begin(
+  /** Starts with the header of a message, to relay it under another Hop-by-Hop id. */
+  public MessageWriter beginLike(Message message, int hopByHopId) {
+    return begin(
         message.flags(),
         message.commandCode(),
         message.applicationId(),
         hopByHopId,
         message.endToEndId());
+  }
+
+  public MessageWriter putAvpsOf(Message message) {
     return append(
         message.bytes(),
         message.offset() + Message.HEADER_BYTES,

@@ -61,6 +61,13 @@ public record AgentSettings(
     return ruleFor(peers, host);
   }
 
+  /** The names cannot change without a restart. */
+  public boolean hasNamesOf(AgentSettings other) {
+    return hssHost.equals(other.hssHost)
+        && peerHost.equals(other.peerHost)
+        && realm.equals(other.realm);
+  }
+
   public boolean isOurHost(String host) {
     return hssHost.equalsIgnoreCase(host) || peerHost.equalsIgnoreCase(host);
   }

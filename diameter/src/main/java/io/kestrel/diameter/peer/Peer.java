@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * application messages on.
  *
  * <pre>
- * WAIT_CER (accepted) or WAIT_CEA (dialled) -> OPEN -> CLOSING (we sent a DPR) -> CLOSED
+ * WAIT_CER (accepted) or WAIT_CEA (dialled) -> OPEN -> CLOSING (we sent a DPR)
+ *     -> DRAINING (a DPR was answered) -> CLOSED
  * </pre>
  *
  * Any state can go straight to CLOSED. There is no election: every connection counts as an instance
@@ -27,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class Peer implements Connection.Listener {
   /** Disconnect-Cause: the peer may come back. */
   public static final int REBOOTING = 0;
-
-  /** Disconnect-Cause: the peer should not come back. */
-  public static final int DO_NOT_WANT_TO_TALK_TO_YOU = 2;
 
   private static final long EXCHANGE_NANOS = 10_000_000_000L;
   private static final long DISCONNECT_NANOS = 3_000_000_000L;
@@ -53,6 +51,11 @@ public final class Peer implements Connection.Listener {
     /** The connection has gone, whether or not it had opened. */
     void onClose();
 
+    /** After a DPR, the connection stays for a few seconds while this is false. */
+    default boolean isIdle() {
+      return true;
+    }
+
     /** A request was refused here, or a fault ended the connection. */
     default void onFault(Command command, Result result) {}
   }
@@ -62,6 +65,7 @@ public final class Peer implements Connection.Listener {
     WAIT_CEA,
     OPEN,
     CLOSING,
+    DRAINING,
     CLOSED
   }
 
@@ -128,6 +132,8 @@ public final class Peer implements Connection.Listener {
         }
         case CLOSE -> reset();
       }
+    } else if (state == State.DRAINING && handler.isIdle()) {
+      close();
     } else if (state != State.CLOSED && nowNanos - deadlineNanos >= 0) {
       reset();
     }
@@ -140,7 +146,7 @@ public final class Peer implements Connection.Listener {
       deadlineNanos = clock.getAsLong() + DISCONNECT_NANOS;
       beginRequest(Command.DISCONNECT_PEER).putInt32(Avp.DISCONNECT_CAUSE, cause);
       send();
-    } else if (state != State.CLOSING) {
+    } else if (state == State.WAIT_CER || state == State.WAIT_CEA) {
       close();
     }
   }
@@ -210,7 +216,7 @@ public final class Peer implements Connection.Listener {
       case DEVICE_WATCHDOG -> answer(request, Result.SUCCESS, null);
       case DISCONNECT_PEER -> {
         answer(request, Result.SUCCESS, null);
-        close();
+        drain();
       }
       default -> {
         Application application = Application.find(request.applicationId());
@@ -241,7 +247,7 @@ public final class Peer implements Connection.Listener {
       case DEVICE_WATCHDOG -> watchdog.onWatchdogAnswer();
       case DISCONNECT_PEER -> {
         if (state == State.CLOSING) {
-          close();
+          drain();
         }
       }
       default -> handler.onMessage(answer, arrivedNanos);
@@ -283,6 +289,14 @@ public final class Peer implements Connection.Listener {
 
   private void send() {
     connection.send(out.end().array(), 0, out.length());
+  }
+
+  private void drain() {
+    if (state == State.OPEN) {
+      deadlineNanos = clock.getAsLong() + DISCONNECT_NANOS;
+    }
+    state = State.DRAINING;
+    poll();
   }
 
   private void close() {

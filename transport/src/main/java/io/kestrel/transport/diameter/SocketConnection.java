@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SocketConnection implements Connection {
   private static final int READ_BYTES = 32 << 10;
-  private static final int READS_PER_TURN = 8;
+  private static final int READS_PER_TURN = 4;
   private static final WriteBufferWaterMark LONG_QUEUE =
       new WriteBufferWaterMark(256 << 10, 1 << 20);
   private static final long MAX_QUEUED_BYTES = 16 << 20;

@@ -1,0 +1,91 @@
+package io.kestrel.agent;
+
+import io.kestrel.agent.messages.RequestEncoder;
+import io.kestrel.agent.peers.PeerLink;
+import io.kestrel.agent.peers.Peers;
+import io.kestrel.agent.watch.AgentMetrics;
+import io.kestrel.client.NodeClient;
+import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.ToAgent;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the CLRs, IDRs, DSRs and ALRs that nodes ask for, and reports those that are answered. */
+final class Notices {
+  /** A message with less time left is not written: it would risk the reset of its connection. */
+  static final long DELIVERY_NANOS = 150_000_000;
+
+  private final Message view = new Message();
+  private final Peers peers;
+  private final NodeClient client;
+  private final RequestEncoder requests;
+
+  Notices(Peers peers, NodeClient client, RequestEncoder requests) {
+    this.peers = peers;
+    this.client = client;
+    this.requests = requests;
+  }
+
+  void deliver(ToAgent.Deliver deliver) {
+    PeerLink link = peers.find(deliver.connection());
+    Application application =
+        deliver.notice() instanceof Notice.Alert ? Application.S6C : Application.S6A;
+    if (link == null
+        || !link.takes(application)
+        || deliver.deadlineNanos() - client.nowNanos() < DELIVERY_NANOS) {
+      peers.metrics().count(AgentMetrics.Event.NOTICE_DROPPED);
+      return;
+    }
+    Copy copy = new Copy(link, deliver);
+    Host target = deliver.target();
+    long imsi = deliver.imsi();
+    switch (deliver.notice()) {
+      case Notice.Cancel cancel ->
+          copy.send(requests.cancelLocation(link.nextHopByHopId(), target, imsi, cancel));
+      case Notice.Alert alert ->
+          copy.send(requests.alert(link.nextHopByHopId(), target, imsi, alert));
+      case Notice.Update update -> {
+        if (update.withdrawn() != 0) {
+          copy.send(requests.deleteData(link.nextHopByHopId(), target, imsi, update));
+        }
+        copy.send(requests.insertData(link.nextHopByHopId(), target, imsi, update));
+      }
+    }
+  }
+
+  /** One attempt at a notice. It is delivered when all its requests are settled. */
+  private final class Copy {
+    private final PeerLink link;
+    private final ToAgent.Deliver deliver;
+    private int unsettled;
+
+    Copy(PeerLink link, ToAgent.Deliver deliver) {
+      this.link = link;
+      this.deliver = deliver;
+    }
+
+    void send(MessageWriter request) {
+      unsettled++;
+      link.await(view.wrap(request.array(), 0), deliver.imsi(), this::onAnswer);
+      link.connection().sendBy(request.array(), 0, request.length(), deliver.deadlineNanos());
+    }
+
+    private void onAnswer(@Nullable Message answer) {
+      if (answer == null) {
+        return;
+      }
+      Result result = Result.of(answer);
+      // An MME that does not know the subscriber has nothing left to cancel or update.
+      if (result.isPermanentFailure() && !result.equals(Result.USER_UNKNOWN)) {
+        peers.metrics().count(AgentMetrics.Event.NOTICE_REJECTED);
+      }
+      if ((result.isSuccess() || result.isPermanentFailure()) && --unsettled == 0) {
+        client.delivered(deliver.ticket());
+      }
+    }
+  }
+}

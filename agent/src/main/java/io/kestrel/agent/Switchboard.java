@@ -1,0 +1,54 @@
+package io.kestrel.agent;
+
+import io.kestrel.protocol.Hashes;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * The agent threads of one process. A relayed request may need a connection that another of them
+ * holds, so it is offered to each in turn.
+ */
+public final class Switchboard {
+  /** An agent, and the way onto its thread. */
+  public record Line(Agent agent, Executor thread) {}
+
+  private final List<Line> lines;
+
+  public Switchboard(List<Line> lines) {
+    this.lines = List.copyOf(lines);
+  }
+
+  /** Whether a dialled peer falls to this agent. Each is dialled once a process. */
+  boolean dials(Agent agent, String host) {
+    return Math.floorMod(Hashes.hostKey(host), lines.size()) == indexOf(agent);
+  }
+
+  /**
+   * Sends a request to the first of the hosts that any thread can reach.
+   *
+   * @param done runs on the caller's thread
+   */
+  void relay(Agent from, List<String> hosts, byte[] request, Consumer<Router.Outcome> done) {
+    Executor home = lines.get(indexOf(from)).thread;
+    offer(0, hosts, request, outcome -> home.execute(() -> done.accept(outcome)));
+  }
+
+  private void offer(
+      int attempt, List<String> hosts, byte[] request, Consumer<Router.Outcome> done) {
+    if (attempt == hosts.size() * lines.size()) {
+      done.accept(Router.Outcome.UNDELIVERED);
+      return;
+    }
+    Line line = lines.get(attempt % lines.size());
+    line.thread.execute(() -> {
+      if (!line.agent.router().send(hosts.get(attempt / lines.size()), request, done)) {
+        offer(attempt + 1, hosts, request, done);
+      }
+    });
+  }
+
+  private int indexOf(Agent agent) {
+    return lines.stream().map(Line::agent).toList().indexOf(agent);
+  }
+}

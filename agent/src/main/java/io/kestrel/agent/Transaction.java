@@ -1,0 +1,74 @@
+package io.kestrel.agent;
+
+import io.kestrel.agent.messages.Asked;
+import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.overload.Admission;
+import io.kestrel.agent.peers.Origin;
+import io.kestrel.agent.peers.PeerLink;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Envelope;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Hashes;
+import org.jspecify.annotations.Nullable;
+
+/** A request that we serve, from its arrival to its answer. */
+final class Transaction {
+  final PeerLink link;
+  final Origin origin;
+  final Envelope envelope;
+  final Asked asked;
+  final long subscriber;
+  final boolean retransmitted;
+  final boolean doic;
+  final boolean hostRouted;
+  final long arrivedNanos;
+  final long readNanos;
+
+  /** The next retransmission that waits for the same answer. */
+  @Nullable Transaction retry;
+
+  Transaction(
+      PeerLink link,
+      Origin origin,
+      Envelope envelope,
+      Message request,
+      long arrivedNanos,
+      long readNanos) {
+    RequestFields fields = link.fields();
+    this.link = link;
+    this.origin = origin;
+    this.envelope = envelope;
+    this.asked = Asked.of(request.command(), fields);
+    this.subscriber = fields.subscriber();
+    this.retransmitted = request.isRetransmitted();
+    this.doic = Admission.speaksDoic(request.command(), fields);
+    this.hostRouted = fields.has(Avp.DESTINATION_HOST);
+    this.arrivedNanos = arrivedNanos;
+    this.readNanos = readNanos;
+  }
+
+  Command command() {
+    return asked.command();
+  }
+
+  long requestKey() {
+    return Hashes.requestKey(origin.hostKey(), envelope.endToEndId());
+  }
+
+  /** Whether it reports a change, so that its original may have made one. */
+  boolean isUpdate() {
+    return command() != Command.AUTHENTICATION_INFORMATION
+        && command() != Command.SEND_ROUTING_INFO_FOR_SM;
+  }
+
+  /** Busy says that nothing happened, which we cannot know of a retransmitted update. */
+  Result busy() {
+    return retransmitted && isUpdate() ? fateUnknown() : Result.base(origin.rule().busyCode());
+  }
+
+  Result fateUnknown() {
+    return Result.base(origin.rule().fateUnknownCode());
+  }
+}

@@ -1,0 +1,214 @@
+package io.kestrel.agent;
+
+import io.kestrel.agent.messages.AnswerEncoder;
+import io.kestrel.agent.messages.NodeRequests;
+import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.messages.Results;
+import io.kestrel.agent.overload.Admission;
+import io.kestrel.agent.peers.Origin;
+import io.kestrel.agent.peers.PeerLink;
+import io.kestrel.agent.peers.Peers;
+import io.kestrel.agent.watch.AgentMetrics;
+import io.kestrel.client.Directory;
+import io.kestrel.client.NodeClient;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.DiameterException;
+import io.kestrel.diameter.Envelope;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Timings;
+import java.util.function.LongFunction;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Serves requests: asks the nodes, and writes each answer the moment that it comes. */
+final class Transactions {
+  /** Session-Id and Proxy-Info are held while a request is under way, so they have a limit. */
+  private static final int MAX_HELD_BYTES = 4096;
+
+  private static final int MAX_RETRIES = 3;
+
+  private final MessageWriter out = new MessageWriter();
+  private final Long2ObjectHashMap<Transaction> updates = new Long2ObjectHashMap<>();
+  private final Peers peers;
+  private final NodeClient client;
+  private final Directory directory;
+  private final Admission admission;
+  private final AnswerEncoder answers;
+  private final Timings timings;
+
+  Transactions(
+      Peers peers, NodeClient client, Admission admission, AnswerEncoder answers, Timings timings) {
+    this.peers = peers;
+    this.client = client;
+    this.directory = new Directory(client);
+    this.admission = admission;
+    this.answers = answers;
+    this.timings = timings;
+  }
+
+  /** Serves the request whose fields the link holds. */
+  void serve(PeerLink link, Origin origin, Envelope envelope, Message request, long arrivedNanos) {
+    Command command = request.command();
+    RequestFields fields = link.fields();
+    NodeRequests.validate(command, fields);
+    link.authorise(origin, command.application());
+    if (envelope.heldBytes() > MAX_HELD_BYTES) {
+      throw new DiameterException(Result.UNABLE_TO_COMPLY);
+    }
+    long nowNanos = client.nowNanos();
+    Transaction transaction =
+        new Transaction(link, origin, envelope, request, arrivedNanos, nowNanos);
+    if (transaction.retransmitted && joinOriginal(transaction)) {
+      peers.metrics().count(AgentMetrics.Event.RETRY_JOINED);
+    } else if (admission.admit(
+        origin.sender(),
+        origin.rule().maxRequestsPerSecond(),
+        command,
+        fields,
+        arrivedNanos,
+        nowNanos)) {
+      start(transaction, fields);
+    } else {
+      peers.metrics().count(AgentMetrics.Event.SHED);
+      write(transaction, transaction.busy(), null, 0);
+    }
+  }
+
+  /** Answers a request that is at fault, or that cannot be routed. */
+  void reject(
+      PeerLink link, Envelope envelope, Command command, long subscriber, DiameterException fault) {
+    answers.begin(out, envelope, command, fault.result());
+    fault.putFailedAvp(out);
+    link.connection().send(envelope.endAnswer(out).array(), 0, out.length());
+    link.metrics().record(command, fault.result(), 0);
+    peers.traces().offer(subscriber, link.host(), false, out.array(), 0);
+  }
+
+  private void start(Transaction transaction, RequestFields fields) {
+    Origin origin = transaction.origin;
+    transaction.link.begin();
+    if (transaction.isUpdate()) {
+      updates.put(joinKey(transaction), transaction);
+    }
+    if (fields.has(Avp.RE_SYNCHRONIZATION_INFO)) {
+      peers.metrics().count(AgentMetrics.Event.RESYNCHRONISATION);
+    }
+    switch (transaction.command()) {
+      case AUTHENTICATION_INFORMATION ->
+          call(transaction, NodeRequests.authenticate(fields, origin.hostKey()));
+      case UPDATE_LOCATION -> {
+        transaction.link.noteMme(origin);
+        call(
+            transaction,
+            NodeRequests.updateLocation(
+                fields,
+                origin.host(),
+                transaction.requestKey(),
+                transaction.link.id(),
+                transaction.retransmitted,
+                peers.settings().homePlmns()));
+      }
+      case PURGE_UE -> call(transaction, NodeRequests.purge(fields, origin.hostKey()));
+      case NOTIFY -> call(transaction, NodeRequests.notification(fields, origin.hostKey()));
+      case SEND_ROUTING_INFO_FOR_SM ->
+          callForUser(transaction, fields, NodeRequests.routeSms(fields, origin.host()));
+      case REPORT_SM_DELIVERY_STATUS ->
+          callForUser(transaction, fields, NodeRequests.reportDelivery(fields, origin.host()));
+      default -> throw new IllegalStateException(transaction.command() + " passed validation");
+    }
+  }
+
+  private void call(Transaction transaction, Request request) {
+    client.call(request, transaction.arrivedNanos, answer -> finish(transaction, answer));
+  }
+
+  private void callForUser(
+      Transaction transaction, RequestFields fields, LongFunction<Request> request) {
+    if (fields.imsi() == Digits.NONE) {
+      directory.withImsi(
+          fields.msisdn(),
+          transaction.arrivedNanos,
+          request,
+          answer -> finish(transaction, answer));
+    } else {
+      call(transaction, request.apply(fields.imsi()));
+    }
+  }
+
+  /**
+   * Only updates join: a shared AIA would put one SQN on the wire twice, and a query could go
+   * stale.
+   */
+  private boolean joinOriginal(Transaction retry) {
+    Transaction last = updates.get(joinKey(retry));
+    if (last == null || last.command() != retry.command() || last.subscriber != retry.subscriber) {
+      return false;
+    }
+    int retries = 0;
+    for (; last.retry != null; last = last.retry) {
+      retries++;
+    }
+    if (retries < MAX_RETRIES) {
+      last.retry = retry;
+    } else {
+      write(retry, retry.fateUnknown(), null, 0);
+    }
+    return true;
+  }
+
+  private void finish(Transaction original, Answer answer) {
+    long nowNanos = client.nowNanos();
+    admission.release(
+        original.origin.sender(), original.command(), answer, nowNanos - original.readNanos);
+    original.link.end();
+    if (original.isUpdate()) {
+      updates.remove(joinKey(original));
+    }
+    long deadlineNanos = original.arrivedNanos + timings.answerNanos();
+    if (answer instanceof Answer.Registered && deadlineNanos - nowNanos < Notices.DELIVERY_NANOS) {
+      // The cancel for this registration may already count as settled.
+      peers.metrics().count(AgentMetrics.Event.ANSWER_TOO_LATE);
+      answer = Refusal.FATE_UNKNOWN.answer();
+    }
+    for (Transaction next = original; next != null; next = next.retry) {
+      write(
+          next,
+          Results.of(next.asked, answer, next.busy(), next.fateUnknown()),
+          answer,
+          deadlineNanos);
+    }
+  }
+
+  /** The deadline counts only for a successful ULA. */
+  private void write(
+      Transaction transaction, Result result, @Nullable Answer answer, long deadlineNanos) {
+    PeerLink link = transaction.link;
+    long nowNanos = client.nowNanos();
+    answers.begin(out, transaction.envelope, transaction.command(), result);
+    if (transaction.doic) {
+      admission.putReport(out, transaction.origin.sender(), transaction.hostRouted, nowNanos);
+    }
+    if (answer != null && !result.isProtocolError()) {
+      answers.putBody(out, transaction.asked, answer);
+    }
+    transaction.envelope.endAnswer(out);
+    if (answer instanceof Answer.Registered) {
+      link.connection().sendBy(out.array(), 0, out.length(), deadlineNanos);
+    } else {
+      link.connection().send(out.array(), 0, out.length());
+    }
+    link.metrics().record(transaction.command(), result, nowNanos - transaction.readNanos);
+    peers.traces().offer(transaction.subscriber, link.host(), false, out.array(), 0);
+  }
+
+  private static long joinKey(Transaction transaction) {
+    return transaction.requestKey() ^ transaction.link.id();
+  }
+}

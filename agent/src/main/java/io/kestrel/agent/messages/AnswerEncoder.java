@@ -1,0 +1,147 @@
+package io.kestrel.agent.messages;
+
+import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Envelope;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import io.kestrel.diameter.Vendor;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Subscription;
+
+/** Writes the AVPs of our answers, behind their result. */
+public final class AnswerEncoder {
+  private static final int SEPARATION_INDICATION = 1;
+  private static final int REGISTERED_FOR_SMS = 1 << 1;
+  private static final int FREEZE_M_TMSI = 1;
+  private static final int NO_GPRS_DATA = 1;
+  private static final int ODB_ALL_APN = 2;
+  private static final int DEREGISTERED = 3;
+  private static final int PURGED = 4;
+
+  /** TS 29.272 7.3.10. List 1: barring of all APNs. List 2: SMS in MME, and NR as secondary RAT. */
+  private static final byte[] FEATURES = features(1, 1 | 1 << 27);
+
+  private final byte[] origin;
+  private final SubscriptionEncoder subscriptions;
+
+  /** {@code origin} is the HSS's Origin-Host and Origin-Realm. */
+  public AnswerEncoder(byte[] origin, SubscriptionEncoder subscriptions) {
+    this.origin = origin;
+    this.subscriptions = subscriptions;
+  }
+
+  /** Starts an answer with the AVPs that all have. A protocol error has fewer (RFC 6733 7.2). */
+  public void begin(MessageWriter out, Envelope envelope, Command command, Result result) {
+    envelope.beginAnswer(out, result);
+    if (!result.isProtocolError()) {
+      out.putApplication(command.application()).putNoStateMaintained();
+    }
+    out.putEncoded(origin);
+  }
+
+  public void putBody(MessageWriter out, Asked asked, Answer answer) {
+    if (asked.features() && asked.command().application() == Application.S6A) {
+      out.putEncoded(FEATURES);
+    }
+    switch (answer) {
+      case Answer.Vectors vectors -> putVectors(out, vectors);
+      case Answer.Registered(Subscription subscription) -> {
+        out.putInt32(
+            Avp.ULA_FLAGS,
+            SEPARATION_INDICATION | (subscription.registeredForSms() ? REGISTERED_FOR_SMS : 0));
+        subscriptions.put(out, subscription);
+      }
+      case Answer.SmsRoute route when asked.identityDigits() > 0 ->
+          putIdentity(out, asked, route.imsi());
+      case Answer.Absent absent when asked.identityDigits() > 0 ->
+          putIdentity(out, asked, absent.imsi());
+      case Answer.SmsRoute route -> putRoute(out, route);
+      case Answer.Absent absent -> putAbsence(out, absent);
+      case Answer.Refused(Refusal reason) -> putRefusal(out, asked.command(), reason);
+      default -> {
+        if (asked.command() == Command.PURGE_UE) {
+          out.putInt32(Avp.PUA_FLAGS, FREEZE_M_TMSI);
+        }
+      }
+    }
+  }
+
+  private static void putRefusal(MessageWriter out, Command command, Refusal reason) {
+    if (reason == Refusal.NOT_SERVING_NODE && command == Command.PURGE_UE) {
+      out.putInt32(Avp.PUA_FLAGS, 0);
+    } else if (reason == Refusal.NO_EPS_SUBSCRIPTION) {
+      out.putInt32(Avp.ERROR_DIAGNOSTIC, NO_GPRS_DATA);
+    } else if (reason == Refusal.BARRED && command == Command.UPDATE_LOCATION) {
+      out.putInt32(Avp.ERROR_DIAGNOSTIC, ODB_ALL_APN);
+    }
+  }
+
+  private static void putVectors(MessageWriter out, Answer.Vectors vectors) {
+    out.beginGroup(Avp.AUTHENTICATION_INFO);
+    byte[] eutran = vectors.eutran();
+    for (int at = 0; at < eutran.length; at += Answer.Vectors.VECTOR_BYTES) {
+      beginVector(out, Avp.E_UTRAN_VECTOR, eutran, at)
+          .putOctets(Avp.KASME, eutran, at + 40, 32)
+          .endGroup();
+    }
+    byte[] utran = vectors.utran();
+    for (int at = 0; at < utran.length; at += Answer.Vectors.VECTOR_BYTES) {
+      beginVector(out, Avp.UTRAN_VECTOR, utran, at)
+          .putOctets(Avp.CONFIDENTIALITY_KEY, utran, at + 40, 16)
+          .putOctets(Avp.INTEGRITY_KEY, utran, at + 56, 16)
+          .endGroup();
+    }
+    out.endGroup();
+  }
+
+  private static MessageWriter beginVector(MessageWriter out, Avp kind, byte[] vectors, int at) {
+    return out.beginGroup(kind)
+        .putInt32(Avp.ITEM_NUMBER, 1 + at / Answer.Vectors.VECTOR_BYTES)
+        .putOctets(Avp.RAND, vectors, at, 16)
+        .putOctets(Avp.XRES, vectors, at + 16, 8)
+        .putOctets(Avp.AUTN, vectors, at + 24, 16);
+  }
+
+  /** The digits that were not asked for become zeros. */
+  private static void putIdentity(MessageWriter out, Asked asked, long imsi) {
+    String digits = Digits.unpack(imsi);
+    int shown = Math.min(asked.identityDigits(), digits.length());
+    out.putText(Avp.USER_NAME, digits.substring(0, shown) + "0".repeat(digits.length() - shown));
+  }
+
+  private static void putRoute(MessageWriter out, Answer.SmsRoute route) {
+    out.putText(Avp.USER_NAME, Digits.unpack(route.imsi()))
+        .beginGroup(Avp.SERVING_NODE)
+        .putText(Avp.MME_NAME, route.mme().host().name())
+        .putText(Avp.MME_REALM, route.mme().host().realm())
+        .putTbcd(Avp.MME_NUMBER_FOR_MT_SMS, Digits.unpack(route.mme().smsNumber()))
+        .endGroup();
+  }
+
+  /** MWD-Status is in TS 29.338 5.3.3.8, and the diagnostics in TS 23.040 3.3.2. */
+  private static void putAbsence(MessageWriter out, Answer.Absent absent) {
+    int status =
+        (absent.centreStored() ? 0 : 1)
+            | (absent.notReachable() ? 1 << 1 : 0)
+            | (absent.memoryFull() ? 1 << 2 : 0);
+    out.putText(Avp.USER_NAME, Digits.unpack(absent.imsi()))
+        .putInt32(Avp.MWD_STATUS, status)
+        .putInt32(Avp.MME_ABSENT_USER_DIAGNOSTIC_SM, absent.purged() ? PURGED : DEREGISTERED);
+  }
+
+  private static byte[] features(int... lists) {
+    MessageWriter out = new MessageWriter();
+    for (int i = 0; i < lists.length; i++) {
+      out.beginGroup(Avp.SUPPORTED_FEATURES)
+          .putInt32(Avp.VENDOR_ID, Vendor.TGPP)
+          .putInt32(Avp.FEATURE_LIST_ID, i + 1)
+          .putInt32(Avp.FEATURE_LIST, lists[i])
+          .endGroup();
+    }
+    return out.toBytes();
+  }
+}

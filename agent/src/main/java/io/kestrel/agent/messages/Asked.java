@@ -1,0 +1,24 @@
+package io.kestrel.agent.messages;
+
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.protocol.Digits;
+
+/**
+ * What a request says about the form of its answer.
+ *
+ * @param features whether it had Supported-Features
+ * @param identityDigits for an SRR that intends no delivery, how much of the IMSI it wants; else 0
+ */
+public record Asked(Command command, boolean features, int identityDigits) {
+  private static final int ONLY_MCC_MNC = 1;
+  private static final int MCC_MNC_DIGITS = 6;
+
+  public static Asked of(Command command, RequestFields fields) {
+    int digits = 0;
+    if (command == Command.SEND_ROUTING_INFO_FOR_SM && fields.has(Avp.SM_DELIVERY_NOT_INTENDED)) {
+      digits = fields.deliveryNotIntended == ONLY_MCC_MNC ? MCC_MNC_DIGITS : Digits.MAX_DIGITS;
+    }
+    return new Asked(command, fields.has(Avp.SUPPORTED_FEATURES), digits);
+  }
+}

@@ -1,0 +1,171 @@
+package io.kestrel.agent.messages;
+
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.DiameterException;
+import io.kestrel.diameter.Result;
+import io.kestrel.diameter.Tbcd;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ServingNode;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+
+/** Turns the fields of a Diameter request into what a node is asked. */
+public final class NodeRequests {
+  private static final byte[] NO_RESYNCHRONISATION = {};
+  private static final int ULR_OVER_S6A = 1 << 1;
+  private static final int SMS_NOT_PREFERRED = 1;
+  private static final int NOR_READY_FOR_SM = 1 << 6;
+  private static final int NOR_REMOVE_SMS_REGISTRATION = 1 << 9;
+  private static final int MEMORY_AVAILABLE = 1;
+  private static final int SRR_PRIORITY = 1 << 1;
+  private static final int SRR_SINGLE_ATTEMPT = 1 << 2;
+  private static final int RDR_SINGLE_ATTEMPT = 1;
+  private static final int UTRAN = 1000;
+  private static final int GERAN = 1001;
+
+  private NodeRequests() {}
+
+  /** Checks that a request is one that an HSS serves, and has what its grammar demands. */
+  public static void validate(Command command, RequestFields fields) {
+    List<Avp> required = Grammar.REQUIRED.get(command);
+    if (required == null) {
+      throw new DiameterException(Result.COMMAND_UNSUPPORTED);
+    }
+    fields.requireValid();
+    fields.require(Avp.SESSION_ID);
+    fields.require(Avp.AUTH_SESSION_STATE);
+    for (int i = 0; i < required.size(); i++) {
+      fields.require(required.get(i));
+    }
+    if (fields.subscriber() == Digits.NONE) {
+      throw DiameterException.missing(Avp.MSISDN);
+    }
+    // An SGSN's update over S6d must not displace the MME.
+    if (command == Command.UPDATE_LOCATION
+        && (fields.flags & ULR_OVER_S6A) == 0
+        && (fields.ratType == UTRAN || fields.ratType == GERAN)) {
+      throw new DiameterException(Result.UNABLE_TO_COMPLY);
+    }
+  }
+
+  public static Request authenticate(RequestFields fields, long hostKey) {
+    return new Request.Authenticate(
+        fields.imsi(),
+        hostKey,
+        fields.visitedPlmn,
+        fields.eutranVectors + fields.utranVectors == 0 ? 1 : fields.eutranVectors,
+        fields.utranVectors,
+        fields.has(Avp.RE_SYNCHRONIZATION_INFO) ? fields.resynchronisation : NO_RESYNCHRONISATION);
+  }
+
+  public static Request updateLocation(
+      RequestFields fields,
+      Host mme,
+      long requestKey,
+      long connection,
+      boolean retransmitted,
+      List<String> homePlmns) {
+    boolean declined =
+        fields.has(Avp.SMS_REGISTER_REQUEST) && fields.smsRegisterRequest == SMS_NOT_PREFERRED;
+    boolean sms = fields.has(Avp.MME_NUMBER_FOR_MT_SMS) && !declined;
+    String visited = plmnDigits(fields.visitedPlmn);
+    return new Request.UpdateLocation(
+        fields.imsi(),
+        new ServingNode(mme, sms ? fields.smsNumber : Digits.NONE),
+        requestKey,
+        connection,
+        retransmitted,
+        restrictionsOf(fields.ratType),
+        !Digits.unpack(fields.imsi()).startsWith(visited) && !homePlmns.contains(visited));
+  }
+
+  /** A combined node's purge of its SGSN side alone is sent as from nobody, and changes nothing. */
+  public static Request purge(RequestFields fields, long hostKey) {
+    boolean sgsnOnly = (fields.flags & 3) == 2;
+    return new Request.Purge(fields.imsi(), sgsnOnly ? Hashes.hostKey("") : hostKey);
+  }
+
+  public static Request notification(RequestFields fields, long hostKey) {
+    boolean ready = (fields.flags & NOR_READY_FOR_SM) != 0;
+    return new Request.Notify(
+        fields.imsi(),
+        hostKey,
+        ready,
+        ready && fields.has(Avp.ALERT_REASON) && fields.alertReason == MEMORY_AVAILABLE,
+        (fields.flags & NOR_REMOVE_SMS_REGISTRATION) != 0);
+  }
+
+  /** An SRR, for whichever IMSI turns out to have the number. */
+  public static LongFunction<Request> routeSms(RequestFields fields, Host centre) {
+    boolean waits =
+        fields.has(Avp.SC_ADDRESS)
+            && (fields.flags & SRR_SINGLE_ATTEMPT) == 0
+            && !fields.has(Avp.SM_DELIVERY_NOT_INTENDED);
+    List<ServiceCentre> waiting =
+        waits ? List.of(new ServiceCentre(centre, fields.centreAddress)) : List.of();
+    long msisdn = fields.msisdn();
+    boolean priority = (fields.flags & SRR_PRIORITY) != 0;
+    return imsi -> new Request.RouteSms(imsi, msisdn, waiting, priority);
+  }
+
+  /** An RDR, for whichever IMSI turns out to have the number. */
+  public static LongFunction<Request> reportDelivery(RequestFields fields, Host host) {
+    ServiceCentre centre = new ServiceCentre(host, fields.centreAddress);
+    long msisdn = fields.msisdn();
+    Request.DeliveryCause cause = fields.deliveryCause;
+    boolean singleAttempt = (fields.flags & RDR_SINGLE_ATTEMPT) != 0;
+    return imsi -> new Request.ReportDelivery(imsi, msisdn, centre, cause, singleAttempt);
+  }
+
+  /** The bits of Access-Restriction-Data (TS 29.272 7.3.31) that bar a RAT-Type. */
+  private static int restrictionsOf(int ratType) {
+    return switch (ratType) {
+      case UTRAN -> 1;
+      case GERAN -> 1 << 1;
+      case 1002 -> 1 << 2; // GAN
+      case 1003 -> 1 << 3; // I-HSPA
+      case 1004 -> 1 << 4 | 1 << 12; // wideband E-UTRAN
+      case 1005 -> 1 << 6; // NB-IoT
+      case 1007 -> 1 << 4 | 1 << 11; // LTE-M
+      default -> 0;
+    };
+  }
+
+  /** TS 24.008 10.5.1.3: the nibbles are MCC2 MCC1, MNC3 MCC3, MNC2 MNC1, and MNC3 may be F. */
+  private static String plmnDigits(int plmn) {
+    int mnc3 = plmn >> 12 & 0xf;
+    byte[] inOrder = {
+      (byte) (plmn >> 16),
+      (byte) (plmn << 4 | plmn >> 8 & 0xf),
+      (byte) (mnc3 << 4 | plmn >> 4 & 0xf)
+    };
+    String digits = Tbcd.decode(inOrder, 0, inOrder.length);
+    return digits.isEmpty() ? "unknown" : digits;
+  }
+
+  /** What each request needs beyond the common AVPs: TS 29.272 7.2 and TS 29.338 5.3.2. */
+  private static final class Grammar {
+    static final Map<Command, List<Avp>> REQUIRED =
+        new EnumMap<>(
+            Map.of(
+                Command.AUTHENTICATION_INFORMATION, List.of(Avp.USER_NAME, Avp.VISITED_PLMN_ID),
+                Command.UPDATE_LOCATION,
+                    List.of(Avp.USER_NAME, Avp.RAT_TYPE, Avp.ULR_FLAGS, Avp.VISITED_PLMN_ID),
+                Command.PURGE_UE, List.of(Avp.USER_NAME),
+                Command.NOTIFY, List.of(Avp.USER_NAME),
+                Command.SEND_ROUTING_INFO_FOR_SM, List.of(),
+                Command.REPORT_SM_DELIVERY_STATUS,
+                    List.of(
+                        Avp.USER_IDENTIFIER,
+                        Avp.SC_ADDRESS,
+                        Avp.SM_DELIVERY_OUTCOME,
+                        Avp.MME_SM_DELIVERY_OUTCOME)));
+  }
+}

@@ -1,0 +1,246 @@
+package io.kestrel.agent.messages;
+
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.DiameterException;
+import io.kestrel.diameter.Envelope;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Request;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The AVPs of the request in hand, read in one pass. Each connection reuses one of these, so the
+ * names that a peer repeats are decoded once.
+ */
+public final class RequestFields {
+  private static final int RESYNCHRONISATION_BYTES = 30;
+  private static final int LOWEST_PRIORITY = 15;
+
+  private final EnumSet<Avp> seen = EnumSet.noneOf(Avp.class);
+  private final Name originHost = new Name();
+  private final Name originRealm = new Name();
+  private final Name destinationRealm = new Name();
+  private final Name destinationHost = new Name();
+  private final List<String> routeRecords = new ArrayList<>();
+  private @Nullable DiameterException fault;
+  private long imsi;
+  private long msisdn;
+  private int priority;
+
+  // Each of these is meaningful only if its AVP was seen.
+  int flags;
+  int visitedPlmn;
+  int ratType;
+  int eutranVectors;
+  int utranVectors;
+  byte[] resynchronisation = new byte[0];
+  long smsNumber;
+  int smsRegisterRequest;
+  int alertReason;
+  long centreAddress;
+  int deliveryNotIntended;
+  Request.DeliveryCause deliveryCause = Request.DeliveryCause.ABSENT;
+
+  /**
+   * Reads a request. A fault in a single AVP is held back for {@link #requireValid}, since a
+   * request that is only relayed is not ours to judge.
+   */
+  public void read(Message request, Envelope envelope) {
+    seen.clear();
+    routeRecords.clear();
+    fault = null;
+    imsi = Digits.NONE;
+    msisdn = Digits.NONE;
+    flags = 0;
+    eutranVectors = 0;
+    utranVectors = 0;
+    for (AvpReader avps = request.avps(); avps.next(); ) {
+      try {
+        readAvp(avps, envelope);
+      } catch (DiameterException found) {
+        fault = fault == null ? found : fault;
+      }
+    }
+    if (originHost.text.isEmpty()
+        || originRealm.text.isEmpty()
+        || destinationRealm.text.isEmpty()) {
+      requireValid();
+    }
+    require(Avp.ORIGIN_HOST);
+    require(Avp.ORIGIN_REALM);
+    require(Avp.DESTINATION_REALM);
+  }
+
+  /** Throws the first fault that was found. */
+  public void requireValid() {
+    if (fault != null) {
+      throw fault;
+    }
+  }
+
+  public boolean has(Avp avp) {
+    return seen.contains(avp);
+  }
+
+  public String originHost() {
+    return originHost.text;
+  }
+
+  public String originRealm() {
+    return originRealm.text;
+  }
+
+  public String destinationRealm() {
+    return destinationRealm.text;
+  }
+
+  /** Empty if there is none. */
+  public String destinationHost() {
+    return has(Avp.DESTINATION_HOST) ? destinationHost.text : "";
+  }
+
+  public List<String> routeRecords() {
+    return routeRecords;
+  }
+
+  public long imsi() {
+    return imsi;
+  }
+
+  public long msisdn() {
+    return msisdn;
+  }
+
+  /** The IMSI, or else the MSISDN. */
+  public long subscriber() {
+    return imsi == Digits.NONE ? msisdn : imsi;
+  }
+
+  /** The DRMP (RFC 7944), or the default. */
+  public int priorityOr(int defaultPriority) {
+    return has(Avp.DRMP) && priority >= 0 && priority <= LOWEST_PRIORITY
+        ? priority
+        : defaultPriority;
+  }
+
+  void require(Avp avp) {
+    if (!has(avp)) {
+      throw DiameterException.missing(avp);
+    }
+  }
+
+  private void readAvp(AvpReader avps, Envelope envelope) {
+    switch (avps.avp()) {
+      case SESSION_ID -> envelope.keep(once(avps));
+      case PROXY_INFO -> envelope.keep(avps);
+      case AUTH_SESSION_STATE -> once(avps).requireLength(4);
+      case ORIGIN_HOST -> originHost.read(once(avps));
+      case ORIGIN_REALM -> originRealm.read(once(avps));
+      case DESTINATION_REALM -> destinationRealm.read(once(avps));
+      case DESTINATION_HOST -> destinationHost.read(once(avps));
+      case ROUTE_RECORD -> routeRecords.add(avps.identity());
+      case USER_NAME -> imsi = digits(once(avps), avps.text());
+      case MSISDN -> msisdn = digits(once(avps), avps.tbcd());
+      case USER_IDENTIFIER -> readUserIdentifier(once(avps).group());
+      case DRMP -> priority = once(avps).int32();
+      case SUPPORTED_FEATURES, OC_SUPPORTED_FEATURES -> seen.add(avps.avp());
+      case ULR_FLAGS, PUR_FLAGS, NOR_FLAGS, SRR_FLAGS, RDR_FLAGS -> flags = once(avps).int32();
+      case VISITED_PLMN_ID -> visitedPlmn = once(avps).int24();
+      case RAT_TYPE -> ratType = once(avps).int32();
+      case REQUESTED_EUTRAN_AUTHENTICATION_INFO ->
+          eutranVectors = readVectorRequest(once(avps).group());
+      case REQUESTED_UTRAN_GERAN_AUTHENTICATION_INFO ->
+          utranVectors = readVectorRequest(once(avps).group());
+      case MME_NUMBER_FOR_MT_SMS -> smsNumber = digits(once(avps), avps.tbcd());
+      case SMS_REGISTER_REQUEST -> smsRegisterRequest = once(avps).int32();
+      case ALERT_REASON -> alertReason = once(avps).int32();
+      case SC_ADDRESS -> centreAddress = digits(once(avps), avps.tbcd());
+      case SM_DELIVERY_NOT_INTENDED -> deliveryNotIntended = once(avps).int32();
+      case SM_DELIVERY_OUTCOME -> readOutcome(once(avps).group());
+      default -> avps.ignore();
+    }
+  }
+
+  /** Fewer vectors than were asked for are allowed (TS 29.272 5.2.3.1.3). */
+  private int readVectorRequest(AvpReader members) {
+    long count = 1;
+    while (members.next()) {
+      switch (members.avp()) {
+        case NUMBER_OF_REQUESTED_VECTORS -> count = Integer.toUnsignedLong(members.int32());
+        case RE_SYNCHRONIZATION_INFO -> {
+          if (!seen.add(Avp.RE_SYNCHRONIZATION_INFO)) {
+            throw new DiameterException(Result.UNABLE_TO_COMPLY);
+          }
+          if (members.dataLength() != RESYNCHRONISATION_BYTES) {
+            throw members.failure(Result.INVALID_AVP_VALUE);
+          }
+          resynchronisation = members.octets();
+        }
+        default -> members.ignore();
+      }
+    }
+    return Math.clamp(count, 1, Request.Authenticate.MAX_VECTORS);
+  }
+
+  private void readUserIdentifier(AvpReader members) {
+    while (members.next()) {
+      switch (members.avp()) {
+        case USER_NAME -> imsi = digits(members, members.text());
+        case MSISDN -> msisdn = digits(members, members.tbcd());
+        default -> members.ignore();
+      }
+    }
+  }
+
+  /** The MME stands in the MSC's place (TS 23.272 annex C), so either outcome is about it. */
+  private void readOutcome(AvpReader nodes) {
+    while (nodes.next()) {
+      if (nodes.avp() == Avp.MME_SM_DELIVERY_OUTCOME
+          || nodes.avp() == Avp.MSC_SM_DELIVERY_OUTCOME) {
+        AvpReader cause = nodes.group().require(Avp.SM_DELIVERY_CAUSE);
+        Request.DeliveryCause[] causes = Request.DeliveryCause.values();
+        if (cause.int32() < 0 || cause.int32() >= causes.length) {
+          throw cause.failure(Result.INVALID_AVP_VALUE);
+        }
+        deliveryCause = causes[cause.int32()];
+        seen.add(Avp.MME_SM_DELIVERY_OUTCOME);
+      } else {
+        nodes.ignore();
+      }
+    }
+  }
+
+  private AvpReader once(AvpReader avps) {
+    if (!seen.add(avps.avp())) {
+      throw avps.failure(Result.AVP_OCCURS_TOO_MANY_TIMES);
+    }
+    return avps;
+  }
+
+  private static long digits(AvpReader avps, String text) {
+    long packed = Digits.pack(text);
+    if (packed == Digits.NONE) {
+      throw avps.failure(Result.INVALID_AVP_VALUE);
+    }
+    return packed;
+  }
+
+  /** A DiameterIdentity; empty after one that was not valid. */
+  private static final class Name {
+    private byte[] bytes = new byte[0];
+    private String text = "";
+
+    void read(AvpReader avps) {
+      if (text.isEmpty() || !avps.dataEquals(bytes)) {
+        text = "";
+        bytes = avps.octets();
+        text = avps.identity();
+      }
+    }
+  }
+}

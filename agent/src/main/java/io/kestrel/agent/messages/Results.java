@@ -1,0 +1,49 @@
+package io.kestrel.agent.messages;
+
+import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Refusal;
+
+/** The result code for each answer of a node. */
+public final class Results {
+  private Results() {}
+
+  /** {@code busy} and {@code fateUnknown} are the codes that this peer gets for those two cases. */
+  public static Result of(Asked asked, Answer answer, Result busy, Result fateUnknown) {
+    if (answer instanceof Answer.Absent && asked.identityDigits() == 0) {
+      return Result.ABSENT_USER;
+    }
+    if (!(answer instanceof Answer.Refused(Refusal reason))) {
+      return Result.SUCCESS;
+    }
+    Command command = asked.command();
+    boolean air = command == Command.AUTHENTICATION_INFORMATION;
+    return switch (reason) {
+      case BUSY, NOT_HERE, VECTORS_UNAVAILABLE ->
+          air ? Result.AUTHENTICATION_DATA_UNAVAILABLE : busy;
+      case FATE_UNKNOWN -> air ? Result.AUTHENTICATION_DATA_UNAVAILABLE : fateUnknown;
+      case USER_UNKNOWN -> Result.USER_UNKNOWN;
+      case NO_EPS_SUBSCRIPTION -> Result.UNKNOWN_EPS_SUBSCRIPTION;
+      case RAT_NOT_ALLOWED -> Result.RAT_NOT_ALLOWED;
+      case ROAMING_NOT_ALLOWED -> Result.ROAMING_NOT_ALLOWED;
+      // TS 29.272 5.2.1.3.3: another node's purge succeeds, with nothing frozen.
+      case NOT_SERVING_NODE ->
+          command == Command.PURGE_UE ? Result.SUCCESS : Result.UNKNOWN_SERVING_NODE;
+      case SMS_NOT_SUBSCRIBED -> Result.SERVICE_NOT_SUBSCRIBED;
+      case BARRED -> barred(command);
+      case WAITING_LIST_FULL -> Result.MWD_LIST_FULL;
+      case CONFLICT, UNKNOWN_PROFILE, KEYS_MISSING -> Result.UNABLE_TO_COMPLY;
+    };
+  }
+
+  private static Result barred(Command command) {
+    if (command.application() == Application.S6C) {
+      return Result.SERVICE_BARRED;
+    }
+    return command == Command.UPDATE_LOCATION
+        ? Result.ROAMING_NOT_ALLOWED
+        : Result.AUTHORIZATION_REJECTED;
+  }
+}

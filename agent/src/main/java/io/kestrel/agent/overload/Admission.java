@@ -1,0 +1,136 @@
+package io.kestrel.agent.overload;
+
+import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.settings.Limits;
+import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Timings;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * Takes or refuses each request before any work is done for it.
+ *
+ * <p>AIRs and the rest have a gate each. The rest wait for an owner, a disk or a handover, which
+ * says nothing about AIRs. Both share the nodes' queues, and the AIRs' target is the shorter one,
+ * so new attaches are shed before those under way.
+ */
+public final class Admission {
+  private static final long WINDOW_NANOS = 25_000_000;
+
+  private final Gate authentications = new Gate();
+  private final Gate others = new Gate();
+  private final StandingDelay intake = new StandingDelay();
+  private final HotSubscribers hotSubscribers = new HotSubscribers();
+  private final Timings timings;
+  private final LongSupplier wallMillis;
+  private final BooleanSupplier servedLocally;
+  private Limits limits;
+  private long windowStartNanos;
+
+  /** {@code servedLocally} says whether this site's nodes take all AIRs. */
+  public Admission(
+      Timings timings, Limits limits, LongSupplier wallMillis, BooleanSupplier servedLocally) {
+    this.timings = timings;
+    this.limits = limits;
+    this.wallMillis = wallMillis;
+    this.servedLocally = servedLocally;
+  }
+
+  public void reconfigure(Limits limits) {
+    this.limits = limits;
+  }
+
+  /** Takes a place for a request, if it deserves one. {@link #release} gives it back. */
+  public boolean admit(
+      Sender sender,
+      int maxPerSecond,
+      Command command,
+      RequestFields fields,
+      long arrivedNanos,
+      long nowNanos) {
+    boolean air = command == Command.AUTHENTICATION_INFORMATION;
+    Gate gate = air ? authentications : others;
+    int priority = fields.priorityOr(limits.defaultPriority());
+    boolean admitted =
+        isFresh(air, priority, nowNanos - arrivedNanos)
+            && (!isOverloaded() || hotSubscribers.allows(fields.subscriber(), nowNanos))
+            && sender.isWithin(maxPerSecond, nowNanos)
+            && gate.hasRoom(
+                air ? sender.authenticationsInFlight : sender.othersInFlight,
+                priority,
+                limits.maxInFlight());
+    if (speaksDoic(command, fields)) {
+      sender.report.count(admitted, nowNanos, wallMillis);
+    }
+    if (admitted) {
+      gate.enter();
+      count(sender, air, 1);
+    }
+    return admitted;
+  }
+
+  public void release(Sender sender, Command command, Answer answer, long delayNanos) {
+    boolean air = command == Command.AUTHENTICATION_INFORMATION;
+    Gate gate = air ? authentications : others;
+    gate.leave();
+    count(sender, air, -1);
+    // Most refusals are late for reasons other than load: a split, or the check for an unknown
+    // IMSI.
+    if (!(answer instanceof Answer.Refused(Refusal reason)) || (air && reason == Refusal.BUSY)) {
+      gate.sample(delayNanos);
+    }
+  }
+
+  /** TS 29.338 does not list the overload AVPs, so they are for S6a alone. */
+  public static boolean speaksDoic(Command command, RequestFields fields) {
+    return command.application() == Application.S6A && fields.has(Avp.OC_SUPPORTED_FEATURES);
+  }
+
+  /** Adds the overload AVPs to the answer for a request that offered DOIC. */
+  public void putReport(MessageWriter out, Sender sender, boolean hostRouted, long nowNanos) {
+    sender.report.put(out, hostRouted, nowNanos);
+  }
+
+  public boolean isOverloaded() {
+    return authentications.isLimiting() || others.isLimiting() || intake.isStanding();
+  }
+
+  public void endTurn(long nowNanos) {
+    long windowNanos = Math.abs(nowNanos - windowStartNanos);
+    if (windowNanos >= WINDOW_NANOS) {
+      windowStartNanos = nowNanos;
+      long detourNanos = servedLocally.getAsBoolean() ? 0 : timings.roundTripNanos();
+      authentications.endWindow(windowNanos, queueNanos() + detourNanos);
+      // A way round a broken link takes two round trips.
+      others.endWindow(windowNanos, 2 * (queueNanos() + timings.roundTripNanos()) + detourNanos);
+      intake.endWindow();
+    }
+  }
+
+  /** Judges the wait in our own sockets, which grows when this thread is the bottleneck. */
+  private boolean isFresh(boolean air, int priority, long waitedNanos) {
+    intake.add(waitedNanos > queueNanos());
+    long allowedNanos =
+        intake.isStanding()
+            ? queueNanos() * (air ? 1 : 4) * (30 - priority) / 20
+            : timings.callNanos() / 2;
+    return waitedNanos <= allowedNanos;
+  }
+
+  private long queueNanos() {
+    return limits.queueDelayMillis() * 1_000_000L;
+  }
+
+  private static void count(Sender sender, boolean air, int change) {
+    if (air) {
+      sender.authenticationsInFlight += change;
+    } else {
+      sender.othersInFlight += change;
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.kestrel.agent.overload;
+
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Hashes;
+
+/** Finds the subscribers that are asked for far more often than any phone would cause. */
+final class HotSubscribers {
+  private static final int SLOTS = 1 << 12;
+  private static final long INTERVAL_NANOS = 50_000_000;
+  private static final long BURST_NANOS = 10 * INTERVAL_NANOS;
+
+  private final long[] subscribers = new long[SLOTS];
+  private final long[] paidUntilNanos = new long[SLOTS];
+
+  /** Counts a request, unless it is beyond 20 a second. */
+  boolean allows(long subscriber, long nowNanos) {
+    int slot = (int) Hashes.mix(subscriber) & SLOTS - 1;
+    long debtNanos =
+        subscribers[slot] == Digits.NONE ? 0 : Math.max(0, paidUntilNanos[slot] - nowNanos);
+    if (subscribers[slot] != subscriber) {
+      // A hot subscriber keeps its slot; the others that share it go uncounted.
+      if (debtNanos > INTERVAL_NANOS) {
+        return true;
+      }
+      subscribers[slot] = subscriber;
+      debtNanos = 0;
+    }
+    if (debtNanos >= BURST_NANOS) {
+      return false;
+    }
+    paidUntilNanos[slot] = nowNanos + debtNanos + INTERVAL_NANOS;
+    return true;
+  }
+}

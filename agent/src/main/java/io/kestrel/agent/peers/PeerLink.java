@@ -1,0 +1,299 @@
+package io.kestrel.agent.peers;
+
+import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.overload.Sender;
+import io.kestrel.agent.settings.PeerRule;
+import io.kestrel.agent.settings.Role;
+import io.kestrel.agent.watch.AgentMetrics;
+import io.kestrel.agent.watch.PeerMetrics;
+import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.DiameterException;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.Result;
+import io.kestrel.diameter.peer.Connection;
+import io.kestrel.diameter.peer.Peer;
+import io.kestrel.diameter.peer.RemoteNode;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ToNode;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One Diameter connection: who is on it, what they may do, and what we await from them. */
+public final class PeerLink implements Peer.Handler {
+  /** Hosts beyond this many are served, but not remembered. */
+  private static final int MAX_ORIGINS = 1024;
+
+  private final Peers peers;
+  private final long id;
+  private final Connection connection;
+  private final Peer peer;
+  private final String expectedHost;
+  private final RequestFields fields = new RequestFields();
+  private final AwaitedAnswers awaited = new AwaitedAnswers();
+  private final Map<Long, Origin> origins = new LinkedHashMap<>();
+  private final Set<Long> mmes = new HashSet<>();
+  private @Nullable Opened opened;
+  private @Nullable Origin lastOrigin;
+  private int inFlight;
+
+  private record Opened(RemoteNode remote, Origin origin, PeerMetrics metrics) {}
+
+  /** {@code expectedHost} is who we dialled, or empty. */
+  PeerLink(
+      Peers peers, long id, Connection connection, String expectedHost, RandomGenerator random) {
+    this.peers = peers;
+    this.id = id;
+    this.connection = connection;
+    this.expectedHost = expectedHost;
+    peer = new Peer(connection, peers.localNode(), this, peers::nowNanos, random);
+  }
+
+  public long id() {
+    return id;
+  }
+
+  /** The peer's own Origin-Host. */
+  public String host() {
+    return opened().remote.host();
+  }
+
+  public boolean has(Role role) {
+    return opened().origin.rule().has(role);
+  }
+
+  public PeerMetrics metrics() {
+    return opened().metrics;
+  }
+
+  public RequestFields fields() {
+    return fields;
+  }
+
+  /** The sender of the request in hand. The nodes learn that this connection leads there. */
+  public Origin origin() {
+    Origin origin = lastOrigin;
+    if (origin != null
+        && origin.host().name().equals(fields.originHost())
+        && origin.host().realm().equals(fields.originRealm())) {
+      return origin;
+    }
+    Host host = new Host(fields.originHost(), fields.originRealm());
+    if (host.key() != opened().origin.hostKey() && !has(Role.RELAY)) {
+      throw new DiameterException(Result.AUTHORIZATION_REJECTED);
+    }
+    lastOrigin = remember(host, opened().origin.rule());
+    return lastOrigin;
+  }
+
+  /** Checks that both the sender and any relay in between may use an application. */
+  public void authorise(Origin origin, Application application) {
+    Role role = Origin.roleFor(application);
+    if (!origin.rule().has(role) || !has(role)) {
+      throw new DiameterException(Result.AUTHORIZATION_REJECTED);
+    }
+  }
+
+  /** Counts a request as under way, which holds off a graceful close. */
+  public void begin() {
+    inFlight++;
+  }
+
+  public void end() {
+    inFlight--;
+  }
+
+  public Connection connection() {
+    return connection;
+  }
+
+  /** Whether a request of ours can go out now. */
+  public boolean takes(Application application) {
+    return peer.isOpen()
+        && connection.isWritable()
+        && !awaited.isFull()
+        && opened().remote.applications().contains(application);
+  }
+
+  public int nextHopByHopId() {
+    return peer.nextHopByHopId();
+  }
+
+  /** Notes a request that is being sent. {@code done} gets its answer, or null if none comes. */
+  public void await(Message request, long subscriber, Consumer<@Nullable Message> done) {
+    peers.traces().offer(subscriber, host(), false, request.bytes(), request.offset());
+    awaited.add(
+        request.hopByHopId(),
+        new AwaitedAnswers.Awaited(request.command(), subscriber, peers.nowNanos(), done));
+  }
+
+  /** Whether the host is the peer, or has been seen behind it. */
+  public boolean leadsTo(long hostKey) {
+    return origins.containsKey(hostKey);
+  }
+
+  public void noteMme(Origin origin) {
+    if (mmes.size() < MAX_ORIGINS) {
+      mmes.add(origin.hostKey());
+    }
+  }
+
+  /** The MMEs here: those that have sent a ULR, and the peer if it speaks S6a and is no relay. */
+  public List<Host> mmes() {
+    RemoteNode remote = opened().remote;
+    boolean direct =
+        has(Role.MME) && !remote.relay() && remote.applications().contains(Application.S6A);
+    return origins.values().stream()
+        .filter(origin ->
+            mmes.contains(origin.hostKey())
+                || (direct && origin.hostKey() == opened().origin.hostKey()))
+        .map(Origin::host)
+        .toList();
+  }
+
+  @Override
+  public boolean admits(RemoteNode remote) {
+    String objection = objectionTo(remote.host());
+    if (!objection.isEmpty()) {
+      peers.metrics().count(AgentMetrics.Event.PEER_REFUSED);
+      peers.log().add("Refused peer " + remote.host() + ": " + objection);
+    }
+    return objection.isEmpty();
+  }
+
+  @Override
+  public void onOpen(RemoteNode remote) {
+    adopt(remote);
+    peers.log().add("Peer " + remote.host() + " is up");
+  }
+
+  @Override
+  public void onMessage(Message message, long arrivedNanos) {
+    if (message.isRequest()) {
+      peers.onRequest(this, message, arrivedNanos);
+      return;
+    }
+    // Before the request is taken: if this throws, it ends with its connection.
+    Result result = Result.of(message);
+    AwaitedAnswers.Awaited request = awaited.take(message);
+    if (request != null) {
+      metrics().record(request.command(), result, peers.nowNanos() - request.sentNanos());
+      peers.traces().offer(request.subscriber(), host(), true, message.bytes(), message.offset());
+      request.done().accept(message);
+    }
+  }
+
+  @Override
+  public void onFault(Command command, Result result) {
+    if (opened != null) {
+      metrics().record(command, result, 0);
+    } else if (!result.equals(Result.UNKNOWN_PEER) || !expectedHost.isEmpty()) {
+      peers.log().add("A capabilities exchange failed with result " + result);
+    }
+  }
+
+  @Override
+  public boolean isIdle() {
+    return inFlight == 0;
+  }
+
+  @Override
+  public void onClose() {
+    peers.remove(this);
+    awaited.abandon();
+    if (opened != null) {
+      peers.log().add("Peer " + host() + " is down");
+    }
+  }
+
+  Peer peer() {
+    return peer;
+  }
+
+  boolean isOpen() {
+    return opened != null && peer.isOpen();
+  }
+
+  /** Whether this is a connection with that peer, or is about to be. */
+  boolean isWith(String host) {
+    return host.equalsIgnoreCase(opened == null ? expectedHost : host());
+  }
+
+  AgentMetrics.OpenPeer describe() {
+    RemoteNode remote = opened().remote;
+    return new AgentMetrics.OpenPeer(
+        remote.host(), remote.realm(), remote.relay(), !connection.certifiedNames().isEmpty());
+  }
+
+  void poll() {
+    peer.poll();
+    awaited.expire(peers.nowNanos());
+  }
+
+  /** Applies a new allow list. */
+  void review() {
+    if (opened == null) {
+      return;
+    }
+    if (admits(opened.remote)) {
+      adopt(opened.remote);
+    } else {
+      connection.close();
+    }
+  }
+
+  private String objectionTo(String host) {
+    PeerRule rule = peers.settings().ruleFor(host);
+    List<String> certified = connection.certifiedNames();
+    if (rule == null) {
+      return "it is not on the allow list";
+    }
+    if (!expectedHost.isEmpty() && !expectedHost.equalsIgnoreCase(host)) {
+      return "we dialled " + expectedHost;
+    }
+    if (certified.isEmpty()) {
+      return rule.requireTls() ? "it must use TLS, with a certificate for its name" : "";
+    }
+    return certified.stream().anyMatch(host::equalsIgnoreCase)
+        ? ""
+        : "its certificate has other names";
+  }
+
+  private void adopt(RemoteNode remote) {
+    PeerRule rule = Objects.requireNonNull(peers.settings().ruleFor(remote.host()));
+    Origin origin = remember(new Host(remote.host(), remote.realm()), rule);
+    opened = new Opened(remote, origin, peers.metrics().forPeer(remote.host()));
+    lastOrigin = null;
+    if (remote.relay() && rule.has(Role.RELAY)) {
+      peers.client().reaches(id, ToNode.Reaches.ANY_HOST);
+    }
+  }
+
+  private Origin remember(Host host, PeerRule relayRule) {
+    long key = host.key();
+    PeerRule rule = Objects.requireNonNullElse(peers.settings().ruleFor(host.name()), relayRule);
+    Origin known = origins.get(key);
+    if (known == null && origins.size() >= MAX_ORIGINS) {
+      peers.client().reaches(id, ToNode.Reaches.ANY_HOST);
+      return new Origin(host, key, rule, opened().origin.sender());
+    }
+    if (known == null) {
+      peers.client().reaches(id, key);
+    }
+    Origin origin =
+        new Origin(host, key, rule, known == null ? new Sender(peers.nowNanos()) : known.sender());
+    origins.put(key, origin);
+    return origin;
+  }
+
+  private Opened opened() {
+    return Objects.requireNonNull(opened, "the capabilities exchange comes first");
+  }
+}

@@ -1,0 +1,162 @@
+package io.kestrel.agent.peers;
+
+import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.watch.AgentMetrics;
+import io.kestrel.agent.watch.EventLog;
+import io.kestrel.agent.watch.Traces;
+import io.kestrel.client.NodeClient;
+import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.peer.Connection;
+import io.kestrel.diameter.peer.LocalNode;
+import io.kestrel.diameter.peer.Peer;
+import io.kestrel.protocol.Hashes;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** All the connections of one agent thread. */
+public final class Peers {
+  /** Takes the requests of open peers. */
+  public interface Requests {
+    void onRequest(PeerLink link, Message request, long arrivedNanos);
+  }
+
+  private final Map<Long, PeerLink> links = new LinkedHashMap<>();
+  private final NodeClient client;
+  private final AgentMetrics metrics;
+  private final Traces traces;
+  private final EventLog log;
+  private final RandomGenerator random;
+  private final Requests requests;
+  private AgentSettings settings;
+  private boolean stopping;
+
+  public Peers(
+      AgentSettings settings,
+      NodeClient client,
+      AgentMetrics metrics,
+      Traces traces,
+      EventLog log,
+      RandomGenerator random,
+      Requests requests) {
+    this.settings = settings;
+    this.client = client;
+    this.metrics = metrics;
+    this.traces = traces;
+    this.log = log;
+    this.random = random;
+    this.requests = requests;
+  }
+
+  public Connection.Listener accept(Connection connection) {
+    return add(connection, "");
+  }
+
+  public @Nullable PeerLink find(long id) {
+    return links.get(id);
+  }
+
+  /** The connections that are past their capabilities exchange, and not closing. */
+  public List<PeerLink> open() {
+    return links.values().stream().filter(PeerLink::isOpen).toList();
+  }
+
+  /** A connection that leads to a host and can take a request now. */
+  public @Nullable PeerLink toward(String host, Application application) {
+    long hostKey = Hashes.hostKey(host);
+    for (PeerLink link : links.values()) {
+      if (link.leadsTo(hostKey) && link.takes(application)) {
+        return link;
+      }
+    }
+    return null;
+  }
+
+  public List<AgentMetrics.OpenPeer> describe() {
+    return open().stream().map(PeerLink::describe).toList();
+  }
+
+  public void poll() {
+    List.copyOf(links.values()).forEach(PeerLink::poll);
+  }
+
+  public void reconfigure(AgentSettings settings) {
+    this.settings = settings;
+    links.values().forEach(PeerLink::review);
+  }
+
+  /** Sends every peer a DPR. Each connection closes once it has nothing under way. */
+  public void stop() {
+    stopping = true;
+    links.values().forEach(link -> link.peer().disconnect(Peer.REBOOTING));
+  }
+
+  public boolean isEmpty() {
+    return links.isEmpty();
+  }
+
+  public AgentSettings settings() {
+    return settings;
+  }
+
+  public AgentMetrics metrics() {
+    return metrics;
+  }
+
+  public Traces traces() {
+    return traces;
+  }
+
+  public long nowNanos() {
+    return client.nowNanos();
+  }
+
+  /** {@code dialledHost} is empty for a connection that was accepted. */
+  Peer add(Connection connection, String dialledHost) {
+    long id = random.nextLong(1, 1L << 60);
+    PeerLink link = new PeerLink(this, id, connection, dialledHost, random);
+    links.put(id, link);
+    if (stopping) {
+      link.peer().disconnect(Peer.REBOOTING);
+    } else if (links.size() > settings.limits().maxConnections()) {
+      metrics.count(AgentMetrics.Event.PEER_REFUSED);
+      log.add("Refused a connection: maxConnections is reached");
+      link.peer().disconnect(Peer.REBOOTING);
+    } else if (!dialledHost.isEmpty()) {
+      link.peer().initiate();
+    }
+    return link.peer();
+  }
+
+  void remove(PeerLink link) {
+    links.remove(link.id());
+    client.disconnected(link.id());
+  }
+
+  boolean wantsConnectionTo(String host) {
+    return !stopping && links.values().stream().noneMatch(link -> link.isWith(host));
+  }
+
+  void onRequest(PeerLink link, Message request, long arrivedNanos) {
+    requests.onRequest(link, request, arrivedNanos);
+  }
+
+  LocalNode localNode() {
+    return new LocalNode(
+        settings.peerHost(),
+        settings.realm(),
+        List.of(Application.S6A, Application.S6C),
+        settings.limits().watchdogSeconds() * 1_000_000_000L);
+  }
+
+  NodeClient client() {
+    return client;
+  }
+
+  EventLog log() {
+    return log;
+  }
+}

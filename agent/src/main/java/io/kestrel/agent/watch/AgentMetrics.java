@@ -1,0 +1,76 @@
+package io.kestrel.agent.watch;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** One agent thread's counts. That thread writes them, and any thread may read them. */
+public final class AgentMetrics {
+  /** Further peers are counted together, as "other". */
+  private static final int MAX_PEERS = 1024;
+
+  /** Things that are counted as they happen. */
+  public enum Event {
+    /** Refused by overload control. */
+    SHED,
+    /** A retransmission that waited for its original's answer. */
+    RETRY_JOINED,
+    /** An AIR that carried an AUTS. */
+    RESYNCHRONISATION,
+    /** A registration whose ULA was too late to be written. */
+    ANSWER_TOO_LATE,
+    /** A notice that was late, or whose connection was gone or full. Its node asks again. */
+    NOTICE_DROPPED,
+    /** A notice that its peer refused for good. */
+    NOTICE_REJECTED,
+    /** A request that was relayed to another peer. */
+    FORWARDED,
+    /** A connection that the allow list or the limit turned away. */
+    PEER_REFUSED
+  }
+
+  /** An open connection. */
+  public record OpenPeer(String host, String realm, boolean relay, boolean tls) {}
+
+  /** The state at the last look, a tenth of a second ago at most. */
+  public record Gauges(boolean ready, boolean overloaded, int inFlight, List<OpenPeer> peers) {}
+
+  private final AtomicLongArray events = new AtomicLongArray(Event.values().length);
+  private final Queue<Series> series = new ConcurrentLinkedQueue<>();
+  private final Map<String, PeerMetrics> peers = new HashMap<>();
+  private volatile Gauges gauges = new Gauges(false, false, 0, List.of());
+
+  public long total(Event event) {
+    return events.get(event.ordinal());
+  }
+
+  /** Every series so far. None is ever removed. */
+  public Collection<Series> series() {
+    return Collections.unmodifiableCollection(series);
+  }
+
+  public Gauges gauges() {
+    return gauges;
+  }
+
+  public void count(Event event) {
+    events.setRelease(event.ordinal(), events.getPlain(event.ordinal()) + 1);
+  }
+
+  public void publish(Gauges gauges) {
+    this.gauges = gauges;
+  }
+
+  public PeerMetrics forPeer(String host) {
+    String name = host.toLowerCase(Locale.ROOT);
+    boolean fits = peers.size() < MAX_PEERS || peers.containsKey(name);
+    return peers.computeIfAbsent(
+        fits ? name : "other", label -> new PeerMetrics(label, series::add));
+  }
+}

@@ -1,0 +1,69 @@
+package io.kestrel.agent.watch;
+
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Result;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+
+/** A histogram of the waits for one peer, command and result. */
+public final class Series {
+  private static final long[] BOUNDS_MICROS = {
+    500, 1_000, 2_000, 5_000, 10_000, 20_000, 50_000, 70_000, 100_000, 200_000, 500_000, 1_000_000,
+    2_000_000
+  };
+
+  /** The last bucket has no upper bound. */
+  public static final int BUCKETS = BOUNDS_MICROS.length + 1;
+
+  private final String peer;
+  private final Command command;
+  private final Result result;
+
+  // The buckets, then the sum.
+  private final AtomicLongArray cells = new AtomicLongArray(BUCKETS + 1);
+
+  Series(String peer, Command command, Result result) {
+    this.peer = peer;
+    this.command = command;
+    this.result = result;
+  }
+
+  /** A bucket's inclusive upper bound; Long.MAX_VALUE for the last. */
+  public static long boundNanos(int bucket) {
+    return bucket < BOUNDS_MICROS.length ? BOUNDS_MICROS[bucket] * 1000 : Long.MAX_VALUE;
+  }
+
+  public String peer() {
+    return peer;
+  }
+
+  public Command command() {
+    return command;
+  }
+
+  public Result result() {
+    return result;
+  }
+
+  /** The waits in this bucket alone. */
+  public long count(int bucket) {
+    return cells.get(bucket);
+  }
+
+  public long count() {
+    return IntStream.range(0, BUCKETS).mapToLong(cells::get).sum();
+  }
+
+  public long sumNanos() {
+    return cells.get(BUCKETS);
+  }
+
+  void add(long waitNanos) {
+    int bucket = 0;
+    while (waitNanos > boundNanos(bucket)) {
+      bucket++;
+    }
+    cells.setRelease(bucket, cells.getPlain(bucket) + 1);
+    cells.setRelease(BUCKETS, cells.getPlain(BUCKETS) + waitNanos);
+  }
+}

@@ -1,0 +1,107 @@
+package io.kestrel.agent.watch;
+
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.DiameterException;
+import io.kestrel.diameter.Message;
+import io.kestrel.protocol.Digits;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** Copies the messages of chosen subscribers for a limited time, with the vectors masked. */
+public final class Traces {
+  private static final int MAX_TRACES = 8;
+  private static final int MAX_MESSAGES = 10_000;
+  private static final EnumSet<Avp> SECRETS =
+      EnumSet.of(
+          Avp.RAND,
+          Avp.XRES,
+          Avp.AUTN,
+          Avp.KASME,
+          Avp.CONFIDENTIALITY_KEY,
+          Avp.INTEGRITY_KEY,
+          Avp.RE_SYNCHRONIZATION_INFO);
+  private static final EnumSet<Avp> HOLD_SECRETS =
+      EnumSet.of(
+          Avp.AUTHENTICATION_INFO,
+          Avp.E_UTRAN_VECTOR,
+          Avp.UTRAN_VECTOR,
+          Avp.REQUESTED_EUTRAN_AUTHENTICATION_INFO,
+          Avp.REQUESTED_UTRAN_GERAN_AUTHENTICATION_INFO,
+          Avp.FAILED_AVP);
+
+  /** One whole message, to or from a peer. */
+  public record Traced(long wallMillis, String peer, boolean inbound, byte[] message) {}
+
+  private static final class Trace {
+    final long imsi;
+    final long msisdn;
+    final long untilNanos;
+    final Consumer<Traced> sink;
+    int messages;
+
+    Trace(long imsi, long msisdn, long untilNanos, Consumer<Traced> sink) {
+      this.imsi = imsi;
+      this.msisdn = msisdn;
+      this.untilNanos = untilNanos;
+      this.sink = sink;
+    }
+
+    boolean covers(long subscriber) {
+      return subscriber != Digits.NONE && (subscriber == imsi || subscriber == msisdn);
+    }
+  }
+
+  private final ArrayDeque<Trace> traces = new ArrayDeque<>();
+  private final LongSupplier wallMillis;
+
+  public Traces(LongSupplier wallMillis) {
+    this.wallMillis = wallMillis;
+  }
+
+  /** Starts a trace. If there are too many, the oldest ends. */
+  public void start(long imsi, long msisdn, long untilNanos, Consumer<Traced> sink) {
+    if (traces.size() == MAX_TRACES) {
+      traces.removeFirst();
+    }
+    traces.addLast(new Trace(imsi, msisdn, untilNanos, sink));
+  }
+
+  public void poll(long nowNanos) {
+    traces.removeIf(trace -> nowNanos - trace.untilNanos >= 0);
+  }
+
+  /** Offers a message about an IMSI or MSISDN. */
+  public void offer(long subscriber, String peer, boolean inbound, byte[] bytes, int offset) {
+    if (traces.isEmpty()) {
+      return;
+    }
+    for (Trace trace : traces) {
+      if (trace.covers(subscriber) && trace.messages < MAX_MESSAGES) {
+        trace.messages++;
+        Message message = new Message().wrap(new Message().wrap(bytes, offset).copy(), 0);
+        mask(message.avps(), Message.HEADER_BYTES, message.length());
+        trace.sink.accept(new Traced(wallMillis.getAsLong(), peer, inbound, message.bytes()));
+      }
+    }
+  }
+
+  private static void mask(AvpReader avps, int start, int end) {
+    try {
+      while (avps.next()) {
+        int dataEnd = avps.dataOffset() + avps.dataLength();
+        if (SECRETS.contains(avps.avp())) {
+          Arrays.fill(avps.array(), avps.dataOffset(), dataEnd, (byte) 0);
+        } else if (HOLD_SECRETS.contains(avps.avp())) {
+          mask(avps.group(), avps.dataOffset(), dataEnd);
+        }
+      }
+    } catch (DiameterException unreadable) {
+      // Nobody can say where the secrets are.
+      Arrays.fill(avps.array(), start, end, (byte) 0);
+    }
+  }
+}
