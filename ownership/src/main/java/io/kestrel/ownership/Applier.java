@@ -1,0 +1,71 @@
+package io.kestrel.ownership;
+
+/**
+ * Feeds committed entries to the machine, and tells their proposers.
+ *
+ * @param <R> the result of a command
+ */
+final class Applier<R> {
+  final Machine<R> machine;
+  private final Host host;
+  private final Pace pace;
+  private final Ledger ledger;
+  private final Proposals<R> proposals;
+  private long appliedIndex;
+  private long appliedTerm;
+
+  Applier(Host host, Pace pace, Ledger ledger, Machine<R> machine, Proposals<R> proposals) {
+    this.host = host;
+    this.pace = pace;
+    this.ledger = ledger;
+    this.machine = machine;
+    this.proposals = proposals;
+  }
+
+  long appliedIndex() {
+    return appliedIndex;
+  }
+
+  Position position() {
+    return new Position(appliedTerm, appliedIndex);
+  }
+
+  void applyCommitted() {
+    while (appliedIndex < Math.min(ledger.commitIndex(), ledger.durableIndex())) {
+      Entry entry = ledger.log.get(appliedIndex + 1);
+      if (entry.durableCommit() && appliedIndex >= ledger.durableCommitIndex()) {
+        host.requestFlush();
+        return;
+      }
+      appliedIndex++;
+      if (entry.term() > appliedTerm) {
+        appliedTerm = entry.term();
+        proposals.onTermCommitted(appliedTerm);
+      }
+      if (entry.command().length > 0) {
+        proposals.onApplied(
+            entry.proposalId(), machine.apply(appliedIndex, entry.command()), appliedIndex);
+      }
+    }
+  }
+
+  /** Drops applied entries that no one needs, and any beyond the bound. */
+  void trim(long unneededIndex) {
+    long bound = appliedIndex - pace.retainedEntries();
+    ledger.log.trimTo(Math.min(appliedIndex, Math.max(unneededIndex, bound)));
+  }
+
+  void install(Machine.Sink state, Position position) {
+    host.count(Host.Event.STATE_INSTALLED);
+    ledger.reset(position);
+    onLoaded();
+    state.install();
+    proposals.onHistorySkipped();
+  }
+
+  /** The machine now holds the state as of the log's base. */
+  void onLoaded() {
+    appliedIndex = ledger.log.baseIndex();
+    appliedTerm = ledger.log.termAt(appliedIndex);
+  }
+}

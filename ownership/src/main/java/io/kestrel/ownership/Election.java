@@ -1,0 +1,101 @@
+package io.kestrel.ownership;
+
+/** Raft's election with pre-vote. Of three replicas, one other's vote is a majority. */
+final class Election {
+  private enum Stage {
+    QUIET,
+    SOUNDING,
+    STANDING
+  }
+
+  private final Host host;
+  private final Pace pace;
+  private final Ledger ledger;
+  private final Peers peers;
+  private final Recovery recovery;
+  private Stage stage = Stage.QUIET;
+  private long dueNanos;
+
+  Election(Host host, Pace pace, Ledger ledger, Peers peers, Recovery recovery) {
+    this.host = host;
+    this.pace = pace;
+    this.ledger = ledger;
+    this.peers = peers;
+    this.recovery = recovery;
+  }
+
+  /** Puts the next election off. Sites stand in turn, so that votes seldom split. */
+  void postpone(int ownerSite) {
+    stage = Stage.QUIET;
+    int turn = 0;
+    for (int site : peers.sites) {
+      if (site != ownerSite && (peers.rank(site) < peers.rank(peers.self) || !host.isFit())) {
+        turn++;
+      }
+    }
+    dueNanos = host.nowNanos() + pace.electionNanos() + turn * 3L * pace.roundTripNanos();
+  }
+
+  void tick() {
+    if (host.nowNanos() - dueNanos >= 0) {
+      sound();
+    }
+  }
+
+  void onCanvass(int site, Message.Canvass canvass, boolean ownerAlive) {
+    if (!canvass.last().reaches(ledger.log.last()) || !recovery.allowsVoteFor(canvass.last())) {
+      if (!ownerAlive && stage == Stage.QUIET) {
+        sound(); // The first in line cannot win, so there is no point in waiting for our turn.
+      }
+    } else if (!canvass.binding()) {
+      if (!ownerAlive) {
+        peers.send(site, new Message.Vote(false, Position.START));
+      }
+    } else if (ledger.votedFor() == Ledger.NOBODY) {
+      ledger.vote(ledger.term(), site);
+      postpone(Ledger.NOBODY);
+      peers.send(site, new Message.Vote(true, Position.START));
+    }
+  }
+
+  /** Returns whether this replica has won the term. */
+  boolean onVote(Message.Vote vote) {
+    if (!vote.binding()) {
+      if (stage == Stage.SOUNDING) {
+        ledger.vote(ledger.term() + 1, peers.self);
+        canvass(Stage.STANDING);
+      }
+      return false;
+    }
+    if (ledger.votedFor() == Ledger.NOBODY
+        && mayStand()
+        && ledger.log.last().reaches(vote.last())) {
+      ledger.vote(ledger.term(), peers.self);
+      return true;
+    }
+    return stage == Stage.STANDING
+        && ledger.votedFor() == peers.self
+        && ledger.log.last().reaches(vote.last());
+  }
+
+  private void sound() {
+    if (mayStand()) {
+      canvass(Stage.SOUNDING);
+    } else {
+      postpone(Ledger.NOBODY);
+    }
+  }
+
+  private boolean mayStand() {
+    return recovery.allowsVoteFor(ledger.log.last())
+        && (ledger.log.lastIndex() > 0 || host.isFounding());
+  }
+
+  private void canvass(Stage next) {
+    stage = next;
+    // A vote waits for two disks, so it is given longer than a sounding.
+    long patience = next == Stage.STANDING ? pace.electionNanos() : 2 * pace.roundTripNanos();
+    dueNanos = host.nowNanos() + patience + host.random().nextLong(2 * pace.roundTripNanos());
+    peers.sendToBoth(new Message.Canvass(next == Stage.STANDING, ledger.log.last()));
+  }
+}

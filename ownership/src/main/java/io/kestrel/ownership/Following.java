@@ -1,0 +1,113 @@
+package io.kestrel.ownership;
+
+import io.kestrel.wire.PeerClock;
+
+/** One term as the follower of a known owner. Nothing here outlives the term. */
+final class Following {
+  final int ownerSite;
+  final PeerClock ownerClock = new PeerClock();
+  private final Host host;
+  private final Ledger ledger;
+  private final Peers peers;
+  private final Applier<?> applier;
+  private final Intake intake;
+
+  /** Our log is known to match the owner's up to here. */
+  private long verifiedIndex;
+
+  private long acceptedIndex;
+  private long everywhereIndex;
+  private long trimIndex;
+  private boolean inStep;
+
+  Following(
+      int ownerSite, Host host, Ledger ledger, Peers peers, Applier<?> applier, Intake intake) {
+    this.ownerSite = ownerSite;
+    this.host = host;
+    this.ledger = ledger;
+    this.peers = peers;
+    this.applier = applier;
+    this.intake = intake;
+  }
+
+  /** Whether we have all that the owner last called committed. */
+  boolean isInStep() {
+    return inStep;
+  }
+
+  long everywhereIndex() {
+    return everywhereIndex;
+  }
+
+  void onAppend(Message.Append append) {
+    ownerClock.observe(append.ownerNanos(), host.nowNanos());
+    everywhereIndex = append.everywhereIndex();
+    trimIndex = append.trimIndex();
+    if (intake.isComplete()) {
+      return;
+    }
+    long index = append.previous().index();
+    if (index > ledger.commitIndex() && !ledger.log.contains(append.previous())) {
+      inStep = false;
+      peers.send(ownerSite, new Message.Rejected(append.round(), ledger.commitIndex()));
+      return;
+    }
+    intake.abandon();
+    long term = append.previous().term();
+    for (Entry entry : append.entries()) {
+      store(++index, entry);
+      term = entry.term();
+    }
+    verifiedIndex = Math.max(verifiedIndex, index);
+    inStep = verifiedIndex >= append.commitIndex();
+    // The owner sends only what is on its disk. So an entry of its own term is committed once it is
+    // on ours, and we need not wait another round trip to be told.
+    ledger.commit(term == ledger.term() ? index : Math.min(index, append.commitIndex()));
+    if (append.entries().isEmpty() || verifiedIndex <= ledger.durableIndex()) {
+      accept();
+    }
+  }
+
+  void onChunk(Message.Chunk chunk) {
+    Position position = chunk.position();
+    if (position.index() > ledger.commitIndex() && !ledger.log.contains(position)) {
+      intake.onChunk(ownerSite, chunk);
+    } else {
+      verifiedIndex = Math.max(verifiedIndex, position.index());
+      accept();
+    }
+  }
+
+  void onFlushed() {
+    if (matchIndex() > acceptedIndex) {
+      accept();
+    }
+  }
+
+  void tick() {
+    applier.trim(trimIndex);
+  }
+
+  private void store(long index, Entry entry) {
+    if (index <= ledger.commitIndex()) {
+      return;
+    }
+    if (index <= ledger.log.lastIndex()) {
+      if (ledger.log.termAt(index) == entry.term()) {
+        return;
+      }
+      host.count(Host.Event.ENTRIES_OVERWRITTEN);
+    }
+    ledger.append(index, entry);
+  }
+
+  /** What we have applied is committed, so the owner of this term has it too, or is deposed. */
+  private long matchIndex() {
+    return Math.max(applier.appliedIndex(), Math.min(verifiedIndex, ledger.durableIndex()));
+  }
+
+  private void accept() {
+    acceptedIndex = matchIndex();
+    peers.send(ownerSite, new Message.Accepted(acceptedIndex, inStep && host.isFit()));
+  }
+}

@@ -1,0 +1,59 @@
+package io.kestrel.ownership;
+
+import io.kestrel.wire.Encodable;
+import java.util.random.RandomGenerator;
+
+/** What a replica needs from the node around it. */
+public interface Host {
+  long nowNanos();
+
+  RandomGenerator random();
+
+  /** Adds a record to the open batch, and calls {@link #requestFlush}. */
+  void write(Encodable record);
+
+  /** Asks for {@link Replica#onSeal} as the open batch closes, then {@link Replica#onFlushed}. */
+  void requestFlush();
+
+  /** Sends a message, which may be lost, delayed or overtaken, but never doubled. */
+  void send(Envelope envelope);
+
+  /** Whether there is a way to a site, and it is not congested. */
+  boolean canStreamTo(int site);
+
+  /** Whether this replica is willing and able to own the partition. */
+  boolean isFit();
+
+  /** Whether this is a new cluster, so that an empty log may win an election. */
+  boolean isFounding();
+
+  /** Whether this replica should live here, and so may take the place of another process. */
+  boolean isPlacedHere();
+
+  /** Takes one of the node's few permits to send a whole state. */
+  boolean beginTransfer();
+
+  void endTransfer();
+
+  /**
+   * A later generation has this replica's place. It must be closed.
+   *
+   * @param waived whether the operator gave this site's data up
+   */
+  void onSuperseded(boolean waived);
+
+  void count(Event event);
+
+  /** The rare paths. */
+  enum Event {
+    ELECTION_WON,
+    HANDOVER,
+    QUORUM_LOST,
+    ENTRIES_OVERWRITTEN,
+    PROPOSAL_REPEATED,
+    STATE_SENT,
+    STATE_INSTALLED,
+    RECOVERY_BEGUN,
+    OLD_GENERATION_DROPPED
+  }
+}

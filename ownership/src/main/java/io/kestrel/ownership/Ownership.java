@@ -1,0 +1,133 @@
+package io.kestrel.ownership;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One term as the owner: orders proposals, feeds both followers, and hands over. */
+final class Ownership {
+  private final Host host;
+  private final Pace pace;
+  private final Ledger ledger;
+  private final Peers peers;
+  private final Applier<?> applier;
+  private final Feed first;
+  private final Feed second;
+  private final long openingIndex;
+
+  /** Spreads the return of many partitions to one site over time. */
+  private final long settleNanos;
+
+  private @Nullable Feed successor;
+  private long handoverNanos;
+
+  Ownership(Host host, Pace pace, Ledger ledger, Peers peers, Applier<?> applier) {
+    this.host = host;
+    this.pace = pace;
+    this.ledger = ledger;
+    this.peers = peers;
+    this.applier = applier;
+    settleNanos = pace.settleNanos() + host.random().nextLong(pace.settleNanos() + 1);
+    first = new Feed(peers.sites.get(0), this, host, pace, ledger, peers, applier);
+    second = new Feed(peers.sites.get(1), this, host, pace, ledger, peers, applier);
+    openingIndex = ledger.log.lastIndex() + 1;
+    ledger.append(openingIndex, new Entry(ledger.term(), 0, false, new byte[0]));
+  }
+
+  Feed feed(int site) {
+    return site == first.site ? first : second;
+  }
+
+  /**
+   * Appends a proposal, or returns false to decline it. During a handover it is dropped instead:
+   * its proposer tries again when the next term opens.
+   */
+  boolean order(long proposalId, long bornNanos, boolean durableCommit, byte[] command) {
+    long index = ledger.log.lastIndex() + 1;
+    if (index - ledger.commitIndex() > pace.windowEntries()
+        || host.nowNanos() - bornNanos > pace.expiryNanos()) {
+      return false;
+    }
+    if (successor == null) {
+      applier.machine.order(command, bornNanos);
+      ledger.append(index, new Entry(ledger.term(), proposalId, durableCommit, command));
+    }
+    return true;
+  }
+
+  /**
+   * How far a query must apply. A follower may have acknowledged any entry that we sent, so our
+   * commit index is not enough.
+   */
+  long readIndex() {
+    return Math.max(openingIndex, ledger.durableIndex());
+  }
+
+  long everywhereIndex() {
+    long index = applier.appliedIndex();
+    index = first.isInTouch() ? Math.min(index, first.matchIndex()) : index;
+    return second.isInTouch() ? Math.min(index, second.matchIndex()) : index;
+  }
+
+  long lagEntries() {
+    return ledger.commitIndex() - Math.min(first.matchIndex(), second.matchIndex());
+  }
+
+  void onAccepted(int site, Message.Accepted accepted) {
+    feed(site).onAccepted(accepted);
+    // Raft section 5.4.2: only an entry of this term is committed by counting.
+    if (accepted.matchIndex() >= openingIndex) {
+      ledger.commit(accepted.matchIndex());
+    }
+  }
+
+  void onFlushed() {
+    first.stream();
+    second.stream();
+  }
+
+  /** Returns false when this term as the owner is over. */
+  boolean tick() {
+    if (!first.isInTouch() && !second.isInTouch()) {
+      host.count(Host.Event.QUORUM_LOST);
+      return false;
+    }
+    first.tick();
+    second.tick();
+    applier.trim(Math.min(first.trimIndex(), second.trimIndex()));
+    if (successor == null) {
+      successor = chooseSuccessor();
+      handoverNanos = host.nowNanos();
+    }
+    return successor == null || !handOver(successor);
+  }
+
+  void close() {
+    first.close();
+    second.close();
+  }
+
+  private @Nullable Feed chooseSuccessor() {
+    boolean fit = host.isFit();
+    Feed best = null;
+    for (Feed feed : List.of(first, second)) {
+      int rank = peers.rank(feed.site);
+      if (feed.hasBeenFitFor(fit ? settleNanos : 0)
+          && (!fit || rank < peers.rank(peers.self))
+          && (best == null || rank < peers.rank(best.site))) {
+        best = feed;
+      }
+    }
+    return best;
+  }
+
+  /** Votes for the successor right behind our last entry, which saves it the election. */
+  private boolean handOver(Feed to) {
+    if (!to.hasBeenSentAll() && host.nowNanos() - handoverNanos < pace.electionNanos() / 2) {
+      return false;
+    }
+    host.count(Host.Event.HANDOVER);
+    ledger.vote(ledger.term() + 1, to.site);
+    peers.send(to.site, new Message.Vote(true, ledger.log.last()));
+    return true;
+  }
+}

@@ -1,0 +1,115 @@
+package io.kestrel.ownership;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This replica's proposals, until the fate of each is known or its time is up.
+ *
+ * @param <R> the result of a command
+ */
+final class Proposals<R> {
+  private final Host host;
+  private final Pace pace;
+  private final ArrayDeque<Proposal<R>> unsent = new ArrayDeque<>();
+  private final ArrayDeque<Proposal<R>> sent = new ArrayDeque<>();
+
+  /** Random, so that an entry from before a restart is not taken for a new proposal. */
+  private final long firstId;
+
+  private long count;
+
+  Proposals(Host host, Pace pace) {
+    this.host = host;
+    this.pace = pace;
+    firstId = host.random().nextLong(1, Long.MAX_VALUE / 2);
+  }
+
+  boolean isEmpty() {
+    return unsent.isEmpty() && sent.isEmpty();
+  }
+
+  void add(Proposal<R> proposal) {
+    if (unsent.size() + sent.size() >= pace.windowEntries()) {
+      proposal.onFailed(false);
+    } else {
+      proposal.id = firstId + count++;
+      unsent.add(proposal);
+    }
+  }
+
+  /** The next proposal to send, which can from now on be appended in this term alone. */
+  @Nullable Proposal<R> takeFor(long term) {
+    Proposal<R> proposal = unsent.poll();
+    if (proposal != null) {
+      proposal.term = term;
+      sent.add(proposal);
+    }
+    return proposal;
+  }
+
+  void onApplied(long id, R result, long index) {
+    Proposal<R> proposal = id >= firstId && id < firstId + count ? remove(id, 0) : null;
+    if (proposal != null) {
+      proposal.onApplied(result, index);
+    }
+  }
+
+  void onDeclined(long id, long term) {
+    Proposal<R> proposal = remove(id, term);
+    if (proposal != null) {
+      proposal.onFailed(false);
+    }
+  }
+
+  /** What was sent in an earlier term and is not applied by now never will be: send it again. */
+  void onTermCommitted(long term) {
+    for (Proposal<R> proposal : extract(sent, p -> p.term < term).reversed()) {
+      host.count(Host.Event.PROPOSAL_REPEATED);
+      unsent.addFirst(proposal);
+    }
+  }
+
+  /** A state was installed, and may or may not hold what was sent. */
+  void onHistorySkipped() {
+    extract(sent, _ -> true).forEach(p -> p.onFailed(true));
+  }
+
+  void expire() {
+    if (!isEmpty()) {
+      long oldest = host.nowNanos() - pace.expiryNanos();
+      fail(p -> p.bornNanos - oldest < 0);
+    }
+  }
+
+  void failAll() {
+    fail(_ -> true);
+  }
+
+  private void fail(Predicate<Proposal<R>> which) {
+    extract(unsent, which).forEach(p -> p.onFailed(false));
+    extract(sent, which).forEach(p -> p.onFailed(true));
+  }
+
+  /** Finds a sent proposal, which is nearly always the first. A term of 0 matches any. */
+  private @Nullable Proposal<R> remove(long id, long term) {
+    for (Iterator<Proposal<R>> each = sent.iterator(); each.hasNext(); ) {
+      Proposal<R> proposal = each.next();
+      if (proposal.id == id && (term == 0 || proposal.term == term)) {
+        each.remove();
+        return proposal;
+      }
+    }
+    return null;
+  }
+
+  private List<Proposal<R>> extract(ArrayDeque<Proposal<R>> queue, Predicate<Proposal<R>> which) {
+    List<Proposal<R>> taken = new ArrayList<>(0);
+    queue.removeIf(proposal -> which.test(proposal) && taken.add(proposal));
+    return taken;
+  }
+}

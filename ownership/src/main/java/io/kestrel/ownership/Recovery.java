@@ -1,0 +1,166 @@
+package io.kestrel.ownership;
+
+import static io.kestrel.wire.Endpoint.SITES;
+
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings back a replica whose disk may have forgotten something. It fences its former self with a
+ * new generation, and learns from both peers what it may have voted for and acknowledged.
+ */
+final class Recovery {
+  /** More terms than a waived site can have gone through unseen. */
+  private static final long WAIVED_TERMS = 1 << 20;
+
+  private final Host host;
+  private final Pace pace;
+  private final Ledger ledger;
+  private final Peers peers;
+  private final IntConsumer onNewGeneration;
+  private final @Nullable Position[] reports = new Position[SITES];
+  private final long[] replacedGenerations = new long[SITES];
+  private boolean asking;
+  private long highestTerm;
+  private long askNanos;
+
+  Recovery(Host host, Pace pace, Ledger ledger, Peers peers, IntConsumer onNewGeneration) {
+    this.host = host;
+    this.pace = pace;
+    this.ledger = ledger;
+    this.peers = peers;
+    this.onNewGeneration = onNewGeneration;
+  }
+
+  void begin() {
+    host.count(Host.Event.RECOVERY_BEGUN);
+    asking = true;
+    ledger.setRecoveryNote(true);
+    Arrays.fill(replacedGenerations, ledger.generation(peers.self));
+    takeGenerationAbove(ledger.generation(peers.self));
+  }
+
+  /** While it asks, a replica takes no part in anything else. */
+  boolean isAsking() {
+    return asking;
+  }
+
+  /** Whether a log has everything that this replica may once have acknowledged. */
+  boolean allowsVoteFor(Position last) {
+    for (Position report : reports) {
+      if (report != null && ledger.hasRecoveryNote() && !last.reaches(report)) {
+        return false;
+      }
+    }
+    return !asking;
+  }
+
+  /** A bit for each site whose report is still needed. */
+  int awaitedSites() {
+    int awaited = 0;
+    for (int site : peers.sites) {
+      if (asking && reports[site] == null && !isWaived(site)) {
+        awaited |= 1 << site;
+      }
+    }
+    return awaited;
+  }
+
+  /** Whether a site's data was given up, and it has not come back. */
+  boolean isWaived(int site) {
+    return Generation.isWaiver(ledger.generation(site));
+  }
+
+  void waive(int site) {
+    if ((awaitedSites() & 1 << site) != 0) {
+      ledger.setGeneration(site, Generation.waiverOf(ledger.generation(site)));
+      // The other peer must store the waiver before its report counts.
+      takeGenerationAbove(ledger.generation(peers.self));
+    }
+  }
+
+  void tick() {
+    // The best log reported may itself be lost, so the reports are renewed while we are behind.
+    if (host.nowNanos() - askNanos >= 2 * pace.roundTripNanos()
+        && !allowsVoteFor(ledger.log.last())) {
+      ask();
+    }
+  }
+
+  /** Grants a peer's new generation. Naming the old one keeps a stray copy from being granted. */
+  Message.Report onAsk(Envelope envelope, Message.Ask ask) {
+    if (ask.replacedGeneration() == ledger.generation(envelope.from())) {
+      learn(envelope.from(), envelope.fromGeneration());
+    }
+    int third = peers.third(envelope.from());
+    if (Generation.isWaiver(ask.generations().get(third))) {
+      learn(third, ask.generations().get(third));
+    }
+    return new Message.Report(ledger.generations(), ledger.log.last());
+  }
+
+  void onReport(Envelope envelope, Message.Report report) {
+    int site = envelope.from();
+    long own = ledger.generation(peers.self);
+    long known = envelope.toGeneration();
+    if (!asking) {
+      if (known == own && envelope.fromGeneration() >= ledger.generation(site)) {
+        reports[site] = report.last();
+      }
+      return;
+    }
+    for (int peer : peers.sites) {
+      learn(peer, report.generations().get(peer));
+    }
+    if (known == own) {
+      if (envelope.fromGeneration() == ledger.generation(site)) {
+        reports[site] = report.last();
+        highestTerm = Math.max(highestTerm, envelope.term());
+        finishIfReported();
+      }
+    } else if (Generation.isWaiver(known) && ledger.log.lastIndex() > 0) {
+      host.onSuperseded(true);
+    } else if (known > replacedGenerations[site] && !host.isPlacedHere()) {
+      host.onSuperseded(false);
+    } else {
+      replacedGenerations[site] = known;
+      if (known > own) {
+        takeGenerationAbove(known);
+      }
+    }
+  }
+
+  /** Stores a peer's generation if it is later, and forgets what its former self said. */
+  void learn(int site, long generation) {
+    if (generation > ledger.generation(site)) {
+      ledger.setGeneration(site, generation);
+      if (asking) {
+        reports[site] = null;
+      }
+      onNewGeneration.accept(site);
+    }
+  }
+
+  private void finishIfReported() {
+    if (awaitedSites() == 0) {
+      asking = false;
+      boolean waived = peers.sites.stream().anyMatch(this::isWaived);
+      long term = Math.max(highestTerm, ledger.term()) + (waived ? WAIVED_TERMS : 0);
+      ledger.vote(term, Ledger.FORGOTTEN);
+    }
+  }
+
+  private void takeGenerationAbove(long generation) {
+    Arrays.fill(reports, null);
+    ledger.setGeneration(peers.self, Generation.after(generation, host.random()));
+    ask();
+  }
+
+  private void ask() {
+    askNanos = host.nowNanos();
+    for (int site : peers.sites) {
+      peers.send(site, new Message.Ask(replacedGenerations[site], ledger.generations()));
+    }
+  }
+}

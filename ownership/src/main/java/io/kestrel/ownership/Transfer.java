@@ -1,0 +1,55 @@
+package io.kestrel.ownership;
+
+/** Sends the whole state to a follower, a few chunks ahead of its disk. */
+final class Transfer {
+  private static final int WINDOW_CHUNKS = 4;
+
+  final Position position;
+  private final int site;
+  private final Host host;
+  private final Pace pace;
+  private final Peers peers;
+  private final Machine.Source source;
+  private final long id;
+  private int sent;
+  private int stored;
+  private long progressNanos;
+
+  Transfer(int site, Host host, Pace pace, Peers peers, Position position, Machine.Source source) {
+    this.site = site;
+    this.host = host;
+    this.pace = pace;
+    this.peers = peers;
+    this.position = position;
+    this.source = source;
+    id = host.random().nextLong();
+    progressNanos = host.nowNanos();
+  }
+
+  /** How long either end waits for the other. */
+  static long patienceNanos(Pace pace) {
+    return 5 * pace.electionNanos();
+  }
+
+  /**
+   * Sends one more chunk if there is room. Returns false once the follower has stopped answering.
+   */
+  boolean proceed() {
+    if (source.hasNext() && sent - stored < WINDOW_CHUNKS && host.canStreamTo(site)) {
+      byte[] bytes = source.next();
+      peers.send(site, new Message.Chunk(id, sent++, !source.hasNext(), position, bytes));
+    }
+    return host.nowNanos() - progressNanos < patienceNanos(pace);
+  }
+
+  void onStored(Message.ChunkStored chunk) {
+    if (chunk.transfer() == id && chunk.number() >= stored) {
+      stored = chunk.number() + 1;
+      progressNanos = host.nowNanos();
+    }
+  }
+
+  void close() {
+    source.close();
+  }
+}
