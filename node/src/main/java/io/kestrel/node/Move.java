@@ -1,0 +1,104 @@
+package io.kestrel.node;
+
+import static io.kestrel.wire.Endpoint.SITES;
+
+import io.kestrel.node.link.Neighbour;
+import io.kestrel.node.link.ToShard;
+import io.kestrel.node.procedure.Chore;
+import io.kestrel.node.procedure.Procedures;
+import io.kestrel.node.state.Command;
+import io.kestrel.node.state.PartitionLog;
+import io.kestrel.node.state.PartitionState;
+import io.kestrel.ownership.Replica;
+import io.kestrel.protocol.Answer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives one replica up to another shard of its site. The new one starts empty and recovers, which
+ * fences this one. For that while the partition is a copy short, so the log lets only one site move
+ * it at a time, and only while the other two serve.
+ */
+final class Move {
+  /** Whether this replica was itself started by a move. */
+  boolean invited;
+
+  private final int partition;
+  private final Services shard;
+  private final Replica<Answer> replica;
+  private final PartitionLog log;
+  private final Procedures procedures;
+  private final Chore chore;
+  private @Nullable Neighbour wantedBy;
+  private long wantedNanos;
+  private boolean leaving;
+  private long leavingIndex;
+
+  Move(
+      int partition,
+      Services shard,
+      Replica<Answer> replica,
+      PartitionLog log,
+      Procedures procedures) {
+    this.partition = partition;
+    this.shard = shard;
+    this.replica = replica;
+    this.log = log;
+    this.procedures = procedures;
+    chore = new Chore(shard.context, log);
+  }
+
+  boolean isLeaving() {
+    return leaving;
+  }
+
+  void onWant(Neighbour sibling) {
+    if (!sibling.endpoint().equals(shard.placement.shardOf(partition))) {
+      return; // One of us has yet to read the new cluster file.
+    }
+    wantedBy = sibling;
+    wantedNanos = shard.context.nowNanos();
+    int owner = replica.owner();
+    if (leaving
+        && othersServe()
+        && owner != Replica.NO_OWNER
+        && owner != shard.context.site()
+        && procedures.isIdle()
+        && !replica.hasProposals()
+        && log.everywhereIndex() >= leavingIndex) {
+      sibling.send(new ToShard.Release(partition));
+    }
+  }
+
+  void tick(boolean recovering) {
+    int site = shard.context.site();
+    int movingSite = log.state().movingSite();
+    boolean placedHere = shard.placement.isHere(partition);
+    boolean wanted =
+        !placedHere
+            && !recovering
+            && wantedBy != null
+            && shard.context.nanosSince(wantedNanos) < shard.context.timings.callNanos()
+            && othersServe();
+    if (!leaving) {
+      leavingIndex = log.appliedIndex();
+    }
+    leaving =
+        movingSite == site
+            && !placedHere
+            && (wanted || shard.placement.siblingWith(partition) != null);
+    if (wanted && movingSite == PartitionState.NO_SITE) {
+      chore.submit(new Command.BeginMove(site));
+    } else if (movingSite == site
+        && placedHere
+        && !recovering
+        && shard.placement.isOnNoSibling(partition)) {
+      chore.submit(new Command.EndMove(site));
+    }
+  }
+
+  private boolean othersServe() {
+    int site = shard.context.site();
+    return shard.neighbours.servesAt((site + 1) % SITES, partition)
+        && shard.neighbours.servesAt((site + 2) % SITES, partition);
+  }
+}

@@ -1,0 +1,251 @@
+package io.kestrel.node;
+
+import static io.kestrel.wire.Endpoint.SITES;
+
+import io.kestrel.node.context.Context;
+import io.kestrel.node.context.Stat;
+import io.kestrel.node.disk.Checkpoints;
+import io.kestrel.node.lane.Lane;
+import io.kestrel.node.link.ToShard;
+import io.kestrel.node.notice.Deliveries;
+import io.kestrel.node.procedure.Authentication;
+import io.kestrel.node.procedure.Chore;
+import io.kestrel.node.procedure.Procedures;
+import io.kestrel.node.state.Command;
+import io.kestrel.node.state.Epochs;
+import io.kestrel.node.state.PartitionLog;
+import io.kestrel.node.state.PartitionMachine;
+import io.kestrel.node.state.PartitionState;
+import io.kestrel.ownership.Machine;
+import io.kestrel.ownership.Replica;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.ReplicaStatus;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ToAgent;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** This site's replica of one partition: its log, state, lane and procedures, and its readiness. */
+final class Partition implements Checkpoints.Subject {
+  final Replica<Answer> replica;
+  final PartitionMachine machine;
+  final PartitionLog log;
+  final Lane lane;
+  final Move move;
+  boolean superseded;
+  private final int id;
+  private final Services shard;
+  private final Context context;
+  private final Deliveries deliveries;
+  private final Procedures procedures;
+  private final Chore laneChore;
+  private final Chore sweepChore;
+  private Checkpoints.Mark mark;
+  private ToShard.Hosting announced;
+  private boolean recovering;
+  private boolean closed;
+  private long ownedNanos;
+  private long inTouchNanos;
+
+  Partition(int id, Services shard, Checkpoints.Mark mark) {
+    this.id = id;
+    this.shard = shard;
+    this.mark = mark;
+    context = shard.context;
+    Tuning tuning = shard.settings.tuning();
+    PartitionHost host = new PartitionHost(this, shard);
+    deliveries =
+        new Deliveries(context, shard.courier, site -> shard.neighbours.servesAt(site, id));
+    machine =
+        new PartitionMachine(
+            context,
+            shard.memory,
+            new Epochs.Rules(tuning.windowSeqs(), tuning.ceilingEpochs()),
+            deliveries);
+    replica = new Replica<>(id, context.site(), shard.pace, host, machine);
+    log = new PartitionLog(replica, machine);
+    lane = new Lane(context, shard.memory, host);
+    procedures =
+        new Procedures(
+            context, log, lane, new Authentication(context, log, lane, shard.centre), deliveries);
+    laneChore = new Chore(context, log);
+    sweepChore = new Chore(context, log);
+    move = new Move(id, shard, replica, log, procedures);
+    announced = new ToShard.Hosting(id, 0, Readiness.RECOVERING);
+  }
+
+  void start(boolean vouched) {
+    replica.start(vouched);
+    deliveries.start(log);
+    recovering = replica.isRecovering();
+    ownedNanos = context.nowNanos() - context.timings.callNanos();
+    inTouchNanos = ownedNanos;
+    announce(new ToShard.Hosting(id, replica.generation(), readiness()));
+  }
+
+  void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
+    if (recovering || superseded || announced.readiness() == Readiness.GONE) {
+      reply.accept(Refusal.NOT_HERE.answer());
+    } else {
+      procedures.serve(request, arrivedNanos, reply);
+    }
+  }
+
+  void tick() {
+    replica.tick();
+    machine.tick(replica.appliedIndex());
+    watchOwner();
+    procedures.tick();
+    doChores();
+    move.tick(recovering);
+    Readiness readiness = readiness();
+    if (readiness != announced.readiness() || replica.generation() != announced.generation()) {
+      announce(new ToShard.Hosting(id, replica.generation(), readiness));
+    }
+  }
+
+  ToShard.Hosting announced() {
+    return announced;
+  }
+
+  boolean isRecovering() {
+    return recovering;
+  }
+
+  boolean isFit() {
+    return !recovering
+        && !shard.stopping
+        && !move.isLeaving()
+        && !shard.log.isStalled()
+        && (log.state().drainedSites() & 1 << context.site()) == 0;
+  }
+
+  /** Whether the shard could stop now without failing a request. */
+  boolean isAtRest() {
+    return replica.owner() != context.site() && replica.isIdle() && procedures.isIdle();
+  }
+
+  ReplicaStatus status() {
+    PartitionState state = log.state();
+    return new ReplicaStatus(
+        id,
+        announced.readiness(),
+        replica.owner(),
+        replica.term(),
+        replica.appliedIndex(),
+        replica.lagEntries(),
+        state.provisioned(),
+        state.notices.size(),
+        state.epochs.epoch(),
+        state.epochs.ceiling(),
+        state.drainedSites(),
+        replica.awaitedSites());
+  }
+
+  void close() {
+    closed = true;
+    deliveries.close();
+    log.setRefusing(true);
+    replica.close();
+    procedures.close();
+    lane.close();
+    machine.close();
+  }
+
+  @Override
+  public int id() {
+    return id;
+  }
+
+  @Override
+  public Checkpoints.Mark mark() {
+    return mark;
+  }
+
+  @Override
+  public void setMark(Checkpoints.Mark newMark) {
+    mark = newMark;
+  }
+
+  @Override
+  public long bytes() {
+    return log.state().bytes() + lane.bytes();
+  }
+
+  @Override
+  public boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public Machine.@Nullable Source checkpoint() {
+    return replica.canSave() ? new PartitionImage(this) : null;
+  }
+
+  /** Requests wait through a handover, but not at a site that is cut off. */
+  private void watchOwner() {
+    boolean owned = replica.owner() != Replica.NO_OWNER;
+    if (owned) {
+      ownedNanos = context.nowNanos();
+    }
+    if (shard.neighbours.reaches((context.site() + 1) % SITES, id)
+        || shard.neighbours.reaches((context.site() + 2) % SITES, id)) {
+      inTouchNanos = context.nowNanos();
+    }
+    log.setRefusing(!owned && isCutOff());
+  }
+
+  private boolean isCutOff() {
+    return context.nanosSince(inTouchNanos)
+        > context.timings.electionNanos() - context.timings.suspectNanos();
+  }
+
+  private Readiness readiness() {
+    if (shard.stopping || move.isLeaving()) {
+      return Readiness.GONE;
+    }
+    if (recovering) {
+      return Readiness.RECOVERING;
+    }
+    boolean ownerless = context.nanosSince(ownedNanos) >= context.timings.callNanos();
+    return isCutOff() || ownerless || replica.isBehind() || shard.log.isStalled()
+        ? Readiness.ISOLATED
+        : Readiness.SERVING;
+  }
+
+  private void doChores() {
+    PartitionState state = log.state();
+    lane.coverRows(state.subscribers.size());
+    if (recovering && lane.isOpen()) {
+      recovering = false;
+      context.count(Stat.RECOVERIES_FINISHED);
+    }
+    if (replica.owner() == Replica.NO_OWNER || replica.isBehind()) {
+      return;
+    }
+    if (replica.isRecovering()) {
+      laneChore.submit(
+          new Command.RecoverLane(context.site(), lane.restarts(), replica.hasWaivedPeer()),
+          () -> {
+            lane.openRecovered(log.state().epochs);
+            replica.finishRecovery();
+          });
+      return;
+    }
+    Command report = lane.report(state.epochs);
+    if (report != null) {
+      laneChore.submit(report);
+    }
+    if (state.isSweeping() && replica.owner() == context.site()) {
+      sweepChore.submit(new Command.Sweep());
+    }
+  }
+
+  private void announce(ToShard.Hosting hosting) {
+    announced = hosting;
+    shard.neighbours.broadcast(hosting);
+    shard.agents.broadcast(new ToAgent.Hosting(id, hosting.generation(), hosting.readiness()));
+  }
+}

@@ -1,0 +1,23 @@
+package io.kestrel.node;
+
+import io.kestrel.wire.Decoder;
+import io.kestrel.wire.Encodable;
+
+/** Each record of the write-ahead log starts with its partition and one of these. */
+enum RecordKind {
+  /** An empty replica begins, in place of any earlier one. */
+  CREATE,
+  DROP,
+  REPLICA,
+  LANE;
+
+  private static final RecordKind[] ALL = values();
+
+  static RecordKind decode(Decoder in) {
+    return in.getEnum(ALL);
+  }
+
+  Encodable of(int partition, Encodable body) {
+    return out -> out.putShort(partition).putEnum(this).put(body);
+  }
+}

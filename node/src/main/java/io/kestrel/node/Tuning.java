@@ -1,0 +1,24 @@
+package io.kestrel.node;
+
+/**
+ * Sizes that only the simulator changes, to make rare paths run often.
+ *
+ * @param windowSeqs the SEQs of one epoch; at least 32, and the same for a cluster's whole life
+ * @param ceilingEpochs how far the ceiling is above the epoch; more than 3, and also fixed for life
+ * @param retainedEntries how far a follower may fall behind before it needs a partition's state
+ * @param windowEntries the most entries, proposals or queries under way in one partition
+ * @param minLogBytes the write-ahead log may always grow to this before checkpoints begin
+ * @param maxLogBytes and never further than this; in between, it may be as large as the state
+ * @param settleNanos how long a site must be fit before ownership begins to return to it
+ */
+public record Tuning(
+    long windowSeqs,
+    int ceilingEpochs,
+    int retainedEntries,
+    int windowEntries,
+    long minLogBytes,
+    long maxLogBytes,
+    long settleNanos) {
+  public static final Tuning DEFAULT =
+      new Tuning(1 << 14, 16, 8192, 4096, 64L << 20, 16L << 30, 3_000_000_000L);
+}

@@ -1,0 +1,5 @@
+/** Group commit and checkpoints. */
+@NullMarked
+package io.kestrel.node.disk;
+
+import org.jspecify.annotations.NullMarked;

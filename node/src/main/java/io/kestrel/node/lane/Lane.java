@@ -1,0 +1,190 @@
+package io.kestrel.node.lane;
+
+import static io.kestrel.wire.Invariant.check;
+
+import io.kestrel.node.context.Context;
+import io.kestrel.node.context.Stat;
+import io.kestrel.node.state.Command;
+import io.kestrel.node.state.Epochs;
+import io.kestrel.storage.Image;
+import io.kestrel.storage.Memory;
+import io.kestrel.storage.Rows;
+import io.kestrel.wire.Decoder;
+import io.kestrel.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's right to issue SEQs on its site's INDs. The counters live in memory: after every
+ * start the lane takes an epoch above all that it can have used, before it issues anything.
+ *
+ * <p>Its rows run beside the subscriber table's: the last SEQ issued, then the {@link IndSlots}.
+ */
+public final class Lane {
+  /** The IND for a card that is far behind. It is outside every site's slice. */
+  public static final int SPARE_IND = 30;
+
+  /** The epochs just under the ceiling that only a restart may take. */
+  private static final int RESTART_EPOCHS = 3;
+
+  private static final int MAX_WAITING = 4096;
+
+  private final Context context;
+  private final LaneDisk disk;
+  private final Rows rows;
+  private final IndSlots slots;
+  private final List<Runnable> waiting = new ArrayList<>();
+
+  /** The last that was written, which counts only once it is {@link #durable}. */
+  private LaneRecord.Epoch written = new LaneRecord.Epoch(0, 0);
+
+  private LaneRecord.Epoch durable = written;
+  private boolean open;
+
+  public Lane(Context context, Memory memory, LaneDisk disk) {
+    this.context = context;
+    this.disk = disk;
+    rows = new Rows(Long.BYTES + IndSlots.BYTES, memory);
+    slots = new IndSlots(rows, Long.BYTES, disk);
+  }
+
+  /** Whether the lane has an epoch of this run on disk. */
+  public boolean isOpen() {
+    return open;
+  }
+
+  public int restarts() {
+    return written.restarts();
+  }
+
+  /** Whether the log has yet to hear of this lane's epoch or restarts. */
+  public @Nullable Command report(Epochs epochs) {
+    boolean ahead =
+        durable.epoch() > epochs.epoch() || durable.restarts() > epochs.restarts(context.site());
+    return ahead
+        ? new Command.ReportEpoch(context.site(), durable.epoch(), durable.restarts())
+        : null;
+  }
+
+  /** Opens a lane whose disk is vouched for. Returns false if the ceiling leaves it no epoch. */
+  public boolean open(Epochs epochs, Runnable then) {
+    int restarts = Math.max(written.restarts(), epochs.restarts(context.site())) + 1;
+    return take(epoch(epochs) + 1, restarts, epochs.ceiling(), then);
+  }
+
+  /** Opens a lane whose own {@link Command.RecoverLane} has just been applied. */
+  public void openRecovered(Epochs epochs) {
+    write(new LaneRecord.Epoch(epochs.epoch(), epochs.restarts(context.site())));
+  }
+
+  /** Takes the epoch whose window has this SEQ, without the log. Returns false if it may not. */
+  public boolean extendTo(long seq, long offset, Epochs epochs, Runnable then) {
+    long needed = Math.floorDiv(seq - offset, epochs.windowSeqs());
+    if (needed <= epoch(epochs)) {
+      then.run();
+      return true;
+    }
+    return take(needed, written.restarts(), epochs.ceiling() - RESTART_EPOCHS, then);
+  }
+
+  /** The first SEQ after a subscriber's window. */
+  public long windowEnd(long offset, Epochs epochs) {
+    return offset + (epoch(epochs) + 1) * epochs.windowSeqs();
+  }
+
+  public long nextSeq(int row, long offset, Epochs epochs) {
+    long last = row < rows.size() ? rows.getLong(row, 0) : 0;
+    return Math.max(last + 1, windowEnd(offset, epochs) - epochs.windowSeqs());
+  }
+
+  /** Spends {@code count} SEQs from {@code firstSeq} on, and returns the MME's IND for them. */
+  public int issue(int row, long offset, Epochs epochs, long firstSeq, int count, long hostKey) {
+    check(
+        open
+            && firstSeq >= nextSeq(row, offset, epochs)
+            && firstSeq + count <= windowEnd(offset, epochs),
+        "a SEQ is new, and inside a window that is on disk");
+    coverRows(row + 1);
+    rows.putLong(row, 0, firstSeq + count - 1);
+    return context.site() * 2 * IndSlots.HALF_SLOTS
+        + slots.take(row, durable.restarts() & 1, hostKey);
+  }
+
+  /** Makes room ahead of need, so that no AIR waits for it. */
+  public void coverRows(int count) {
+    if (count > rows.size()) {
+      rows.growTo(count);
+    }
+  }
+
+  public long bytes() {
+    return rows.bytes();
+  }
+
+  public void replay(Decoder in) {
+    switch (LaneRecord.decode(in)) {
+      case LaneRecord.Epoch epoch -> {
+        written = epoch;
+        durable = epoch;
+      }
+      case LaneRecord.MmeId mme -> slots.replay(mme);
+      case LaneRecord.Slots changed -> {
+        coverRows(changed.row() + 1);
+        slots.replay(changed);
+      }
+    }
+  }
+
+  /** Writes all but the rows, and returns those as they are now. */
+  public Image save(Encoder out) {
+    out.put(written);
+    slots.save(out);
+    return rows.image();
+  }
+
+  public void load(Decoder in) {
+    replay(in);
+    slots.load(in);
+  }
+
+  public void loadRows(byte[] chunk) {
+    rows.load(chunk);
+  }
+
+  public void close() {
+    open = false;
+    rows.close();
+  }
+
+  /** Lanes follow the log's epoch, which keeps the sites' SEQs close together. */
+  private long epoch(Epochs epochs) {
+    return Math.max(durable.epoch(), epochs.epoch());
+  }
+
+  private boolean take(long epoch, int restarts, long limit, Runnable then) {
+    boolean writing = !written.equals(durable);
+    if (waiting.size() == MAX_WAITING || (!writing && epoch > limit)) {
+      return false;
+    }
+    waiting.add(then);
+    if (!writing) {
+      write(new LaneRecord.Epoch(epoch, restarts));
+    }
+    return true;
+  }
+
+  private void write(LaneRecord.Epoch epoch) {
+    context.count(Stat.EPOCHS_TAKEN);
+    written = epoch;
+    disk.write(
+        epoch,
+        () -> {
+          durable = epoch;
+          open = true;
+          List<Runnable> ready = List.copyOf(waiting);
+          waiting.clear();
+          ready.forEach(Runnable::run);
+        });
+  }
+}

@@ -1,0 +1,12 @@
+package io.kestrel.node.lane;
+
+import io.kestrel.wire.Encodable;
+
+/** A lane's share of the write-ahead log. */
+public interface LaneDisk {
+  /** Writes a record behind the answers. A crash, or a disk that has stalled, can lose it. */
+  void writeBehind(Encodable record);
+
+  /** Writes a record, and calls back once it is on disk. */
+  void write(Encodable record, Runnable durable);
+}

@@ -1,0 +1,156 @@
+package io.kestrel.node.link;
+
+import static io.kestrel.wire.Endpoint.SITES;
+
+import io.kestrel.node.context.Context;
+import io.kestrel.node.context.Stat;
+import io.kestrel.ownership.Envelope;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.wire.Endpoint;
+import io.kestrel.wire.Link;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The links to other shards, and the way to each partition's replica at each site. */
+public final class Neighbours {
+  private final Context context;
+  private final int partitions;
+  private final Map<Link, Neighbour> neighbours = new LinkedHashMap<>();
+
+  /** By site, then partition: the shard that has the highest generation. */
+  private final @Nullable Neighbour[] hosts;
+
+  public Neighbours(Context context, int partitions) {
+    this.context = context;
+    this.partitions = partitions;
+    hosts = new Neighbour[SITES * partitions];
+  }
+
+  public void onOpen(Link link) {
+    neighbours.put(link, new Neighbour(link, partitions, context.nowNanos()));
+  }
+
+  public void onClose(Link link) {
+    neighbours.remove(link);
+    for (int partition = 0; partition < partitions; partition++) {
+      Neighbour host = host(link.peer().site(), partition);
+      if (host != null && host.link.equals(link)) {
+        chooseHost(link.peer().site(), partition);
+      }
+    }
+  }
+
+  /** Notes a message, and acts on it if it is about the links themselves. Returns its sender. */
+  public Neighbour onMessage(Link link, ToShard message) {
+    Neighbour from = Objects.requireNonNull(neighbours.get(link));
+    from.heardNanos = context.nowNanos();
+    switch (message) {
+      case ToShard.Heartbeat heartbeat -> from.hearsUs = heartbeat.hearsYou();
+      case ToShard.Listed _ -> from.listed = true;
+      case ToShard.Hosting hosting -> {
+        from.hosted[hosting.partition()] = hosting;
+        chooseHost(link.peer().site(), hosting.partition());
+      }
+      case ToShard.Dropped dropped -> {
+        from.hosted[dropped.partition()] = null;
+        chooseHost(link.peer().site(), dropped.partition());
+      }
+      default -> {}
+    }
+    return from;
+  }
+
+  public void sendHeartbeats() {
+    for (Neighbour neighbour : neighbours.values()) {
+      neighbour.send(
+          new ToShard.Heartbeat(
+              context.nanosSince(neighbour.heardNanos) < context.timings.suspectNanos()));
+    }
+  }
+
+  public void broadcast(ToShard message) {
+    neighbours.values().forEach(neighbour -> neighbour.send(message));
+  }
+
+  public void send(int partition, Envelope envelope) {
+    Neighbour way =
+        envelope.isAsk() ? host(envelope.to(), partition) : wayTo(envelope.to(), partition);
+    if (way != null) {
+      way.send(new ToShard.Replication(partition, envelope));
+    }
+  }
+
+  /** Passes on a message between two sites that cannot reach each other. */
+  public void relay(ToShard.Replication message) {
+    Neighbour target = host(message.envelope().to(), message.partition());
+    if (target != null && isGood(target) && target.link.isWritable()) {
+      context.count(Stat.MESSAGES_RELAYED);
+      target.send(message);
+    }
+  }
+
+  public boolean canStreamTo(int site, int partition) {
+    Neighbour way = wayTo(site, partition);
+    return way != null && way.link.isWritable();
+  }
+
+  /** Whether messages pass both ways between us and a site's replica. */
+  public boolean reaches(int site, int partition) {
+    return isGood(host(site, partition));
+  }
+
+  /** Whether a site's replica is reached, and says that it serves. */
+  public boolean servesAt(int site, int partition) {
+    Neighbour host = host(site, partition);
+    ToShard.Hosting hosting = host == null ? null : host.hosted[partition];
+    return hosting != null && hosting.readiness() == Readiness.SERVING && isGood(host);
+  }
+
+  /** The shard that hosts a partition at a site, which for our own site is never this one. */
+  public @Nullable Neighbour host(int site, int partition) {
+    return hosts[site * partitions + partition];
+  }
+
+  /** Whether all these shards have told us what they host. */
+  public boolean haveListed(List<Endpoint> shards) {
+    return neighbours.values().stream()
+        .filter(one -> one.listed)
+        .map(Neighbour::endpoint)
+        .toList()
+        .containsAll(shards);
+  }
+
+  public List<Endpoint> reachable() {
+    return neighbours.values().stream().filter(this::isGood).map(Neighbour::endpoint).toList();
+  }
+
+  /** The direct link, or the third site while only that one works. */
+  private @Nullable Neighbour wayTo(int site, int partition) {
+    Neighbour direct = host(site, partition);
+    if (isGood(direct)) {
+      return direct;
+    }
+    Neighbour third = host(SITES - site - context.site(), partition);
+    return isGood(third) ? third : direct;
+  }
+
+  private boolean isGood(@Nullable Neighbour neighbour) {
+    return neighbour != null
+        && neighbour.hearsUs
+        && context.nanosSince(neighbour.heardNanos) < context.timings.suspectNanos();
+  }
+
+  private void chooseHost(int site, int partition) {
+    Neighbour best = null;
+    for (Neighbour one : neighbours.values()) {
+      if (one.endpoint().site() == site
+          && one.generation(partition) >= (best == null ? 0 : best.generation(partition))) {
+        best = one;
+      }
+    }
+    hosts[site * partitions + partition] = best;
+  }
+}

@@ -1,0 +1,87 @@
+package io.kestrel.node.link;
+
+import io.kestrel.ownership.Envelope;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.wire.Decoder;
+import io.kestrel.wire.Encodable;
+import io.kestrel.wire.Encoder;
+import io.kestrel.wire.MalformedException;
+
+/** What shards say to each other. */
+public sealed interface ToShard extends Encodable {
+
+  record Heartbeat(boolean hearsYou) implements ToShard {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(1).putBoolean(hearsYou);
+    }
+  }
+
+  /** A shard passes this on if it is addressed to another site. */
+  record Replication(int partition, Envelope envelope) implements ToShard {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(2).putShort(partition).put(envelope);
+    }
+  }
+
+  /** Sent for each replica on a new link, and on each change. */
+  record Hosting(int partition, long generation, Readiness readiness) implements ToShard {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(3).putShort(partition).putLong(generation).putEnum(readiness);
+    }
+  }
+
+  record Dropped(int partition) implements ToShard {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(4).putShort(partition);
+    }
+  }
+
+  /** Every replica has now been named on this link. */
+  record Listed() implements ToShard {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(5);
+    }
+  }
+
+  /** Asks a shard of the same site for a partition that is placed at the sender. */
+  record Want(int partition) implements ToShard {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(6).putShort(partition);
+    }
+  }
+
+  /** The receiver may now take the partition over. */
+  record Release(int partition) implements ToShard {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(7).putShort(partition);
+    }
+  }
+
+  static ToShard decode(Decoder in) {
+    int tag = in.getByte();
+    return switch (tag) {
+      case 1 -> new Heartbeat(in.getBoolean());
+      case 2 -> new Replication(in.getShort(), Envelope.decode(in));
+      case 3 -> new Hosting(in.getShort(), in.getLong(), in.getEnum(Readiness.values()));
+      case 4 -> new Dropped(in.getShort());
+      case 5 -> new Listed();
+      case 6 -> new Want(in.getShort());
+      case 7 -> new Release(in.getShort());
+      default -> throw MalformedException.unknown("ToShard", tag);
+    };
+  }
+}

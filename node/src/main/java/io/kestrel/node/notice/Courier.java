@@ -1,0 +1,125 @@
+package io.kestrel.node.notice;
+
+import io.kestrel.node.context.Context;
+import io.kestrel.node.context.Stat;
+import io.kestrel.node.link.Agents;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * A shard's schedule of notices: those that are due, those that await an answer, and the parked.
+ */
+public final class Courier {
+  private static final long TURN_NANOS = 10_000_000;
+  private static final int WHEEL_TURNS = 1024;
+
+  /** A peer that returns gets at most 1,000 parked notices a second from each shard. */
+  private static final int UNPARKED_PER_TURN = 10;
+
+  final Agents agents;
+  final QuietTimes quietTimes;
+  private final Context context;
+  private final List<List<Delivery>> wheel = new ArrayList<>();
+  private final Map<Long, LinkedHashSet<Delivery>> parked = new LinkedHashMap<>();
+  private final Long2ObjectHashMap<Delivery> tickets = new Long2ObjectHashMap<>();
+  private long turn;
+  private long turnNanos;
+
+  /** Starts at random, so that an answer from before a restart settles nothing. */
+  private long lastTicket;
+
+  public Courier(Context context, Agents agents) {
+    this.context = context;
+    this.agents = agents;
+    quietTimes = new QuietTimes(context);
+    lastTicket = context.random.nextLong(1, Long.MAX_VALUE / 2);
+    for (int i = 0; i < WHEEL_TURNS; i++) {
+      wheel.add(new ArrayList<>(0));
+    }
+  }
+
+  public void start() {
+    turnNanos = context.nowNanos();
+  }
+
+  public void onDelivered(long ticket) {
+    Delivery delivery = tickets.get(ticket);
+    if (delivery != null) {
+      delivery.partition.onAnswered(delivery);
+    }
+  }
+
+  public void tick() {
+    quietTimes.tick();
+    // After a pause the wheel goes on from where it was, so that its backlog stays spread out.
+    if (context.nanosSince(turnNanos) > 10 * TURN_NANOS) {
+      turnNanos = context.nowNanos() - 10 * TURN_NANOS;
+    }
+    while (context.nanosSince(turnNanos) >= TURN_NANOS) {
+      turnNanos += TURN_NANOS;
+      int slot = (int) (++turn % WHEEL_TURNS);
+      if (!wheel.get(slot).isEmpty()) {
+        for (Delivery delivery : wheel.set(slot, new ArrayList<>(0))) {
+          if (delivery.dueTurn == turn && !delivery.ended) {
+            delivery.partition.attempt(delivery);
+          }
+        }
+      }
+      unpark();
+    }
+  }
+
+  /** Sets the next attempt, in place of any other. A long delay is cut to the wheel's length. */
+  void schedule(Delivery delivery, long delayNanos) {
+    delivery.dueTurn = turn + Math.clamp(delayNanos / TURN_NANOS + 2, 1, WHEEL_TURNS - 1);
+    wheel.get((int) (delivery.dueTurn % WHEEL_TURNS)).add(delivery);
+  }
+
+  /** Sets it aside until its peer can be reached. */
+  void park(Delivery delivery) {
+    context.count(Stat.NOTICES_PARKED);
+    delivery.dueTurn = -1;
+    delivery.parked = true;
+    parked.computeIfAbsent(delivery.hostKey, _ -> new LinkedHashSet<>()).add(delivery);
+  }
+
+  long ticketFor(Delivery delivery) {
+    if (delivery.ticket == 0) {
+      delivery.ticket = ++lastTicket;
+      tickets.put(delivery.ticket, delivery);
+    }
+    return delivery.ticket;
+  }
+
+  void forget(Delivery delivery) {
+    delivery.ended = true;
+    if (delivery.ticket != 0) {
+      tickets.remove(delivery.ticket);
+    }
+    if (delivery.parked) {
+      Objects.requireNonNull(parked.get(delivery.hostKey)).remove(delivery);
+    }
+  }
+
+  private void unpark() {
+    if (parked.isEmpty()) {
+      return;
+    }
+    List<Delivery> ready = new ArrayList<>();
+    parked.forEach((hostKey, waiting) -> {
+      if (agents.route(hostKey, 0) != null) {
+        for (int i = 0; i < UNPARKED_PER_TURN && !waiting.isEmpty(); i++) {
+          ready.add(waiting.removeFirst());
+          ready.getLast().parked = false;
+        }
+      }
+    });
+    parked.values().removeIf(LinkedHashSet::isEmpty);
+    ready.forEach(delivery -> delivery.partition.attempt(delivery));
+  }
+}

@@ -1,0 +1,205 @@
+package io.kestrel.node.notice;
+
+import static io.kestrel.wire.Endpoint.SITES;
+
+import io.kestrel.node.context.Context;
+import io.kestrel.node.context.Stat;
+import io.kestrel.node.link.Agents;
+import io.kestrel.node.state.Carrier;
+import io.kestrel.node.state.Command;
+import io.kestrel.node.state.Owed;
+import io.kestrel.node.state.PartitionLog;
+import io.kestrel.node.state.PartitionMachine;
+import io.kestrel.protocol.Timings;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers the notices that one partition owes, in an order that leaves no MME with a wrong belief.
+ * Any replica may send a copy. This is the one place that trusts clocks, and only their rate:
+ *
+ * <ul>
+ *   <li>a copy goes out only after a query has shown that it is still owed, and arrives within
+ *       {@link Timings#noticeNanos} of that query's start or never;
+ *   <li>its answer settles the notice only if the copy cannot have overtaken a ULA: it took the
+ *       ULA's own way, or {@link Timings#answerNanos} had passed.
+ * </ul>
+ */
+public final class Deliveries implements PartitionMachine.Listener {
+  private static final int MAX_DOUBLINGS = 2;
+
+  private final Context context;
+  private final Courier courier;
+  private final IntPredicate servesAt;
+  private final Long2ObjectHashMap<Delivery> deliveries = new Long2ObjectHashMap<>();
+
+  /** Absent during the replay, when nothing is sent. */
+  private @Nullable PartitionLog log;
+
+  /** We do not know which notices ended before this replica's state began. */
+  private long blindUntilNanos;
+
+  /** {@code servesAt} tells whether another site's replica can be expected to send its share. */
+  public Deliveries(Context context, Courier courier, IntPredicate servesAt) {
+    this.context = context;
+    this.courier = courier;
+    this.servesAt = servesAt;
+  }
+
+  public void start(PartitionLog partitionLog) {
+    log = partitionLog;
+    onReplaced();
+  }
+
+  public void close() {
+    deliveries.values().forEach(courier::forget);
+    deliveries.clear();
+  }
+
+  /** From when no copy of an ended notice can reach the MME. It may be in the past. */
+  public long quietNanos(long imsi, long hostKey) {
+    long nanos = courier.quietTimes.quietNanos(imsi, hostKey);
+    return blindUntilNanos - nanos > 0 ? blindUntilNanos : nanos;
+  }
+
+  @Override
+  public void onOwed(Owed notice) {
+    if (log == null) {
+      return;
+    }
+    Delivery delivery = add(notice);
+    // The site that carried the ULA goes first, and the others follow if it seems to have failed.
+    int ahead = 0;
+    for (int site = Carrier.site(notice.carrier());
+        site != context.site();
+        site = (site + 1) % SITES) {
+      ahead += servesAt.test(site) ? 1 : 0;
+    }
+    if (ahead == 0) {
+      attempt(delivery);
+    } else {
+      courier.schedule(
+          delivery, ahead * (context.timings.noticeNanos() + 2 * context.timings.roundTripNanos()));
+    }
+  }
+
+  @Override
+  public void onEnded(Owed notice) {
+    Delivery delivery = deliveries.remove(notice.id());
+    if (delivery != null) {
+      courier.forget(delivery);
+      if (notice.kind() != Owed.Kind.ALERT) {
+        courier.quietTimes.onEnded(notice.imsi(), delivery.hostKey);
+      }
+    }
+  }
+
+  @Override
+  public void onReplaced() {
+    if (log != null) {
+      close();
+      blindUntilNanos = context.nowNanos() + context.timings.noticeNanos();
+      log.state().notices.all().forEach(notice -> courier.park(add(notice)));
+    }
+  }
+
+  void attempt(Delivery delivery) {
+    if (delivery.ended) {
+      return;
+    }
+    long waitNanos = waitNanos(delivery);
+    if (delivery.answered) {
+      settle(delivery);
+    } else if (waitNanos > 0) {
+      courier.schedule(delivery, waitNanos);
+    } else if (routeFor(delivery) == null) {
+      courier.park(delivery);
+    } else {
+      long askedNanos = context.nowNanos();
+      log()
+          .query(
+              askedNanos,
+              current -> send(delivery, current, askedNanos + context.timings.noticeNanos()));
+    }
+  }
+
+  void onAnswered(Delivery delivery) {
+    if (!delivery.answered) {
+      delivery.answered = true;
+      settle(delivery);
+    }
+  }
+
+  /** An update waits until no older one can follow it, and a second copy until it can settle. */
+  private long waitNanos(Delivery delivery) {
+    long nanos = delivery.copies > 0 ? nanosUntilAnyWaySettles(delivery) : 0;
+    if (delivery.owed.kind() == Owed.Kind.UPDATE) {
+      nanos =
+          Math.max(nanos, -context.nanosSince(quietNanos(delivery.owed.imsi(), delivery.hostKey)));
+    }
+    return nanos;
+  }
+
+  private long nanosUntilAnyWaySettles(Delivery delivery) {
+    return delivery.owed.followsAnswer()
+        ? context.timings.answerNanos() - context.nanosSince(delivery.knownNanos)
+        : 0;
+  }
+
+  private void send(Delivery delivery, boolean stillOwed, long deadlineNanos) {
+    if (delivery.ended || delivery.answered) {
+      return;
+    }
+    Agents.Route route = routeFor(delivery);
+    if (!stillOwed || route == null || context.nanosSince(deadlineNanos) >= 0) {
+      courier.schedule(delivery, context.timings.callNanos());
+      return;
+    }
+    Owed owed = delivery.owed;
+    boolean settles =
+        nanosUntilAnyWaySettles(delivery) <= 0
+            || (Carrier.site(owed.carrier()) == context.site()
+                && Carrier.connection(owed.carrier()) == route.connection());
+    context.count(settles ? Stat.NOTICES_SENT : Stat.NOTICES_SENT_EARLY);
+    route.deliver(
+        settles ? courier.ticketFor(delivery) : 0,
+        deadlineNanos,
+        owed.imsi(),
+        owed.target(),
+        log().state().records.notice(owed));
+    courier.schedule(
+        delivery, context.timings.callNanos() << Math.min(delivery.copies++, MAX_DOUBLINGS));
+  }
+
+  private Agents.@Nullable Route routeFor(Delivery delivery) {
+    Agents.Route carrier =
+        delivery.copies == 0
+            ? courier.agents.connection(Carrier.connection(delivery.owed.carrier()))
+            : null;
+    return carrier != null ? carrier : courier.agents.route(delivery.hostKey, delivery.copies);
+  }
+
+  private void settle(Delivery delivery) {
+    log()
+        .submit(
+            new Command.Settle(delivery.owed.imsi(), delivery.owed.id()),
+            context.nowNanos(),
+            _ -> {
+              if (!delivery.ended) {
+                courier.schedule(delivery, context.timings.noticeNanos());
+              }
+            });
+  }
+
+  private Delivery add(Owed notice) {
+    Delivery delivery = new Delivery(this, notice, context.nowNanos());
+    deliveries.put(notice.id(), delivery);
+    return delivery;
+  }
+
+  private PartitionLog log() {
+    return Objects.requireNonNull(log);
+  }
+}

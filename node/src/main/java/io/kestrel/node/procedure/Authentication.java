@@ -1,0 +1,212 @@
+package io.kestrel.node.procedure;
+
+import io.kestrel.aka.AuthenticationCentre;
+import io.kestrel.aka.Sqn;
+import io.kestrel.node.context.Context;
+import io.kestrel.node.context.Stat;
+import io.kestrel.node.lane.Lane;
+import io.kestrel.node.state.Command;
+import io.kestrel.node.state.PartitionLog;
+import io.kestrel.node.state.PartitionState;
+import io.kestrel.node.state.SubscriberTable;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import java.util.function.Consumer;
+import org.agrona.collections.LongHashSet;
+
+/** Answers AIRs (TS 29.272 5.2.3.1.3). The usual one waits for no disk and no other site. */
+public final class Authentication {
+  private static final int MAX_TRIES = 5;
+  private static final byte[] NO_VECTORS = {};
+
+  /** Keeps the walk counter in the low bits of its SEQs, which makes each of them new. */
+  private static final long WALK_STRIDE = 1 << 16;
+
+  private record Call(
+      Request.Authenticate request, long arrivedNanos, Consumer<Answer> reply, int tries) {
+    int vectors() {
+      return request.eutranVectors() + request.utranVectors();
+    }
+  }
+
+  private final Context context;
+  private final PartitionLog log;
+  private final Lane lane;
+  private final AuthenticationCentre centre;
+  private final byte[] keys = new byte[Subscriber.KEYS_BYTES];
+  private final LongHashSet raising = new LongHashSet();
+
+  public Authentication(Context context, PartitionLog log, Lane lane, AuthenticationCentre centre) {
+    this.context = context;
+    this.log = log;
+    this.lane = lane;
+    this.centre = centre;
+  }
+
+  void serve(Request.Authenticate request, long arrivedNanos, Consumer<Answer> reply) {
+    attempt(new Call(request, arrivedNanos, reply, 1));
+  }
+
+  private void attempt(Call call) {
+    PartitionState state = log.state();
+    int row = state.subscribers.find(call.request.imsi());
+    if (row == SubscriberTable.NO_ROW) {
+      askOwner(call);
+    } else if (state.profileOf(row).apns().isEmpty()) {
+      call.reply.accept(Refusal.NO_EPS_SUBSCRIPTION.answer());
+    } else if (lane.isOpen()) {
+      issue(call, state, row);
+    } else if (!lane.open(state.epochs, () -> retry(call))) {
+      refuse(call);
+    }
+  }
+
+  /** The subscriber may just be new, and USER_UNKNOWN makes a phone give up on its SIM. */
+  private void askOwner(Call call) {
+    log.query(
+        call.arrivedNanos,
+        current -> {
+          if (!current) {
+            refuse(call);
+          } else if (log.state().subscribers.find(call.request.imsi()) == SubscriberTable.NO_ROW) {
+            call.reply.accept(Refusal.USER_UNKNOWN.answer());
+          } else {
+            retry(call);
+          }
+        });
+  }
+
+  private void issue(Call call, PartitionState state, int row) {
+    long offset = state.subscribers.offset(row);
+    long seq = lane.nextSeq(row, offset, state.epochs);
+    int count = call.vectors();
+    useKeysOf(row);
+    long cardSeq = cardSeq(call);
+    if (cardSeq >= 0 && seq + count - 1 - cardSeq > Sqn.DELTA) {
+      walkUp(call, cardSeq);
+      return;
+    }
+    // TS 33.102 6.3.5: a counter that the card would accept is left alone, which disarms replays.
+    seq = Math.max(seq, cardSeq + 1);
+    long room = lane.windowEnd(offset, state.epochs) - seq - count;
+    if (seq + count > Sqn.MAX_SEQ) {
+      refuse(call);
+    } else if (room < 0) {
+      makeRoom(call, seq);
+    } else {
+      answer(
+          call,
+          row,
+          seq,
+          lane.issue(row, offset, state.epochs, seq, count, call.request.hostKey()));
+      long imsi = call.request.imsi();
+      if (room < state.epochs.windowSeqs() / 2 && raising.add(imsi)) {
+        raiseOffset(imsi, seq + count, context.nowNanos(), _ -> raising.remove(imsi));
+      }
+    }
+  }
+
+  /** The card's highest SEQ, or -1 if the request has no valid AUTS. */
+  private long cardSeq(Call call) {
+    if (call.request.resynchronisation().length == 0) {
+      return -1;
+    }
+    long sqn = centre.sqnOf(call.request.resynchronisation());
+    if (call.tries == 1) {
+      context.count(sqn < 0 ? Stat.BAD_AUTS : Stat.RESYNCHRONISATIONS);
+    }
+    return sqn < 0 ? -1 : Sqn.seq(sqn);
+  }
+
+  /** Moves the window up through the log or, in a split, by the lane's own epochs. */
+  private void makeRoom(Call call, long seq) {
+    raiseOffset(
+        call.request.imsi(),
+        seq,
+        call.arrivedNanos,
+        answer -> {
+          PartitionState state = log.state();
+          int row = state.subscribers.find(call.request.imsi());
+          if (answer instanceof Answer.Done || row == SubscriberTable.NO_ROW) {
+            retry(call);
+          } else if (!lane.extendTo(
+              seq + call.vectors() - 1,
+              state.subscribers.offset(row),
+              state.epochs,
+              () -> retry(call))) {
+            refuse(call);
+          }
+        });
+  }
+
+  private void raiseOffset(long imsi, long seq, long bornNanos, Consumer<Answer> done) {
+    log.submit(
+        new Command.RaiseOffset(imsi, seq),
+        bornNanos,
+        answer -> {
+          context.count(Stat.OFFSETS_RAISED, answer instanceof Answer.Done ? 1 : 0);
+          done.accept(answer);
+        });
+  }
+
+  /** We never go down to a card that is more than Δ behind. It is brought up by half of Δ. */
+  private void walkUp(Call call, long cardSeq) {
+    log.submit(
+        new Command.Walk(call.request.imsi(), call.vectors()),
+        call.arrivedNanos,
+        answer -> {
+          if (!(answer instanceof Answer.Done)) {
+            refuse(call);
+            return;
+          }
+          context.count(Stat.CARDS_WALKED_UP);
+          int row = log.state().subscribers.find(call.request.imsi());
+          long base = (cardSeq + Sqn.DELTA / 2) / WALK_STRIDE * WALK_STRIDE;
+          useKeysOf(row);
+          answer(
+              call,
+              row,
+              base + log.state().subscribers.walks(row) - call.vectors(),
+              Lane.SPARE_IND);
+        });
+  }
+
+  private void useKeysOf(int row) {
+    log.state().subscribers.readKeys(row, keys);
+    centre.setKeys(keys);
+  }
+
+  private void answer(Call call, int row, long firstSeq, int ind) {
+    int amf = log.state().subscribers.amf(row);
+    byte[] eutran = roomFor(call.request.eutranVectors());
+    byte[] utran = roomFor(call.request.utranVectors());
+    long seq = firstSeq;
+    for (int at = 0; at < eutran.length; at += Answer.Vectors.VECTOR_BYTES) {
+      centre.eutranVector(Sqn.of(seq++, ind), amf, call.request.visitedPlmn(), eutran, at);
+    }
+    for (int at = 0; at < utran.length; at += Answer.Vectors.VECTOR_BYTES) {
+      centre.utranVector(Sqn.of(seq++, ind), amf, utran, at);
+    }
+    context.count(Stat.VECTORS, call.vectors());
+    call.reply.accept(new Answer.Vectors(eutran, utran));
+  }
+
+  private static byte[] roomFor(int vectors) {
+    return vectors == 0 ? NO_VECTORS : new byte[vectors * Answer.Vectors.VECTOR_BYTES];
+  }
+
+  private void retry(Call call) {
+    if (call.tries == MAX_TRIES) {
+      refuse(call);
+    } else {
+      attempt(new Call(call.request, call.arrivedNanos, call.reply, call.tries + 1));
+    }
+  }
+
+  private void refuse(Call call) {
+    context.count(Stat.VECTORS_UNAVAILABLE);
+    call.reply.accept(Refusal.VECTORS_UNAVAILABLE.answer());
+  }
+}

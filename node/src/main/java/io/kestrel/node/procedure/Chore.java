@@ -1,0 +1,45 @@
+package io.kestrel.node.procedure;
+
+import io.kestrel.node.context.Context;
+import io.kestrel.node.state.Command;
+import io.kestrel.node.state.PartitionLog;
+import io.kestrel.protocol.Answer;
+
+/** A command that a replica submits of its own accord: one at a time, and not too often. */
+public final class Chore {
+  private static final long GAP_NANOS = 100_000_000;
+
+  private final Context context;
+  private final PartitionLog log;
+  private boolean submitted;
+  private boolean underWay;
+  private long submittedNanos;
+
+  public Chore(Context context, PartitionLog log) {
+    this.context = context;
+    this.log = log;
+  }
+
+  public void submit(Command command) {
+    submit(command, () -> {});
+  }
+
+  /** Does nothing if it is too soon. The caller asks again for as long as the need lasts. */
+  public void submit(Command command, Runnable applied) {
+    if (underWay || (submitted && context.nanosSince(submittedNanos) < GAP_NANOS)) {
+      return;
+    }
+    submitted = true;
+    underWay = true;
+    submittedNanos = context.nowNanos();
+    log.submit(
+        command,
+        submittedNanos,
+        answer -> {
+          underWay = false;
+          if (answer instanceof Answer.Done) {
+            applied.run();
+          }
+        });
+  }
+}

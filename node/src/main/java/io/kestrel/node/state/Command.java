@@ -1,0 +1,124 @@
+package io.kestrel.node.state;
+
+import io.kestrel.protocol.Request;
+import io.kestrel.wire.Decoder;
+import io.kestrel.wire.Encodable;
+import io.kestrel.wire.Encoder;
+import io.kestrel.wire.MalformedException;
+
+/** What an entry of the ownership log does. */
+public sealed interface Command extends Encodable {
+  /** Whether a lane may act on it, and so must still know of it after a restart. */
+  default boolean needsDurableCommit() {
+    return true;
+  }
+
+  /** A caller's change, taken at a site. */
+  record Call(int site, Request request) implements Command {
+    @Override
+    public boolean needsDurableCommit() {
+      return request instanceof Request.Put || request instanceof Request.Delete;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(1).putByte(site).put(request);
+    }
+  }
+
+  /** A notice was answered. */
+  record Settle(long imsi, long noticeId) implements Command {
+    @Override
+    public boolean needsDurableCommit() {
+      return false;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(2).putLong(imsi).putLong(noticeId);
+    }
+  }
+
+  /** Moves a subscriber's window up to start at this SEQ, unless it is higher already. */
+  record RaiseOffset(long imsi, long seq) implements Command {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(3).putLong(imsi).putLong(seq);
+    }
+  }
+
+  /** Reserves SEQs on the spare IND for a card that is far behind. */
+  record Walk(long imsi, int vectors) implements Command {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(4).putLong(imsi).putByte(vectors);
+    }
+  }
+
+  /** A lane has taken an epoch by itself. */
+  record ReportEpoch(int site, long epoch, int restarts) implements Command {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(5).putByte(site).putLong(epoch).putInt(restarts);
+    }
+  }
+
+  /** A lane that may have forgotten its epoch starts above the ceiling. */
+  record RecoverLane(int site, int restarts, boolean afterWaiver) implements Command {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(6).putByte(site).putInt(restarts).putBoolean(afterWaiver);
+    }
+  }
+
+  /** Tells the MMEs of a few more subscribers that their profile has changed. */
+  record Sweep() implements Command {
+    @Override
+    public boolean needsDurableCommit() {
+      return false;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(7);
+    }
+  }
+
+  /** Only one site at a time may give up its copy to move the partition to another node. */
+  record BeginMove(int site) implements Command {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(8).putByte(site);
+    }
+  }
+
+  /** The move was called off. */
+  record EndMove(int site) implements Command {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(9).putByte(site);
+    }
+  }
+
+  static Command decode(Decoder in) {
+    int tag = in.getByte();
+    return switch (tag) {
+      case 1 -> new Call(in.getByte(), Request.decode(in));
+      case 2 -> new Settle(in.getLong(), in.getLong());
+      case 3 -> new RaiseOffset(in.getLong(), in.getLong());
+      case 4 -> new Walk(in.getLong(), in.getByte());
+      case 5 -> new ReportEpoch(in.getByte(), in.getLong(), in.getInt());
+      case 6 -> new RecoverLane(in.getByte(), in.getInt(), in.getBoolean());
+      case 7 -> new Sweep();
+      case 8 -> new BeginMove(in.getByte());
+      case 9 -> new EndMove(in.getByte());
+      default -> throw MalformedException.unknown("Command", tag);
+    };
+  }
+}

@@ -1,0 +1,178 @@
+package io.kestrel.node.state;
+
+import io.kestrel.node.state.SubscriberTable.Flag;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ServingNode;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Where a text goes, and who is alerted when it could not (TS 29.338 5.2, TS 23.040 3.2.6). */
+public final class MessageWaiting {
+  private static final int MAX_CENTRES = 0xffff;
+
+  private final PartitionState state;
+
+  MessageWaiting(PartitionState state) {
+    this.state = state;
+  }
+
+  /** Answers an SRR without changing anything. */
+  public Answer route(Request.RouteSms request) {
+    SubscriberTable table = state.subscribers;
+    int row = find(request.imsi(), request.msisdn());
+    if (row == SubscriberTable.NO_ROW) {
+      return Refusal.USER_UNKNOWN.answer();
+    }
+    if (!state.profileOf(row).sms()) {
+      return Refusal.SMS_NOT_SUBSCRIBED.answer();
+    }
+    if (table.has(row, Flag.BARRED)) {
+      return Refusal.BARRED.answer();
+    }
+    ServingNode mme = state.registrations.mme(row);
+    boolean purged = table.has(row, Flag.PURGED);
+    boolean notReachable = table.has(row, Flag.NOT_REACHABLE);
+    boolean memoryFull = table.has(row, Flag.MEMORY_FULL);
+    if (mme != null
+        && mme.smsNumber() != Digits.NONE
+        && !purged
+        && (request.priority() || !(notReachable || memoryFull))) {
+      return new Answer.SmsRoute(request.imsi(), mme);
+    }
+    boolean stored =
+        !request.waitingCentre().isEmpty() && placeOf(row, request.waitingCentre().getFirst()) >= 0;
+    return new Answer.Absent(request.imsi(), purged, stored, notReachable, memoryFull);
+  }
+
+  /** Whether an SRR with this answer must go through the log, to store its SMS centre. */
+  public static boolean mustStore(Request.RouteSms request, Answer answer) {
+    return answer instanceof Answer.Absent absent
+        && !absent.centreStored()
+        && !request.waitingCentre().isEmpty();
+  }
+
+  Answer routeOrStore(Request.RouteSms request) {
+    Answer answer = route(request);
+    if (!mustStore(request, answer)) {
+      return answer;
+    }
+    int row = state.subscribers.find(request.imsi());
+    if (!state.subscribers.has(row, Flag.MEMORY_FULL)) {
+      state.subscribers.set(row, Flag.NOT_REACHABLE, true);
+    }
+    store(row, request.waitingCentre().getFirst());
+    return route(request);
+  }
+
+  Answer reportDelivery(Horizons horizons, int site, Request.ReportDelivery report) {
+    SubscriberTable table = state.subscribers;
+    int row = find(report.imsi(), report.msisdn());
+    if (row == SubscriberTable.NO_ROW) {
+      return Refusal.USER_UNKNOWN.answer();
+    }
+    if (report.cause() == Request.DeliveryCause.DELIVERED) {
+      int place = placeOf(row, report.centre());
+      if (place >= 0) {
+        table.setWaiting(row, place, 0);
+      }
+      onReachable(row, site, true);
+    } else if (!report.singleAttempt()) {
+      if (table.registeredIndex(row) > horizons.stragglerIndex()) {
+        return Refusal.BUSY.answer(); // The phone has been heard of since.
+      }
+      if (!store(row, report.centre())) {
+        return Refusal.WAITING_LIST_FULL.answer();
+      }
+      boolean full = report.cause() == Request.DeliveryCause.MEMORY_FULL;
+      table.set(row, Flag.NOT_REACHABLE, !full);
+      table.set(row, Flag.MEMORY_FULL, full || table.has(row, Flag.MEMORY_FULL));
+    }
+    return Answer.DONE;
+  }
+
+  /** The phone is back. Unless its memory is still full, every waiting centre is owed an alert. */
+  void onReachable(int row, int site, boolean memoryAvailable) {
+    SubscriberTable table = state.subscribers;
+    table.set(row, Flag.NOT_REACHABLE, false);
+    if (table.has(row, Flag.MEMORY_FULL) && !memoryAvailable) {
+      return;
+    }
+    for (ServiceCentre centre : waiting(row)) {
+      alert(table.imsi(row), site, centre);
+    }
+    clear(row);
+  }
+
+  void clear(int row) {
+    state.subscribers.set(row, Flag.NOT_REACHABLE, false);
+    state.subscribers.set(row, Flag.MEMORY_FULL, false);
+    for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
+      state.subscribers.setWaiting(row, place, 0);
+    }
+  }
+
+  List<ServiceCentre> waiting(int row) {
+    List<ServiceCentre> centres = new ArrayList<>(0);
+    for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
+      int id = state.subscribers.waiting(row, place);
+      if (id != 0) {
+        centres.add(state.centres.get(id));
+      }
+    }
+    return centres;
+  }
+
+  private void alert(long imsi, int site, ServiceCentre centre) {
+    for (Owed owed : state.notices.of(imsi)) {
+      if (owed.kind() == Owed.Kind.ALERT && owed.centreAddress() == centre.address()) {
+        state.notices.remove(imsi, owed.id());
+      }
+    }
+    state.notices.add(
+        new Owed(
+            ++state.notices.lastId,
+            imsi,
+            Owed.Kind.ALERT,
+            centre.host(),
+            Carrier.of(Carrier.SEVERAL, site),
+            0,
+            Withdrawn.NOTHING,
+            centre.address()));
+  }
+
+  private int find(long imsi, long msisdn) {
+    int row = state.subscribers.find(imsi);
+    boolean confirmed =
+        row != SubscriberTable.NO_ROW
+            && (msisdn == Digits.NONE || msisdn == state.subscribers.msisdn(row));
+    return confirmed ? row : SubscriberTable.NO_ROW;
+  }
+
+  private boolean store(int row, ServiceCentre centre) {
+    if (placeOf(row, centre) >= 0) {
+      return true;
+    }
+    for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
+      if (state.subscribers.waiting(row, place) == 0
+          && (state.centres.size() < MAX_CENTRES || state.centres.find(centre) != 0)) {
+        state.subscribers.setWaiting(row, place, state.centres.findOrAdd(centre));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int placeOf(int row, ServiceCentre centre) {
+    for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
+      int id = state.subscribers.waiting(row, place);
+      if (id != 0 && state.centres.get(id).address() == centre.address()) {
+        return place;
+      }
+    }
+    return -1;
+  }
+}

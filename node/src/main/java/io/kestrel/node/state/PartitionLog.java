@@ -1,0 +1,73 @@
+package io.kestrel.node.state;
+
+import io.kestrel.ownership.Proposal;
+import io.kestrel.ownership.Query;
+import io.kestrel.ownership.Replica;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Refusal;
+import java.util.function.Consumer;
+
+/** A partition's state, with the two ways to it through the owner: a change and a current read. */
+public final class PartitionLog {
+  private final Replica<Answer> replica;
+  private final PartitionMachine machine;
+  private boolean refusing = true;
+
+  public PartitionLog(Replica<Answer> replica, PartitionMachine machine) {
+    this.replica = replica;
+    this.machine = machine;
+  }
+
+  /** The local copy, which may be stale. */
+  public PartitionState state() {
+    return machine.state();
+  }
+
+  public long appliedIndex() {
+    return replica.appliedIndex();
+  }
+
+  /** Every site that is in touch has applied the entries up to here. */
+  public long everywhereIndex() {
+    return replica.everywhereIndex();
+  }
+
+  /** While no owner can be expected, everything that needs one fails at once. */
+  public void setRefusing(boolean refuse) {
+    refusing = refuse;
+    if (refuse && !replica.isIdle()) {
+      replica.failAll();
+    }
+  }
+
+  /**
+   * Commits a command. {@code done} gets its result while the state is still as the command left
+   * it, or else BUSY or FATE_UNKNOWN.
+   */
+  public void submit(Command command, long bornNanos, Consumer<Answer> done) {
+    if (refusing) {
+      done.accept(Refusal.BUSY.answer());
+      return;
+    }
+    replica.propose(
+        new Proposal<>(PartitionMachine.encode(command), command.needsDurableCommit(), bornNanos) {
+          @Override
+          protected void onApplied(Answer result, long index) {
+            done.accept(result);
+          }
+
+          @Override
+          protected void onFailed(boolean mayTakeEffect) {
+            done.accept((mayTakeEffect ? Refusal.FATE_UNKNOWN : Refusal.BUSY).answer());
+          }
+        });
+  }
+
+  public void query(long bornNanos, Query query) {
+    if (refusing) {
+      query.onDone(false);
+    } else {
+      replica.query(query, bornNanos);
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package io.kestrel.node.state;
+
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.StaticAddress;
+import io.kestrel.storage.Memory;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Everything that the three replicas of a partition agree on. */
+public final class PartitionState {
+  public static final int NO_SITE = -1;
+
+  public final SubscriberTable subscribers;
+  public final NumberDirectory numbers;
+  public final Epochs epochs;
+  public final OwedNotices notices;
+  public final Registrations registrations = new Registrations(this);
+  public final MessageWaiting messageWaiting = new MessageWaiting(this);
+  public final Records records = new Records(this);
+  final Provisioner provisioner = new Provisioner(this);
+  final Profiles profiles = new Profiles();
+  final Catalogue<ServingNode> mmes = new Catalogue<>();
+  final Catalogue<ServiceCentre> centres = new Catalogue<>();
+  final Map<Long, List<StaticAddress>> staticAddresses = new HashMap<>();
+  int provisioned;
+  int drainedSites;
+  int movingSite = NO_SITE;
+
+  PartitionState(Memory memory, Epochs.Rules rules, OwedNotices.Listener listener) {
+    subscribers = new SubscriberTable(memory);
+    numbers = new NumberDirectory(memory);
+    epochs = new Epochs(rules);
+    notices = new OwedNotices(listener);
+  }
+
+  public int provisioned() {
+    return provisioned;
+  }
+
+  /** A bit for each site that should own nothing. */
+  public int drainedSites() {
+    return drainedSites;
+  }
+
+  /** The site that may move its replica to another node, or {@link #NO_SITE}. */
+  public int movingSite() {
+    return movingSite;
+  }
+
+  public boolean isSweeping() {
+    return profiles.sweepRow != Profiles.NONE;
+  }
+
+  public Profile profileOf(int row) {
+    return profiles.get(subscribers.profile(row)).profile;
+  }
+
+  public long bytes() {
+    return subscribers.rows.bytes()
+        + subscribers.index.bytes()
+        + numbers.rows.bytes()
+        + numbers.index.bytes();
+  }
+
+  void close() {
+    subscribers.index.close();
+    subscribers.rows.close();
+    numbers.index.close();
+    numbers.rows.close();
+  }
+}

@@ -1,0 +1,165 @@
+package io.kestrel.node.state;
+
+import io.kestrel.node.state.SubscriberTable.Flag;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import java.util.Arrays;
+import java.util.List;
+
+/** The operator's changes to subscribers. */
+final class Provisioner {
+  private static final int SWEEP_ROWS = 4096;
+
+  /** With a step every 100 ms in 256 partitions, MMEs get about 10,000 updates a second. */
+  private static final int SWEEP_UPDATES = 4;
+
+  private final PartitionState state;
+
+  Provisioner(PartitionState state) {
+    this.state = state;
+  }
+
+  Answer put(long index, Horizons horizons, Request.Put request) {
+    SubscriberTable table = state.subscribers;
+    Subscriber wanted = request.subscriber();
+    int profile = state.profiles.find(wanted.profile());
+    boolean created = table.find(wanted.imsi()) == SubscriberTable.NO_ROW;
+    if (state.records.version(wanted.imsi()) != request.expectedVersion()) {
+      return Refusal.CONFLICT.answer();
+    }
+    if (profile == Profiles.NONE) {
+      return Refusal.UNKNOWN_PROFILE.answer();
+    }
+    if (wanted.keys().length != Subscriber.KEYS_BYTES && (created || wanted.keys().length != 0)) {
+      return Refusal.KEYS_MISSING.answer();
+    }
+    int row = table.findOrAdd(wanted.imsi());
+    if (created) {
+      create(row, profile, wanted);
+    } else {
+      change(row, index, horizons, profile, wanted);
+    }
+    table.raiseOffset(row, state.epochs.offsetFor(wanted.seq() + 1));
+    return new Answer.Stored(table.version(row), created);
+  }
+
+  Answer delete(long index, Horizons horizons, Request.Delete request) {
+    SubscriberTable table = state.subscribers;
+    int row = table.find(request.imsi());
+    if (row == SubscriberTable.NO_ROW) {
+      return Refusal.USER_UNKNOWN.answer();
+    }
+    if (table.version(row) != request.expectedVersion()) {
+      return Refusal.CONFLICT.answer();
+    }
+    state.registrations.withdraw(row, index, horizons);
+    state.messageWaiting.clear(row);
+    for (Owed owed : state.notices.of(request.imsi())) {
+      if (owed.kind() == Owed.Kind.ALERT) {
+        state.notices.remove(owed.imsi(), owed.id());
+      }
+    }
+    state.provisioned--;
+    state.profiles.get(table.profile(row)).subscribers--;
+    table.set(row, Flag.PROVISIONED, false);
+    write(
+        row,
+        0,
+        new Subscriber(
+            request.imsi(),
+            Digits.NONE,
+            new byte[Subscriber.KEYS_BYTES],
+            0,
+            0,
+            "",
+            false,
+            List.of()));
+    return Answer.DONE;
+  }
+
+  Answer disown(Request.Disown request) {
+    int row = state.subscribers.findOrAdd(request.imsi());
+    if (state.subscribers.msisdn(row) == request.msisdn()) {
+      return Refusal.CONFLICT.answer();
+    }
+    state.subscribers.raiseVersion(row);
+    return Answer.DONE;
+  }
+
+  void sweep(long index, Horizons horizons) {
+    Profiles profiles = state.profiles;
+    SubscriberTable table = state.subscribers;
+    if (!state.isSweeping()) {
+      return;
+    }
+    int end = Math.min(table.size(), profiles.sweepRow + SWEEP_ROWS);
+    for (int updates = 0; profiles.sweepRow < end && updates < SWEEP_UPDATES; profiles.sweepRow++) {
+      Withdrawn change = profiles.get(table.profile(profiles.sweepRow)).change;
+      if (change != null
+          && state.registrations.update(profiles.sweepRow, index, horizons, change)) {
+        updates++;
+      }
+    }
+    if (profiles.sweepRow == table.size()) {
+      profiles.endSweep();
+    }
+  }
+
+  private void create(int row, int profile, Subscriber wanted) {
+    SubscriberTable table = state.subscribers;
+    if (table.hasOffset(row)) {
+      table.raiseOffset(row, table.offset(row) + state.epochs.windowSeqs());
+    }
+    state.provisioned++;
+    state.profiles.get(profile).subscribers++;
+    table.set(row, Flag.PROVISIONED, true);
+    write(row, profile, wanted);
+  }
+
+  private void change(int row, long index, Horizons horizons, int profile, Subscriber wanted) {
+    Subscriber before = state.records.subscriber(row, true);
+    boolean sameService =
+        before.msisdn() == wanted.msisdn()
+            && before.profile().equals(wanted.profile())
+            && before.barred() == wanted.barred()
+            && before.staticAddresses().equals(wanted.staticAddresses());
+    boolean sameKeys = wanted.keys().length == 0 || Arrays.equals(before.keys(), wanted.keys());
+    if (sameService && sameKeys && before.amf() == wanted.amf()) {
+      return;
+    }
+    Profiles.Slot from = state.profiles.get(state.subscribers.profile(row));
+    Profiles.Slot to = state.profiles.get(profile);
+    from.subscribers--;
+    to.subscribers++;
+    write(row, profile, wanted);
+    if (!sameService) {
+      Withdrawn withdrawn =
+          Withdrawn.between(from.profile, to.profile)
+              .and(new Withdrawn(before.msisdn() == Digits.NONE ? 0 : Withdrawn.MSISDN, List.of()));
+      // The sweep of the old profile may not have come by yet.
+      state.registrations.update(
+          row, index, horizons, from.change == null ? withdrawn : withdrawn.and(from.change));
+    }
+  }
+
+  private void write(int row, int profile, Subscriber wanted) {
+    SubscriberTable table = state.subscribers;
+    if (wanted.keys().length > 0) {
+      table.setKeys(row, wanted.keys());
+    }
+    table.setAmf(row, wanted.amf());
+    table.setMsisdn(row, wanted.msisdn());
+    table.setProfile(row, profile);
+    table.set(row, Flag.BARRED, wanted.barred());
+    if (!wanted.staticAddresses().isEmpty()) {
+      state.staticAddresses.put(wanted.imsi(), wanted.staticAddresses());
+    } else if (table.has(row, Flag.STATIC_ADDRESSES)) {
+      state.staticAddresses.remove(wanted.imsi());
+    }
+    table.set(row, Flag.STATIC_ADDRESSES, !wanted.staticAddresses().isEmpty());
+    table.raiseVersion(row);
+  }
+}

@@ -1,0 +1,124 @@
+package io.kestrel.node.state;
+
+import io.kestrel.node.state.SubscriberTable.Flag;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.StaticAddress;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
+import io.kestrel.protocol.Subscription;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+
+/** Turns rows into the records that callers get. It changes nothing. */
+public final class Records {
+  private static final byte[] NO_KEYS = {};
+
+  private final PartitionState state;
+
+  Records(PartitionState state) {
+    this.state = state;
+  }
+
+  public Subscription subscription(int row) {
+    SubscriberTable table = state.subscribers;
+    Profiles.Slot slot = state.profiles.get(table.profile(row));
+    ServingNode mme = state.registrations.mme(row);
+    boolean sms = slot.profile.sms() && mme != null && mme.smsNumber() != Digits.NONE;
+    return new Subscription(
+        table.msisdn(row), table.has(row, Flag.BARRED), sms, slot.encoded, staticAddresses(row));
+  }
+
+  /** What to send for a notice that is still owed, from the subscription as it is now. */
+  public Notice notice(Owed owed) {
+    return switch (owed.kind()) {
+      case CANCEL -> new Notice.Cancel(false);
+      case WITHDRAWAL -> new Notice.Cancel(true);
+      case ALERT ->
+          new Notice.Alert(
+              state.subscribers.msisdn(state.subscribers.find(owed.imsi())), owed.centreAddress());
+      case UPDATE -> {
+        int row = state.subscribers.find(owed.imsi());
+        Withdrawn gone =
+            owed.withdrawn()
+                .absentFrom(state.profileOf(row), state.subscribers.msisdn(row) != Digits.NONE);
+        yield new Notice.Update(subscription(row), gone.flags(), gone.contexts());
+      }
+    };
+  }
+
+  public Answer get(long imsi, IntToLongFunction nextSeq) {
+    int row = state.subscribers.find(imsi);
+    return row == SubscriberTable.NO_ROW
+        ? new Answer.Missing(version(imsi))
+        : new Answer.Found(describe(row, false, nextSeq));
+  }
+
+  public Answer.Page scan(Request.Scan scan, IntToLongFunction nextSeq) {
+    SubscriberTable table = state.subscribers;
+    int from = Math.clamp(scan.fromRow(), 0, table.size());
+    int end = Math.min(table.size(), from + Math.clamp(scan.rows(), 1, Request.Scan.MAX_ROWS));
+    List<SubscriberState> found = new ArrayList<>();
+    List<Subscriber> deleted = new ArrayList<>();
+    for (int row = from; row < end; row++) {
+      if (table.has(row, Flag.PROVISIONED)) {
+        found.add(describe(row, scan.withKeys(), nextSeq));
+      } else if (table.hasOffset(row)) {
+        deleted.add(subscriber(row, false));
+      }
+    }
+    return new Answer.Page(found, deleted, end == table.size() ? -1 : end);
+  }
+
+  public List<Profile> profiles() {
+    return state.profiles.all();
+  }
+
+  int version(long imsi) {
+    int row = state.subscribers.index.find(imsi);
+    return row == SubscriberTable.NO_ROW ? 0 : state.subscribers.version(row);
+  }
+
+  Subscriber subscriber(int row, boolean withKeys) {
+    SubscriberTable table = state.subscribers;
+    byte[] keys = withKeys ? new byte[Subscriber.KEYS_BYTES] : NO_KEYS;
+    if (withKeys) {
+      table.readKeys(row, keys);
+    }
+    return new Subscriber(
+        table.imsi(row),
+        table.msisdn(row),
+        keys,
+        table.amf(row),
+        state.epochs.boundFor(table.offset(row)),
+        state.profileOf(row).name(),
+        table.has(row, Flag.BARRED),
+        staticAddresses(row));
+  }
+
+  private SubscriberState describe(int row, boolean withKeys, IntToLongFunction nextSeq) {
+    SubscriberTable table = state.subscribers;
+    ServingNode mme = state.registrations.mme(row);
+    List<Host> owed = state.notices.of(table.imsi(row)).stream().map(Owed::target).toList();
+    return new SubscriberState(
+        subscriber(row, withKeys),
+        table.version(row),
+        mme == null ? List.of() : List.of(mme),
+        table.has(row, Flag.PURGED),
+        nextSeq.applyAsLong(row),
+        owed,
+        state.messageWaiting.waiting(row));
+  }
+
+  private List<StaticAddress> staticAddresses(int row) {
+    return state.subscribers.has(row, Flag.STATIC_ADDRESSES)
+        ? state.staticAddresses.getOrDefault(state.subscribers.imsi(row), List.of())
+        : List.of();
+  }
+}

@@ -1,0 +1,200 @@
+package io.kestrel.node.state;
+
+import io.kestrel.node.state.SubscriberTable.Flag;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingNode;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Which MME serves each subscriber (TS 29.272 5.2.1), and what is owed to those that did. */
+public final class Registrations {
+  private final PartitionState state;
+
+  Registrations(PartitionState state) {
+    this.state = state;
+  }
+
+  /** Whether this ULR is the one that the subscriber's registration rests on. */
+  public boolean isLatest(int row, Request.UpdateLocation request) {
+    return state.subscribers.requestAge(row, request.requestKey()) == 0
+        && isAttachedAt(row, request.mme().host());
+  }
+
+  Answer updateLocation(long index, Horizons horizons, int site, Request.UpdateLocation request) {
+    SubscriberTable table = state.subscribers;
+    int row = table.find(request.imsi());
+    Refusal refusal =
+        row == SubscriberTable.NO_ROW ? Refusal.USER_UNKNOWN : refusal(row, horizons, request);
+    if (refusal != null) {
+      return refusal.answer();
+    }
+    Host host = request.mme().host();
+    long carrier = Carrier.of(request.connection(), site);
+    boolean otherCarrier = false;
+    ServingNode previous = mme(row);
+    if (previous != null && isSame(previous.host(), host)) {
+      otherCarrier =
+          table.registeredIndex(row) > horizons.quietIndex() && table.carrier(row) != carrier;
+    } else {
+      cancel(row, horizons, Owed.Kind.CANCEL);
+      for (Owed owed : state.notices.of(request.imsi())) {
+        if (owed.kind() != Owed.Kind.ALERT && isSame(owed.target(), host)) {
+          // The MME is back. Its earlier ULA may still be on its way, so the next cancel must know.
+          otherCarrier |= owed.answerIndex() > horizons.quietIndex() && owed.carrier() != carrier;
+          state.notices.remove(owed.imsi(), owed.id());
+        }
+      }
+    }
+    if (table.requestAge(row, request.requestKey()) < 0) {
+      table.rememberRequest(row, request.requestKey());
+    }
+    table.setMme(row, state.mmes.findOrAdd(request.mme()));
+    table.setCarrier(row, otherCarrier ? Carrier.of(Carrier.SEVERAL, site) : carrier);
+    table.setRegisteredIndex(row, index);
+    table.set(row, Flag.PURGED, false);
+    if (request.mme().smsNumber() != Digits.NONE) {
+      state.messageWaiting.onReachable(row, site, false);
+    }
+    return Answer.DONE;
+  }
+
+  Answer purge(long index, Horizons horizons, Request.Purge request) {
+    SubscriberTable table = state.subscribers;
+    int row = table.find(request.imsi());
+    Refusal refusal = refusalUnlessServing(row, request.hostKey(), horizons);
+    if (refusal != null) {
+      return refusal.answer();
+    }
+    table.set(row, Flag.PURGED, true);
+    table.setRegisteredIndex(row, index);
+    return Answer.DONE;
+  }
+
+  Answer notify(Horizons horizons, int site, Request.Notify request) {
+    int row = state.subscribers.find(request.imsi());
+    Refusal refusal = refusalUnlessServing(row, request.hostKey(), horizons);
+    if (refusal != null) {
+      return refusal.answer();
+    }
+    if (request.removeSmsRegistration()) {
+      Host host = Objects.requireNonNull(mme(row)).host();
+      state.subscribers.setMme(row, state.mmes.findOrAdd(new ServingNode(host, Digits.NONE)));
+    } else if (request.readyForSm()) {
+      state.messageWaiting.onReachable(row, site, request.memoryAvailable());
+    }
+    return Answer.DONE;
+  }
+
+  /** Ends the registration, because the subscription is gone. */
+  void withdraw(int row, long index, Horizons horizons) {
+    cancel(row, horizons, Owed.Kind.WITHDRAWAL);
+    state.subscribers.setMme(row, SubscriberTable.NO_MME);
+    state.subscribers.setRegisteredIndex(row, index);
+    state.subscribers.set(row, Flag.PURGED, false);
+  }
+
+  /** Tells the serving MME that the subscription has changed. Returns whether there is one. */
+  boolean update(int row, long index, Horizons horizons, Withdrawn withdrawn) {
+    ServingNode mme = mme(row);
+    if (mme == null || state.subscribers.has(row, Flag.PURGED)) {
+      return false;
+    }
+    if (state.profileOf(row).apns().isEmpty()) {
+      withdraw(row, index, horizons);
+    } else {
+      owe(row, horizons, Owed.Kind.UPDATE, mme.host(), dropUpdate(row).and(withdrawn));
+    }
+    return true;
+  }
+
+  @Nullable ServingNode mme(int row) {
+    int id = state.subscribers.mme(row);
+    return id == SubscriberTable.NO_MME ? null : state.mmes.get(id);
+  }
+
+  private @Nullable Refusal refusal(int row, Horizons horizons, Request.UpdateLocation request) {
+    SubscriberTable table = state.subscribers;
+    if (table.requestAge(row, request.requestKey()) >= 0) {
+      if (!isLatest(row, request)) {
+        return Refusal.FATE_UNKNOWN; // It took effect once, and has been superseded.
+      }
+    } else {
+      long horizon =
+          request.retransmitted()
+              ? Math.min(horizons.retransmissionIndex(), horizons.stragglerIndex())
+              : horizons.stragglerIndex();
+      if (table.registeredIndex(row) > horizon && !isAttachedAt(row, request.mme().host())) {
+        return Refusal.BUSY;
+      }
+    }
+    Profile profile = state.profileOf(row);
+    if (profile.apns().isEmpty()) {
+      return Refusal.NO_EPS_SUBSCRIPTION;
+    }
+    if ((profile.accessRestrictions() & request.ratRestriction()) != 0) {
+      return Refusal.RAT_NOT_ALLOWED;
+    }
+    return request.roaming() && !profile.roaming() ? Refusal.ROAMING_NOT_ALLOWED : null;
+  }
+
+  private @Nullable Refusal refusalUnlessServing(int row, long hostKey, Horizons horizons) {
+    if (row == SubscriberTable.NO_ROW) {
+      return Refusal.USER_UNKNOWN;
+    }
+    ServingNode mme = mme(row);
+    if (mme == null || mme.host().key() != hostKey) {
+      return Refusal.NOT_SERVING_NODE;
+    }
+    // A straggler speaks of an earlier registration.
+    return state.subscribers.registeredIndex(row) > horizons.stragglerIndex() ? Refusal.BUSY : null;
+  }
+
+  private boolean isAttachedAt(int row, Host host) {
+    ServingNode mme = mme(row);
+    return mme != null && isSame(mme.host(), host) && !state.subscribers.has(row, Flag.PURGED);
+  }
+
+  private void cancel(int row, Horizons horizons, Owed.Kind kind) {
+    ServingNode mme = mme(row);
+    if (mme != null) {
+      dropUpdate(row);
+      owe(row, horizons, kind, mme.host(), Withdrawn.NOTHING);
+    }
+  }
+
+  /** Removes the update that is owed, if any, and returns what it would have withdrawn. */
+  private Withdrawn dropUpdate(int row) {
+    for (Owed owed : state.notices.of(state.subscribers.imsi(row))) {
+      if (owed.kind() == Owed.Kind.UPDATE) {
+        state.notices.remove(owed.imsi(), owed.id());
+        return owed.withdrawn();
+      }
+    }
+    return Withdrawn.NOTHING;
+  }
+
+  private void owe(int row, Horizons horizons, Owed.Kind kind, Host target, Withdrawn withdrawn) {
+    SubscriberTable table = state.subscribers;
+    long answerIndex =
+        table.registeredIndex(row) > horizons.quietIndex() ? table.registeredIndex(row) : 0;
+    state.notices.add(
+        new Owed(
+            ++state.notices.lastId,
+            table.imsi(row),
+            kind,
+            target,
+            table.carrier(row),
+            answerIndex,
+            withdrawn,
+            Digits.NONE));
+  }
+
+  private static boolean isSame(Host one, Host other) {
+    return one.name().equalsIgnoreCase(other.name());
+  }
+}
