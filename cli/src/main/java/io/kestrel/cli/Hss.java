@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import io.kestrel.config.setup.InitCommand;
 import io.kestrel.lab.command.LabCommand;
+import io.kestrel.server.AgentCommand;
 import java.time.Duration;
 import java.util.ResourceBundle;
 import picocli.CommandLine;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Command;
     versionProvider = Hss.Version.class,
     subcommands = {
       InitCommand.class,
+      AgentCommand.class,
       LabCommand.class,
     })
 public final class Hss {

@@ -1,0 +1,77 @@
+package io.kestrel.server;
+
+import io.kestrel.config.Address;
+import io.kestrel.config.Configuration;
+import io.kestrel.config.ProcessConfig;
+import io.kestrel.transport.Reactor;
+import io.kestrel.transport.link.Complaints;
+import io.kestrel.transport.link.LinkSettings;
+import io.kestrel.transport.link.LinkTls;
+import io.kestrel.transport.link.Links;
+import io.kestrel.wire.Core;
+import io.kestrel.wire.Endpoint;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import org.slf4j.LoggerFactory;
+
+/** The links of all cores of a process. Agents dial every shard; a shard, those after it. */
+final class ClusterLinks {
+  private static final Comparator<Endpoint> ORDER =
+      Comparator.comparingInt(Endpoint::site)
+          .thenComparingInt(Endpoint::process)
+          .thenComparingInt(Endpoint::thread);
+
+  private final Map<Endpoint, Links> all = new HashMap<>();
+  private final AtomicReference<LinkTls> tls;
+  private final LinkSettings settings;
+  private Configuration configuration;
+
+  ClusterLinks(Configuration configuration) throws IOException {
+    this.configuration = configuration;
+    tls = new AtomicReference<>(loadTls(configuration));
+    settings =
+        new LinkSettings(
+            configuration.cluster().partitions(),
+            configuration.cluster().timings().roundTripNanos(),
+            tls::get,
+            new Complaints(LoggerFactory.getLogger(Links.class)::warn));
+  }
+
+  /** Starts a core, and its dialling. */
+  Links start(Reactor reactor, Core core, int thread) {
+    Endpoint self = configuration.self().endpoint(thread);
+    Links links = Links.start(reactor, core, self, settings);
+    links.dial(dialledBy(self));
+    all.put(self, links);
+    return links;
+  }
+
+  /** Open links stay; new ones use the new certificates. If this throws, nothing has changed. */
+  void reload(Configuration next) throws IOException {
+    Restarts.refuseChange("roundTripMillis", configuration, next, each -> each.cluster().timings());
+    tls.set(loadTls(next));
+    configuration = next;
+    all.forEach((self, links) -> links.dial(dialledBy(self)));
+  }
+
+  private Map<Endpoint, InetSocketAddress> dialledBy(Endpoint self) {
+    Map<Endpoint, InetSocketAddress> shards = new HashMap<>();
+    for (Endpoint shard : configuration.cluster().topology().endpoints()) {
+      if (self.role() == Endpoint.Role.AGENT || ORDER.compare(shard, self) > 0) {
+        Address address = configuration.addressOf(shard);
+        shards.put(shard, InetSocketAddress.createUnresolved(address.host(), address.port()));
+      }
+    }
+    return shards;
+  }
+
+  private static LinkTls loadTls(Configuration configuration) throws IOException {
+    ProcessConfig.Tls files = configuration.process().tls();
+    return LinkTls.load(
+        configuration.self().endpoint(0), files.ca(), files.certificate(), files.key());
+  }
+}
