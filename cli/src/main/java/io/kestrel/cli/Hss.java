@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import io.kestrel.config.setup.InitCommand;
 import io.kestrel.lab.command.LabCommand;
 import io.kestrel.server.AgentCommand;
+import io.kestrel.server.NodeCommand;
 import java.time.Duration;
 import java.util.ResourceBundle;
 import picocli.CommandLine;
@@ -17,6 +18,7 @@ import picocli.CommandLine.Command;
     versionProvider = Hss.Version.class,
     subcommands = {
       InitCommand.class,
+      NodeCommand.class,
       AgentCommand.class,
       LabCommand.class,
     })

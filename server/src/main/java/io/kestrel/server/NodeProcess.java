@@ -1,0 +1,124 @@
+package io.kestrel.server;
+
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.Configuration;
+import io.kestrel.node.Shard;
+import io.kestrel.node.ShardSettings;
+import io.kestrel.node.SupersededException;
+import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Topology;
+import io.kestrel.storage.Keyring;
+import io.kestrel.storage.Store;
+import io.kestrel.transport.Reactor;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node: for each shard, a reactor, a store with its two disk threads, and a port. */
+final class NodeProcess implements Service {
+  private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
+
+  /** The exit status on which a supervisor must not start the node again. */
+  private static final int SUPERSEDED = 3;
+
+  private final Configuration started;
+  private final DataFolder data;
+  private final Keyring keys;
+  private final ClusterLinks links;
+  private final Threads<Shard> shards = new Threads<>();
+
+  NodeProcess(Configuration configuration, boolean founding) throws IOException {
+    started = configuration;
+    ClusterConfig.Node node = configuration.node();
+    List<byte[]> masterKeys = configuration.masterKeys();
+    keys = new Keyring(masterKeys.getFirst(), masterKeys);
+    links = new ClusterLinks(configuration);
+    data =
+        new DataFolder(
+            configuration.process().dataDir(),
+            configuration.witnessDir(),
+            configuration.self(),
+            node.shards(),
+            configuration.cluster().partitions());
+    List<Reactor> reactors = new ArrayList<>();
+    List<CompletableFuture<Shard>> replays = new ArrayList<>();
+    for (int index = 0; index < node.shards(); index++) {
+      reactors.add(new Reactor("shard-" + index, Reactor.DEFAULT_PACE, NodeProcess::onFailure));
+      replays.add(replay(index, reactors.get(index), founding));
+    }
+    for (int index = 0; index < node.shards(); index++) {
+      Shard shard = replays.get(index).join();
+      shards.add(reactors.get(index), shard);
+      links.start(reactors.get(index), shard, index).listen(node.address(index).resolve());
+    }
+  }
+
+  @Override
+  public void reload(Configuration next) throws IOException {
+    Restarts.refuseChange("port", started, next, each -> each.node().port());
+    Restarts.refuseChange("dataDir", started, next, each -> each.process().dataDir());
+    Restarts.refuseChange("witnessDir", started, next, Configuration::witnessDir);
+    List<byte[]> masterKeys = next.masterKeys();
+    links.reload(next);
+    keys.replace(masterKeys.getFirst(), masterKeys);
+    Topology topology = next.cluster().topology();
+    shards.tell(shard -> shard.reconfigure(topology));
+  }
+
+  @Override
+  public void stop() throws IOException {
+    shards.stop(Shard::stop);
+    data.close();
+  }
+
+  @Override
+  public List<Reactor> reactors() {
+    return shards.reactors();
+  }
+
+  private CompletableFuture<Shard> replay(int index, Reactor reactor, boolean founding)
+      throws IOException {
+    Store store =
+        new Store(
+            data.folder(index),
+            data.witness(index),
+            keys,
+            new SecureRandom(),
+            diskThread("log-" + index),
+            diskThread("snapshot-" + index),
+            reactor);
+    var settings =
+        new ShardSettings(
+            started.self().endpoint(index),
+            started.cluster().topology(),
+            started.cluster().timings(),
+            founding,
+            Tuning.DEFAULT);
+    return CompletableFuture.supplyAsync(
+        () -> {
+          Shard shard = new Shard(settings, store, new BufferedDrbg(), LOG::info);
+          // At once: the store's callbacks may come before the links do.
+          reactor.drive(shard);
+          return shard;
+        },
+        reactor);
+  }
+
+  private static void onFailure(Throwable failure) {
+    if (failure instanceof SupersededException) {
+      LOG.error("Stopping for good: {}", failure.getMessage());
+      Runtime.getRuntime().halt(SUPERSEDED);
+    }
+    Reactor.stopProcess(failure);
+  }
+
+  private static Executor diskThread(String name) {
+    return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory());
+  }
+}
