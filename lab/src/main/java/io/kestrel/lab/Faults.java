@@ -1,0 +1,80 @@
+package io.kestrel.lab;
+
+import io.kestrel.check.Fault;
+import io.kestrel.config.Member;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+
+/** Harms a lab under traffic, and tells the checker at the moments that {@link Fault} asks for. */
+public final class Faults {
+  private final Lab lab;
+  private final ObjIntConsumer<Fault> checker;
+  private final List<Member> stopped = new ArrayList<>();
+
+  /** The checker takes a fault and a site's index. */
+  public Faults(Lab lab, ObjIntConsumer<Fault> checker) {
+    this.lab = lab;
+    this.checker = checker;
+  }
+
+  public void kill(List<Member> members) throws IOException, InterruptedException {
+    markStopped(members);
+    lab.processes().kill(members);
+  }
+
+  public void stop(Member member) throws IOException, InterruptedException {
+    markStopped(List.of(member));
+    lab.processes().stop(List.of(member));
+  }
+
+  public void pause(List<Member> members) throws IOException, InterruptedException {
+    members.forEach(member -> checker.accept(Fault.DISTURBED, member.site()));
+    lab.processes().pause(members);
+  }
+
+  /** To be called before a site's data is harmed, or moves to another node. */
+  public void markDiskLost(int site) {
+    checker.accept(Fault.DISK_LOST, site);
+  }
+
+  public void isolate(String site) throws IOException, InterruptedException {
+    List<String> others = new ArrayList<>(LabShape.SITES);
+    others.remove(site);
+    split(List.of(List.of(site), others));
+    checker.accept(Fault.ISOLATED, LabShape.SITES.indexOf(site));
+  }
+
+  public void split(List<List<String>> sides) throws IOException, InterruptedException {
+    checker.accept(Fault.SPLIT, 0);
+    lab.network().split(sides);
+  }
+
+  /** Starts what was stopped here. A process that ended by itself stays down, to be noticed. */
+  public void restart() throws IOException, InterruptedException {
+    lab.processes().start(stopped);
+    stopped.clear();
+  }
+
+  /** Undoes every fault, and returns when all sites serve. */
+  public void repair() throws IOException, InterruptedException {
+    List<Member> members = lab.folder().cluster().members();
+    checker.accept(Fault.HEALED, 0);
+    lab.network().heal();
+    lab.processes().resume(members);
+    restart();
+    lab.awaitServing();
+    for (int site = 0; site < LabShape.SITES.size(); site++) {
+      checker.accept(Fault.SERVING, site);
+    }
+  }
+
+  private void markStopped(List<Member> members) throws IOException {
+    lab.processes().requireRunning(members);
+    stopped.addAll(members);
+    for (Member member : members) {
+      checker.accept(member.isNode() ? Fault.NODE_STOPPED : Fault.DISTURBED, member.site());
+    }
+  }
+}
