@@ -55,7 +55,7 @@ final class Partition implements Checkpoints.Subject {
     this.mark = mark;
     context = shard.context;
     Tuning tuning = shard.settings.tuning();
-    PartitionHost host = new PartitionHost(this, shard);
+    PartitionEnvironment env = new PartitionEnvironment(this, shard);
     deliveries =
         new Deliveries(context, shard.courier, site -> shard.neighbours.servesAt(site, id));
     machine =
@@ -64,9 +64,9 @@ final class Partition implements Checkpoints.Subject {
             shard.memory,
             new Epochs.Rules(tuning.windowSeqs(), tuning.ceilingEpochs()),
             deliveries);
-    replica = new Replica<>(id, context.site(), shard.pace, host, machine);
+    replica = new Replica<>(id, context.site(), shard.pace, env, machine);
     log = new PartitionLog(replica, machine);
-    lane = new Lane(context, shard.memory, host);
+    lane = new Lane(context, shard.memory, env);
     procedures =
         new Procedures(
             context, log, lane, new Authentication(context, log, lane, shard.centre), deliveries);

@@ -7,15 +7,15 @@ package io.kestrel.ownership;
  */
 final class Applier<R> {
   final Machine<R> machine;
-  private final Host host;
+  private final Environment env;
   private final Pace pace;
   private final Ledger ledger;
   private final Proposals<R> proposals;
   private long appliedIndex;
   private long appliedTerm;
 
-  Applier(Host host, Pace pace, Ledger ledger, Machine<R> machine, Proposals<R> proposals) {
-    this.host = host;
+  Applier(Environment env, Pace pace, Ledger ledger, Machine<R> machine, Proposals<R> proposals) {
+    this.env = env;
     this.pace = pace;
     this.ledger = ledger;
     this.machine = machine;
@@ -34,7 +34,7 @@ final class Applier<R> {
     while (appliedIndex < Math.min(ledger.commitIndex(), ledger.durableIndex())) {
       Entry entry = ledger.log.get(appliedIndex + 1);
       if (entry.durableCommit() && appliedIndex >= ledger.durableCommitIndex()) {
-        host.requestFlush();
+        env.requestFlush();
         return;
       }
       appliedIndex++;
@@ -56,7 +56,7 @@ final class Applier<R> {
   }
 
   void install(Machine.Sink state, Position position) {
-    host.count(Host.Event.STATE_INSTALLED);
+    env.count(Environment.Event.STATE_INSTALLED);
     ledger.reset(position);
     onLoaded();
     state.install();

@@ -8,7 +8,7 @@ final class Election {
     STANDING
   }
 
-  private final Host host;
+  private final Environment env;
   private final Pace pace;
   private final Ledger ledger;
   private final Peers peers;
@@ -16,8 +16,8 @@ final class Election {
   private Stage stage = Stage.QUIET;
   private long dueNanos;
 
-  Election(Host host, Pace pace, Ledger ledger, Peers peers, Recovery recovery) {
-    this.host = host;
+  Election(Environment env, Pace pace, Ledger ledger, Peers peers, Recovery recovery) {
+    this.env = env;
     this.pace = pace;
     this.ledger = ledger;
     this.peers = peers;
@@ -29,23 +29,26 @@ final class Election {
     stage = Stage.QUIET;
     int turn = 0;
     for (int site : peers.sites) {
-      if (site != ownerSite && (peers.rank(site) < peers.rank(peers.self) || !host.isFit())) {
+      if (site != ownerSite && (peers.rank(site) < peers.rank(peers.self) || !env.isFit())) {
         turn++;
       }
     }
-    dueNanos = host.nowNanos() + pace.electionNanos() + turn * 3L * pace.roundTripNanos();
+    dueNanos = env.nowNanos() + pace.electionNanos() + turn * 3L * pace.roundTripNanos();
   }
 
   void tick() {
-    if (host.nowNanos() - dueNanos >= 0) {
+    if (env.nowNanos() - dueNanos >= 0) {
       sound();
     }
   }
 
   void onCanvass(int site, Message.Canvass canvass, boolean ownerAlive) {
     if (!canvass.last().reaches(ledger.log.last()) || !recovery.allowsVoteFor(canvass.last())) {
-      if (!ownerAlive && stage == Stage.QUIET) {
-        sound(); // The first in line cannot win, so there is no point in waiting for our turn.
+      // The first in line has a worse log, so we need not wait for our turn. One that already
+      // stands
+      // is left alone: it may win the third vote, and we would unseat each other for ever.
+      if (!canvass.binding() && !ownerAlive && stage == Stage.QUIET) {
+        sound();
       }
     } else if (!canvass.binding()) {
       if (!ownerAlive) {
@@ -88,14 +91,14 @@ final class Election {
 
   private boolean mayStand() {
     return recovery.allowsVoteFor(ledger.log.last())
-        && (ledger.log.lastIndex() > 0 || host.isFounding());
+        && (ledger.log.lastIndex() > 0 || env.isFounding());
   }
 
   private void canvass(Stage next) {
     stage = next;
     // A vote waits for two disks, so it is given longer than a sounding.
     long patience = next == Stage.STANDING ? pace.electionNanos() : 2 * pace.roundTripNanos();
-    dueNanos = host.nowNanos() + patience + host.random().nextLong(2 * pace.roundTripNanos());
+    dueNanos = env.nowNanos() + patience + env.random().nextLong(2 * pace.roundTripNanos());
     peers.sendToBoth(new Message.Canvass(next == Stage.STANDING, ledger.log.last()));
   }
 }

@@ -9,7 +9,7 @@ final class Feed {
 
   final int site;
   private final Ownership ownership;
-  private final Host host;
+  private final Environment env;
   private final Pace pace;
   private final Ledger ledger;
   private final Peers peers;
@@ -32,19 +32,19 @@ final class Feed {
   Feed(
       int site,
       Ownership ownership,
-      Host host,
+      Environment env,
       Pace pace,
       Ledger ledger,
       Peers peers,
       Applier<?> applier) {
     this.site = site;
     this.ownership = ownership;
-    this.host = host;
+    this.env = env;
     this.pace = pace;
     this.ledger = ledger;
     this.peers = peers;
     this.applier = applier;
-    heardNanos = host.nowNanos();
+    heardNanos = env.nowNanos();
     sentNanos = heardNanos - pace.heartbeatNanos();
     forget();
   }
@@ -70,7 +70,7 @@ final class Feed {
   }
 
   boolean isInTouch() {
-    return host.nowNanos() - heardNanos < pace.electionNanos();
+    return env.nowNanos() - heardNanos < pace.electionNanos();
   }
 
   boolean hasBeenSentAll() {
@@ -80,16 +80,16 @@ final class Feed {
   /** Whether the follower could take over now, and has been able to for this long. */
   boolean hasBeenFitFor(long nanos) {
     return fit
-        && host.nowNanos() - heardNanos < pace.electionNanos() / 2
-        && host.nowNanos() - fitSinceNanos >= nanos;
+        && env.nowNanos() - heardNanos < pace.electionNanos() / 2
+        && env.nowNanos() - fitSinceNanos >= nanos;
   }
 
   void onAccepted(Message.Accepted accepted) {
     if (accepted.fit() && !(fit && isInTouch())) {
-      fitSinceNanos = host.nowNanos();
+      fitSinceNanos = env.nowNanos();
     }
     fit = accepted.fit();
-    heardNanos = host.nowNanos();
+    heardNanos = env.nowNanos();
     matchIndex = Math.max(matchIndex, accepted.matchIndex());
     neededIndex = Math.max(neededIndex, matchIndex);
     sentIndex = Math.max(sentIndex, matchIndex);
@@ -102,7 +102,7 @@ final class Feed {
   }
 
   void onRejected(Message.Rejected rejected) {
-    heardNanos = host.nowNanos();
+    heardNanos = env.nowNanos();
     fit = false;
     if (rejected.round() == round && transfer == null) {
       resumeAfter(Math.min(Math.max(matchIndex, rejected.commitIndex()), ledger.durableIndex()));
@@ -111,7 +111,7 @@ final class Feed {
   }
 
   void onChunkStored(Message.ChunkStored stored) {
-    heardNanos = host.nowNanos();
+    heardNanos = env.nowNanos();
     if (transfer != null) {
       transfer.onStored(stored);
     }
@@ -125,7 +125,7 @@ final class Feed {
     }
     long limit =
         Math.min(ledger.durableIndex(), Math.max(matchIndex, startIndex) + pace.windowEntries());
-    while (sentIndex < limit && host.canStreamTo(site)) {
+    while (sentIndex < limit && env.canStreamTo(site)) {
       long toIndex = Math.min(limit, sentIndex + MAX_ENTRIES_PER_APPEND);
       append(sentIndex, ledger.log.between(sentIndex, toIndex));
       sentIndex = toIndex;
@@ -138,12 +138,12 @@ final class Feed {
       close();
       needsState = false; // The follower's next rejection tells whether it still does.
       sentIndex = ledger.durableIndex();
-    } else if (transfer == null && needsState && isInTouch() && host.beginTransfer()) {
-      host.count(Host.Event.STATE_SENT);
+    } else if (transfer == null && needsState && isInTouch() && env.beginTransfer()) {
+      env.count(Environment.Event.STATE_SENT);
       transfer =
-          new Transfer(site, host, pace, peers, applier.position(), applier.machine.snapshot());
+          new Transfer(site, env, pace, peers, applier.position(), applier.machine.snapshot());
     }
-    if (host.nowNanos() - sentNanos >= pace.heartbeatNanos()) {
+    if (env.nowNanos() - sentNanos >= pace.heartbeatNanos()) {
       append(needsState ? ledger.durableIndex() : sentIndex, List.of());
     }
   }
@@ -152,7 +152,7 @@ final class Feed {
     if (transfer != null) {
       transfer.close();
       transfer = null;
-      host.endTransfer();
+      env.endTransfer();
     }
   }
 
@@ -166,7 +166,7 @@ final class Feed {
   }
 
   private void append(long previousIndex, List<Entry> entries) {
-    sentNanos = host.nowNanos();
+    sentNanos = env.nowNanos();
     peers.send(
         site,
         new Message.Append(

@@ -6,7 +6,7 @@ import io.kestrel.wire.PeerClock;
 final class Following {
   final int ownerSite;
   final PeerClock ownerClock = new PeerClock();
-  private final Host host;
+  private final Environment env;
   private final Ledger ledger;
   private final Peers peers;
   private final Applier<?> applier;
@@ -21,9 +21,14 @@ final class Following {
   private boolean inStep;
 
   Following(
-      int ownerSite, Host host, Ledger ledger, Peers peers, Applier<?> applier, Intake intake) {
+      int ownerSite,
+      Environment env,
+      Ledger ledger,
+      Peers peers,
+      Applier<?> applier,
+      Intake intake) {
     this.ownerSite = ownerSite;
-    this.host = host;
+    this.env = env;
     this.ledger = ledger;
     this.peers = peers;
     this.applier = applier;
@@ -40,7 +45,7 @@ final class Following {
   }
 
   void onAppend(Message.Append append) {
-    ownerClock.observe(append.ownerNanos(), host.nowNanos());
+    ownerClock.observe(append.ownerNanos(), env.nowNanos());
     everywhereIndex = append.everywhereIndex();
     trimIndex = append.trimIndex();
     if (intake.isComplete()) {
@@ -96,7 +101,7 @@ final class Following {
       if (ledger.log.termAt(index) == entry.term()) {
         return;
       }
-      host.count(Host.Event.ENTRIES_OVERWRITTEN);
+      env.count(Environment.Event.ENTRIES_OVERWRITTEN);
     }
     ledger.append(index, entry);
   }
@@ -108,6 +113,6 @@ final class Following {
 
   private void accept() {
     acceptedIndex = matchIndex();
-    peers.send(ownerSite, new Message.Accepted(acceptedIndex, inStep && host.isFit()));
+    peers.send(ownerSite, new Message.Accepted(acceptedIndex, inStep && env.isFit()));
   }
 }

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Receives the owner's state. The chunks go through the write-ahead log, like any other change. */
 final class Intake {
-  private final Host host;
+  private final Environment env;
   private final Pace pace;
   private final Peers peers;
   private final Applier<?> applier;
@@ -19,8 +19,8 @@ final class Intake {
   private int sealed;
   private long progressNanos;
 
-  Intake(Host host, Pace pace, Peers peers, Applier<?> applier) {
-    this.host = host;
+  Intake(Environment env, Pace pace, Peers peers, Applier<?> applier) {
+    this.env = env;
     this.pace = pace;
     this.peers = peers;
     this.applier = applier;
@@ -40,10 +40,10 @@ final class Intake {
     if (complete == null && (next || chunk.number() == 0)) {
       ownerSite = site;
       transfer = chunk.transfer();
-      progressNanos = host.nowNanos();
+      progressNanos = env.nowNanos();
       var record =
           new LogRecord.Received(chunk.number(), chunk.last(), chunk.position(), chunk.bytes());
-      host.write(record);
+      env.write(record);
       accept(record);
     }
   }
@@ -66,7 +66,7 @@ final class Intake {
   }
 
   void tick() {
-    if (sink != null && host.nowNanos() - progressNanos > Transfer.patienceNanos(pace)) {
+    if (sink != null && env.nowNanos() - progressNanos > Transfer.patienceNanos(pace)) {
       abandon();
     }
   }

@@ -17,7 +17,7 @@ final class Ledger {
   static final int FORGOTTEN = -2;
 
   final EntryLog log = new EntryLog();
-  private final Host host;
+  private final Environment env;
   private final long[] generations = new long[SITES];
   private long term;
   private int votedFor = NOBODY;
@@ -33,8 +33,8 @@ final class Ledger {
   private long sealedCommitIndex;
   private long durableCommitIndex;
 
-  Ledger(Host host) {
-    this.host = host;
+  Ledger(Environment env) {
+    this.env = env;
   }
 
   long term() {
@@ -99,7 +99,7 @@ final class Ledger {
     log.put(index, entry);
     sealedIndex = Math.min(sealedIndex, index - 1);
     durableIndex = Math.min(durableIndex, index - 1);
-    host.write(new LogRecord.Appended(index, entry));
+    env.write(new LogRecord.Appended(index, entry));
   }
 
   void commit(long index) {
@@ -109,7 +109,7 @@ final class Ledger {
 
   void onSeal() {
     if (commitIndex > sealedCommitIndex) {
-      host.write(new LogRecord.Committed(commitIndex));
+      env.write(new LogRecord.Committed(commitIndex));
     }
     noteSealed();
   }
@@ -168,7 +168,7 @@ final class Ledger {
 
   private void writeBallot() {
     ballots++;
-    host.write(ballot());
+    env.write(ballot());
   }
 
   private LogRecord.Ballot ballot() {

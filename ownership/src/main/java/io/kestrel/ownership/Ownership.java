@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One term as the owner: orders proposals, feeds both followers, and hands over. */
 final class Ownership {
-  private final Host host;
+  private final Environment env;
   private final Pace pace;
   private final Ledger ledger;
   private final Peers peers;
@@ -20,15 +20,15 @@ final class Ownership {
   private @Nullable Feed successor;
   private long handoverNanos;
 
-  Ownership(Host host, Pace pace, Ledger ledger, Peers peers, Applier<?> applier) {
-    this.host = host;
+  Ownership(Environment env, Pace pace, Ledger ledger, Peers peers, Applier<?> applier) {
+    this.env = env;
     this.pace = pace;
     this.ledger = ledger;
     this.peers = peers;
     this.applier = applier;
-    settleNanos = pace.settleNanos() + host.random().nextLong(pace.settleNanos() + 1);
-    first = new Feed(peers.sites.get(0), this, host, pace, ledger, peers, applier);
-    second = new Feed(peers.sites.get(1), this, host, pace, ledger, peers, applier);
+    settleNanos = pace.settleNanos() + env.random().nextLong(pace.settleNanos() + 1);
+    first = new Feed(peers.sites.get(0), this, env, pace, ledger, peers, applier);
+    second = new Feed(peers.sites.get(1), this, env, pace, ledger, peers, applier);
     openingIndex = ledger.log.lastIndex() + 1;
     ledger.append(openingIndex, new Entry(ledger.term(), 0, false, new byte[0]));
   }
@@ -44,7 +44,7 @@ final class Ownership {
   boolean order(long proposalId, long bornNanos, boolean durableCommit, byte[] command) {
     long index = ledger.log.lastIndex() + 1;
     if (index - ledger.commitIndex() > pace.windowEntries()
-        || host.nowNanos() - bornNanos > pace.expiryNanos()) {
+        || env.nowNanos() - bornNanos > pace.expiryNanos()) {
       return false;
     }
     if (successor == null) {
@@ -88,7 +88,7 @@ final class Ownership {
   /** Returns false when this term as the owner is over. */
   boolean tick() {
     if (!first.isInTouch() && !second.isInTouch()) {
-      host.count(Host.Event.QUORUM_LOST);
+      env.count(Environment.Event.QUORUM_LOST);
       return false;
     }
     first.tick();
@@ -96,7 +96,7 @@ final class Ownership {
     applier.trim(Math.min(first.trimIndex(), second.trimIndex()));
     if (successor == null) {
       successor = chooseSuccessor();
-      handoverNanos = host.nowNanos();
+      handoverNanos = env.nowNanos();
     }
     return successor == null || !handOver(successor);
   }
@@ -107,7 +107,7 @@ final class Ownership {
   }
 
   private @Nullable Feed chooseSuccessor() {
-    boolean fit = host.isFit();
+    boolean fit = env.isFit();
     Feed best = null;
     for (Feed feed : List.of(first, second)) {
       int rank = peers.rank(feed.site);
@@ -122,10 +122,10 @@ final class Ownership {
 
   /** Votes for the successor right behind our last entry, which saves it the election. */
   private boolean handOver(Feed to) {
-    if (!to.hasBeenSentAll() && host.nowNanos() - handoverNanos < pace.electionNanos() / 2) {
+    if (!to.hasBeenSentAll() && env.nowNanos() - handoverNanos < pace.electionNanos() / 2) {
       return false;
     }
-    host.count(Host.Event.HANDOVER);
+    env.count(Environment.Event.HANDOVER);
     ledger.vote(ledger.term() + 1, to.site);
     peers.send(to.site, new Message.Vote(true, ledger.log.last()));
     return true;

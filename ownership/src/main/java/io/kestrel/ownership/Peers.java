@@ -15,14 +15,14 @@ final class Peers {
   final int self;
   final List<Integer> sites;
   private final int partition;
-  private final Host host;
+  private final Environment env;
   private final Ledger ledger;
   private final List<Runnable> held = new ArrayList<>();
 
-  Peers(int partition, int self, Host host, Ledger ledger) {
+  Peers(int partition, int self, Environment env, Ledger ledger) {
     this.partition = partition;
     this.self = self;
-    this.host = host;
+    this.env = env;
     this.ledger = ledger;
     sites = List.of((self + 1) % SITES, (self + 2) % SITES);
   }
@@ -41,9 +41,9 @@ final class Peers {
   void send(int site, Message message) {
     Envelope envelope = address(site, message);
     if (ledger.isBallotDurable()) {
-      host.send(envelope);
+      env.send(envelope);
     } else {
-      hold(() -> host.send(envelope));
+      hold(() -> env.send(envelope));
     }
   }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param <R> the result of a command
  */
 final class Proposals<R> {
-  private final Host host;
+  private final Environment env;
   private final Pace pace;
   private final ArrayDeque<Proposal<R>> unsent = new ArrayDeque<>();
   private final ArrayDeque<Proposal<R>> sent = new ArrayDeque<>();
@@ -23,10 +23,10 @@ final class Proposals<R> {
 
   private long count;
 
-  Proposals(Host host, Pace pace) {
-    this.host = host;
+  Proposals(Environment env, Pace pace) {
+    this.env = env;
     this.pace = pace;
-    firstId = host.random().nextLong(1, Long.MAX_VALUE / 2);
+    firstId = env.random().nextLong(1, Long.MAX_VALUE / 2);
   }
 
   boolean isEmpty() {
@@ -69,7 +69,7 @@ final class Proposals<R> {
   /** What was sent in an earlier term and is not applied by now never will be: send it again. */
   void onTermCommitted(long term) {
     for (Proposal<R> proposal : extract(sent, p -> p.term < term).reversed()) {
-      host.count(Host.Event.PROPOSAL_REPEATED);
+      env.count(Environment.Event.PROPOSAL_REPEATED);
       unsent.addFirst(proposal);
     }
   }
@@ -81,7 +81,7 @@ final class Proposals<R> {
 
   void expire() {
     if (!isEmpty()) {
-      long oldest = host.nowNanos() - pace.expiryNanos();
+      long oldest = env.nowNanos() - pace.expiryNanos();
       fail(p -> p.bornNanos - oldest < 0);
     }
   }

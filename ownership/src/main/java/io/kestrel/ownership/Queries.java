@@ -19,7 +19,7 @@ final class Queries {
     }
   }
 
-  private final Host host;
+  private final Environment env;
   private final Pace pace;
   private final ArrayDeque<Waiting> unprobed = new ArrayDeque<>();
   private final ArrayDeque<Waiting> probed = new ArrayDeque<>();
@@ -30,10 +30,10 @@ final class Queries {
 
   private long probeNanos;
 
-  Queries(Host host, Pace pace) {
-    this.host = host;
+  Queries(Environment env, Pace pace) {
+    this.env = env;
     this.pace = pace;
-    probeId = host.random().nextLong(1, Long.MAX_VALUE / 2);
+    probeId = env.random().nextLong(1, Long.MAX_VALUE / 2);
   }
 
   boolean isEmpty() {
@@ -51,13 +51,13 @@ final class Queries {
   /** Whether there are new reads, or the last probe seems lost. */
   boolean needsProbe() {
     return !unprobed.isEmpty()
-        || (!probed.isEmpty() && host.nowNanos() - probeNanos > 3 * pace.roundTripNanos());
+        || (!probed.isEmpty() && env.nowNanos() - probeNanos > 3 * pace.roundTripNanos());
   }
 
   /** A probe for all reads so far. They must apply at least up to {@code readIndex}. */
   Message.Probe probe(long readIndex) {
     probeId++;
-    probeNanos = host.nowNanos();
+    probeNanos = env.nowNanos();
     for (Waiting read = unprobed.poll(); read != null; read = unprobed.poll()) {
       read.probeId = probeId;
       read.readIndex = readIndex;
@@ -106,7 +106,7 @@ final class Queries {
   }
 
   private void expire(ArrayDeque<Waiting> reads) {
-    while (!reads.isEmpty() && host.nowNanos() - reads.getFirst().bornNanos > pace.expiryNanos()) {
+    while (!reads.isEmpty() && env.nowNanos() - reads.getFirst().bornNanos > pace.expiryNanos()) {
       reads.remove().query.onDone(false);
     }
   }

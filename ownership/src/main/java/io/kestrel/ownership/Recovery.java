@@ -2,7 +2,9 @@ package io.kestrel.ownership;
 
 import static io.kestrel.wire.Endpoint.SITES;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,7 @@ final class Recovery {
   /** More terms than a waived site can have gone through unseen. */
   private static final long WAIVED_TERMS = 1 << 20;
 
-  private final Host host;
+  private final Environment env;
   private final Pace pace;
   private final Ledger ledger;
   private final Peers peers;
@@ -25,8 +27,8 @@ final class Recovery {
   private long highestTerm;
   private long askNanos;
 
-  Recovery(Host host, Pace pace, Ledger ledger, Peers peers, IntConsumer onNewGeneration) {
-    this.host = host;
+  Recovery(Environment env, Pace pace, Ledger ledger, Peers peers, IntConsumer onNewGeneration) {
+    this.env = env;
     this.pace = pace;
     this.ledger = ledger;
     this.peers = peers;
@@ -34,7 +36,7 @@ final class Recovery {
   }
 
   void begin() {
-    host.count(Host.Event.RECOVERY_BEGUN);
+    env.count(Environment.Event.RECOVERY_BEGUN);
     asking = true;
     ledger.setRecoveryNote(true);
     Arrays.fill(replacedGenerations, ledger.generation(peers.self));
@@ -82,7 +84,7 @@ final class Recovery {
 
   void tick() {
     // The best log reported may itself be lost, so the reports are renewed while we are behind.
-    if (host.nowNanos() - askNanos >= 2 * pace.roundTripNanos()
+    if (env.nowNanos() - askNanos >= 2 * pace.roundTripNanos()
         && !allowsVoteFor(ledger.log.last())) {
       ask();
     }
@@ -97,7 +99,12 @@ final class Recovery {
     if (Generation.isWaiver(ask.generations().get(third))) {
       learn(third, ask.generations().get(third));
     }
-    return new Message.Report(ledger.generations(), ledger.log.last());
+    List<Long> granted = new ArrayList<>(ledger.generations());
+    if (asking) {
+      // We may yet abandon ours. A peer that learned it late would fence our next, lower one.
+      granted.set(peers.self, 0L);
+    }
+    return new Message.Report(granted, ledger.log.last());
   }
 
   void onReport(Envelope envelope, Message.Report report) {
@@ -120,9 +127,9 @@ final class Recovery {
         finishIfReported();
       }
     } else if (Generation.isWaiver(known) && ledger.log.lastIndex() > 0) {
-      host.onSuperseded(true);
-    } else if (known > replacedGenerations[site] && !host.isPlacedHere()) {
-      host.onSuperseded(false);
+      env.onSuperseded(true);
+    } else if (known > replacedGenerations[site] && !env.isPlacedHere()) {
+      env.onSuperseded(false);
     } else {
       replacedGenerations[site] = known;
       if (known > own) {
@@ -153,12 +160,12 @@ final class Recovery {
 
   private void takeGenerationAbove(long generation) {
     Arrays.fill(reports, null);
-    ledger.setGeneration(peers.self, Generation.after(generation, host.random()));
+    ledger.setGeneration(peers.self, Generation.after(generation, env.random()));
     ask();
   }
 
   private void ask() {
-    askNanos = host.nowNanos();
+    askNanos = env.nowNanos();
     for (int site : peers.sites) {
       peers.send(site, new Message.Ask(replacedGenerations[site], ledger.generations()));
     }

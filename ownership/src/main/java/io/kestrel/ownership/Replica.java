@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Replica<R> {
   public static final int NO_OWNER = Ledger.NOBODY;
 
-  private final Host host;
+  private final Environment env;
   private final Pace pace;
   private final Ledger ledger;
   private final Peers peers;
@@ -30,17 +30,17 @@ public final class Replica<R> {
   private @Nullable Following following;
 
   /** A replica with no history, which must recover unless its disk says otherwise. */
-  public Replica(int partition, int site, Pace pace, Host host, Machine<R> machine) {
-    this.host = host;
+  public Replica(int partition, int site, Pace pace, Environment env, Machine<R> machine) {
+    this.env = env;
     this.pace = pace;
-    ledger = new Ledger(host);
-    peers = new Peers(partition, site, host, ledger);
-    proposals = new Proposals<>(host, pace);
-    queries = new Queries(host, pace);
-    applier = new Applier<>(host, pace, ledger, machine, proposals);
-    intake = new Intake(host, pace, peers, applier);
-    recovery = new Recovery(host, pace, ledger, peers, this::onNewGeneration);
-    election = new Election(host, pace, ledger, peers, recovery);
+    ledger = new Ledger(env);
+    peers = new Peers(partition, site, env, ledger);
+    proposals = new Proposals<>(env, pace);
+    queries = new Queries(env, pace);
+    applier = new Applier<>(env, pace, ledger, machine, proposals);
+    intake = new Intake(env, pace, peers, applier);
+    recovery = new Recovery(env, pace, ledger, peers, this::onNewGeneration);
+    election = new Election(env, pace, ledger, peers, recovery);
   }
 
   /** Writes what a checkpoint needs beside the machine's state as of now. */
@@ -60,8 +60,8 @@ public final class Replica<R> {
   }
 
   /**
-   * Reads one record that was given to {@link Host#write}. Returns false if it does not join on,
-   * because damage took earlier ones.
+   * Reads one record that was given to {@link Environment#write}. Returns false if it does not join
+   * on, because damage took earlier ones.
    */
   public boolean replay(Decoder in) {
     switch (LogRecord.decode(in)) {
@@ -120,7 +120,7 @@ public final class Replica<R> {
     if (envelope.message() instanceof Message.Ask ask) {
       peers.reply(site, recovery.onAsk(envelope, ask), sender);
     } else if (envelope.toGeneration() > own && !recovery.isAsking()) {
-      host.onSuperseded(Generation.isWaiver(envelope.toGeneration()));
+      env.onSuperseded(Generation.isWaiver(envelope.toGeneration()));
     } else if (envelope.message() instanceof Message.Report report) {
       recovery.onReport(envelope, report);
     } else if (!recovery.isAsking()) {
@@ -129,7 +129,7 @@ public final class Replica<R> {
         receiveCurrent(envelope);
         advance();
       } else if (!(envelope.message() instanceof Message.Outdated)) {
-        host.count(Host.Event.OLD_GENERATION_DROPPED);
+        env.count(Environment.Event.OLD_GENERATION_DROPPED);
         peers.reply(site, new Message.Outdated(), sender);
       }
     }
@@ -225,7 +225,7 @@ public final class Replica<R> {
       return peers.self;
     }
     return following != null
-            && following.ownerClock.heardWithin(pace.electionNanos(), host.nowNanos())
+            && following.ownerClock.heardWithin(pace.electionNanos(), env.nowNanos())
         ? following.ownerSite
         : NO_OWNER;
   }
@@ -318,7 +318,7 @@ public final class Replica<R> {
         ownership != null
             || (following != null
                 && following.ownerSite != site
-                && following.ownerClock.heardWithin(silenceNanos, host.nowNanos()));
+                && following.ownerClock.heardWithin(silenceNanos, env.nowNanos()));
     if (!intake.isComplete()) {
       election.onCanvass(site, canvass, ownerAlive);
     }
@@ -330,9 +330,9 @@ public final class Replica<R> {
     }
     long term = ledger.term();
     if (election.onVote(vote)) {
-      host.count(Host.Event.ELECTION_WON);
+      env.count(Environment.Event.ELECTION_WON);
       leaveRole();
-      ownership = new Ownership(host, pace, ledger, peers, applier);
+      ownership = new Ownership(env, pace, ledger, peers, applier);
     } else if (ledger.term() > term) {
       forgetOwner();
     }
@@ -344,7 +344,7 @@ public final class Replica<R> {
         "one owner in a term");
     election.postpone(site);
     if (following == null) {
-      following = new Following(site, host, ledger, peers, applier, intake);
+      following = new Following(site, env, ledger, peers, applier, intake);
     }
     return following;
   }

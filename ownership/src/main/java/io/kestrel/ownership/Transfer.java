@@ -6,7 +6,7 @@ final class Transfer {
 
   final Position position;
   private final int site;
-  private final Host host;
+  private final Environment env;
   private final Pace pace;
   private final Peers peers;
   private final Machine.Source source;
@@ -15,15 +15,16 @@ final class Transfer {
   private int stored;
   private long progressNanos;
 
-  Transfer(int site, Host host, Pace pace, Peers peers, Position position, Machine.Source source) {
+  Transfer(
+      int site, Environment env, Pace pace, Peers peers, Position position, Machine.Source source) {
     this.site = site;
-    this.host = host;
+    this.env = env;
     this.pace = pace;
     this.peers = peers;
     this.position = position;
     this.source = source;
-    id = host.random().nextLong();
-    progressNanos = host.nowNanos();
+    id = env.random().nextLong();
+    progressNanos = env.nowNanos();
   }
 
   /** How long either end waits for the other. */
@@ -35,17 +36,17 @@ final class Transfer {
    * Sends one more chunk if there is room. Returns false once the follower has stopped answering.
    */
   boolean proceed() {
-    if (source.hasNext() && sent - stored < WINDOW_CHUNKS && host.canStreamTo(site)) {
+    if (source.hasNext() && sent - stored < WINDOW_CHUNKS && env.canStreamTo(site)) {
       byte[] bytes = source.next();
       peers.send(site, new Message.Chunk(id, sent++, !source.hasNext(), position, bytes));
     }
-    return host.nowNanos() - progressNanos < patienceNanos(pace);
+    return env.nowNanos() - progressNanos < patienceNanos(pace);
   }
 
   void onStored(Message.ChunkStored chunk) {
     if (chunk.transfer() == id && chunk.number() >= stored) {
       stored = chunk.number() + 1;
-      progressNanos = host.nowNanos();
+      progressNanos = env.nowNanos();
     }
   }
 

@@ -1,6 +1,6 @@
 package io.kestrel.node.context;
 
-import io.kestrel.ownership.Host;
+import io.kestrel.ownership.Environment;
 import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Timings;
 import io.kestrel.wire.Endpoint;
@@ -16,7 +16,7 @@ public final class Context {
   public final Timings timings;
   public final RandomGenerator random;
   private final long[] stats = new long[Stat.values().length];
-  private final long[] events = new long[Host.Event.values().length];
+  private final long[] events = new long[Environment.Event.values().length];
   private long nowNanos;
 
   public Context(Endpoint self, Timings timings, RandomGenerator random) {
@@ -49,14 +49,14 @@ public final class Context {
     stats[stat.ordinal()] += amount;
   }
 
-  public void count(Host.Event event) {
+  public void count(Environment.Event event) {
     events[event.ordinal()]++;
   }
 
   public List<Counter> counters() {
     return Stream.concat(
             Arrays.stream(Stat.values()).map(stat -> total(stat, stats)),
-            Arrays.stream(Host.Event.values()).map(event -> total(event, events)))
+            Arrays.stream(Environment.Event.values()).map(event -> total(event, events)))
         .toList();
   }
 

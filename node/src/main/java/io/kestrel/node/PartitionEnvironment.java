@@ -3,16 +3,16 @@ package io.kestrel.node;
 import io.kestrel.node.disk.GroupCommit;
 import io.kestrel.node.lane.LaneDisk;
 import io.kestrel.ownership.Envelope;
-import io.kestrel.ownership.Host;
+import io.kestrel.ownership.Environment;
 import io.kestrel.wire.Encodable;
 import java.util.random.RandomGenerator;
 
 /** Connects one partition's replica and lane to the shard's disk, links and clock. */
-final class PartitionHost extends GroupCommit.Writer implements Host, LaneDisk {
+final class PartitionEnvironment extends GroupCommit.Writer implements Environment, LaneDisk {
   private final Partition partition;
   private final Services shard;
 
-  PartitionHost(Partition partition, Services shard) {
+  PartitionEnvironment(Partition partition, Services shard) {
     this.partition = partition;
     this.shard = shard;
   }

@@ -4,7 +4,7 @@ import io.kestrel.wire.Encodable;
 import java.util.random.RandomGenerator;
 
 /** What a replica needs from the node around it. */
-public interface Host {
+public interface Environment {
   long nowNanos();
 
   RandomGenerator random();

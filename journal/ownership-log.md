@@ -1,0 +1,49 @@
+# The ownership log
+
+## Problem
+
+A ULR must be on disk at two sites, and an SRR must see it from any site, both in one 60 ms round trip. With ordinary
+Raft a request that arrives at a follower's site takes two: to the leader, a quorum trip, and back.
+
+## The rule that saves the trip
+
+Of three replicas, the owner and one follower are a majority. So a follower that has an entry of the current term on
+disk, and knows that the owner has too, knows that it is committed.
+
+| How the follower knows | Cost |
+|---|---|
+| The owner sends at once, and a second message says that it has flushed | The two flushes overlap. Two more messages for each entry, and a durable index that must be forgotten at each term. |
+| **The owner sends only what it has flushed** | The flushes are in series, about 1 ms more. No extra message and no extra state. |
+
+The second was chosen: the budget is the round trip plus 10 ms, and a whole class of bugs goes with the missing state.
+It also makes a query simple. The owner's durable index is the most that any follower can have acknowledged.
+
+## Other choices
+
+- **A handover is a vote.** The owner raises the term, votes for its successor, and sends that vote behind its last
+  entry. The successor's own vote makes the majority, so it owns the partition one one-way delay later. Raft's
+  TimeoutNow needs a drain and an election: two more round trips during which requests wait.
+- **Sites stand for election in turn**, in an order that differs by partition. Votes seldom split, and a dead site's
+  partitions go half to each survivor.
+- **A peer's state arrives through the write-ahead log**, chunk by chunk. Writing it as a file and swapping it in would
+  halve the bytes written in a rebuild, but needs its own ordering against the log, the witness and crashes.
+- **Generations are a count and 32 random bits**, and are granted by compare-and-set. A wiped replica cannot remember
+  which numbers it has tried, so a plain count could be chosen twice. The compare keeps a stray request from an
+  abandoned try from unseating the try that succeeded.
+- **A waiver is a generation too.** The waived site may have applied entries that the survivors never saw. When it comes
+  back it finds its generation superseded, drops its data and recovers from empty.
+- **Heartbeats are for each partition**, 20 a second, and share writes. That is about 20,000 small messages a second in
+  the whole cluster, however many nodes there are. One heartbeat for each link would save them, but would need a way to
+  wake a quiet partition.
+- **A move to another node is a recovery** at that node. No membership change is needed. But two sites moving the same
+  partition at once would drop two of its three copies, so the right to move is taken through the log.
+
+## A wrong guess
+
+To speed up a takeover, a replica that saw a candidate with a worse log stood at once. The first random test found a
+livelock at its 242nd seed: two replicas with diverged tails unseated each other for over 100 terms, each with the third's
+vote, before either could repair the third's log. Only a pre-vote may now provoke that.
+
+At its 4,371st seed the same test had a site's only process told that it was superseded. A recovering replica had named
+its own, not yet granted generation in a report, lost its disk again, and recovered under a lower one before that report
+arrived. Reports now pass on granted generations alone.
