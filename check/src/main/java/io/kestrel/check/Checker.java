@@ -74,6 +74,11 @@ public final class Checker implements Consumer<Event> {
     return registrations.unsettled();
   }
 
+  /** Whether some replaced MME still waits for its cancel, so that it is too early for quiet. */
+  public boolean awaitsCancels() {
+    return registrations.awaitsCancels();
+  }
+
   private void onSent(Sent sent) {
     if (open.put(sent.call(), sent) != null) {
       throw new IllegalArgumentException("call " + sent.call() + " is already open");

@@ -104,8 +104,7 @@ final class Register {
     int result = writeOf(sent).value;
     if (!mayHaveHeld(sent, value -> value != expected && value != result)) {
       // Either it took effect or the value was the same already, unless it raced a write.
-      Write own = writeOf(sent);
-      if (writes.stream().allMatch(w -> w == own || w.earliestEndNanos < sent.nanos())) {
+      if (writes.stream().allMatch(w -> w.value == result || w.earliestEndNanos < sent.nanos())) {
         acknowledged(sent, nanos);
         return;
       }

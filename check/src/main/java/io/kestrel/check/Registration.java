@@ -1,5 +1,6 @@
 package io.kestrel.check;
 
+import java.util.List;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -79,6 +80,18 @@ final class Registration {
         | (cancelled.containsInt(value) ? CANCELLED : 0)
         | (doubters.containsInt(value) ? DOUBTED : 0)
         | (failedAsBusy ? FAILED_AS_BUSY : 0);
+  }
+
+  /** Who may be registered. A query well after the last change decides those that are in doubt. */
+  List<Integer> possibleValues(long stragglerNanos) {
+    List<Write> writes = register.writes().stream().filter(w -> !w.witness).toList();
+    boolean seenSince =
+        writes.stream().allMatch(w -> lastSeenNanos - stragglerNanos > w.closedNanos);
+    return seenSince ? List.of(lastSeen) : writes.stream().map(w -> w.value).toList();
+  }
+
+  boolean awaitsCancel(long stragglerNanos) {
+    return believers.size() > 1 || !possibleValues(stragglerNanos).containsAll(believers);
   }
 
   void onUpdateEnded(int mme, boolean success) {

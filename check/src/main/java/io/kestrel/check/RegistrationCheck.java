@@ -94,6 +94,10 @@ final class RegistrationCheck {
     return unsettled.keySet().stream().mapToInt(Integer::intValue).sorted().toArray();
   }
 
+  boolean awaitsCancels() {
+    return unsettled.values().stream().anyMatch(s -> s.awaitsCancel(conditions.stragglerNanos()));
+  }
+
   boolean isReprovisioned(int subscriber) {
     return conditions.start() == Conditions.Start.UNKNOWN || reprovisioned.get(index(subscriber));
   }
@@ -153,13 +157,9 @@ final class RegistrationCheck {
   }
 
   private void checkBeliefs(int subscriber, Registration state, long nanos) {
-    List<Write> writes = state.register.writes().stream().filter(w -> !w.witness).toList();
-    long lastChangeNanos = writes.stream().mapToLong(w -> w.closedNanos).max().orElseThrow();
-    boolean seenSince = state.lastSeenNanos - conditions.stragglerNanos() > lastChangeNanos;
-    List<Integer> possible =
-        seenSince ? List.of(state.lastSeen) : writes.stream().map(w -> w.value).toList();
+    List<Integer> possible = state.possibleValues(conditions.stragglerNanos());
     findings.checked(Promise.REPLACED_IS_CANCELLED);
-    if (state.believers.size() > 1 || !possible.containsAll(state.believers)) {
+    if (state.awaitsCancel(conditions.stragglerNanos())) {
       findings.violated(
           Promise.REPLACED_IS_CANCELLED,
           nanos,

@@ -2,6 +2,8 @@ package io.kestrel.cli;
 
 import io.kestrel.config.setup.InitCommand;
 import io.kestrel.lab.command.LabCommand;
+import io.kestrel.load.CheckCommand;
+import io.kestrel.load.LoadCommand;
 import io.kestrel.server.AgentCommand;
 import io.kestrel.server.NodeCommand;
 import java.time.Duration;
@@ -21,6 +23,8 @@ import picocli.CommandLine.Command;
       NodeCommand.class,
       AgentCommand.class,
       LabCommand.class,
+      LoadCommand.class,
+      CheckCommand.class,
     })
 public final class Hss {
   private Hss() {}

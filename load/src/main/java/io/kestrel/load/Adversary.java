@@ -1,0 +1,15 @@
+package io.kestrel.load;
+
+/** Unusual traffic. Each kind has its own thread, MMEs and subscribers, and is reported apart. */
+public enum Adversary {
+  /** Racing MMEs, A-B-A, purges, held vectors and SIMs that run ahead. */
+  RACES,
+  /** Creations, deletions and moving numbers, over HTTP. */
+  PROVISIONING,
+  /** One subscriber that is asked for 10,000 times a second. */
+  HOT_SUBSCRIBER,
+  /** One MME that sends as fast as {@link LoadOptions#floodRate}. */
+  FLOODING_MME,
+  /** One MME that goes on sending and has stopped reading. */
+  FROZEN_MME
+}

@@ -1,0 +1,204 @@
+package io.kestrel.load;
+
+import io.kestrel.check.Event;
+import io.kestrel.check.Fault;
+import io.kestrel.load.measure.Timeline;
+import io.kestrel.load.report.LoadReport;
+import io.kestrel.load.report.TextReport;
+import io.kestrel.load.workload.Rates;
+import io.kestrel.load.workload.Traffic;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * A running load: simulated MMEs, SMS centres and SIMs whose every answer is checked as it comes.
+ * Any thread may steer it.
+ */
+public final class Load implements AutoCloseable {
+  private static final Duration CONNECT_LIMIT = Duration.ofSeconds(10);
+  private static final Duration DRAIN_LIMIT = Duration.ofMinutes(3);
+  private static final Duration SWEEP_LIMIT = Duration.ofHours(1);
+  private static final Duration CANCEL_LIMIT = Duration.ofSeconds(60);
+  private static final Duration POLL = Duration.ofMillis(50);
+
+  private final long originNanos = System.nanoTime();
+  private final Target target;
+  private final int sweep;
+  private final int threads;
+  private final Timeline timeline;
+  private final Logbook logbook;
+  private final List<Worker> workers = new ArrayList<>();
+
+  private Load(Target target, int sweep, int threads) {
+    this.target = target;
+    this.sweep = sweep;
+    this.threads = threads;
+    timeline = new Timeline(threads);
+    logbook = new Logbook(target);
+    logbook.phase("start", 0);
+  }
+
+  /**
+   * Connects, and starts the adversaries. The rates are 0. A site that is down is dialled until it
+   * comes up.
+   *
+   * @throws IOException if no site can be reached
+   */
+  public static Load start(Target target, LoadOptions options)
+      throws IOException, InterruptedException {
+    options.validate();
+    LoadOptions.require(
+        !options.adversaries.contains(Adversary.PROVISIONING) || !target.admins().isEmpty(),
+        "the provisioning adversary needs --admin and --token-file");
+    List<Layout.Share> shares = Layout.of(target.subscribers(), options);
+    var load = new Load(target, options.sweep, shares.size() - options.adversaries.size());
+    try {
+      for (Layout.Share share : shares) {
+        Timeline timeline = share.adversary() == null ? load.timeline : new Timeline(1);
+        load.workers.add(new Worker(target, options, share, timeline, load.originNanos));
+      }
+      load.connect();
+      return load;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      load.close();
+      throw e;
+    }
+  }
+
+  /** Begins a phase. The report has figures for each. */
+  public synchronized void phase(String name) {
+    logbook.phase(name, nowNanos());
+    tell(worker -> worker.pool.meter().beginPhase());
+  }
+
+  public void setRates(Rates rates) {
+    ramp(rates, Duration.ZERO);
+  }
+
+  /** Moves evenly from the present rates to these. It returns at once. */
+  public void ramp(Rates rates, Duration over) {
+    tellTraffic(traffic -> traffic.ramp(rates.times(1.0 / threads), over.toNanos()));
+  }
+
+  /** Adds this many attaches to the rates, spread over about this long. It returns at once. */
+  public void reattach(int phones, Duration over) {
+    tellTraffic(traffic -> traffic.reattach(Math.ceilDiv(phones, threads), over.toNanos()));
+  }
+
+  /** Stops or starts one of the adversaries in the options. */
+  public void setActive(Adversary adversary, boolean active) {
+    tell(worker -> worker.active = worker.share.adversary() == adversary ? active : worker.active);
+  }
+
+  /** Tells the checkers and the report of a fault or a repair, and returns once they know. */
+  public synchronized void mark(Fault fault, int site) {
+    logbook.mark(new Event.Marked(nowNanos(), fault, site));
+    tell(worker -> worker.pool.add(new Event.Marked(worker.pool.nowNanos(), fault, site)));
+  }
+
+  /** A line about the last whole second. */
+  public String progress() {
+    return timeline.last().map(TextReport::line).orElse("starting");
+  }
+
+  public long violations() {
+    return ask(worker -> worker.checker.violations()).stream().mapToLong(Long::longValue).sum();
+  }
+
+  /**
+   * Stops the traffic, waits for its answers, asks every site where subscribers are, waits for the
+   * last cancels, and judges. Repair the faults first: cancels cannot arrive without two sites.
+   */
+  public synchronized LoadReport finish() throws InterruptedException {
+    tell(worker -> worker.active = false);
+    phase("sweep");
+    await(Worker::isIdle, DRAIN_LIMIT);
+    // Until then a ULR that was given up may still overtake a later one.
+    Thread.sleep(Duration.ofNanos(Worker.stragglerNanos(target)));
+    int sample = Math.ceilDiv(sweep, threads);
+    tell(w -> w.sweep.start(w.checker.unsettledSubscribers(), w.workload.touched(), sample));
+    await(worker -> worker.sweep.isDone(), SWEEP_LIMIT);
+    phase("end");
+    await(worker -> !worker.checker.awaitsCancels(), CANCEL_LIMIT);
+    tell(worker -> {
+      worker.pool.add(new Event.Quiet(worker.pool.nowNanos()));
+      worker.stop();
+    });
+    List<Worker> stopped = List.copyOf(workers);
+    close();
+    return logbook.report(stopped, timeline);
+  }
+
+  @Override
+  public synchronized void close() {
+    try {
+      while (!workers.isEmpty()) {
+        workers.removeLast().close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void connect() throws IOException, InterruptedException {
+    tell(Worker::run);
+    await(w -> sites().allMatch(site -> problem(w, site).isEmpty()), CONNECT_LIMIT);
+    List<Optional<String>> problems =
+        workers.getFirst().ask(w -> sites().mapToObj(site -> problem(w, site)).toList()).join();
+    if (problems.stream().allMatch(Optional::isPresent)) {
+      throw new IOException(
+          "no site can be reached; site %s: %s"
+              .formatted(target.siteNames().getFirst(), problems.getFirst().orElseThrow()));
+    }
+    tell(worker -> worker.active = true);
+  }
+
+  private IntStream sites() {
+    return IntStream.range(0, target.sites().size());
+  }
+
+  private static Optional<String> problem(Worker worker, int site) {
+    return worker.pool.clients().stream().flatMap(c -> c.problem(site).stream()).findFirst();
+  }
+
+  /** Waits until it holds for every worker, or until the limit. */
+  private void await(Predicate<Worker> condition, Duration limit) throws InterruptedException {
+    long endNanos = nowNanos() + limit.toNanos();
+    while (ask(condition::test).contains(false) && nowNanos() < endNanos) {
+      Thread.sleep(POLL);
+    }
+  }
+
+  private void tellTraffic(Consumer<Traffic> task) {
+    tell(worker -> {
+      if (worker.workload instanceof Traffic traffic) {
+        task.accept(traffic);
+      }
+    });
+  }
+
+  private void tell(Consumer<Worker> task) {
+    ask(worker -> {
+      task.accept(worker);
+      return true;
+    });
+  }
+
+  private synchronized <T> List<T> ask(Function<Worker, T> task) {
+    List<CompletableFuture<T>> answers = workers.stream().map(worker -> worker.ask(task)).toList();
+    return answers.stream().map(CompletableFuture::join).toList();
+  }
+
+  private long nowNanos() {
+    return System.nanoTime() - originNanos;
+  }
+}

@@ -1,0 +1,129 @@
+package io.kestrel.load;
+
+import io.kestrel.load.measure.Timeline;
+import io.kestrel.load.report.LoadReport;
+import io.kestrel.load.workload.Rates;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code hss load}. */
+@Command(
+    name = "load",
+    sortOptions = false,
+    description = {
+      "Play MMEs, SMS centres and SIMs against an HSS, and check every answer.",
+      "It changes the test subscribers' registrations, and exits 1 on a violation."
+    })
+public final class LoadCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec = CommandSpec.create();
+
+  @Mixin private TargetOptions target = new TargetOptions();
+
+  @Option(names = "--air", description = "AIRs a second (default: ${DEFAULT-VALUE}).")
+  private int air = 6000;
+
+  @Option(names = "--ulr", description = "ULRs a second (default: ${DEFAULT-VALUE}).")
+  private int ulr = 2500;
+
+  @Option(names = "--srr", description = "SRRs a second (default: ${DEFAULT-VALUE}).")
+  private int srr = 1000;
+
+  @Option(names = "--seconds", description = "How long to measure (default: ${DEFAULT-VALUE}).")
+  private int seconds = 30;
+
+  @Option(
+      names = "--warm-up",
+      description = "Seconds before that, in which the rates ramp up (default: ${DEFAULT-VALUE}).")
+  private int warmUpSeconds = 10;
+
+  @Option(
+      names = "--surge",
+      paramLabel = "FACTOR",
+      description = "Add a phase at this multiple of the rates, and then a normal one again.")
+  private double surge = 1;
+
+  @Option(
+      names = "--reattach",
+      paramLabel = "PHONES",
+      description = "Add so many attaches to that middle phase.")
+  private int reattach;
+
+  @Option(
+      names = "--report",
+      paramLabel = "DIR",
+      description = "Write report.json and report.html.")
+  private @Nullable Path reportDir;
+
+  @Mixin private LoadOptions options = new LoadOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    LoadOptions.require(
+        seconds >= 1 && warmUpSeconds >= 0 && reattach >= 0,
+        "--seconds must be 1 or more, and --warm-up and --reattach 0 or more");
+    var rates = new Rates(air, ulr, srr);
+    Rates surged = rates.times(surge);
+    Target hss = target.target();
+    if (reportDir != null) {
+      Files.createDirectories(reportDir);
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    LoadReport report;
+    try (Load load = Load.start(hss, options)) {
+      setAdversaries(load, false);
+      load.ramp(rates, Duration.ofSeconds(warmUpSeconds).multipliedBy(2).dividedBy(3));
+      play(load, "warm-up", warmUpSeconds);
+      play(load, "steady", seconds);
+      if (surge != 1 || reattach > 0 || !options.adversaries.isEmpty()) {
+        setAdversaries(load, true);
+        load.setRates(surged);
+        load.reattach(reattach, Duration.ofSeconds(seconds));
+        play(load, "stress", seconds);
+        setAdversaries(load, false);
+        load.setRates(rates);
+        play(load, "after", seconds);
+      }
+      report = load.finish();
+    }
+    report.print(out);
+    if (reportDir != null) {
+      out.println("report: " + report.write(reportDir));
+      out.flush();
+    }
+    if (report.seconds().stream().allMatch(LoadCommand::nothingSucceeded) && rates.total() > 0) {
+      throw new IOException("no request succeeded, so the verdicts say nothing");
+    }
+    return report.passed() ? 0 : 1;
+  }
+
+  private static boolean nothingSucceeded(Timeline.Second second) {
+    return second.ended().values().stream().allMatch(ended -> ended.failed() == ended.count());
+  }
+
+  private void setAdversaries(Load load, boolean active) {
+    options.adversaries.forEach(adversary -> load.setActive(adversary, active));
+  }
+
+  private void play(Load load, String phase, int phaseSeconds) throws InterruptedException {
+    if (phaseSeconds > 0) {
+      load.phase(phase);
+    }
+    PrintWriter err = spec.commandLine().getErr();
+    for (int i = 0; i < phaseSeconds; i++) {
+      Thread.sleep(Duration.ofSeconds(1));
+      long violations = load.violations();
+      err.println(load.progress() + (violations > 0 ? "  VIOLATIONS " + violations : ""));
+      err.flush();
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.kestrel.load;
+
+import io.kestrel.check.Sims;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How a load is generated. Set the fields, or mix this into a command. */
+public final class LoadOptions {
+  @Option(names = "--mmes", description = "Simulated MMEs (default: ${DEFAULT-VALUE}).")
+  public int mmes = 200;
+
+  @Option(
+      names = "--threads",
+      description =
+          "Threads; each carries about 60,000 requests a second (default: a fifth of the cores).")
+  public int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 5, 1, 16);
+
+  @Option(
+      names = "--parts",
+      description = "Load processes that share the subscribers and MMEs (default: 1).")
+  public int parts = 1;
+
+  @Option(names = "--part", description = "Which of those this is, from 1. Rates are per process.")
+  public int part = 1;
+
+  @Option(
+      names = "--timeout-ms",
+      description = "How long an MME waits for an answer (default: ${DEFAULT-VALUE}).")
+  public int timeoutMillis = 3000;
+
+  @Option(
+      names = "--attempts",
+      description = "Transmissions of a request, each at another site (default: ${DEFAULT-VALUE}).")
+  public int attempts = 3;
+
+  @Option(
+      names = "--pace-us",
+      description = "The gap between a thread's batches (default: ${DEFAULT-VALUE}).")
+  public int paceMicros = 500;
+
+  @Option(names = "--age-limit", description = "The SIMs' L, in SEQs (default: 2^28).")
+  public long ageLimit = Sims.ESIM_AGE_LIMIT;
+
+  @Option(
+      names = "--sweep",
+      description = "Subscribers to ask every site for at the end (default: ${DEFAULT-VALUE}).")
+  public int sweep = 20_000;
+
+  @Option(
+      names = "--adversary",
+      split = ",",
+      paramLabel = "KIND",
+      description = "Unusual traffic to add: ${COMPLETION-CANDIDATES}.")
+  public Set<Adversary> adversaries = EnumSet.noneOf(Adversary.class);
+
+  @Option(
+      names = "--flood-rate",
+      description = "Requests a second of the flooding MME (default: ${DEFAULT-VALUE}).")
+  public int floodRate = 50_000;
+
+  @Option(
+      names = "--history",
+      paramLabel = "DIR",
+      description = "Record every event, for hss check.")
+  public @Nullable Path history;
+
+  @Option(names = "--traffic-seed", description = "Seeds the choice of requests (default: 1).")
+  public long trafficSeed = 1;
+
+  /** Every stop of a node is passed to {@link Load#mark}, which makes one check stricter. */
+  public boolean faultsMarked;
+
+  void validate() {
+    require(
+        parts >= 1 && parts <= 64 && part >= 1 && part <= parts,
+        "--part must be 1 to --parts, and that 64 at most");
+    require(mmes >= 3 * parts && mmes <= 10_000, "--mmes must be 3 for each part, to 10,000");
+    require(threads >= 1 && attempts >= 1, "--threads and --attempts must be 1 or more");
+    require(timeoutMillis >= 1 && timeoutMillis <= 30_000, "--timeout-ms must be 1 to 30,000");
+    require(paceMicros >= 1 && paceMicros <= 100_000, "--pace-us must be 1 to 100,000");
+    require(ageLimit >= 1, "--age-limit must be 1 or more");
+    require(sweep >= 0 && floodRate >= 0, "--sweep and --flood-rate must be 0 or more");
+  }
+
+  static void require(boolean holds, String rule) {
+    if (!holds) {
+      throw new IllegalArgumentException(rule);
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package io.kestrel.load;
+
+import io.kestrel.api.AdminClient;
+import io.kestrel.check.Checker;
+import io.kestrel.check.Conditions;
+import io.kestrel.check.Event;
+import io.kestrel.check.Sims;
+import io.kestrel.load.history.HistoryWriter;
+import io.kestrel.load.measure.Meter;
+import io.kestrel.load.measure.Timeline;
+import io.kestrel.load.peer.Client;
+import io.kestrel.load.peer.Dialler;
+import io.kestrel.load.peer.Network;
+import io.kestrel.load.procedure.Pool;
+import io.kestrel.load.workload.Flood;
+import io.kestrel.load.workload.Provisioning;
+import io.kestrel.load.workload.Races;
+import io.kestrel.load.workload.Sweep;
+import io.kestrel.load.workload.Traffic;
+import io.kestrel.load.workload.Workload;
+import io.kestrel.protocol.Timings;
+import io.kestrel.transport.Reactor;
+import io.kestrel.transport.diameter.DiameterSockets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One thread with its pool, workload and checker. Others reach it through {@link #ask} alone. */
+final class Worker implements AutoCloseable {
+  /** How much longer than the server allows a straggler may take, for its way to an agent. */
+  private static final long TRANSIT_NANOS = 500_000_000;
+
+  private static final long LAST_INSTANTS_NANOS = 2_000_000_000;
+  private static final double SPLIT_FAILURE_SHARE = 0.002;
+  private static final long POLL_NANOS = 10_000_000;
+  private static final int HOT_RATE = 10_000;
+  private static final int FROZEN_RATE = 2_000;
+
+  final Layout.Share share;
+  final Checker checker;
+  final Pool pool;
+  final Workload workload;
+  final Sweep sweep;
+  boolean active;
+
+  private final Reactor reactor;
+  private final @Nullable HistoryWriter history;
+  private final CompletableFuture<Void> failure = new CompletableFuture<>();
+  private boolean running;
+  private long pollAtNanos;
+
+  /** Times count from {@code originNanos}. It dials once it is told to {@link #run}. */
+  Worker(
+      Target target, LoadOptions options, Layout.Share share, Timeline timeline, long originNanos)
+      throws IOException {
+    this.share = share;
+    Conditions conditions = conditions(target, options, share);
+    checker = new Checker(conditions);
+    String name = "load-" + share.mmes().first();
+    history =
+        options.history == null
+            ? null
+            : new HistoryWriter(
+                Files.createDirectories(options.history).resolve(name + HistoryWriter.SUFFIX),
+                conditions);
+    reactor =
+        new Reactor(
+            name, Duration.ofNanos(1000L * options.paceMicros), failure::completeExceptionally);
+    // Before the sockets' own hook, so that a turn's requests leave in that turn.
+    reactor.beforeSleep(this::turn);
+    Dialler sockets = new DiameterSockets(reactor)::dial;
+    Dialler deaf =
+        (address, opened, failed) -> DeafConnection.dial(reactor, address, opened, failed);
+    var network =
+        new Network(
+            target.realm(),
+            target.sites().stream().map(Target.Site::agents).toList(),
+            1_000_000L * options.timeoutMillis,
+            options.attempts,
+            Instant.now().getEpochSecond(),
+            () -> reactor.nowNanos() - originNanos,
+            new SplittableRandom(options.trafficSeed * 65_536 + share.mmes().first()));
+    pool =
+        new Pool(
+            network,
+            client -> client == 0 && share.adversary() == Adversary.FROZEN_MME ? deaf : sockets,
+            share.mmes(),
+            share.subscribers(),
+            new Sims(share.subscribers(), target.seed(), options.ageLimit),
+            new Meter(network.sites(), target.roundTrip().toNanos(), timeline),
+            this::onEvent);
+    sweep = new Sweep(pool);
+    workload =
+        switch (share.adversary()) {
+          case null -> new Traffic(pool);
+          case RACES -> new Races(pool);
+          case PROVISIONING ->
+              new Provisioning(
+                  pool,
+                  target.admins().stream()
+                      .map(a -> new AdminClient(a, target.adminToken()))
+                      .toList(),
+                  target.seed(),
+                  reactor);
+          case HOT_SUBSCRIBER -> Flood.ofOneSubscriber(pool, HOT_RATE);
+          case FLOODING_MME -> Flood.ofOneMme(pool, options.floodRate);
+          case FROZEN_MME -> Flood.ofOneMme(pool, FROZEN_RATE);
+        };
+  }
+
+  static long stragglerNanos(Target target) {
+    return Timings.forRoundTrip(target.roundTrip()).stragglerNanos() + TRANSIT_NANOS;
+  }
+
+  /** Runs a task on this worker's thread. It fails if anything on that thread has failed. */
+  <T> CompletableFuture<T> ask(Function<Worker, T> task) {
+    var answer = new CompletableFuture<T>();
+    reactor.execute(() -> {
+      try {
+        failure.getNow(null);
+        answer.complete(task.apply(this));
+      } catch (RuntimeException | Error e) {
+        answer.completeExceptionally(e);
+      }
+    });
+    return answer;
+  }
+
+  void run() {
+    running = true;
+  }
+
+  boolean isIdle() {
+    return workload.isIdle() && pool.clients().stream().allMatch(client -> client.pending() == 0);
+  }
+
+  /** Stops the timers, and says goodbye to the agents. */
+  void stop() {
+    running = false;
+    pool.clients().forEach(Client::disconnect);
+  }
+
+  @Override
+  public void close() throws IOException {
+    workload.close();
+    reactor.close();
+    if (history != null) {
+      history.close();
+    }
+  }
+
+  private void turn() {
+    if (!running || failure.isDone()) {
+      return;
+    }
+    long nowNanos = pool.nowNanos();
+    pool.meter().poll(nowNanos);
+    if (nowNanos >= pollAtNanos) {
+      pollAtNanos = nowNanos + POLL_NANOS;
+      pool.clients().forEach(Client::poll);
+    }
+    workload.turn(active);
+    sweep.turn();
+    // A reactor with a task turns at its pace. An idle one would sleep past the next request.
+    reactor.execute(() -> {});
+  }
+
+  private void onEvent(Event event) {
+    checker.accept(event);
+    sweep.observe(event);
+    if (history != null) {
+      history.accept(event);
+    }
+  }
+
+  private static Conditions conditions(Target target, LoadOptions options, Layout.Share share) {
+    return new Conditions(
+        share.subscribers(),
+        share.adversary() == Adversary.PROVISIONING
+            ? Conditions.Start.UNKNOWN
+            : Conditions.Start.USED,
+        stragglerNanos(target),
+        LAST_INSTANTS_NANOS,
+        options.faultsMarked,
+        // An HSS may refuse an adversary, in a split as at any time.
+        share.adversary() == null ? SPLIT_FAILURE_SHARE : 1);
+  }
+}

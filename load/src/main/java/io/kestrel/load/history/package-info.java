@@ -1,0 +1,5 @@
+/** Files of recorded events. */
+@NullMarked
+package io.kestrel.load.history;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,13 @@
+package io.kestrel.load.measure;
+
+/** What is timed. */
+public enum Kind {
+  AIR,
+  ULR,
+  SRR,
+  PUR,
+  /** An AIR and then a ULR, with a resynchronisation between them if the SIM asks for one. */
+  ATTACH,
+  /** A change over HTTP. */
+  PROVISION
+}

@@ -1,0 +1,85 @@
+package io.kestrel.load.measure;
+
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.agrona.collections.MutableLong;
+
+/** All that was measured of the requests that were due in one phase. */
+public final class Ledger {
+  private final int sites;
+  private final Map<Kind, Tally[]> tallies = new EnumMap<>(Kind.class);
+  private final Map<Kind, Map<String, MutableLong>> results = new EnumMap<>(Kind.class);
+  private final Map<String, MutableLong> counters = new HashMap<>();
+  private final Tally lateness = new Tally();
+
+  public Ledger(int sites) {
+    this.sites = sites;
+    for (Kind kind : Kind.values()) {
+      tallies.put(kind, Stream.generate(Tally::new).limit(sites).toArray(Tally[]::new));
+      results.put(kind, new HashMap<>());
+    }
+  }
+
+  /** The requests whose first transmission was for this site. */
+  public Tally tally(Kind kind, int site) {
+    return tallies.getOrDefault(kind, new Tally[0])[site];
+  }
+
+  public Tally total(Kind kind) {
+    var total = new Tally();
+    for (int site = 0; site < sites; site++) {
+      total.add(tally(kind, site));
+    }
+    return total;
+  }
+
+  /** How long after it was due the generator began each request. */
+  public Tally lateness() {
+    return lateness;
+  }
+
+  /** Counts how one transmission ended. */
+  public void result(Kind kind, String result) {
+    add(resultsOf(kind), result, 1);
+  }
+
+  public void count(String counter) {
+    add(counters, counter, 1);
+  }
+
+  public Map<String, Long> results(Kind kind) {
+    return sorted(resultsOf(kind));
+  }
+
+  public Map<String, Long> counters() {
+    return sorted(counters);
+  }
+
+  public void add(Ledger other) {
+    for (Kind kind : Kind.values()) {
+      for (int site = 0; site < sites; site++) {
+        tally(kind, site).add(other.tally(kind, site));
+      }
+      other.results(kind).forEach((name, count) -> add(resultsOf(kind), name, count));
+    }
+    other.counters().forEach((name, count) -> add(counters, name, count));
+    lateness.add(other.lateness);
+  }
+
+  private Map<String, MutableLong> resultsOf(Kind kind) {
+    return results.getOrDefault(kind, Map.of());
+  }
+
+  private static void add(Map<String, MutableLong> counts, String name, long count) {
+    counts.computeIfAbsent(name, _ -> new MutableLong()).addAndGet(count);
+  }
+
+  private static Map<String, Long> sorted(Map<String, MutableLong> counts) {
+    Map<String, Long> sorted = new TreeMap<>();
+    counts.forEach((name, count) -> sorted.put(name, count.get()));
+    return sorted;
+  }
+}

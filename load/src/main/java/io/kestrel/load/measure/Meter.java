@@ -1,0 +1,75 @@
+package io.kestrel.load.measure;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** One thread's measurements. Times count from the start of the run. */
+public final class Meter {
+  /** An attach is on time within one wide-area round trip and this much more. */
+  public static final long ALLOWANCE_NANOS = 40_000_000;
+
+  private static final long SECOND_NANOS = 1_000_000_000;
+
+  private final int sites;
+  private final long targetNanos;
+  private final Timeline timeline;
+  private final List<Ledger> ledgers = new ArrayList<>();
+  private final Resumption resumption = new Resumption();
+  private Tally[] thisSecond = emptySecond();
+  private int second;
+
+  public Meter(int sites, long roundTripNanos, Timeline timeline) {
+    this.sites = sites;
+    this.targetNanos = roundTripNanos + ALLOWANCE_NANOS;
+    this.timeline = timeline;
+    beginPhase();
+  }
+
+  public void beginPhase() {
+    ledgers.add(new Ledger(sites));
+  }
+
+  /** The ledger of the current phase. A request keeps the one in which it began. */
+  public Ledger ledger() {
+    return ledgers.getLast();
+  }
+
+  public List<Ledger> ledgers() {
+    return ledgers;
+  }
+
+  public Resumption resumption() {
+    return resumption;
+  }
+
+  /** Records the end of a request. One that was refused on the way is never on time. */
+  public void ended(
+      Ledger ledger,
+      Kind kind,
+      int site,
+      long dueNanos,
+      long nowNanos,
+      boolean success,
+      boolean refused) {
+    long waitNanos = nowNanos - dueNanos;
+    boolean onTime = success && !refused && waitNanos <= targetNanos;
+    ledger.tally(kind, site).add(waitNanos, success, onTime);
+    thisSecond[kind.ordinal()].add(waitNanos, success, onTime);
+    if (kind == Kind.ULR) {
+      resumption.add(dueNanos, success && waitNanos <= 2 * targetNanos);
+    }
+  }
+
+  /** Hands each second that has passed to the timeline. */
+  public void poll(long nowNanos) {
+    while (second < nowNanos / SECOND_NANOS) {
+      timeline.add(second++, thisSecond);
+      thisSecond = emptySecond();
+    }
+  }
+
+  private static Tally[] emptySecond() {
+    return Stream.generate(Tally::new).limit(Kind.values().length).toArray(Tally[]::new);
+  }
+}

@@ -1,0 +1,179 @@
+package io.kestrel.load.peer;
+
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.DiameterException;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import io.kestrel.diameter.peer.Connection;
+import io.kestrel.diameter.peer.LocalNode;
+import io.kestrel.diameter.peer.Peer;
+import io.kestrel.diameter.peer.RemoteNode;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A client's connection to one site. It dials again when it closes, trying each agent in turn. */
+final class AgentLink implements Peer.Handler {
+  private static final long REDIAL_NANOS = 500_000_000;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final Client client;
+  private final Network network;
+  private final Dialler dialler;
+  private final LocalNode local;
+  private final List<InetSocketAddress> agents;
+  private final LinkedHashMap<Integer, Transaction> pending = new LinkedHashMap<>();
+  private @Nullable Connection connection;
+  private @Nullable Peer peer;
+  private int nextAgent;
+  private long dialAtNanos;
+  private long openedNanos;
+  private long heardNanos;
+  private boolean resetting;
+  private String problem = "it does not answer";
+
+  AgentLink(Client client, Network network, Dialler dialler, LocalNode local, int site, int first) {
+    this.client = client;
+    this.network = network;
+    this.dialler = dialler;
+    this.local = local;
+    agents = network.agents().get(site);
+    nextAgent = first;
+    dialAtNanos = network.nowNanos();
+  }
+
+  boolean isOpen() {
+    return peer != null && peer.isOpen() && !resetting;
+  }
+
+  boolean isUsable() {
+    return isOpen() && connection != null && connection.isWritable();
+  }
+
+  long openedNanos() {
+    return openedNanos;
+  }
+
+  /** Why it last failed to open. */
+  String problem() {
+    return problem;
+  }
+
+  int pending() {
+    return pending.size();
+  }
+
+  /** Takes a transaction whose request is sent next, and returns its Hop-by-Hop id. */
+  int expect(Transaction transaction) {
+    int hopByHopId = peer == null ? 0 : peer.nextHopByHopId();
+    pending.put(hopByHopId, transaction);
+    return hopByHopId;
+  }
+
+  void send(MessageWriter message) {
+    if (connection != null) {
+      connection.send(message.array(), 0, message.length());
+    }
+  }
+
+  void poll() {
+    long nowNanos = network.nowNanos();
+    if (nowNanos >= dialAtNanos) {
+      dialAtNanos = NEVER;
+      dialler.dial(
+          agents.get(nextAgent++ % agents.size()), this::onConnected, this::onNotConnected);
+    }
+    if (peer != null) {
+      peer.poll();
+    }
+    for (Map.Entry<Integer, Transaction> oldest = pending.firstEntry();
+        oldest != null && nowNanos - oldest.getValue().sentNanos >= network.timeoutNanos();
+        oldest = pending.firstEntry()) {
+      pending.remove(oldest.getKey());
+      // Nothing at all has come for a whole timeout, so the agent is frozen or cut off.
+      if (heardNanos < oldest.getValue().sentNanos && connection != null && !resetting) {
+        resetting = true;
+        connection.reset();
+      }
+      client.onFailed(oldest.getValue(), Transaction.TIMED_OUT);
+    }
+  }
+
+  /** Says goodbye, and does not dial again. */
+  void disconnect() {
+    dialAtNanos = NEVER;
+    if (peer != null) {
+      peer.disconnect(Peer.REBOOTING);
+    }
+  }
+
+  @Override
+  public void onOpen(RemoteNode remote) {
+    openedNanos = network.nowNanos();
+  }
+
+  @Override
+  public void onMessage(Message message, long arrivedNanos) {
+    heardNanos = network.nowNanos();
+    if (message.isRequest()) {
+      send(client.answer(message));
+      return;
+    }
+    Transaction transaction = pending.remove(message.hopByHopId());
+    if (transaction != null) {
+      client.onAnswer(transaction, message, resultOf(message, transaction));
+    }
+  }
+
+  @Override
+  public boolean isIdle() {
+    return pending.isEmpty();
+  }
+
+  @Override
+  public void onFault(Command command, Result result) {
+    problem = command.abbreviation() + " failed with " + result;
+  }
+
+  @Override
+  public void onClose() {
+    peer = null;
+    connection = null;
+    resetting = false;
+    redial();
+    List<Transaction> lost = List.copyOf(pending.values());
+    pending.clear();
+    lost.forEach(transaction -> client.onFailed(transaction, Transaction.CONNECTION_LOST));
+  }
+
+  private static Result resultOf(Message answer, Transaction transaction) {
+    if (answer.command() != transaction.command()
+        || answer.endToEndId() != transaction.endToEndId) {
+      return Transaction.MALFORMED;
+    }
+    try {
+      return Result.of(answer);
+    } catch (DiameterException e) {
+      return Transaction.MALFORMED;
+    }
+  }
+
+  private Connection.Listener onConnected(Connection opened) {
+    connection = opened;
+    peer = new Peer(opened, local, this, network.clock(), network.random());
+    peer.initiate();
+    return peer;
+  }
+
+  private void onNotConnected(Throwable cause) {
+    problem = String.valueOf(cause.getMessage());
+    redial();
+  }
+
+  private void redial() {
+    dialAtNanos = network.nowNanos() + REDIAL_NANOS + network.random().nextLong(REDIAL_NANOS);
+  }
+}

@@ -1,0 +1,182 @@
+package io.kestrel.load.peer;
+
+import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Envelope;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import io.kestrel.diameter.peer.LocalNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * An MME or SMS centre, connected to every site. It sends to its home site while it can, and
+ * repeats a request through another site after a timeout, a lost connection, 3002 or 3004.
+ */
+public final class Client {
+  /** Traffic goes home this long after its connection has come back, at the latest. */
+  private static final long RETURN_NANOS = 4_000_000_000L;
+
+  private final Network network;
+  private final int number;
+  private final int homeSite;
+  private final Consumer<Message> requests;
+  private final List<AgentLink> links = new ArrayList<>();
+  private final MessageWriter out = new MessageWriter();
+  private final String sessionPrefix;
+  private final byte[] origin;
+  private final byte[] common;
+  private final long returnNanos;
+  private int endToEndId;
+  private boolean away;
+
+  /**
+   * Dials at its first {@link #poll}.
+   *
+   * @param name the first label of its Origin-Host
+   * @param requests hears each request of the HSS, which is then answered with success
+   */
+  public Client(
+      Network network,
+      Dialler dialler,
+      String name,
+      int number,
+      int homeSite,
+      Application application,
+      Consumer<Message> requests) {
+    this.network = network;
+    this.number = number;
+    this.homeSite = homeSite;
+    this.requests = requests;
+    String host = name + "." + network.realm();
+    var local =
+        new LocalNode(
+            host, network.realm(), List.of(application), LocalNode.DEFAULT_WATCHDOG_NANOS);
+    for (int site = 0; site < network.sites(); site++) {
+      links.add(new AgentLink(this, network, dialler, local, site, number / network.sites()));
+    }
+    sessionPrefix = host + ";" + network.startSeconds() + ";";
+    origin = local.origin();
+    common =
+        new MessageWriter()
+            .putApplication(application)
+            .putNoStateMaintained()
+            .putEncoded(origin)
+            .putText(Avp.DESTINATION_REALM, network.realm())
+            .toBytes();
+    returnNanos = network.random().nextLong(RETURN_NANOS);
+    // RFC 6733 section 3: the time in the high 12 bits keeps ids unique across a restart.
+    endToEndId = (int) network.startSeconds() << 20;
+  }
+
+  public int number() {
+    return number;
+  }
+
+  public int homeSite() {
+    return homeSite;
+  }
+
+  /** The site that a new request goes to, or the home site if none can take it. */
+  public int currentSite() {
+    AgentLink home = links.get(homeSite);
+    away = !home.isOpen() || away && network.nowNanos() - home.openedNanos() < returnNanos;
+    int site = away || !home.isUsable() ? otherSite(homeSite) : homeSite;
+    return site < 0 ? homeSite : site;
+  }
+
+  /** Sends to this site first. */
+  public void send(Transaction transaction, int site) {
+    transaction.endToEndId = ++endToEndId;
+    if (links.get(site).isUsable()) {
+      transmit(transaction, site);
+    } else {
+      transaction.transmissionFailed(Transaction.NO_CONNECTION);
+      transaction.onGivenUp();
+    }
+  }
+
+  /** Sends once, and to this site alone. */
+  public void sendOnce(Transaction transaction, int site) {
+    transaction.pinned = true;
+    send(transaction, site);
+  }
+
+  /** Runs the timers. Call it every few milliseconds. */
+  public void poll() {
+    links.forEach(AgentLink::poll);
+  }
+
+  public int pending() {
+    return links.stream().mapToInt(AgentLink::pending).sum();
+  }
+
+  /** Why the connection to a site is not open, if it is not. */
+  public Optional<String> problem(int site) {
+    return links.get(site).isOpen() ? Optional.empty() : Optional.of(links.get(site).problem());
+  }
+
+  /** Says goodbye to every site. Do not poll afterwards. */
+  public void disconnect() {
+    links.forEach(AgentLink::disconnect);
+  }
+
+  void onAnswer(Transaction transaction, Message answer, Result result) {
+    if (result.equals(Result.TOO_BUSY) || result.equals(Result.UNABLE_TO_DELIVER)) {
+      onFailed(transaction, result);
+    } else {
+      transaction.onAnswer(answer, result);
+    }
+  }
+
+  void onFailed(Transaction transaction, Result result) {
+    transaction.inDoubt |= !result.equals(Result.TOO_BUSY);
+    transaction.transmissionFailed(result);
+    boolean again = !transaction.pinned && transaction.attempts < network.attempts();
+    int site = again ? otherSite(transaction.site) : -1;
+    if (site < 0) {
+      transaction.onGivenUp();
+    } else {
+      transmit(transaction, site);
+    }
+  }
+
+  MessageWriter answer(Message request) {
+    requests.accept(request);
+    Envelope envelope = Envelope.of(request);
+    envelope.beginAnswer(out, Result.SUCCESS).putNoStateMaintained().putEncoded(origin);
+    return envelope.endAnswer(out);
+  }
+
+  private void transmit(Transaction transaction, int site) {
+    transaction.attempts++;
+    transaction.site = site;
+    transaction.sentNanos = network.nowNanos();
+    transaction.transmitting(site);
+    AgentLink link = links.get(site);
+    out.beginRequest(transaction.command(), link.expect(transaction), transaction.endToEndId)
+        .putText(Avp.SESSION_ID, sessionPrefix + Integer.toUnsignedLong(transaction.endToEndId))
+        .putEncoded(common);
+    if (transaction.inDoubt) {
+      out.markRetransmitted();
+    }
+    transaction.write(out);
+    link.send(out.end());
+  }
+
+  /** The next usable site, or -1. Half the clients go round each way, which shares the load. */
+  private int otherSite(int site) {
+    int sites = links.size();
+    int step = number / sites % 2 == 0 ? 1 : sites - 1;
+    for (int i = 1; i < sites; i++) {
+      int other = (site + i * step) % sites;
+      if (links.get(other).isUsable()) {
+        return other;
+      }
+    }
+    return -1;
+  }
+}

@@ -1,0 +1,32 @@
+package io.kestrel.load.peer;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * What the clients of one thread share.
+ *
+ * @param agents the Diameter addresses of each site
+ * @param timeoutNanos how long a client waits for each transmission's answer
+ * @param attempts how many transmissions a request may have
+ * @param startSeconds the wall-clock time of the start, which keeps ids apart between runs
+ */
+public record Network(
+    String realm,
+    List<List<InetSocketAddress>> agents,
+    long timeoutNanos,
+    int attempts,
+    long startSeconds,
+    LongSupplier clock,
+    RandomGenerator random) {
+
+  public int sites() {
+    return agents.size();
+  }
+
+  public long nowNanos() {
+    return clock.getAsLong();
+  }
+}

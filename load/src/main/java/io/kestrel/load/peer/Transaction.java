@@ -1,0 +1,61 @@
+package io.kestrel.load.peer;
+
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+
+/** A request through all its transmissions. It ends with one call of an {@code on} method. */
+public abstract class Transaction {
+  /** In place of a result: no answer came in time. */
+  public static final Result TIMED_OUT = Result.base(1);
+
+  /** In place of a result: the connection closed before the answer. */
+  public static final Result CONNECTION_LOST = Result.base(2);
+
+  /** In place of a result: no connection could take the request. */
+  public static final Result NO_CONNECTION = Result.base(3);
+
+  /** In place of a result: the answer cannot be read, or is not this request's. */
+  public static final Result MALFORMED = Result.base(4);
+
+  int endToEndId;
+  int attempts;
+  int site;
+  long sentNanos;
+  boolean inDoubt;
+  boolean pinned;
+
+  protected abstract Command command();
+
+  /** Writes the AVPs that follow Destination-Realm. */
+  protected abstract void write(MessageWriter out);
+
+  /** A transmission is about to leave for this site. */
+  protected abstract void transmitting(int site);
+
+  /** A transmission failed for a reason that another site might not have. */
+  protected abstract void transmissionFailed(Result result);
+
+  /** A conclusive answer came. The message is valid during this call alone. */
+  protected abstract void onAnswer(Message answer, Result result);
+
+  /** Every transmission failed, or none could be made. */
+  protected abstract void onGivenUp();
+
+  /** Whether a transmission that failed may still take effect. */
+  protected final boolean isInDoubt() {
+    return inDoubt;
+  }
+
+  /** The name of a result, or of what took its place. */
+  public static String name(Result result) {
+    return switch (result.experimental() ? 0 : result.code()) {
+      case 1 -> "timeout";
+      case 2 -> "connection lost";
+      case 3 -> "no connection";
+      case 4 -> "malformed";
+      default -> result.toString();
+    };
+  }
+}

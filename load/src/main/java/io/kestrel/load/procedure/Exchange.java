@@ -1,0 +1,139 @@
+package io.kestrel.load.procedure;
+
+import io.kestrel.check.Outcome;
+import io.kestrel.check.Procedure;
+import io.kestrel.diameter.DiameterException;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.Result;
+import io.kestrel.load.measure.Kind;
+import io.kestrel.load.measure.Ledger;
+import io.kestrel.load.peer.Client;
+import io.kestrel.load.peer.Transaction;
+
+/** A transaction that is timed, and recorded in the history as a call. */
+public abstract class Exchange extends Transaction {
+  private static final long NO_CALL = 0;
+
+  /** Hears how a request ended. */
+  public interface Done {
+    Done IGNORED = (_, _) -> {};
+
+    /** Takes the end: {@code refused} tells that some transmission was turned down. */
+    void accept(boolean success, boolean refused);
+  }
+
+  final Pool pool;
+  final Client client;
+  final int subscriber;
+  private final Kind kind;
+  private final Procedure procedure;
+  private final Ledger ledger;
+  private Done done = Done.IGNORED;
+  private long dueNanos;
+  private int firstSite;
+  private long call = NO_CALL;
+  private boolean refused;
+
+  Exchange(Pool pool, Client client, int subscriber, Kind kind, Procedure procedure) {
+    this.pool = pool;
+    this.client = client;
+    this.subscriber = subscriber;
+    this.kind = kind;
+    this.procedure = procedure;
+    ledger = pool.meter().ledger();
+  }
+
+  /** Sends it, with retries. Its wait counts from when it was due. */
+  public final void start(long dueNanos, Done done) {
+    this.dueNanos = dueNanos;
+    this.done = done;
+    firstSite = client.currentSite();
+    client.send(this, firstSite);
+  }
+
+  /** Sends it once, to the client's home site. */
+  public final void startAtHome(long dueNanos, Done done) {
+    this.dueNanos = dueNanos;
+    this.done = done;
+    firstSite = client.homeSite();
+    client.sendOnce(this, firstSite);
+  }
+
+  /** Whether this result carries what was asked for. */
+  boolean isSuccess(Result result) {
+    return result.equals(Result.SUCCESS);
+  }
+
+  /**
+   * Checks a successful answer, and ends the call in the history.
+   *
+   * @throws DiameterException if the answer is wrong, before the call is ended
+   */
+  abstract void read(Message answer, Result result, long call);
+
+  @Override
+  protected final void transmitting(int site) {
+    if (call == NO_CALL) {
+      call = pool.begin(procedure, subscriber, client.number(), site);
+    }
+  }
+
+  @Override
+  protected final void transmissionFailed(Result result) {
+    ledger.result(kind, name(result));
+    refused |= result.isProtocolError();
+    // A site issues new vectors for each transmission, so each is a call of its own.
+    if (kind == Kind.AIR) {
+      endCall(Outcome.IN_DOUBT, 0);
+    }
+  }
+
+  @Override
+  protected final void onGivenUp() {
+    endCall(isInDoubt() ? Outcome.IN_DOUBT : Outcome.REFUSED, 0);
+    finish(false);
+  }
+
+  @Override
+  protected final void onAnswer(Message answer, Result result) {
+    Result found = isSuccess(result) ? checked(answer, result) : result;
+    ledger.result(kind, found.equals(Result.SUCCESS) ? "2001" : name(found));
+    if (!isSuccess(found)) {
+      endCall(outcomeOf(found), found.code());
+    }
+    finish(isSuccess(found));
+  }
+
+  private Result checked(Message answer, Result result) {
+    try {
+      read(answer, result, call);
+      return result;
+    } catch (DiameterException e) {
+      return MALFORMED;
+    }
+  }
+
+  private Outcome outcomeOf(Result failure) {
+    if (failure.equals(Result.USER_UNKNOWN)) {
+      // An earlier transmission may have changed a subscriber that has been deleted since.
+      boolean changes = kind == Kind.ULR || kind == Kind.PUR;
+      return changes && isInDoubt() ? Outcome.IN_DOUBT : Outcome.USER_UNKNOWN;
+    }
+    boolean transientFailure =
+        failure.equals(Result.AUTHENTICATION_DATA_UNAVAILABLE)
+            || failure.equals(Result.UNABLE_TO_COMPLY);
+    return transientFailure ? Outcome.IN_DOUBT : Outcome.WRONG;
+  }
+
+  private void endCall(Outcome outcome, int value) {
+    if (call != NO_CALL) {
+      pool.end(call, outcome, value);
+      call = NO_CALL;
+    }
+  }
+
+  private void finish(boolean success) {
+    pool.meter().ended(ledger, kind, firstSite, dueNanos, pool.nowNanos(), success, refused);
+    done.accept(success, refused);
+  }
+}

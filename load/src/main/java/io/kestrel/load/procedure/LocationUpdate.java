@@ -1,0 +1,52 @@
+package io.kestrel.load.procedure;
+
+import io.kestrel.check.Outcome;
+import io.kestrel.check.Procedure;
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import io.kestrel.load.measure.Kind;
+import io.kestrel.load.peer.Client;
+
+/** A ULR for an initial attach that also registers for SMS (TS 29.272 clause 5.2.1.1). */
+public final class LocationUpdate extends Exchange {
+  private static final int RAT_EUTRAN = 1004;
+  private static final int S6A_INDICATOR = 1 << 1;
+  private static final int INITIAL_ATTACH = 1 << 5;
+  private static final int SMS_REGISTRATION_REQUIRED = 0;
+  private static final long FIRST_MME_NUMBER = 998_000_000_000L;
+
+  public LocationUpdate(Pool pool, Client mme, int subscriber) {
+    super(pool, mme, subscriber, Kind.ULR, Procedure.REGISTER);
+  }
+
+  @Override
+  protected Command command() {
+    return Command.UPDATE_LOCATION;
+  }
+
+  @Override
+  protected void write(MessageWriter out) {
+    out.putText(Avp.USER_NAME, TestSubscribers.imsi(subscriber))
+        .putInt32(Avp.RAT_TYPE, RAT_EUTRAN)
+        .putInt32(Avp.ULR_FLAGS, S6A_INDICATOR | INITIAL_ATTACH)
+        .putInt24(Avp.VISITED_PLMN_ID, TestSubscribers.PLMN)
+        .putTbcd(Avp.MME_NUMBER_FOR_MT_SMS, Long.toString(FIRST_MME_NUMBER + client.number()))
+        .putInt32(Avp.SMS_REGISTER_REQUEST, SMS_REGISTRATION_REQUIRED);
+  }
+
+  @Override
+  void read(Message answer, Result result, long call) {
+    AvpReader msisdn = answer.avps().require(Avp.SUBSCRIPTION_DATA).group().require(Avp.MSISDN);
+    if (RoutingQuery.hasFixedNumber(subscriber)
+        && !msisdn.tbcd().equals(TestSubscribers.msisdn(subscriber))) {
+      throw msisdn.failure(Result.INVALID_AVP_VALUE);
+    }
+    answer.avps().require(Avp.SUBSCRIPTION_DATA).group().require(Avp.APN_CONFIGURATION_PROFILE);
+    pool.end(call, Outcome.SUCCESS, 0);
+  }
+}

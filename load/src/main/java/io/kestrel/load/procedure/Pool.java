@@ -1,0 +1,165 @@
+package io.kestrel.load.procedure;
+
+import io.kestrel.check.Event;
+import io.kestrel.check.Outcome;
+import io.kestrel.check.Procedure;
+import io.kestrel.check.Range;
+import io.kestrel.check.Sims;
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Message;
+import io.kestrel.load.measure.Meter;
+import io.kestrel.load.peer.Client;
+import io.kestrel.load.peer.Dialler;
+import io.kestrel.load.peer.Network;
+import io.kestrel.protocol.Digits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+
+/**
+ * Some MMEs, an SMS centre at each site, and the subscribers that move among those MMEs alone. One
+ * thread owns a pool, so every event of a subscriber is seen in one order and needs no lock.
+ */
+public final class Pool {
+  private static final String MME_PREFIX = "mme-";
+
+  private final Network network;
+  private final Range subscribers;
+  private final Sims sims;
+  private final Meter meter;
+  private final Consumer<Event> history;
+  private final List<Client> mmes = new ArrayList<>();
+  private final List<Client> centres = new ArrayList<>();
+  private final List<Client> clients = new ArrayList<>();
+  private final HeldVectors held = new HeldVectors(this);
+  private long calls;
+
+  /** The MME at each index has the site of that index, modulo their count, as its home. */
+  public Pool(
+      Network network,
+      IntFunction<Dialler> diallerOfClient,
+      Range mmeNumbers,
+      Range subscribers,
+      Sims sims,
+      Meter meter,
+      Consumer<Event> history) {
+    this.network = network;
+    this.subscribers = subscribers;
+    this.sims = sims;
+    this.meter = meter;
+    this.history = history;
+    for (int i = 0; i < mmeNumbers.count(); i++) {
+      int number = mmeNumbers.first() + i;
+      mmes.add(
+          new Client(
+              network,
+              diallerOfClient.apply(i),
+              MME_PREFIX + number,
+              number,
+              i % network.sites(),
+              Application.S6A,
+              request -> onRequest(number, request)));
+    }
+    for (int site = 0; site < network.sites(); site++) {
+      int number = mmeNumbers.first() + site;
+      centres.add(
+          new Client(
+              network,
+              diallerOfClient.apply(mmeNumbers.count() + site),
+              "smsc-" + number,
+              number,
+              site,
+              Application.S6C,
+              request -> onRequest(number, request)));
+    }
+    clients.addAll(mmes);
+    clients.addAll(centres);
+  }
+
+  public List<Client> mmes() {
+    return mmes;
+  }
+
+  public Client centre(int site) {
+    return centres.get(site);
+  }
+
+  /** The MMEs and then the SMS centres. */
+  public List<Client> clients() {
+    return clients;
+  }
+
+  public Range subscribers() {
+    return subscribers;
+  }
+
+  public Sims sims() {
+    return sims;
+  }
+
+  public HeldVectors held() {
+    return held;
+  }
+
+  public Meter meter() {
+    return meter;
+  }
+
+  public int sites() {
+    return network.sites();
+  }
+
+  public RandomGenerator random() {
+    return network.random();
+  }
+
+  public long nowNanos() {
+    return network.nowNanos();
+  }
+
+  /** Records that a call begins, and returns its id. */
+  public long begin(Procedure procedure, int subject, int party, int site) {
+    add(new Event.Sent(nowNanos(), ++calls, procedure, subject, party, site));
+    return calls;
+  }
+
+  public void end(long call, Outcome outcome, int value) {
+    add(new Event.Ended(nowNanos(), call, outcome, value));
+  }
+
+  public void add(Event event) {
+    history.accept(event);
+  }
+
+  /** The number of a simulated MME. All other hosts share one number that none of ours has. */
+  static int mmeNumber(String host) {
+    int dot = host.indexOf('.');
+    if (host.startsWith(MME_PREFIX) && dot > 0 && dot <= MME_PREFIX.length() + 5) {
+      String digits = host.substring(MME_PREFIX.length(), dot);
+      if (Digits.pack(digits) != Digits.NONE) {
+        return Math.min(Integer.parseInt(digits), Event.MAX_MME);
+      }
+    }
+    return Event.MAX_MME;
+  }
+
+  static int subscriberOf(String imsi) {
+    return TestSubscribers.ofPackedImsi(Digits.pack(imsi));
+  }
+
+  private void onRequest(int client, Message request) {
+    meter.ledger().count(request.command().abbreviation());
+    if (request.command() == Command.CANCEL_LOCATION) {
+      int subscriber = subscriberOf(request.avps().require(Avp.USER_NAME).text());
+      // An earlier run may have had other subscribers at this MME.
+      if (subscribers.contains(subscriber)) {
+        add(new Event.Cancelled(nowNanos(), subscriber, client));
+      }
+    }
+  }
+}

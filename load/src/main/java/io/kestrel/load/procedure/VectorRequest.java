@@ -1,0 +1,94 @@
+package io.kestrel.load.procedure;
+
+import io.kestrel.aka.Vector;
+import io.kestrel.check.Event;
+import io.kestrel.check.Procedure;
+import io.kestrel.check.Sims;
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.DiameterException;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import io.kestrel.load.measure.Kind;
+import io.kestrel.load.peer.Client;
+import org.jspecify.annotations.Nullable;
+
+/** An AIR (TS 29.272 clause 5.2.3.1). Every vector of its answer is verified. */
+public final class VectorRequest extends Exchange {
+  private final byte @Nullable [] resynchronisation;
+  private final long[] sqns;
+  private final byte[] vectors;
+
+  public VectorRequest(
+      Pool pool, Client mme, int subscriber, int count, byte @Nullable [] resynchronisation) {
+    super(
+        pool,
+        mme,
+        subscriber,
+        Kind.AIR,
+        resynchronisation == null ? Procedure.AUTHENTICATE : Procedure.RESYNCHRONISE);
+    this.resynchronisation = resynchronisation;
+    sqns = new long[count];
+    vectors = new byte[count * Vector.BYTES];
+  }
+
+  /** After a success, what {@link Sims#verify} made of each vector. */
+  long[] sqns() {
+    return sqns;
+  }
+
+  boolean isGenuine() {
+    for (long sqn : sqns) {
+      if (sqn == Sims.FORGED) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  byte[] vectors() {
+    return vectors;
+  }
+
+  @Override
+  protected Command command() {
+    return Command.AUTHENTICATION_INFORMATION;
+  }
+
+  @Override
+  protected void write(MessageWriter out) {
+    out.putText(Avp.USER_NAME, TestSubscribers.imsi(subscriber))
+        .beginGroup(Avp.REQUESTED_EUTRAN_AUTHENTICATION_INFO)
+        .putInt32(Avp.NUMBER_OF_REQUESTED_VECTORS, sqns.length);
+    if (resynchronisation != null) {
+      out.putOctets(Avp.RE_SYNCHRONIZATION_INFO, resynchronisation);
+    }
+    out.endGroup().putInt24(Avp.VISITED_PLMN_ID, TestSubscribers.PLMN);
+  }
+
+  @Override
+  void read(Message answer, Result result, long call) {
+    AvpReader info = answer.avps().require(Avp.AUTHENTICATION_INFO).group();
+    for (int i = 0; i < sqns.length; i++) {
+      int at = i * Vector.BYTES;
+      AvpReader vector = info.require(Avp.E_UTRAN_VECTOR).group();
+      copy(vector.require(Avp.RAND), at, at + Vector.XRES);
+      copy(vector.require(Avp.XRES), at + Vector.XRES, at + Vector.AUTN);
+      copy(vector.require(Avp.AUTN), at + Vector.AUTN, at + Vector.KEYS);
+      copy(vector.require(Avp.KASME), at + Vector.KEYS, at + Vector.BYTES);
+      sqns[i] = pool.sims().verify(subscriber, TestSubscribers.PLMN, vectors, at);
+    }
+    if (info.find(Avp.E_UTRAN_VECTOR)) {
+      throw new DiameterException(Result.AVP_OCCURS_TOO_MANY_TIMES);
+    }
+    pool.add(new Event.Vectors(pool.nowNanos(), call, sqns));
+  }
+
+  private void copy(AvpReader avp, int from, int to) {
+    avp.requireLength(to - from);
+    System.arraycopy(avp.array(), avp.dataOffset(), vectors, from, to - from);
+  }
+}

@@ -1,0 +1,108 @@
+package io.kestrel.load.report;
+
+import io.kestrel.api.Json;
+import io.kestrel.check.Fault;
+import io.kestrel.check.Verdict;
+import io.kestrel.load.measure.Kind;
+import io.kestrel.load.measure.Ledger;
+import io.kestrel.load.measure.Tally;
+import io.kestrel.load.measure.Timeline;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The results of a run. Times count from its start.
+ *
+ * @param version of this structure, as JSON
+ * @param targetMillis the longest wait that is on time
+ * @param seconds the ordinary traffic, without the adversaries
+ */
+public record LoadReport(
+    int version,
+    double targetMillis,
+    List<Verdict> verdicts,
+    List<Phase> phases,
+    List<MarkedFault> faults,
+    List<Timeline.Second> seconds,
+    Steps registrations) {
+  public static final int VERSION = 1;
+
+  /**
+   * The requests that were due in one stretch of the run.
+   *
+   * @param cpuCores what the whole generating process used
+   */
+  public record Phase(
+      String name,
+      double startSeconds,
+      double seconds,
+      double cpuCores,
+      Group traffic,
+      Map<String, Group> adversaries) {}
+
+  /**
+   * The requests of the ordinary traffic, or of one adversary.
+   *
+   * @param lateness how long after they were due the generator began them
+   */
+  public record Group(
+      Map<Kind, Requests> requests, Map<String, Long> counters, Tally.Summary lateness) {
+
+    public static Group of(Ledger ledger, List<String> sites) {
+      Map<Kind, Requests> requests = new EnumMap<>(Kind.class);
+      for (Kind kind : Kind.values()) {
+        Map<String, Tally.Summary> bySite = new LinkedHashMap<>();
+        for (int site = 0; site < sites.size(); site++) {
+          bySite.put(sites.get(site), ledger.tally(kind, site).summary());
+        }
+        Tally.Summary all = ledger.total(kind).summary();
+        if (all.count() > 0) {
+          requests.put(kind, new Requests(all, bySite, ledger.results(kind)));
+        }
+      }
+      return new Group(requests, ledger.counters(), ledger.lateness().summary());
+    }
+  }
+
+  /**
+   * The requests of one kind.
+   *
+   * @param bySite by the site of their first transmission
+   * @param results how each transmission ended
+   */
+  public record Requests(
+      Tally.Summary all, Map<String, Tally.Summary> bySite, Map<String, Long> results) {}
+
+  /**
+   * A fault or a repair.
+   *
+   * @param site empty if it concerns no single site
+   * @param resumedSeconds how long after it ULRs last failed or were held up
+   */
+  public record MarkedFault(double atSeconds, Fault fault, String site, double resumedSeconds) {}
+
+  /** The ULRs that were due in each short step, and those that failed or were held up. */
+  public record Steps(double stepMillis, int[] due, int[] missed) {}
+
+  /** Whether no promise was broken. */
+  public boolean passed() {
+    return verdicts.stream().allMatch(verdict -> verdict.violations() == 0);
+  }
+
+  public void print(PrintWriter out) {
+    TextReport.print(this, out);
+  }
+
+  /** Writes report.json and report.html, and returns the second. */
+  public Path write(Path folder) throws IOException {
+    Files.createDirectories(folder);
+    Files.write(folder.resolve("report.json"), Json.bytes(this));
+    return Files.writeString(folder.resolve("report.html"), HtmlReport.of(this));
+  }
+}

@@ -1,0 +1,151 @@
+package io.kestrel.load.workload;
+
+import io.kestrel.load.measure.Kind;
+import io.kestrel.load.peer.Client;
+import io.kestrel.load.procedure.Authentication;
+import io.kestrel.load.procedure.Exchange;
+import io.kestrel.load.procedure.LocationUpdate;
+import io.kestrel.load.procedure.Pool;
+import io.kestrel.load.procedure.RoutingQuery;
+
+/** Ordinary traffic: attaches, further authentications or location updates, and SMS queries. */
+public final class Traffic implements Workload {
+  /** The MMEs keep spare vectors for one subscriber in so many, which bounds their memory. */
+  private static final int HOLDING = 64;
+
+  /** Phones attach a second time only once this many seconds' worth have attached. */
+  private static final int SPREAD_SECONDS = 4;
+
+  private final Pool pool;
+  private final Phones phones;
+  private final Arrivals attaches;
+  private final Arrivals authentications;
+  private final Arrivals updates;
+  private final Arrivals queries;
+  private final Arrivals reattaches;
+  private Rates rates = Rates.NONE;
+  private Rates from = Rates.NONE;
+  private Rates to = Rates.NONE;
+  private long rampStartNanos;
+  private long rampNanos;
+  private long phonesToReattach;
+  private double reattachesPerSecond;
+
+  public Traffic(Pool pool) {
+    this.pool = pool;
+    phones = new Phones(pool.subscribers().count(), pool.random());
+    attaches = new Arrivals(pool, dueNanos -> register(dueNanos, true));
+    authentications = new Arrivals(pool, this::authenticate);
+    updates = new Arrivals(pool, dueNanos -> register(dueNanos, false));
+    queries = new Arrivals(pool, this::query);
+    reattaches = new Arrivals(pool, this::reattachOne);
+  }
+
+  /** Moves evenly from the present rates to these. */
+  public void ramp(Rates target, long nanos) {
+    from = rates;
+    to = target;
+    rampStartNanos = pool.nowNanos();
+    rampNanos = nanos;
+    rates = nanos == 0 ? target : rates;
+  }
+
+  /** Adds this many attaches to the rates, spread over about this long. */
+  public void reattach(long count, long nanos) {
+    phonesToReattach += count;
+    reattachesPerSecond = phonesToReattach * 1e9 / Math.max(1, nanos);
+  }
+
+  @Override
+  public void turn(boolean active) {
+    long elapsedNanos = pool.nowNanos() - rampStartNanos;
+    rates = elapsedNanos >= rampNanos ? to : from.towards(to, (double) elapsedNanos / rampNanos);
+    Rates now = active ? rates : Rates.NONE;
+    double both = Math.min(now.air(), now.ulr());
+    attaches.run(both);
+    authentications.run(now.air() - both);
+    updates.run(now.ulr() - both);
+    queries.run(now.srr());
+    reattaches.run(active && phonesToReattach > 0 ? reattachesPerSecond : 0);
+  }
+
+  @Override
+  public int touched() {
+    return phones.attached();
+  }
+
+  private void reattachOne(long dueNanos) {
+    if (phonesToReattach > 0) {
+      phonesToReattach--;
+      register(dueNanos, true);
+    }
+  }
+
+  private void register(long dueNanos, boolean authenticates) {
+    int phone = phones.forAttach(pool.nowNanos(), SPREAD_SECONDS * rates.ulr());
+    if (phone == Phones.NONE) {
+      miss(authenticates ? Kind.ATTACH : Kind.ULR, dueNanos);
+      return;
+    }
+    int old = phones.mme(phone);
+    int index = old != Phones.NONE && pool.random().nextInt(5) == 0 ? old : otherMme(old);
+    if (old != Phones.NONE && old != index) {
+      pool.meter().ledger().count("MME changes");
+    }
+    Client mme = pool.mmes().get(index);
+    int subscriber = pool.subscribers().first() + phone;
+    phones.begin(phone);
+    Exchange.Done done =
+        (success, _) -> {
+          phones.endAttach(phone, success ? index : old, pool.nowNanos());
+          if (phone % HOLDING == 0) {
+            pool.held().useOldest(subscriber);
+          }
+        };
+    if (authenticates) {
+      Authentication.attach(pool, mme, subscriber, phone % HOLDING == 0, dueNanos, done);
+    } else {
+      new LocationUpdate(pool, mme, subscriber).start(dueNanos, done);
+    }
+  }
+
+  private void authenticate(long dueNanos) {
+    int phone = phones.forAuthentication();
+    if (phone == Phones.NONE) {
+      miss(Kind.AIR, dueNanos);
+      return;
+    }
+    int serving = phones.mme(phone);
+    Client mme = pool.mmes().get(serving == Phones.NONE ? otherMme(serving) : serving);
+    int subscriber = pool.subscribers().first() + phone;
+    boolean holds = phone % HOLDING == 0 && serving != Phones.NONE;
+    phones.begin(phone);
+    Authentication.start(pool, mme, subscriber, holds, dueNanos, (_, _) -> phones.end(phone));
+  }
+
+  private void query(long dueNanos) {
+    int subscriber = pool.subscribers().first() + phones.forQuery();
+    RoutingQuery.ofSubscriber(pool, pool.random().nextInt(pool.sites()), subscriber)
+        .start(dueNanos, Exchange.Done.IGNORED);
+  }
+
+  /** The sites are equally busy. Within one, the first MMEs are much the busiest. */
+  private int otherMme(int old) {
+    int sites = pool.sites();
+    while (true) {
+      int site = pool.random().nextInt(sites);
+      double skewed = pool.random().nextDouble();
+      int atSite = Math.ceilDiv(pool.mmes().size() - site, sites);
+      int index = site + sites * (int) (skewed * skewed * atSite);
+      if (index != old) {
+        return index;
+      }
+    }
+  }
+
+  /** Too few subscribers for the rate: the request is not sent, and counts as failed. */
+  private void miss(Kind kind, long dueNanos) {
+    pool.meter().ledger().result(kind, "no idle phone");
+    pool.meter().ended(pool.meter().ledger(), kind, 0, dueNanos, pool.nowNanos(), false, false);
+  }
+}
