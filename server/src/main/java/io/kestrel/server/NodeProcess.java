@@ -1,6 +1,7 @@
 package io.kestrel.server;
 
 import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.ConfigException;
 import io.kestrel.config.Configuration;
 import io.kestrel.node.Shard;
 import io.kestrel.node.ShardSettings;
@@ -65,8 +66,17 @@ final class NodeProcess implements Service {
     Restarts.refuseChange("dataDir", started, next, each -> each.process().dataDir());
     Restarts.refuseChange("witnessDir", started, next, Configuration::witnessDir);
     List<byte[]> masterKeys = next.masterKeys();
+    long keyId = keys.currentId();
+    if (masterKeys.stream().noneMatch(key -> new Keyring(key, List.of()).currentId() == keyId)) {
+      throw new ConfigException(
+          "masterKeys lacks the key in use; put a new key first, and keep the old one after it");
+    }
     links.reload(next);
     keys.replace(masterKeys.getFirst(), masterKeys);
+    if (keys.currentId() != keyId) {
+      LOG.info("The master key has changed: writing every partition afresh");
+      shards.tell(Shard::rewriteFiles);
+    }
     Topology topology = next.cluster().topology();
     shards.tell(shard -> shard.reconfigure(topology));
   }

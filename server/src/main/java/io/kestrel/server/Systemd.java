@@ -6,26 +6,28 @@ import io.kestrel.transport.Reactor;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollDomainDatagramChannel;
-import io.netty.channel.unix.DomainDatagramPacket;
 import io.netty.channel.unix.DomainSocketAddress;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Reports readiness and health as sd_notify(3) does, for Type=notify and WatchdogSec. */
 final class Systemd {
-  private final DomainSocketAddress address;
+
   private final List<Reactor> reactors;
   private final @Nullable Channel channel;
   private final AtomicInteger unanswered = new AtomicInteger();
 
   /** With an empty socket name, nothing is reported. */
-  Systemd(String socket, List<Reactor> reactors) {
-    this.address = new DomainSocketAddress(socket);
+  Systemd(String socket, List<Reactor> reactors) throws IOException {
     this.reactors = reactors;
     this.channel = socket.isEmpty() ? null : new EpollDomainDatagramChannel();
     if (channel != null) {
       reactors.getFirst().eventLoop().register(channel).syncUninterruptibly();
+      if (!channel.connect(new DomainSocketAddress(socket)).awaitUninterruptibly().isSuccess()) {
+        throw new IOException("nothing listens at " + socket + "; leave --notify-socket out");
+      }
     }
   }
 
@@ -50,8 +52,7 @@ final class Systemd {
   @SuppressWarnings("FutureReturnValueIgnored")
   private void send(String state) {
     if (channel != null) {
-      channel.writeAndFlush(
-          new DomainDatagramPacket(Unpooled.copiedBuffer(state, US_ASCII), address));
+      channel.writeAndFlush(Unpooled.copiedBuffer(state, US_ASCII));
     }
   }
 }
