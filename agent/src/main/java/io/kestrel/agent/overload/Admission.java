@@ -58,7 +58,7 @@ public final class Admission {
     int priority = fields.priorityOr(limits.defaultPriority());
     boolean admitted =
         isFresh(air, priority, nowNanos - arrivedNanos)
-            && (!isOverloaded() || hotSubscribers.allows(fields.subscriber(), nowNanos))
+            && hotSubscribers.allows(fields.subscriber(), nowNanos)
             && sender.isWithin(maxPerSecond, nowNanos)
             && gate.hasRoom(
                 air ? sender.authenticationsInFlight : sender.othersInFlight,
@@ -109,6 +109,7 @@ public final class Admission {
       // A way round a broken link takes two round trips.
       others.endWindow(windowNanos, 2 * (queueNanos() + timings.roundTripNanos()) + detourNanos);
       intake.endWindow();
+      hotSubscribers.endWindow(isOverloaded());
     }
   }
 

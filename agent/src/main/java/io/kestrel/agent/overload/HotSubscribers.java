@@ -9,11 +9,26 @@ final class HotSubscribers {
   private static final long INTERVAL_NANOS = 50_000_000;
   private static final long BURST_NANOS = 10 * INTERVAL_NANOS;
 
+  /** Refusals in one window that show a flood is still going on. */
+  private static final int FLOOD_REFUSALS = 25;
+
   private final long[] subscribers = new long[SLOTS];
   private final long[] paidUntilNanos = new long[SLOTS];
 
-  /** Counts a request, unless it is beyond 20 a second. */
+  private boolean enforcing;
+  private int refusals;
+
+  /** Refusals begin with an overload, and outlast it while they are what holds it off. */
+  void endWindow(boolean overloaded) {
+    enforcing = overloaded || refusals >= FLOOD_REFUSALS;
+    refusals = 0;
+  }
+
+  /** Counts a request, unless it is beyond 20 a second in an overload. */
   boolean allows(long subscriber, long nowNanos) {
+    if (!enforcing) {
+      return true;
+    }
     int slot = (int) Hashes.mix(subscriber) & SLOTS - 1;
     long debtNanos =
         subscribers[slot] == Digits.NONE ? 0 : Math.max(0, paidUntilNanos[slot] - nowNanos);
@@ -26,6 +41,7 @@ final class HotSubscribers {
       debtNanos = 0;
     }
     if (debtNanos >= BURST_NANOS) {
+      refusals++;
       return false;
     }
     paidUntilNanos[slot] = nowNanos + debtNanos + INTERVAL_NANOS;

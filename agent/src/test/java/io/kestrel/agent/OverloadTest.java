@@ -1,0 +1,222 @@
+package io.kestrel.agent;
+
+import static io.kestrel.agent.Rig.MS;
+import static io.kestrel.agent.TestPeer.at;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.settings.PeerRule;
+import io.kestrel.agent.settings.Role;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ToAgent;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A model node on the rig's clock: one queue, 10 calls a millisecond, and 60 ms more for a ULR. */
+class OverloadTest {
+  private static final int CAPACITY_PER_MS = 10;
+  private static final Answer VECTOR = new Answer.Vectors(Rig.vectors(1), new byte[0]);
+  private static final Answer REGISTERED = Rig.registered();
+
+  private final Rig rig = new Rig();
+  private final TreeMap<Long, List<Long>> committing = new TreeMap<>();
+  private final Map<String, Integer> tally = new HashMap<>();
+  private final List<TestPeer> mmes =
+      IntStream.range(0, 4).mapToObj(i -> rig.open("mme" + i)).toList();
+  private long commitNanos = 60 * MS;
+  private long nextImsi = 1;
+  private Message lastAnswer;
+
+  @Test
+  void atThreeTimesCapacityTheNodeStaysBusyWithAShortQueueAndUlrsComeFirst() {
+    Runnable storm =
+        () -> {
+          mmes.forEach(mme -> repeat(7, () -> mme.write(mme.air(imsi()))));
+          repeat(2, () -> mme(0).write(mme(0).ulr(imsi())));
+        };
+    run(2000, storm);
+    run(1000, storm);
+    assertThat(total("AIR 2001") + total("ULR 2001")).isGreaterThan(950 * CAPACITY_PER_MS);
+    assertThat(total("ULR 3004")).isZero();
+    assertThat(rig.calls.size()).isLessThan(25 * CAPACITY_PER_MS);
+
+    Runnable calm = () -> repeat(5, () -> mme(0).write(mme(0).air(imsi())));
+    run(1000, calm);
+    run(500, calm);
+    assertThat(total("3004")).isZero();
+    assertThat(rig.agent.metrics().gauges().overloaded()).isFalse();
+  }
+
+  @Test
+  void aFloodingMmeTakesTheRefusals() {
+    Runnable load =
+        () -> {
+          repeat(40, () -> mme(0).write(mme(0).air(imsi())));
+          mme(1).write(mme(1).air(imsi()));
+        };
+    run(2000, load);
+    run(1000, load);
+    assertThat(total("mme1.epc.example AIR 3004")).isZero();
+    assertThat(total("mme0.epc.example AIR 3004")).isPositive();
+  }
+
+  @Test
+  void aHotSubscriberTakesTheRefusals() {
+    Runnable load =
+        () -> {
+          repeat(10, () -> mme(0).write(mme(0).air(Rig.IMSI)));
+          repeat(5, () -> mme(1).write(mme(1).air(imsi())));
+        };
+    run(1000, load);
+    run(1000, load);
+    assertThat(total("mme1.epc.example AIR 3004")).isZero();
+    assertThat(total("mme0.epc.example AIR 2001")).isLessThan(30);
+  }
+
+  @Test
+  void higherPriorityGetsThrough() {
+    Runnable load =
+        () -> {
+          repeat(30, () -> mme(0).write(mme(0).air(imsi())));
+          mme(0).write(mme(0).air(imsi()).putInt32(Avp.DRMP, 0));
+          assertThat(mme(0).inbox).noneMatch(answer -> answer.hopByHopId() == mme(0).lastId);
+        };
+    run(2000, () -> repeat(30, () -> mme(0).write(mme(0).air(imsi()))));
+    run(500, load);
+    assertThat(total("3004")).isPositive();
+  }
+
+  @Test
+  void aHandoverRefusesNothing() {
+    long handoverEndNanos = rig.nowNanos + 1500 * MS;
+    run(
+        3000,
+        () -> {
+          long leftNanos = handoverEndNanos - rig.nowNanos;
+          boolean held = leftNanos > 0 && leftNanos < 1000 * MS && rig.nowNanos / MS % 4 == 0;
+          commitNanos = 60 * MS + (held ? leftNanos : 0);
+          repeat(5, () -> mme(0).write(mme(0).air(imsi())));
+          repeat(3, () -> mme(0).write(mme(0).ulr(imsi())));
+        });
+    assertThat(total("3004")).isZero();
+    assertThat(total("ULR 2001")).isGreaterThan(8500);
+  }
+
+  @Test
+  void aRateLimitHoldsAPeerBack() {
+    rig.agent.reconfigure(
+        AgentSettings.of(
+            Rig.HSS,
+            Rig.REALM,
+            List.of(new PeerRule("*." + Rig.REALM, Set.of(Role.MME), 3004, 3002, false, 1000))));
+    run(1000, () -> repeat(5, () -> mme(0).write(mme(0).air(imsi()))));
+    assertThat(total("2001")).isBetween(1000, 1110);
+  }
+
+  @Test
+  void doicAsksForTheExcessAndThenEndsTheReport() {
+    SplittableRandom random = new SplittableRandom(1);
+    Runnable obedient =
+        () -> {
+          if (random.nextInt(100) >= reduction()) {
+            mme(0).write(mme(0).air(imsi()).beginGroup(Avp.OC_SUPPORTED_FEATURES).endGroup());
+          }
+        };
+    run(3000, () -> repeat(30, obedient));
+    run(3000, () -> repeat(30, obedient));
+    assertThat(total("2001")).isGreaterThan(2700 * CAPACITY_PER_MS);
+    assertThat(total("3004")).isLessThan(total("2001") / 4);
+    long sequence = at(lastAnswer, Avp.OC_OLR, Avp.OC_SEQUENCE_NUMBER).int64();
+    run(2000, obedient);
+    assertThat(at(lastAnswer, Avp.OC_OLR, Avp.OC_VALIDITY_DURATION).int32()).isZero();
+    assertThat(at(lastAnswer, Avp.OC_OLR, Avp.OC_SEQUENCE_NUMBER).int64()).isGreaterThan(sequence);
+    run(50, () -> mme(0).write(mme(0).air(imsi())));
+    assertThat(lastAnswer.avps().find(Avp.OC_SUPPORTED_FEATURES)).isFalse();
+  }
+
+  @Test
+  void aBacklogInOurOwnSocketsShedsAirsFirst() {
+    Runnable late =
+        () -> {
+          mme(0).write(mme(0).air(imsi()).end().toBytes(), rig.nowNanos - 50 * MS);
+          mme(0).write(mme(0).ulr(imsi()).end().toBytes(), rig.nowNanos - 50 * MS);
+        };
+    run(80, late);
+    assertThat(total("3004")).isZero();
+    run(500, late);
+    assertThat(total("AIR 3004")).isGreaterThan(400);
+    assertThat(total("ULR 3004")).isZero();
+  }
+
+  private int reduction() {
+    boolean reported = lastAnswer != null && lastAnswer.avps().find(Avp.OC_OLR);
+    return reported ? at(lastAnswer, Avp.OC_OLR, Avp.OC_REDUCTION_PERCENTAGE).int32() : 0;
+  }
+
+  /** Offers a load each millisecond, and tallies the answers afresh. */
+  private void run(int millis, Runnable offer) {
+    tally.clear();
+    for (int i = 0; i < millis; i++) {
+      offer.run();
+      rig.advance(MS);
+      repeat(Math.min(CAPACITY_PER_MS, rig.calls.size()), this::serve);
+      while (!committing.isEmpty() && committing.firstKey() <= rig.nowNanos) {
+        committing
+            .pollFirstEntry()
+            .getValue()
+            .forEach(id -> rig.tell(new ToAgent.Reply(id, REGISTERED)));
+      }
+      for (TestPeer mme : mmes) {
+        while (!mme.inbox.isEmpty()) {
+          lastAnswer = mme.read();
+          tally.merge(
+              mme.host + " " + lastAnswer.command().abbreviation() + " " + Result.of(lastAnswer),
+              1,
+              Integer::sum);
+        }
+      }
+    }
+  }
+
+  private void serve() {
+    if (rig.calls.element().request() instanceof Request.Authenticate) {
+      rig.reply(VECTOR);
+    } else {
+      committing
+          .computeIfAbsent(rig.nowNanos + commitNanos, _ -> new ArrayList<>())
+          .add(rig.calls.remove().id());
+    }
+  }
+
+  private int total(String ending) {
+    return tally.entrySet().stream()
+        .filter(entry -> entry.getKey().endsWith(ending))
+        .mapToInt(Map.Entry::getValue)
+        .sum();
+  }
+
+  private TestPeer mme(int index) {
+    return mmes.get(index);
+  }
+
+  private String imsi() {
+    return "00101" + (1_000_000_000 + nextImsi++);
+  }
+
+  private static void repeat(int times, Runnable action) {
+    for (int i = 0; i < times; i++) {
+      action.run();
+    }
+  }
+}

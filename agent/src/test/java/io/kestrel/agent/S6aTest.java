@@ -1,0 +1,236 @@
+package io.kestrel.agent;
+
+import static io.kestrel.agent.Rig.IMSI;
+import static io.kestrel.agent.Rig.MS;
+import static io.kestrel.agent.TestPeer.all;
+import static io.kestrel.agent.TestPeer.at;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.agent.settings.PeerRule;
+import io.kestrel.agent.settings.Role;
+import io.kestrel.agent.watch.Series;
+import io.kestrel.agent.watch.Traces;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.StaticAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class S6aTest {
+  private final Rig rig = new Rig(Rig.settings(List.of(Rig.ANYONE), List.of(), List.of()));
+  private final TestPeer mme = rig.open("mme1");
+
+  @Test
+  void anAirPassesOnItsCountsPlmnAndAuts() {
+    byte[] auts = Arrays.copyOf(Rig.vectors(1), 30);
+    mme.write(
+        mme.request(Command.AUTHENTICATION_INFORMATION, IMSI)
+            .putInt24(Avp.VISITED_PLMN_ID, 0x130014)
+            .beginGroup(Avp.REQUESTED_EUTRAN_AUTHENTICATION_INFO)
+            .putInt32(Avp.NUMBER_OF_REQUESTED_VECTORS, -1)
+            .putOctets(Avp.RE_SYNCHRONIZATION_INFO, auts)
+            .endGroup()
+            .beginGroup(Avp.REQUESTED_UTRAN_GERAN_AUTHENTICATION_INFO)
+            .endGroup());
+    assertThat(rig.reply(new Answer.Vectors(Rig.vectors(5), Rig.vectors(1))))
+        .usingRecursiveComparison()
+        .isEqualTo(
+            new Request.Authenticate(
+                Digits.pack(IMSI), Hashes.hostKey(mme.host), 0x130014, 5, 1, auts));
+    Message aia = mme.read();
+    assertThat(all(at(aia, Avp.AUTHENTICATION_INFO).group(), Avp.E_UTRAN_VECTOR)).hasSize(5);
+    assertThat(at(aia, Avp.AUTHENTICATION_INFO, Avp.E_UTRAN_VECTOR, Avp.XRES).octets())
+        .hasSize(8)
+        .startsWith(17);
+    assertThat(at(aia, Avp.AUTHENTICATION_INFO, Avp.E_UTRAN_VECTOR, Avp.AUTN).octets())
+        .hasSize(16)
+        .startsWith(25);
+    assertThat(at(aia, Avp.AUTHENTICATION_INFO, Avp.E_UTRAN_VECTOR, Avp.KASME).octets())
+        .hasSize(32)
+        .startsWith(41);
+    assertThat(at(aia, Avp.AUTHENTICATION_INFO, Avp.UTRAN_VECTOR, Avp.INTEGRITY_KEY).octets())
+        .hasSize(16)
+        .startsWith(57);
+
+    mme.write(mme.air(IMSI));
+    assertThat(((Request.Authenticate) rig.calls.remove().request()).resynchronisation()).isEmpty();
+  }
+
+  @Test
+  void userUnknownNeverStandsForCannotTell() {
+    for (Refusal reason :
+        List.of(Refusal.BUSY, Refusal.FATE_UNKNOWN, Refusal.VECTORS_UNAVAILABLE)) {
+      assertThat(resultOf(mme.air(IMSI), reason)).isEqualTo(Result.AUTHENTICATION_DATA_UNAVAILABLE);
+    }
+    assertThat(resultOf(mme.air(IMSI), Refusal.USER_UNKNOWN)).isEqualTo(Result.tgpp(5001));
+    rig.agent.onClose(rig);
+    mme.write(mme.air(IMSI));
+    rig.advance(300 * MS);
+    assertThat(mme.result()).isEqualTo(Result.AUTHENTICATION_DATA_UNAVAILABLE);
+  }
+
+  @Test
+  void busyIsSaidOnlyWhenNothingCanHaveHappened() {
+    assertThat(resultOf(mme.ulr(IMSI), Refusal.BUSY).code()).isEqualTo(3004);
+    assertThat(resultOf(mme.ulr(IMSI), Refusal.FATE_UNKNOWN).code()).isEqualTo(3002);
+    assertThat(resultOf(mme.ulr(IMSI).markRetransmitted(), Refusal.BUSY).code()).isEqualTo(3002);
+  }
+
+  @Test
+  void theBusyCodeIsSetForEachPeerAndReloads() {
+    PeerRule mild = new PeerRule(mme.host, Set.of(Role.MME), 5012, 3002, false, 0);
+    rig.agent.reconfigure(Rig.settings(List.of(mild, Rig.ANYONE), List.of(), List.of()));
+    assertThat(resultOf(mme.ulr(IMSI), Refusal.BUSY).code()).isEqualTo(5012);
+  }
+
+  @Test
+  void aRememberedDestinationHostKeepsWorking() {
+    for (String host : List.of(Rig.HSS, "agent7.epc.example")) {
+      mme.write(mme.ulr(IMSI).putText(Avp.DESTINATION_HOST, host));
+      rig.reply(Rig.registered());
+      assertThat(at(mme.read(), Avp.ORIGIN_HOST).text()).isEqualTo(Rig.HSS);
+    }
+  }
+
+  @Test
+  void aUlrSaysWhetherItRoamsAndWhatBarsItsRadio() {
+    assertThat(asked(mme.ulr(IMSI, 0x00f110, 1005, 2)).ratRestriction()).isEqualTo(1 << 6);
+    assertThat(asked(mme.ulr(IMSI, 0x00f110, 1004, 2)).roaming()).isFalse();
+    assertThat(asked(mme.ulr(IMSI, 0x001100, 1004, 2)).roaming()).isTrue();
+    assertThat(asked(mme.ulr(IMSI, 0x02f810, 1004, 2)).roaming()).isFalse();
+    assertThat(asked(mme.ulr("310410123456789", 0x130014, 1004, 2)).roaming()).isFalse();
+    assertThat(asked(mme.ulr(IMSI).putTbcd(Avp.MME_NUMBER_FOR_MT_SMS, "4477")).mme().smsNumber())
+        .isEqualTo(Digits.pack("4477"));
+    assertThat(asked(mme.ulr(IMSI)).mme().smsNumber()).isEqualTo(Digits.NONE);
+    mme.write(mme.ulr(IMSI, 0x00f110, 1000, 0));
+    assertThat(mme.result()).isEqualTo(Result.UNABLE_TO_COMPLY);
+  }
+
+  @Test
+  void theProfileHasItsNumberRatesApnsAndAddresses() {
+    Apn ims = new Apn(7, "ims", 0, 5, 1, true, false, 1000, 1000);
+    Profile fast =
+        new Profile(
+            "fast",
+            3_000_000_000L,
+            10_000_000_000L,
+            0,
+            true,
+            true,
+            60,
+            List.of(ims, Profile.DEFAULT.apns().getFirst()));
+    mme.write(mme.ulr(IMSI));
+    rig.reply(new Answer.Registered(Rig.subscription(fast, new StaticAddress("IMS", "10.0.0.9"))));
+    Message ula = mme.read();
+    assertThat(at(ula, Avp.ULA_FLAGS).int32()).isEqualTo(3);
+    assertThat(all(at(ula, Avp.SUBSCRIPTION_DATA).group(), Avp.MSISDN))
+        .containsExactly("5155100021f3");
+    assertThat(ambr(ula, Avp.MAX_REQUESTED_BANDWIDTH_UL)).containsExactly("b2d05e00");
+    assertThat(ambr(ula, Avp.MAX_REQUESTED_BANDWIDTH_DL)).containsExactly("ffffffff");
+    assertThat(ambr(ula, Avp.EXTENDED_MAX_REQUESTED_BW_DL)).containsExactly("00989680");
+    assertThat(ambr(ula, Avp.EXTENDED_MAX_REQUESTED_BW_UL)).isEmpty();
+    assertThat(
+            at(ula, Avp.SUBSCRIPTION_DATA, Avp.APN_CONFIGURATION_PROFILE, Avp.CONTEXT_IDENTIFIER)
+                .int32())
+        .isEqualTo(7);
+    List<String> apns =
+        all(
+            at(ula, Avp.SUBSCRIPTION_DATA, Avp.APN_CONFIGURATION_PROFILE).group(),
+            Avp.APN_CONFIGURATION);
+    assertThat(apns).extracting(apn -> apn.contains("00010a000009")).containsExactly(true, false);
+
+    mme.write(mme.ulr(IMSI));
+    rig.reply(new Answer.Registered(Rig.subscription(fast)));
+    assertThat(all(mme.read().avps(), Avp.SUBSCRIPTION_DATA).getFirst())
+        .doesNotContain("00010a000009");
+  }
+
+  @Test
+  void supportedFeaturesAreAnsweredWithOurOwn() {
+    mme.write(
+        mme.ulr(IMSI).beginGroup(Avp.SUPPORTED_FEATURES).putInt32(Avp.FEATURE_LIST, -1).endGroup());
+    rig.reply(Rig.registered());
+    assertThat(all(mme.read().avps(), Avp.SUPPORTED_FEATURES))
+        .extracting(list -> list.substring(list.length() - 8))
+        .containsExactly("00000001", "08000001");
+  }
+
+  @Test
+  void onlyTheServingMmeFreezesOrNotifies() {
+    mme.write(mme.request(Command.PURGE_UE, IMSI));
+    rig.reply(Answer.DONE);
+    assertThat(at(mme.read(), Avp.PUA_FLAGS).int32()).isEqualTo(1);
+    assertThat(resultOf(mme.request(Command.PURGE_UE, IMSI), Refusal.NOT_SERVING_NODE))
+        .isEqualTo(Result.SUCCESS);
+    assertThat(resultOf(mme.request(Command.NOTIFY, IMSI), Refusal.NOT_SERVING_NODE))
+        .isEqualTo(Result.tgpp(5423));
+    mme.write(
+        mme.request(Command.NOTIFY, IMSI)
+            .putInt32(Avp.NOR_FLAGS, 1 << 6)
+            .putInt32(Avp.ALERT_REASON, 1));
+    assertThat(rig.reply(Answer.DONE))
+        .isEqualTo(
+            new Request.Notify(Digits.pack(IMSI), Hashes.hostKey(mme.host), true, true, false));
+    assertThat(mme.result()).isEqualTo(Result.SUCCESS);
+  }
+
+  @Test
+  void aTraceHasOneSubscriberForAWhileAndNoVectors() {
+    List<Traces.Traced> traced = new ArrayList<>();
+    rig.agent.trace(Digits.pack(IMSI), Digits.NONE, Duration.ofSeconds(1), traced::add);
+    for (String imsi : List.of(IMSI, "001010000000002", IMSI)) {
+      mme.write(mme.air(imsi));
+      rig.reply(new Answer.Vectors(Rig.vectors(1), new byte[0]));
+      rig.advance(600 * MS);
+    }
+    Avp[] kasme = {Avp.AUTHENTICATION_INFO, Avp.E_UTRAN_VECTOR, Avp.KASME};
+    assertThat(traced).extracting(Traces.Traced::inbound).containsExactly(true, false);
+    assertThat(at(new Message().wrap(traced.get(1).message(), 0), kasme).octets()).containsOnly(0);
+    assertThat(at(mme.read(), kasme).octets()).doesNotContain(0);
+  }
+
+  @Test
+  void waitsAreCountedByPeerCommandAndResult() {
+    mme.write(mme.ulr(IMSI));
+    rig.advance(60 * MS);
+    rig.reply(Rig.registered());
+    Series series = rig.agent.metrics().series().iterator().next();
+    assertThat(
+            List.<Object>of(
+                series.peer(),
+                series.command(),
+                series.result(),
+                series.count(),
+                series.sumNanos()))
+        .containsExactly(mme.host, Command.UPDATE_LOCATION, Result.SUCCESS, 1L, 60 * MS);
+  }
+
+  private Result resultOf(MessageWriter request, Refusal reason) {
+    mme.write(request);
+    rig.reply(reason.answer());
+    return mme.result();
+  }
+
+  private Request.UpdateLocation asked(MessageWriter ulr) {
+    mme.write(ulr);
+    return (Request.UpdateLocation) rig.calls.remove().request();
+  }
+
+  private static List<String> ambr(Message ula, Avp rate) {
+    return all(at(ula, Avp.SUBSCRIPTION_DATA, Avp.AMBR).group(), rate);
+  }
+}

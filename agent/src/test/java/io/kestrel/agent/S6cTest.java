@@ -1,0 +1,125 @@
+package io.kestrel.agent;
+
+import static io.kestrel.agent.Rig.IMSI;
+import static io.kestrel.agent.Rig.MS;
+import static io.kestrel.agent.TestPeer.at;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ServingNode;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class S6cTest {
+  private static final String MSISDN = "15550100123";
+  private static final Answer CLAIM = new Answer.Claim(Digits.pack(IMSI), 1);
+  private static final Answer ABSENT =
+      new Answer.Absent(Digits.pack(IMSI), true, true, true, false);
+
+  private final Rig rig = new Rig();
+  private final TestPeer smsc = rig.open("smsc");
+  private final ServiceCentre centre =
+      new ServiceCentre(new Host(smsc.host, Rig.REALM), Digits.pack("4477"));
+
+  @Test
+  void anSrrByNumberNamesTheImsiAndTheMme() {
+    smsc.write(smsc.request(Command.SEND_ROUTING_INFO_FOR_SM).putTbcd(Avp.MSISDN, MSISDN));
+    assertThat(rig.reply(CLAIM)).isEqualTo(new Request.FindNumber(Digits.pack(MSISDN), false));
+    rig.reply(
+        new Answer.SmsRoute(
+            Digits.pack(IMSI), new ServingNode(new Host("mme", "realm"), Digits.pack("123"))));
+    Message sra = smsc.read();
+    assertThat(at(sra, Avp.USER_NAME).text()).isEqualTo(IMSI);
+    assertThat(at(sra, Avp.SERVING_NODE, Avp.MME_NAME).text()).isEqualTo("mme");
+    assertThat(at(sra, Avp.SERVING_NODE, Avp.MME_REALM).text()).isEqualTo("realm");
+    assertThat(at(sra, Avp.SERVING_NODE, Avp.MME_NUMBER_FOR_MT_SMS).tbcd()).isEqualTo("123");
+  }
+
+  @Test
+  void theCentreWaitsForAnAbsentUserUnlessItTriesOnce() {
+    smsc.write(srr());
+    assertThat(((Request.RouteSms) rig.reply(ABSENT)).waitingCentre()).containsExactly(centre);
+    Message sra = smsc.read();
+    assertThat(Result.of(sra)).isEqualTo(Result.tgpp(5550));
+    assertThat(at(sra, Avp.MWD_STATUS).int32()).isEqualTo(2);
+    assertThat(at(sra, Avp.MME_ABSENT_USER_DIAGNOSTIC_SM).int32()).isEqualTo(4);
+    smsc.write(srr().putInt32(Avp.SRR_FLAGS, 6));
+    assertThat(rig.reply(ABSENT))
+        .isEqualTo(new Request.RouteSms(Digits.pack(IMSI), Digits.NONE, List.of(), true));
+  }
+
+  @Test
+  void aQueryForTheNetworkAloneGetsNoMore() {
+    smsc.write(srr().putInt32(Avp.SM_DELIVERY_NOT_INTENDED, 1));
+    rig.reply(ABSENT);
+    Message sra = smsc.read();
+    assertThat(Result.of(sra)).isEqualTo(Result.SUCCESS);
+    assertThat(at(sra, Avp.USER_NAME).text()).isEqualTo("001010000000000");
+  }
+
+  @Test
+  void refusalsHaveTheirCodes() {
+    Map.of(
+            Refusal.BARRED,
+            5557,
+            Refusal.SMS_NOT_SUBSCRIBED,
+            5556,
+            Refusal.WAITING_LIST_FULL,
+            5558,
+            Refusal.USER_UNKNOWN,
+            5001)
+        .forEach((reason, code) -> {
+          smsc.write(srr());
+          rig.reply(reason.answer());
+          assertThat(smsc.result()).isEqualTo(Result.tgpp(code));
+        });
+    smsc.write(smsc.request(Command.SEND_ROUTING_INFO_FOR_SM));
+    assertThat(smsc.result()).isEqualTo(Result.MISSING_AVP);
+  }
+
+  @Test
+  void aReportIsPassedOnAndTheAlertComesBack() {
+    smsc.write(
+        smsc.request(Command.REPORT_SM_DELIVERY_STATUS)
+            .beginGroup(Avp.USER_IDENTIFIER)
+            .putTbcd(Avp.MSISDN, MSISDN)
+            .endGroup()
+            .putTbcd(Avp.SC_ADDRESS, "4477")
+            .beginGroup(Avp.SM_DELIVERY_OUTCOME)
+            .beginGroup(Avp.MME_SM_DELIVERY_OUTCOME)
+            .putInt32(Avp.SM_DELIVERY_CAUSE, 0)
+            .endGroup()
+            .endGroup());
+    rig.reply(CLAIM);
+    assertThat(rig.reply(Answer.DONE))
+        .isEqualTo(
+            new Request.ReportDelivery(
+                Digits.pack(IMSI),
+                Digits.pack(MSISDN),
+                centre,
+                Request.DeliveryCause.MEMORY_FULL,
+                false));
+    assertThat(smsc.result()).isEqualTo(Result.SUCCESS);
+    rig.deliver(1, smsc, 400 * MS, new Notice.Alert(Digits.pack(MSISDN), centre.address()));
+    Message alr = smsc.read();
+    assertThat(alr.command()).isEqualTo(Command.ALERT_SERVICE_CENTRE);
+    assertThat(at(alr, Avp.SC_ADDRESS).tbcd()).isEqualTo("4477");
+    assertThat(at(alr, Avp.USER_IDENTIFIER, Avp.MSISDN).tbcd()).isEqualTo(MSISDN);
+  }
+
+  private MessageWriter srr() {
+    return smsc.request(Command.SEND_ROUTING_INFO_FOR_SM, IMSI).putTbcd(Avp.SC_ADDRESS, "4477");
+  }
+}

@@ -1,0 +1,162 @@
+package io.kestrel.agent;
+
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Envelope;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import io.kestrel.diameter.peer.Connection;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Function;
+
+/** The far end of a connection to the agent. */
+final class TestPeer implements Connection {
+  final String host;
+  final ArrayDeque<Message> inbox = new ArrayDeque<>();
+  final List<Long> deadlines = new ArrayList<>();
+  final Connection.Listener agent;
+  String originHost;
+  String destinationRealm = Rig.REALM;
+  List<String> certified = List.of();
+  boolean writable = true;
+  boolean closed;
+  int lastId;
+  private final Rig rig;
+
+  TestPeer(Rig rig, String host, Function<Connection, Connection.Listener> opened) {
+    this.rig = rig;
+    this.host = host;
+    originHost = host;
+    agent = opened.apply(this);
+  }
+
+  MessageWriter base(Command command) {
+    lastId++;
+    return origin(new MessageWriter().beginRequest(command, lastId, lastId));
+  }
+
+  MessageWriter cer() {
+    return base(Command.CAPABILITIES_EXCHANGE)
+        .putAddress(Avp.HOST_IP_ADDRESS, new byte[4])
+        .putInt32(Avp.VENDOR_ID, 0)
+        .putText(Avp.PRODUCT_NAME, "test");
+  }
+
+  /** Its Session-Id comes late, as some relays send it. */
+  MessageWriter request(Command command) {
+    return base(command)
+        .putText(Avp.SESSION_ID, "session;" + lastId)
+        .putNoStateMaintained()
+        .putText(Avp.DESTINATION_REALM, destinationRealm);
+  }
+
+  MessageWriter request(Command command, String imsi) {
+    return request(command).putText(Avp.USER_NAME, imsi);
+  }
+
+  MessageWriter air(String imsi) {
+    return request(Command.AUTHENTICATION_INFORMATION, imsi)
+        .putInt24(Avp.VISITED_PLMN_ID, 0x00f110);
+  }
+
+  MessageWriter ulr(String imsi) {
+    return ulr(imsi, 0x00f110, 1004, 0x22);
+  }
+
+  MessageWriter ulr(String imsi, int plmn, int ratType, int flags) {
+    return request(Command.UPDATE_LOCATION, imsi)
+        .putInt32(Avp.RAT_TYPE, ratType)
+        .putInt32(Avp.ULR_FLAGS, flags)
+        .putInt24(Avp.VISITED_PLMN_ID, plmn);
+  }
+
+  MessageWriter answer(Message request, Result result) {
+    return origin(Envelope.of(request).beginAnswer(new MessageWriter(), result));
+  }
+
+  void write(MessageWriter message) {
+    write(message.end().toBytes(), rig.nowNanos);
+  }
+
+  void write(byte[] message, long arrivedNanos) {
+    agent.onMessage(new Message().wrap(message, 0), arrivedNanos);
+  }
+
+  Message read() {
+    return inbox.remove();
+  }
+
+  Result result() {
+    return Result.of(read());
+  }
+
+  /** The first AVP along a path of groups. */
+  static AvpReader at(Message message, Avp... path) {
+    AvpReader avps = message.avps().require(path[0]);
+    for (int i = 1; i < path.length; i++) {
+      avps = avps.group().require(path[i]);
+    }
+    return avps;
+  }
+
+  /** The data of every such AVP, in hex. */
+  static List<String> all(AvpReader avps, Avp avp) {
+    List<String> found = new ArrayList<>();
+    while (avps.find(avp)) {
+      found.add(HexFormat.of().formatHex(avps.octets()));
+    }
+    return found;
+  }
+
+  private MessageWriter origin(MessageWriter out) {
+    return out.putText(Avp.ORIGIN_HOST, originHost).putText(Avp.ORIGIN_REALM, Rig.REALM);
+  }
+
+  @Override
+  public byte[] localAddress() {
+    return new byte[] {127, 0, 0, 1};
+  }
+
+  @Override
+  public List<String> certifiedNames() {
+    return certified;
+  }
+
+  @Override
+  public void send(byte[] bytes, int offset, int length) {
+    Message message = new Message().wrap(Arrays.copyOfRange(bytes, offset, offset + length), 0);
+    if (message.length() != length || length % 4 != 0) {
+      throw new AssertionError("the agent sent a message of the wrong length");
+    }
+    if (!closed) {
+      inbox.add(message);
+    }
+  }
+
+  @Override
+  public void sendBy(byte[] bytes, int offset, int length, long deadlineNanos) {
+    send(bytes, offset, length);
+    deadlines.add(deadlineNanos);
+  }
+
+  @Override
+  public boolean isWritable() {
+    return writable;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  @Override
+  public void reset() {
+    closed = true;
+  }
+}

@@ -1,0 +1,376 @@
+package io.kestrel.transport.diameter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.peer.Connection;
+import io.kestrel.transport.Reactor;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class DiameterSocketsTest {
+  private static final InetSocketAddress FREE_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  private static final long MS = 1_000_000;
+
+  private final Reactor reactor = new Reactor("test", Duration.ZERO, Throwable::printStackTrace);
+  private final DiameterSockets sockets = new DiameterSockets(reactor);
+  private final BlockingQueue<Echo> accepted = new LinkedBlockingQueue<>();
+  private final List<DiameterListener.Loop> loops =
+      List.of(new DiameterListener.Loop(sockets, this::accept));
+  private DiameterListener listener;
+  @TempDir Path folder;
+
+  @BeforeEach
+  void listen() throws IOException {
+    listener = new DiameterListener(FREE_PORT, loops);
+  }
+
+  @AfterEach
+  void stop() {
+    reactor.close();
+  }
+
+  @Test
+  void readsAreNotTakenForMessages() throws Exception {
+    try (Socket peer = connect(listener.address())) {
+      for (byte octet : message(0, 3)) {
+        peer.getOutputStream().write(octet);
+      }
+      ByteBuffer many = ByteBuffer.allocate(501 * message(0, 300).length);
+      IntStream.rangeClosed(1, 501).forEach(id -> many.put(message(id, 300)));
+      peer.getOutputStream().write(many.array(), 0, many.capacity() - 7);
+      for (int id = 0; id <= 500; id++) {
+        assertThat(read(peer).hopByHopId()).isEqualTo(id);
+      }
+      peer.getOutputStream().write(many.array(), many.capacity() - 7, 7);
+      assertThat(read(peer).hopByHopId()).isEqualTo(501);
+    }
+  }
+
+  @Test
+  void aStreamThatCannotBeFramedEndsOnlyItsOwnConnection() throws Exception {
+    try (Socket bystander = connect(listener.address())) {
+      for (int length : new int[] {0, 3, 19, Message.MAX_BYTES + 4}) {
+        try (Socket peer = connect(listener.address())) {
+          peer.getOutputStream().write(ByteBuffer.allocate(20).putInt(1 << 24 | length).array());
+          assertThatThrownBy(() -> read(peer)).isInstanceOf(SocketException.class);
+        }
+      }
+      bystander.getOutputStream().write(message(7, 0));
+      assertThat(read(bystander).hopByHopId()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void aMessageThatIsLateAtTheWriteIsNeverWritten() throws Exception {
+    try (Socket peer = connect(listener.address())) {
+      Echo server = accepted.take();
+      reactor.execute(() -> server.sendBy(message(1, 0), System.nanoTime() - 1));
+      assertThatThrownBy(() -> peer.getInputStream().read()).hasMessageContaining("reset");
+    }
+  }
+
+  @Test
+  void aMessageStuckInTheKernelAtItsDeadlineResetsTheConnection() throws Exception {
+    try (Socket frozen = connect(listener.address())) {
+      Echo server = accepted.take();
+      byte[] filler = message(1, 20_000);
+      reactor.execute(() -> {
+        server.connection.send(filler, 0, filler.length);
+        server.sendBy(message(2, 0), System.nanoTime() + 300 * MS);
+      });
+      server.closed.acquire();
+      assertThatThrownBy(() -> read(frozen)).isInstanceOf(SocketException.class);
+    }
+  }
+
+  @Test
+  void aPeerThatHasTheMessageButIsSlowToActIsLeftAlone() throws Exception {
+    try (Socket slow = connect(listener.address())) {
+      Echo server = accepted.take();
+      reactor.execute(() -> server.sendBy(message(2, 0), System.nanoTime() + 500 * MS));
+      assertThat(server.closed.tryAcquire(900, TimeUnit.MILLISECONDS)).isFalse();
+      assertThat(read(slow).hopByHopId()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void whatWasSentDuringAStallCountsAsHavingArrivedBeforeIt() throws Exception {
+    try (Socket early = connect(listener.address())) {
+      Echo first = accepted.take();
+      Semaphore stalled = new Semaphore(0);
+      Semaphore resume = new Semaphore(0);
+      reactor.execute(() -> {
+        stalled.release();
+        resume.acquireUninterruptibly();
+      });
+      stalled.acquire();
+      long stallNanos = System.nanoTime();
+      try (Socket late = connect(listener.address())) {
+        early.getOutputStream().write(message(1, 0));
+        late.getOutputStream().write(message(1, 0));
+        Thread.sleep(200);
+        resume.release();
+        assertThat(first.arrivals.take() - stallNanos).isNegative();
+        assertThat(accepted.take().arrivals.take() - stallNanos).isNegative();
+        do {
+          early.getOutputStream().write(message(2, 0));
+          read(early);
+        } while (first.arrivals.take() - stallNanos < 0);
+      }
+    }
+  }
+
+  @Test
+  void aPeerThatStopsReadingIsNotReadAndOthersAreServed() throws Exception {
+    try (Socket frozen = connect(listener.address());
+        Socket other = connect(listener.address())) {
+      Echo server = accepted.take();
+      int total = 4000;
+      Thread flood =
+          Thread.ofPlatform()
+              .start(
+                  () -> IntStream.range(0, total).forEach(id -> write(frozen, message(id, 8000))));
+      int taken = 0;
+      while (server.arrivals.poll(300, TimeUnit.MILLISECONDS) != null) {
+        taken++;
+      }
+      assertThat(taken).isLessThan(total);
+      other.getOutputStream().write(message(7, 0));
+      assertThat(read(other).hopByHopId()).isEqualTo(7);
+      for (int id = 0; id < total; id++) {
+        assertThat(read(frozen).hopByHopId()).isEqualTo(id);
+      }
+      flood.join();
+    }
+  }
+
+  @Test
+  void closingDeliversWhatWasSent() throws Exception {
+    try (Socket peer = connect(listener.address())) {
+      Echo server = accepted.take();
+      byte[] last = message(9, 30_000);
+      reactor.execute(() -> {
+        server.connection.send(last, 0, last.length);
+        server.connection.close();
+      });
+      assertThat(read(peer).hopByHopId()).isEqualTo(9);
+      assertThat(peer.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void aPortInUseIsReported() {
+    assertThatThrownBy(() -> new DiameterListener(listener.address(), loops))
+        .hasMessageContaining("cannot listen for Diameter on");
+  }
+
+  @Test
+  void tlsShowsTheCertifiedNamesAndRefusesAStranger() throws Exception {
+    X509Bundle authority = authority();
+    var secure = new DiameterListener(FREE_PORT, tls("hss.example", authority, authority), loops);
+    Echo client = dial(secure.address(), tls("mme.example", authority, authority));
+    Echo server = accepted.take();
+    server.arrivals.take();
+    client.arrivals.take();
+    assertThat(server.connection.certifiedNames()).containsExactly("mme.example");
+    assertThat(client.connection.certifiedNames()).containsExactly("hss.example");
+
+    dial(secure.address(), tls("mme.example", authority(), authority));
+    Echo refused = accepted.take();
+    refused.closed.acquire();
+    assertThat(refused.arrivals).isEmpty();
+  }
+
+  @Test
+  void aBridgedChannelCarriesMessagesAndKeepsDeadlines() throws Exception {
+    var group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    Channel server =
+        new ServerBootstrap()
+            .group(group)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    BridgedConnection.start(channel, loops.getFirst());
+                  }
+                })
+            .bind(FREE_PORT)
+            .sync()
+            .channel();
+    try (Socket peer = connect((InetSocketAddress) server.localAddress())) {
+      for (int id = 0; id < 20; id++) {
+        peer.getOutputStream().write(message(id, 5000));
+        assertThat(read(peer).hopByHopId()).isEqualTo(id);
+      }
+      Echo bridged = accepted.take();
+      reactor.execute(() -> bridged.sendBy(message(1, 0), System.nanoTime() - 1));
+      bridged.closed.acquire();
+      assertThatThrownBy(() -> read(peer)).isInstanceOf(IOException.class);
+    } finally {
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    }
+  }
+
+  @Test
+  void sctpCarriesMessages() throws Exception {
+    try (var peer = openSctpOrSkip();
+        var sctp = new SctpListener(FREE_PORT, loops)) {
+      peer.connect(sctp.address());
+      peer.send(
+          ByteBuffer.wrap(message(5, 100)), com.sun.nio.sctp.MessageInfo.createOutgoing(null, 0));
+      ByteBuffer answer = ByteBuffer.allocate(1000);
+      assertThat(peer.receive(answer, null, null).payloadProtocolID()).isEqualTo(46);
+      assertThat(new Message().wrap(answer.array(), 0).hopByHopId()).isEqualTo(5);
+    }
+  }
+
+  private static com.sun.nio.sctp.SctpChannel openSctpOrSkip() {
+    try {
+      return com.sun.nio.sctp.SctpChannel.open();
+    } catch (IOException | UnsupportedOperationException refused) {
+      return Assumptions.abort("this machine has no SCTP: " + refused.getMessage());
+    }
+  }
+
+  private Echo accept(Connection connection) {
+    Echo echo = new Echo(connection, true);
+    accepted.add(echo);
+    return echo;
+  }
+
+  private Echo dial(InetSocketAddress address, DiameterTls tls) throws Exception {
+    CompletableFuture<Echo> dialled = new CompletableFuture<>();
+    sockets.dial(
+        address,
+        tls,
+        connection -> {
+          Echo echo = new Echo(connection, false);
+          connection.send(message(1, 0), 0, message(1, 0).length);
+          dialled.complete(echo);
+          return echo;
+        },
+        dialled::completeExceptionally);
+    return dialled.get();
+  }
+
+  private static X509Bundle authority() throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=authority")
+        .setIsCertificateAuthority(true)
+        .buildSelfSigned();
+  }
+
+  private DiameterTls tls(String name, X509Bundle issuer, X509Bundle trusted) throws Exception {
+    X509Bundle own =
+        new CertificateBuilder().subject("CN=" + name).addSanDnsName(name).buildIssuedBy(issuer);
+    return new DiameterTls(
+        pem(own.getCertificatePEM()),
+        pem(own.getPrivateKeyPEM()),
+        pem(trusted.getCertificatePEM()));
+  }
+
+  private Path pem(String text) throws IOException {
+    return Files.writeString(Files.createTempFile(folder, "tls", ".pem"), text);
+  }
+
+  /** Its receive window is small, so that a few kilobytes fill it. */
+  private static Socket connect(InetSocketAddress address) throws IOException {
+    Socket socket = new Socket();
+    socket.setReceiveBufferSize(4096);
+    socket.setTcpNoDelay(true);
+    socket.setSoTimeout(30_000);
+    socket.connect(address);
+    return socket;
+  }
+
+  private static byte[] message(int id, int payloadBytes) {
+    return new MessageWriter()
+        .beginRequest(Command.NOTIFY, id, id)
+        .putOctets(Avp.CLASS, new byte[payloadBytes])
+        .end()
+        .toBytes();
+  }
+
+  private static void write(Socket socket, byte[] bytes) {
+    try {
+      socket.getOutputStream().write(bytes);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static Message read(Socket socket) throws IOException {
+    DataInputStream in = new DataInputStream(socket.getInputStream());
+    int first = in.readInt();
+    byte[] bytes = ByteBuffer.allocate(first & 0xffffff).putInt(first).array();
+    in.readFully(bytes, 4, bytes.length - 4);
+    return new Message().wrap(bytes, 0);
+  }
+
+  private static final class Echo implements Connection.Listener {
+    final BlockingQueue<Long> arrivals = new LinkedBlockingQueue<>();
+    final Semaphore closed = new Semaphore(0);
+    final Connection connection;
+    final boolean echoes;
+
+    Echo(Connection connection, boolean echoes) {
+      this.connection = connection;
+      this.echoes = echoes;
+    }
+
+    void sendBy(byte[] bytes, long deadlineNanos) {
+      connection.sendBy(bytes, 0, bytes.length, deadlineNanos);
+    }
+
+    @Override
+    public void onMessage(Message message, long arrivedNanos) {
+      arrivals.add(arrivedNanos);
+      if (echoes) {
+        connection.send(message.bytes(), message.offset(), message.length());
+      }
+    }
+
+    @Override
+    public void onClose() {
+      closed.release();
+    }
+  }
+}
