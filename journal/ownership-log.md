@@ -44,6 +44,7 @@ To speed up a takeover, a replica that saw a candidate with a worse log stood at
 livelock at its 242nd seed: two replicas with diverged tails unseated each other for over 100 terms, each with the third's
 vote, before either could repair the third's log. Only a pre-vote may now provoke that.
 
-At its 4,371st seed the same test had a site's only process told that it was superseded. A recovering replica had named
-its own, not yet granted generation in a report, lost its disk again, and recovered under a lower one before that report
-arrived. Reports now pass on granted generations alone.
+At its 4,371st seed the same test had a site's only process told that it was superseded. The first guess was that a
+report had passed on a generation that was never granted. That can happen, and reports now carry granted generations
+alone, but the seed still failed. The trace showed the test at fault: it restarted a rolled-back disk as vouched for
+before the recovery note was flushed, which the witness never does. The test now models that. Read the trace first.

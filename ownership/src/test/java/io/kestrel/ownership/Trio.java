@@ -66,9 +66,15 @@ final class Trio {
     now = end;
   }
 
-  /** Restarts a site with the first records of its disk. */
+  /**
+   * Restarts a site with the first records of its disk. A doubted disk stays so until it flushes.
+   */
   void restart(int site, int records, boolean vouched) {
-    sites[site] = new Site(site, new ArrayList<>(sites[site].disk.subList(0, records)), vouched);
+    sites[site] =
+        new Site(
+            site,
+            new ArrayList<>(sites[site].disk.subList(0, records)),
+            vouched && sites[site].witnessed);
   }
 
   Fate propose(int site) {
@@ -107,10 +113,12 @@ final class Trio {
     private boolean wanted;
     private boolean flushing;
     private boolean finishing;
+    private boolean witnessed;
 
     Site(int site, List<byte[]> disk, boolean vouched) {
       this.site = site;
       this.disk = disk;
+      witnessed = vouched;
       replica = new Replica<>(0, site, PACE, this, this);
       disk.forEach(record -> assertThat(replica.replay(new Decoder(record))).isTrue());
       replica.start(vouched);
@@ -158,6 +166,7 @@ final class Trio {
             MS,
             () -> {
               disk.addAll(batch);
+              witnessed = true;
               flushing = false;
               replica.onFlushed();
               flush();
