@@ -27,7 +27,10 @@
     <module>transport</module>
     <module>config</module>
     <module>api</module>
+    <module>backup</module>
+    <module>importer</module>
     <module>admin</module>
+    <module>operator</module>
     <module>server</module>
     <module>check</module>
     <module>load</module>

@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-operator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
       <artifactId>kestrel-lab</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -13,6 +13,7 @@ import javax.net.ssl.SSLContext;
  *
  * @param site the agent's own, as an index into the names
  * @param auditLog a file that is appended to
+ * @param backupKey the public key that backups are encrypted to, read at each backup
  */
 public record AdminSettings(
     InetSocketAddress listen,
@@ -21,4 +22,5 @@ public record AdminSettings(
     List<String> siteNames,
     int site,
     Topology topology,
-    Path auditLog) {}
+    Path auditLog,
+    Optional<Path> backupKey) {}

@@ -1,13 +1,17 @@
 package io.kestrel.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
@@ -24,6 +28,7 @@ public final class AdminClient implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
   private static final int CHUNK_BYTES = 64 * 1024;
+  private static final long CHUNK_NANOS = 10_000_000;
 
   private final URI base;
   private final String token;
@@ -74,8 +79,30 @@ public final class AdminClient implements AutoCloseable {
     call("DELETE", subscriberPath(imsi), null, JsonNode.class);
   }
 
+  public SubscriberPage list(@Nullable String cursor, int limit) {
+    return call(
+        "GET",
+        "/v1/subscribers?limit="
+            + limit
+            + (cursor == null ? "" : "&cursor=" + URLEncoder.encode(cursor, UTF_8)),
+        null,
+        SubscriberPage.class);
+  }
+
+  public ProfileSpec.Catalogue profiles() {
+    return call("GET", "/v1/profiles", null, ProfileSpec.Catalogue.class);
+  }
+
+  public void putProfile(Profile profile) {
+    call("PUT", ProfileSpec.path(profile.name()), ProfileSpec.of(profile), JsonNode.class);
+  }
+
   /** Streams the rows, in constant memory. The iterator is called on another thread. */
   public BulkResult bulk(Iterator<SubscriberWrite> rows) {
+    return bulk(rows, Existing.REPLACE);
+  }
+
+  public BulkResult bulk(Iterator<SubscriberWrite> rows, Existing existing) {
     Iterator<byte[]> chunks =
         new Iterator<>() {
           @Override
@@ -86,15 +113,23 @@ public final class AdminClient implements AutoCloseable {
           @Override
           public byte[] next() {
             var chunk = new ByteArrayOutputStream(2 * CHUNK_BYTES);
+            // A slow source's rows leave as they come, not in bursts.
+            long dueNanos = System.nanoTime() + CHUNK_NANOS;
             do {
               chunk.writeBytes(Json.bytes(rows.next()));
               chunk.write('\n');
-            } while (chunk.size() < CHUNK_BYTES && rows.hasNext());
+            } while (chunk.size() < CHUNK_BYTES
+                && System.nanoTime() - dueNanos < 0
+                && rows.hasNext());
             return chunk.toByteArray();
           }
         };
     return read(
-        open(request("POST", "/v1/subscribers:bulk", BodyPublishers.ofByteArrays(() -> chunks))),
+        open(
+            request(
+                "POST",
+                "/v1/subscribers:bulk?existing=" + existing.word(),
+                BodyPublishers.ofByteArrays(() -> chunks))),
         BulkResult.class);
   }
 
@@ -103,6 +138,11 @@ public final class AdminClient implements AutoCloseable {
       String method, String path, @Nullable Object body, Class<T> answer, String... headers) {
     HttpRequest.Builder request = request(method, path, jsonOrNothing(body)).timeout(CALL_TIMEOUT);
     return read(open(headers.length == 0 ? request : request.headers(headers)), answer);
+  }
+
+  /** A call with no body, whose JSON answer may take any time. */
+  public <T> T await(String method, String path, Class<T> answer) {
+    return read(download(method, path, null), answer);
   }
 
   /** Any call whose answer is a stream, which the caller closes. */

@@ -1,9 +1,14 @@
 package io.kestrel.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.kestrel.aka.Sqn;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import io.kestrel.wire.Encoder;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +71,16 @@ public final class Fields {
       throw ApiException.invalid(field + " must be from " + min + " to " + max);
     }
     return value;
+  }
+
+  static int optional(String field, @Nullable Integer value, int usual, int min, int max) {
+    return (int) inRange(field, requireNonNullElse(value, usual), min, max);
+  }
+
+  /** Sixteen hex digits that change with anything in the profile. */
+  public static String fingerprint(Profile profile) {
+    return HexFormat.of()
+        .toHexDigits(UUID.nameUUIDFromBytes(Encoder.bytesOf(profile)).getLeastSignificantBits());
   }
 
   private static byte[] hex(String field, String text, int bytes) {

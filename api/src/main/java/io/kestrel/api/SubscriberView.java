@@ -41,11 +41,16 @@ public record SubscriberView(
       List<String> noticesOwed,
       List<String> waitingCentres) {}
 
+  static Map<String, String> addressesOf(Subscriber subscriber) {
+    Map<String, String> addresses = new TreeMap<>();
+    subscriber.staticAddresses().forEach(each -> addresses.put(each.apn(), each.address()));
+    return addresses;
+  }
+
   public static SubscriberView of(SubscriberState state) {
     Subscriber subscriber = state.subscriber();
     ServingNode mme = state.servingNode().isEmpty() ? null : state.servingNode().getFirst();
-    Map<String, String> addresses = new TreeMap<>();
-    subscriber.staticAddresses().forEach(each -> addresses.put(each.apn(), each.address()));
+
     return new SubscriberView(
         Digits.unpack(subscriber.imsi()),
         subscriber.msisdn() == Digits.NONE ? null : Digits.unpack(subscriber.msisdn()),
@@ -53,7 +58,7 @@ public record SubscriberView(
         Fields.sqnOf(subscriber.seq()),
         subscriber.profile(),
         subscriber.barred(),
-        addresses,
+        addressesOf(subscriber),
         state.version(),
         new State(
             mme == null ? null : mme.host().name(),

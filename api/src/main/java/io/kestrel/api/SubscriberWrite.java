@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -47,6 +48,25 @@ public record SubscriberWrite(
   public static SubscriberWrite of(
       String imsi, String msisdn, String k, String opc, String amf, long sqn) {
     return new SubscriberWrite(imsi, msisdn, k, null, opc, amf, sqn, null, null, null, null);
+  }
+
+  /** The write that stores this subscriber as it is. */
+  public static SubscriberWrite of(Subscriber subscriber, @Nullable Long line) {
+    byte[] keys = subscriber.keys();
+    int half = keys.length / 2;
+    HexFormat hex = HexFormat.of();
+    return new SubscriberWrite(
+        Digits.unpack(subscriber.imsi()),
+        Digits.unpack(subscriber.msisdn()),
+        half == 0 ? null : hex.formatHex(keys, 0, half),
+        null,
+        half == 0 ? null : hex.formatHex(keys, half, keys.length),
+        hex.toHexDigits((short) subscriber.amf()),
+        Fields.sqnOf(subscriber.seq()),
+        subscriber.profile(),
+        subscriber.barred(),
+        SubscriberView.addressesOf(subscriber),
+        line);
   }
 
   /** Checks the fields, and gives the default to each that is absent. */

@@ -4,6 +4,17 @@ import io.kestrel.config.setup.InitCommand;
 import io.kestrel.lab.command.LabCommand;
 import io.kestrel.load.CheckCommand;
 import io.kestrel.load.LoadCommand;
+import io.kestrel.operator.AuditCommand;
+import io.kestrel.operator.ProfileCommand;
+import io.kestrel.operator.ResetCommand;
+import io.kestrel.operator.SiteCommand;
+import io.kestrel.operator.StatusCommand;
+import io.kestrel.operator.SubscriberCommand;
+import io.kestrel.operator.TraceCommand;
+import io.kestrel.operator.transfer.BackupCommand;
+import io.kestrel.operator.transfer.ExportCommand;
+import io.kestrel.operator.transfer.ImportCommand;
+import io.kestrel.operator.transfer.RestoreCommand;
 import io.kestrel.server.AgentCommand;
 import io.kestrel.server.NodeCommand;
 import java.time.Duration;
@@ -22,6 +33,17 @@ import picocli.CommandLine.Command;
       InitCommand.class,
       NodeCommand.class,
       AgentCommand.class,
+      StatusCommand.class,
+      SubscriberCommand.class,
+      ProfileCommand.class,
+      ImportCommand.class,
+      ExportCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
+      AuditCommand.class,
+      SiteCommand.class,
+      ResetCommand.class,
+      TraceCommand.class,
       LabCommand.class,
       LoadCommand.class,
       CheckCommand.class,

@@ -3,6 +3,8 @@ package io.kestrel.server;
 import io.kestrel.admin.AdminServer;
 import io.kestrel.admin.AdminSettings;
 import io.kestrel.admin.access.Token;
+import io.kestrel.admin.cluster.AgentThread;
+import io.kestrel.agent.Agent;
 import io.kestrel.client.NodeClient;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.Configuration;
@@ -15,6 +17,7 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
@@ -26,7 +29,8 @@ final class AdminEndpoint implements Closeable {
   private final NodeClient client;
   private final AdminServer server;
 
-  AdminEndpoint(Configuration configuration, ClusterLinks links) throws IOException {
+  AdminEndpoint(Configuration configuration, ClusterLinks links, Threads<Agent> agents)
+      throws IOException {
     ClusterConfig cluster = configuration.cluster();
     int site = configuration.self().site();
     // It announces no Diameter connection, so no notice comes to it.
@@ -40,17 +44,21 @@ final class AdminEndpoint implements Closeable {
             cluster.siteNames(),
             site,
             cluster.topology(),
-            Files.createDirectories(configuration.process().dataDir()).resolve("audit.log"));
-    server = new AdminServer(settings, reactor, client);
+            Files.createDirectories(configuration.process().dataDir()).resolve("audit.log"),
+            Optional.empty());
+    List<AgentThread> threads = new ArrayList<>();
+    agents.forEach((thread, agent) -> threads.add(new AgentThread(agent, thread)));
+    server = new AdminServer(settings, reactor, client, threads);
   }
 
   /** Reads all that a reload needs, and returns the step that applies it. */
   Runnable prepareReload(Configuration next) throws IOException {
     List<Token> tokens = tokens(next);
+    Optional<SSLContext> tls = tls(next);
     Topology topology = next.cluster().topology();
     return () -> {
       reactor.execute(() -> client.reconfigure(topology));
-      server.reconfigure(topology, tokens);
+      server.reconfigure(topology, tokens, tls);
     };
   }
 

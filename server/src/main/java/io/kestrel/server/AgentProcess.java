@@ -42,7 +42,7 @@ final class AgentProcess implements Service {
       agents.add(reactor, agent);
       lines.add(new Switchboard.Line(agent, reactor));
     }
-    admin = new AdminEndpoint(configuration, links);
+    admin = new AdminEndpoint(configuration, links, agents);
     diameter = new DiameterEndpoint(configuration, agents, new Switchboard(lines));
   }
 

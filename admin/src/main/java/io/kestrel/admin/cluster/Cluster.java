@@ -4,6 +4,7 @@ import io.kestrel.api.ApiException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.Provisioning;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Topology;
 import io.kestrel.wire.Endpoint;
@@ -15,7 +16,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The nodes, for threads other than the reactor's. */
@@ -89,10 +89,6 @@ public final class Cluster {
     return done -> client.call(request, client.nowNanos(), done);
   }
 
-  public Operation callSite(int at, Request request) {
-    return done -> client.callSite(at, request, done);
-  }
-
   public Operation callShard(Endpoint shard, Request request) {
     return done -> client.callShard(shard, request, done);
   }
@@ -111,25 +107,42 @@ public final class Cluster {
 
   /** Runs an operation, and repeats it through a handover while nothing has happened. */
   public Answer run(Operation operation) {
-    return repeat(operation, Refusals::isBusy);
-  }
-
-  /** As {@link #run}, for an operation that may take effect twice. */
-  public Answer runIdempotent(Operation operation) {
-    return repeat(operation, Refusals::isTransient);
+    for (int attempt = 1; ; attempt++) {
+      Answer answer = runAll(List.of(operation)).getFirst();
+      if (attempt == ATTEMPTS || !Refusals.isBusy(answer)) {
+        return answer;
+      }
+      LockSupport.parkNanos(RETRY_PAUSE_NANOS);
+    }
   }
 
   /** Asks what may be asked twice, and throws unless it is served. */
   public <A extends Answer> A ask(Request request, Class<A> expected) {
-    return Refusals.expect(runIdempotent(call(request)), expected);
+    return Refusals.expect(askAll(List.of(request)).getFirst(), expected);
   }
 
-  /** Asks every partition what may be asked twice, and gives the answers in order. */
+  /** Asks each site's own replica, once. */
+  public List<Answer> askEverySite(Request request) {
+    return runAll(
+        IntStream.range(0, Endpoint.SITES)
+            .<Operation>mapToObj(at -> done -> client.callSite(at, request, done))
+            .toList());
+  }
+
   public List<Answer> askEveryPartition(IntFunction<Request> request) {
-    List<Operation> calls =
-        IntStream.range(0, topology.partitions())
-            .mapToObj(partition -> call(request.apply(partition)))
-            .toList();
+    return askAll(IntStream.range(0, topology.partitions()).mapToObj(request).toList());
+  }
+
+  /** Every partition's copy of every profile. */
+  public List<Profile> profileCopies() {
+    return askEveryPartition(Request.GetProfiles::new).stream()
+        .flatMap(answer -> Refusals.expect(answer, Answer.Profiles.class).profiles().stream())
+        .toList();
+  }
+
+  /** Asks, all at once, what may be asked twice, and gives the answers in order. */
+  public List<Answer> askAll(List<? extends Request> requests) {
+    List<Operation> calls = requests.stream().map(this::call).toList();
     List<Answer> answers = new ArrayList<>(runAll(calls));
     for (int attempt = 1;
         attempt < ATTEMPTS && answers.stream().anyMatch(Refusals::isTransient);
@@ -144,15 +157,5 @@ public final class Cluster {
       open.forEach(i -> answers.set(i, again.next()));
     }
     return answers;
-  }
-
-  private Answer repeat(Operation operation, Predicate<Answer> again) {
-    for (int attempt = 1; ; attempt++) {
-      Answer answer = runAll(List.of(operation)).getFirst();
-      if (attempt == ATTEMPTS || !again.test(answer)) {
-        return answer;
-      }
-      LockSupport.parkNanos(RETRY_PAUSE_NANOS);
-    }
   }
 }

@@ -2,11 +2,13 @@ package io.kestrel.admin.provision;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.BulkResult;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Subscriber;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -16,8 +18,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +33,11 @@ final class BulkLoad {
   private static final int BATCH_ROWS = 128;
   private static final long RETRY_PAUSE_NANOS = 100_000_000;
 
+  private record Write(long imsi, long msisdn, Cluster.Operation operation) {}
+
   private static final class Row {
     final long line;
-    final @Nullable Subscriber subscriber;
+    final @Nullable Write write;
     final List<Row> followers = new ArrayList<>(0);
     int awaitedRows;
     long sentTurn;
@@ -44,18 +46,19 @@ final class BulkLoad {
     @Nullable Answer conflict;
     boolean settled;
     boolean created;
+    boolean kept;
     @Nullable String error;
 
-    Row(long line, @Nullable Subscriber subscriber) {
+    Row(long line, @Nullable Write write) {
       this.line = line;
-      this.subscriber = subscriber;
+      this.write = write;
     }
   }
 
   private record Reply(Row row, Answer answer) {}
 
   private final Executor reactor;
-  private final BiConsumer<Subscriber, Consumer<Answer>> write;
+
   private final int windowRows;
   private final long patienceNanos;
 
@@ -74,24 +77,21 @@ final class BulkLoad {
   private long progressNanos = System.nanoTime();
   private long created;
   private long updated;
+  private long kept;
   private long failed;
 
   /**
    * A load gives up when its oldest row has found the cluster busy for longer than its patience.
    */
-  BulkLoad(
-      Executor reactor,
-      BiConsumer<Subscriber, Consumer<Answer>> write,
-      int windowRows,
-      Duration patience) {
+  BulkLoad(Executor reactor, int windowRows, Duration patience) {
+
     this.reactor = reactor;
-    this.write = write;
     this.windowRows = windowRows;
     this.patienceNanos = patience.toNanos();
   }
 
-  void add(long line, Subscriber subscriber) {
-    Row row = admit(new Row(line, subscriber));
+  void add(long line, Subscriber subscriber, Cluster.Operation operation) {
+    Row row = admit(new Row(line, new Write(subscriber.imsi(), subscriber.msisdn(), operation)));
     follow(lastByImsi.put(subscriber.imsi(), row), row);
     if (subscriber.msisdn() != Digits.NONE) {
       follow(lastByNumber.put(subscriber.msisdn(), row), row);
@@ -110,7 +110,7 @@ final class BulkLoad {
 
   BulkResult finish() {
     shrinkWindowTo(0);
-    return new BulkResult(created, updated, failed, errors);
+    return new BulkResult(created, updated, kept, failed, errors);
   }
 
   private Row admit(Row row) {
@@ -176,12 +176,14 @@ final class BulkLoad {
     row.settled = true;
     if (answer instanceof Answer.Stored stored) {
       row.created = stored.created();
+    } else if (Refusals.is(answer, Refusal.CONFLICT)) {
+      row.kept = true;
     } else {
       row.error = Refusals.explain(answer).reason();
     }
-    Subscriber subscriber = requireNonNull(row.subscriber);
-    lastByImsi.remove(subscriber.imsi(), row);
-    lastByNumber.remove(subscriber.msisdn(), row);
+    Write write = requireNonNull(row.write);
+    lastByImsi.remove(write.imsi(), row);
+    lastByNumber.remove(write.msisdn(), row);
     for (Row follower : row.followers) {
       if (--follower.awaitedRows == 0) {
         send(follower);
@@ -205,6 +207,8 @@ final class BulkLoad {
       }
     } else if (row.created) {
       created++;
+    } else if (row.kept) {
+      kept++;
     } else {
       updated++;
       lastUpdateTurn = Math.max(lastUpdateTurn, row.answeredTurn);
@@ -229,7 +233,7 @@ final class BulkLoad {
     batch = new ArrayList<>(BATCH_ROWS);
     reactor.execute(() -> {
       for (Row row : rows) {
-        write.accept(requireNonNull(row.subscriber), answer -> replies.add(new Reply(row, answer)));
+        requireNonNull(row.write).operation().start(answer -> replies.add(new Reply(row, answer)));
       }
     });
   }

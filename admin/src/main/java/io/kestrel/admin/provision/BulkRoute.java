@@ -7,6 +7,7 @@ import io.kestrel.admin.access.AuditLog;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.BulkResult;
+import io.kestrel.api.Existing;
 import io.kestrel.api.Fields;
 import io.kestrel.api.Json;
 import io.kestrel.api.SubscriberWrite;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 
@@ -39,9 +41,11 @@ public final class BulkRoute {
           ApiException.UNAVAILABLE, "this agent already runs " + MAX_LOADS + " bulk loads");
     }
     try {
-      BulkResult result = load(http.bodyInputStream());
+      BulkResult result = load(http.bodyInputStream(), existing(http));
       AuditLog.note(
-          http, new BulkResult(result.created(), result.updated(), result.failed(), List.of()));
+          http,
+          new BulkResult(
+              result.created(), result.updated(), result.kept(), result.failed(), List.of()));
       http.json(result);
     } catch (ApiException e) {
       // Most clients read no answer until they have sent everything.
@@ -52,26 +56,33 @@ public final class BulkRoute {
     }
   }
 
-  private BulkResult load(InputStream body) throws IOException {
-    var load =
-        new BulkLoad(
-            cluster.reactor(), cluster.provisioning()::putLikelyNew, WINDOW_ROWS, PATIENCE);
+  private static Existing existing(Context http) {
+    String word = requireNonNullElse(http.queryParam("existing"), Existing.REPLACE.word());
+    return Arrays.stream(Existing.values())
+        .filter(each -> each.word().equals(word))
+        .findFirst()
+        .orElseThrow(() -> ApiException.invalid("existing must be replace, merge or keep"));
+  }
+
+  private BulkResult load(InputStream body, Existing existing) throws IOException {
+    var load = new BulkLoad(cluster.reactor(), WINDOW_ROWS, PATIENCE);
     Lines.read(
         body,
         new Lines.Listener() {
           @Override
           public void onLine(long number, byte[] bytes, int offset, int length) {
             long line = number;
+            SubscriberWrite row;
             Subscriber subscriber;
             try {
-              SubscriberWrite row = Json.parse(bytes, offset, length, SubscriberWrite.class);
+              row = Json.parse(bytes, offset, length, SubscriberWrite.class);
               line = requireNonNullElse(row.line(), number);
               subscriber = row.toSubscriber(Fields.imsi(row.imsi()));
             } catch (ApiException e) {
               load.reject(line, e.reason());
               return;
             }
-            load.add(line, subscriber);
+            load.add(line, subscriber, BulkWrites.of(cluster, existing, row, subscriber));
           }
 
           @Override

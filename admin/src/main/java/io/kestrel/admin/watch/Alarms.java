@@ -25,6 +25,7 @@ final class Alarms {
     REPLICATION_LAG,
     NOTICE_BACKLOG,
     EPOCHS_LOW,
+    DISK_STALLED,
     SITE_DRAINED
   }
 
@@ -76,6 +77,17 @@ final class Alarms {
             .distinct()
             .toList();
     raiseIf(!nodes.isEmpty(), Kind.SHARD_UNREACHABLE, name, "no answer from nodes " + nodes);
+    List<Integer> stalled =
+        site.shards().stream()
+            .filter(shard -> shard.counters().getOrDefault("disk_stalled", 0L) > 0)
+            .map(ClusterStatus.Shard::node)
+            .distinct()
+            .toList();
+    raiseIf(
+        !stalled.isEmpty(),
+        Kind.DISK_STALLED,
+        name,
+        "the disks of nodes " + stalled + " do not finish their writes");
     raiseIf(
         site.recovering() > 0,
         Kind.RECOVERING,

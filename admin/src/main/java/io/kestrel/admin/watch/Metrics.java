@@ -1,7 +1,7 @@
 package io.kestrel.admin.watch;
 
+import io.kestrel.admin.access.AuditLog;
 import io.kestrel.api.ClusterStatus;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -23,15 +23,13 @@ public final class Metrics implements AutoCloseable {
   private final JvmGcMetrics collector = new JvmGcMetrics();
   private final Map<List<String>, AtomicLong> values = new HashMap<>();
 
-  public Metrics() {
+  public Metrics(AgentCounts counts, AuditLog audit) {
+    registry.getPrometheusRegistry().register(counts);
+    registry.more().counter("hss_audit_entries_lost", Tags.empty(), audit, AuditLog::lost);
     collector.bindTo(registry);
     new JvmMemoryMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
-  }
-
-  public MeterRegistry registry() {
-    return registry;
   }
 
   public synchronized String scrape(ClusterStatus status) {

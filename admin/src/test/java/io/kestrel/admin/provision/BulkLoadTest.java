@@ -50,13 +50,16 @@ class BulkLoadTest {
       pending.clear();
     }
 
+    void add(BulkLoad load, long line, Subscriber subscriber) {
+      load.add(line, subscriber, done -> write(subscriber, done));
+    }
+
     BulkLoad load(int windowRows) {
       return new BulkLoad(
           batch -> {
             batch.run();
             answerAll();
           },
-          this::write,
           windowRows,
           Duration.ofSeconds(30));
     }
@@ -71,18 +74,19 @@ class BulkLoadTest {
     var nodes = new Nodes();
     BulkLoad load = nodes.load(100);
     for (int line = 1; line <= 600; line++) {
-      load.add(line, row(1 + (line - 1) / 3, 1000 + line));
+      nodes.add(load, line, row(1 + (line - 1) / 3, 1000 + line));
     }
-    assertThat(load.finish()).isEqualTo(new BulkResult(200, 400, 0, List.of()));
+    assertThat(load.finish()).isEqualTo(new BulkResult(200, 400, 0, 0, List.of()));
     nodes.numbers.forEach((imsi, number) -> assertThat(number).isEqualTo(1000 + 3 * imsi));
     assertThat(nodes.mostPending).isBetween(10, 100);
   }
 
   @Test
   void theFirstRowToNameANumberGetsIt() {
-    BulkLoad load = new Nodes().load(1000);
+    var nodes = new Nodes();
+    BulkLoad load = nodes.load(1000);
     for (int line = 1; line <= 200; line++) {
-      load.add(line, row(line, 1000 + (line + 1) / 2));
+      nodes.add(load, line, row(line, 1000 + (line + 1) / 2));
     }
     load.reject(201, "unreadable");
     BulkResult result = load.finish();
@@ -97,20 +101,16 @@ class BulkLoadTest {
     LongStream.rangeClosed(1, 30).forEach(imsi -> nodes.numbers.put(imsi, 1000 + imsi));
     BulkLoad load = nodes.load(1000);
     for (int imsi = 1; imsi <= 30; imsi++) {
-      load.add(imsi, row(imsi, 999 + imsi));
+      nodes.add(load, imsi, row(imsi, 999 + imsi));
     }
-    assertThat(load.finish()).isEqualTo(new BulkResult(0, 30, 0, List.of()));
+    assertThat(load.finish()).isEqualTo(new BulkResult(0, 30, 0, 0, List.of()));
   }
 
   @Test
   void givesUpOnAClusterThatStaysBusy() {
-    var load =
-        new BulkLoad(
-            Runnable::run,
-            (_, done) -> done.accept(Refusal.FATE_UNKNOWN.answer()),
-            10,
-            Duration.ofMillis(50));
-    load.add(17, row(1, 2));
+    var load = new BulkLoad(Runnable::run, 10, Duration.ofMillis(50));
+
+    load.add(17, row(1, 2), done -> done.accept(Refusal.FATE_UNKNOWN.answer()));
     assertThatThrownBy(load::finish).hasMessageContaining("at line 17");
   }
 

@@ -1,0 +1,132 @@
+package io.kestrel.admin;
+
+import io.javalin.Javalin;
+import io.javalin.http.Context;
+import io.javalin.http.HttpResponseException;
+import io.javalin.http.HttpStatus;
+import io.kestrel.admin.access.AuditLog;
+import io.kestrel.admin.access.Gate;
+import io.kestrel.admin.cluster.AgentThread;
+import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.operate.AgentRoutes;
+import io.kestrel.admin.operate.AuditRoute;
+import io.kestrel.admin.operate.BackupRoute;
+import io.kestrel.admin.operate.SiteRoutes;
+import io.kestrel.admin.provision.BulkRoute;
+import io.kestrel.admin.provision.ListRoute;
+import io.kestrel.admin.provision.ProfileRoutes;
+import io.kestrel.admin.provision.SubscriberRoutes;
+import io.kestrel.admin.watch.AgentCounts;
+import io.kestrel.admin.watch.Metrics;
+import io.kestrel.admin.watch.Survey;
+import io.kestrel.api.ApiException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Every path of the API. All under /v1 need a token, and openapi.yaml describes them. */
+final class Routes {
+  private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
+
+  private final Javalin http;
+  private final Cluster cluster;
+
+  Routes(Javalin http, Cluster cluster) {
+    this.http = http;
+    this.cluster = cluster;
+  }
+
+  void guard(Gate gate, AuditLog audit) {
+    http.before(request ->
+        request
+            .header("Cache-Control", "no-store")
+            .header("X-Content-Type-Options", "nosniff")
+            .header(
+                "Content-Security-Policy",
+                "default-src 'self'; frame-ancestors 'none'; form-action 'none'"));
+    http.before("/v1/*", gate::admit);
+    http.after("/v1/*", audit::record);
+    http.exception(ApiException.class, (e, request) -> refuse(request, e.status(), e.reason()));
+    http.exception(
+        HttpResponseException.class,
+        (e, request) ->
+            refuse(request, e.getStatus(), HttpStatus.forStatus(e.getStatus()).getMessage()));
+    http.exception(
+        IOException.class,
+        (_, request) -> refuse(request, ApiException.INVALID, "the connection broke off"));
+    http.exception(
+        Exception.class,
+        (e, request) -> {
+          LOG.error("{} {} failed", request.method(), request.matchedPath(), e);
+          refuse(
+              request,
+              HttpStatus.INTERNAL_SERVER_ERROR.getCode(),
+              "the agent failed to serve this: see its log");
+        });
+  }
+
+  void watch(Metrics metrics, AgentCounts counts) {
+    http.get("/healthz", request -> request.json(Map.of("alive", true)));
+    http.get("/readyz", this::ready);
+    http.get(
+        "/metrics",
+        request ->
+            request
+                .contentType("text/plain; version=0.0.4; charset=utf-8")
+                .result(metrics.scrape(Survey.take(cluster).status())));
+    http.get("/v1/status", request -> request.json(Survey.take(cluster).status()));
+    http.get("/v1/traffic", request -> request.json(counts.traffic()));
+  }
+
+  void provision() {
+    var subscribers = new SubscriberRoutes(cluster);
+    http.get("/v1/subscribers", new ListRoute(cluster)::get);
+    http.get("/v1/subscribers/{imsi}", subscribers::get);
+    http.put("/v1/subscribers/{imsi}", subscribers::put);
+    http.patch("/v1/subscribers/{imsi}", subscribers::patch);
+    http.delete("/v1/subscribers/{imsi}", subscribers::delete);
+    http.get("/v1/numbers/{msisdn}", subscribers::getByNumber);
+    http.post("/v1/subscribers:bulk", new BulkRoute(cluster)::post);
+
+    var profiles = new ProfileRoutes(cluster);
+    http.get("/v1/profiles", profiles::list);
+    http.get("/v1/profiles/{name}", profiles::get);
+    http.put("/v1/profiles/{name}", profiles::put);
+    http.delete("/v1/profiles/{name}", profiles::delete);
+    http.put("/v1/profiles/{name}/apns/{apn}", profiles::putApn);
+    http.delete("/v1/profiles/{name}/apns/{apn}", profiles::deleteApn);
+  }
+
+  void operate(List<AgentThread> threads, Optional<Path> backupKey) {
+    var sites = new SiteRoutes(cluster);
+    http.get("/v1/subscribers/{imsi}/sites", sites::showSubscriber);
+    http.put("/v1/sites/{site}/drain", sites::drain);
+    http.delete("/v1/sites/{site}/drain", sites::undrain);
+    http.post("/v1/sites/{site}/waive", sites::waive);
+    http.get("/v1/audit/{partition}", new AuditRoute(cluster)::get);
+    http.post("/v1/backup", new BackupRoute(cluster, backupKey)::post);
+
+    var agent = new AgentRoutes(cluster, threads);
+    http.post("/v1/reset", agent::reset);
+    http.post("/v1/subscribers/{imsi}/trace", agent::trace);
+  }
+
+  private void ready(Context request) {
+    if (!cluster.isReady()) {
+      throw new ApiException(
+          ApiException.UNAVAILABLE, "some partitions are not served at this site");
+    }
+    request.json(Map.of("ready", true));
+  }
+
+  private static void refuse(Context request, int status, String reason) {
+    if (status == ApiException.UNAVAILABLE) {
+      request.header("Retry-After", "1");
+    }
+    request.status(status).json(new ApiException.Body(reason));
+  }
+}

@@ -1,0 +1,20 @@
+package io.kestrel.admin.access;
+
+import io.javalin.http.Context;
+import io.kestrel.api.Fields;
+
+/** Reads numbers from a URL. */
+public final class Queries {
+  private Queries() {}
+
+  /** A query parameter from 1 to {@code max}. */
+  public static int number(Context http, String name, int usual, int max) {
+    String text = http.queryParam(name);
+    return text == null ? usual : number(name, text, 1, max);
+  }
+
+  public static int number(String name, String text, int min, int max) {
+    return (int)
+        Fields.inRange(name, text.matches("[0-9]{1,18}") ? Long.parseLong(text) : -1, min, max);
+  }
+}

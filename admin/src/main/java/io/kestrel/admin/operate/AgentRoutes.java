@@ -1,0 +1,112 @@
+package io.kestrel.admin.operate;
+
+import io.javalin.http.Context;
+import io.kestrel.admin.access.Queries;
+import io.kestrel.admin.cluster.AgentThread;
+import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.agent.Reset;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.Fields;
+import io.kestrel.api.ResetResult;
+import io.kestrel.api.Trace;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What this agent alone can do: reset its MMEs, and trace its own traffic. */
+public final class AgentRoutes {
+  private static final int MAX_TRACES = 4;
+  private static final int MAX_TRACE_BYTES = 32 << 20;
+  private static final int MAX_GAP_MILLIS = 600_000;
+
+  private final Cluster cluster;
+  private final List<AgentThread> threads;
+  private final Semaphore resets = new Semaphore(1);
+  private final Semaphore traces = new Semaphore(MAX_TRACES);
+
+  public AgentRoutes(Cluster cluster, List<AgentThread> threads) {
+    this.cluster = cluster;
+    this.threads = threads;
+  }
+
+  public void reset(Context http) throws InterruptedException {
+    Duration gap = Duration.ofMillis(Queries.number(http, "gapMillis", 1000, MAX_GAP_MILLIS));
+    List<String> prefixes = http.queryParams("prefix");
+    if (!prefixes.stream().allMatch(prefix -> prefix.matches("[0-9]{5,15}"))) {
+      throw ApiException.invalid("a prefix is an MCC, an MNC and any further digits of an IMSI");
+    }
+    acquire(resets, "a Reset is already under way at this agent");
+    try {
+      var result = new ResetResult(new ArrayList<>(), new ArrayList<>());
+      boolean sent = false;
+      // One thread after another, so that the pace holds for the whole agent.
+      for (AgentThread thread : threads) {
+        Thread.sleep(sent ? gap : Duration.ZERO);
+        var done = new CompletableFuture<Reset.Report>();
+        thread.executor().execute(() -> thread.agent().reset(prefixes, gap, done::complete));
+        Reset.Report report = done.join();
+        result.confirmed().addAll(report.confirmed());
+        result.failed().addAll(report.failed());
+        sent = !report.confirmed().isEmpty() || !report.failed().isEmpty();
+      }
+      http.json(result);
+    } finally {
+      resets.release();
+    }
+  }
+
+  /** Answers when the time is up. */
+  public void trace(Context http) throws InterruptedException {
+    long imsi = Fields.imsi(http.pathParam("imsi"));
+    Duration duration = Duration.ofSeconds(Queries.number(http, "seconds", 60, Trace.MAX_SECONDS));
+    // An unknown IMSI is worth tracing too.
+    long msisdn =
+        cluster.run(cluster.call(new Request.Get(imsi, false))) instanceof Answer.Found found
+            ? found.state().subscriber().msisdn()
+            : Digits.NONE;
+    acquire(traces, "this agent already runs " + MAX_TRACES + " traces");
+    try {
+      Queue<Trace.Message> messages = new ConcurrentLinkedQueue<>();
+      var bytes = new AtomicLong();
+      for (AgentThread thread : threads) {
+        thread
+            .executor()
+            .execute(() ->
+                thread
+                    .agent()
+                    .trace(
+                        imsi,
+                        msisdn,
+                        duration,
+                        seen -> {
+                          if (bytes.addAndGet(seen.message().length) <= MAX_TRACE_BYTES) {
+                            messages.add(
+                                new Trace.Message(
+                                    seen.wallMillis(),
+                                    seen.peer(),
+                                    seen.inbound(),
+                                    seen.message()));
+                          }
+                        }));
+      }
+      Thread.sleep(duration);
+      http.json(new Trace(List.copyOf(messages)));
+    } finally {
+      traces.release();
+    }
+  }
+
+  private static void acquire(Semaphore limit, String refusal) {
+    if (!limit.tryAcquire()) {
+      throw new ApiException(ApiException.UNAVAILABLE, refusal);
+    }
+  }
+}

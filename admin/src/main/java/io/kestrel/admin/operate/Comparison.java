@@ -1,0 +1,165 @@
+package io.kestrel.admin.operate;
+
+import io.kestrel.api.AuditResult;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Finds what the sites disagree on. Under traffic they are read at different moments, so a
+ * difference counts only if it stands unchanged through several readings.
+ */
+final class Comparison {
+  private static final int STEADY_READINGS = 4;
+  private static final int MAX_READINGS = 10;
+
+  /** What the sites must agree on, by name. Each lane has its own SEQ. */
+  private record Facts(Map<String, Object> byName) {
+    static final Facts ABSENT = new Facts(Map.of());
+
+    static Facts of(SubscriberState state) {
+      Subscriber subscriber = state.subscriber();
+      return new Facts(
+          Map.of(
+              "version", state.version(),
+              "msisdn", subscriber.msisdn(),
+              "keys", HexFormat.of().formatHex(subscriber.keys()),
+              "amf", subscriber.amf(),
+              "profile", subscriber.profile(),
+              "barred", subscriber.barred(),
+              "staticAddresses", subscriber.staticAddresses(),
+              "mme", state.servingNode(),
+              "purged", state.purged()));
+    }
+  }
+
+  private final List<String> siteNames;
+  private final Function<Request, List<Answer>> askEverySite;
+  private final Duration pause;
+  private final List<AuditResult.Difference> differences = new ArrayList<>();
+  private long unsettled;
+  private long differing;
+
+  Comparison(List<String> siteNames, Function<Request, List<Answer>> askEverySite, Duration pause) {
+    this.siteNames = siteNames;
+    this.askEverySite = askEverySite;
+    this.pause = pause;
+  }
+
+  AuditResult of(int partition) {
+    settle(profiles(partition), () -> profiles(partition));
+    long compared = 0;
+    for (int row = 0; row >= 0; ) {
+      int from = row;
+      List<Answer.Page> pages = scan(partition, from, false);
+      Map<String, List<Facts>> subscribers = byImsi(pages);
+      compared += subscribers.size();
+      settle(subscribers, () -> byImsi(scan(partition, from, true)));
+      row = pages.stream().mapToInt(Answer.Page::nextRow).max().orElseThrow();
+    }
+    return new AuditResult(compared, unsettled, differing, differences);
+  }
+
+  private void settle(Map<String, List<Facts>> first, Supplier<Map<String, List<Facts>>> read) {
+    Map<String, List<Facts>> suspects = new TreeMap<>();
+    first.forEach((subject, copies) -> {
+      if (!agree(copies)) {
+        suspects.put(subject, copies);
+      }
+    });
+    Map<String, Integer> repeats = new HashMap<>();
+    for (int reading = 1; reading < MAX_READINGS && !suspects.isEmpty(); reading++) {
+      LockSupport.parkNanos(pause.toNanos());
+      Map<String, List<Facts>> again = read.get();
+      for (String subject : List.copyOf(suspects.keySet())) {
+        List<Facts> copies = again.getOrDefault(subject, List.of());
+        if (agree(copies)) {
+          suspects.remove(subject);
+        } else if (!copies.equals(suspects.put(subject, copies))) {
+          repeats.remove(subject);
+        } else if (repeats.merge(subject, 1, Integer::sum) == STEADY_READINGS - 1) {
+          suspects.remove(subject);
+          report(subject, copies);
+        }
+      }
+    }
+    unsettled += suspects.size();
+  }
+
+  private void report(String subject, List<Facts> copies) {
+    if (differing++ >= AuditResult.MAX_DIFFERENCES) {
+      return;
+    }
+    List<String> fields =
+        copies.stream()
+            .flatMap(copy -> copy.byName.keySet().stream())
+            .distinct()
+            .sorted()
+            .filter(field -> !agree(copies.stream().map(copy -> copy.byName.get(field)).toList()))
+            .toList();
+    List<String> odd =
+        IntStream.range(0, copies.size())
+            .filter(site -> Collections.frequency(copies, copies.get(site)) == 1)
+            .mapToObj(siteNames::get)
+            .toList();
+    String what = copies.contains(Facts.ABSENT) ? "whether it exists" : String.join(", ", fields);
+    differences.add(
+        new AuditResult.Difference(
+            subject, "site " + String.join(", ", odd) + " differs in " + what));
+  }
+
+  private Map<String, List<Facts>> profiles(int partition) {
+    return Map.of(
+        "profiles",
+        askEverySite.apply(new Request.GetProfiles(partition)).stream()
+            .map(answer ->
+                new Facts(
+                    ((Answer.Profiles) answer)
+                        .profiles().stream()
+                            .collect(Collectors.toMap(Profile::name, profile -> profile))))
+            .toList());
+  }
+
+  private List<Answer.Page> scan(int partition, int row, boolean fresh) {
+    return askEverySite
+        .apply(new Request.Scan(partition, row, Request.Scan.MAX_ROWS, fresh, true))
+        .stream()
+        .map(Answer.Page.class::cast)
+        .toList();
+  }
+
+  private static Map<String, List<Facts>> byImsi(List<Answer.Page> pages) {
+    Map<String, List<Facts>> copies = new HashMap<>();
+    for (int site = 0; site < pages.size(); site++) {
+      for (SubscriberState state : pages.get(site).subscribers()) {
+        copies
+            .computeIfAbsent(
+                Digits.unpack(state.subscriber().imsi()),
+                _ -> new ArrayList<>(Collections.nCopies(pages.size(), Facts.ABSENT)))
+            .set(site, Facts.of(state));
+      }
+    }
+    return copies;
+  }
+
+  private static boolean agree(List<?> copies) {
+    return copies.stream().allMatch(copy -> Objects.equals(copy, copies.getFirst()));
+  }
+}

@@ -1,0 +1,169 @@
+package io.kestrel.admin.provision;
+
+import io.javalin.http.Context;
+import io.kestrel.admin.access.AuditLog;
+import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Refusals;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.ApnSpec;
+import io.kestrel.api.Fields;
+import io.kestrel.api.Json;
+import io.kestrel.api.ProfileSpec;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+
+/** Profiles and their APNs. Each partition has a copy, so a change is complete when all have it. */
+public final class ProfileRoutes {
+  private final Cluster cluster;
+
+  public ProfileRoutes(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  public void list(Context http) {
+    List<Profile> copies = cluster.profileCopies();
+    List<String> names = copies.stream().map(Profile::name).distinct().sorted().toList();
+    http.json(
+        new ProfileSpec.Catalogue(
+            names.stream().map(name -> ProfileSpec.of(find(copies, name).orElseThrow())).toList(),
+            copies.stream()
+                .distinct()
+                .filter(copy -> !isEverywhere(copies, copy))
+                .map(Profile::name)
+                .distinct()
+                .sorted()
+                .toList()));
+  }
+
+  public void get(Context http) {
+    show(http, existing(http));
+  }
+
+  public synchronized void put(Context http) {
+    ProfileSpec spec = Json.parse(http.bodyAsBytes(), ProfileSpec.class);
+    store(http, spec, current(http).map(Profile::apns).orElse(List.of()));
+  }
+
+  public synchronized void delete(Context http) {
+    Profile profile = existing(http);
+    if (profile.name().equals(Profile.DEFAULT.name())) {
+      throw new ApiException(
+          ApiException.CONFLICT, "the default profile can be changed but not deleted");
+    }
+    List<Answer> answers =
+        cluster.askEveryPartition(
+            partition -> new Request.DeleteProfile(partition, profile.name()));
+    if (answers.stream().anyMatch(answer -> Refusals.is(answer, Refusal.CONFLICT))) {
+      // The partitions where nobody has it have let it go.
+      writeEverywhere(profile);
+      throw new ApiException(ApiException.CONFLICT, "subscribers still have this profile");
+    }
+    answers.stream()
+        .filter(answer -> !Refusals.is(answer, Refusal.UNKNOWN_PROFILE))
+        .forEach(answer -> Refusals.expect(answer, Answer.Done.class));
+    http.json(Map.of("deleted", profile.name()));
+  }
+
+  public synchronized void putApn(Context http) {
+    ApnSpec apn = Json.parse(http.bodyAsBytes(), ApnSpec.class);
+    if (apn.name() != null && !apn.name().equals(http.pathParam("apn"))) {
+      throw ApiException.invalid("name differs from the one in the path");
+    }
+    editApns(
+        http,
+        (apns, index) -> {
+          if (index >= 0) {
+            apns.remove((int) index);
+          }
+          apns.add(index < 0 ? apns.size() : index, apn.named(http.pathParam("apn")));
+        });
+  }
+
+  public synchronized void deleteApn(Context http) {
+    // The write goes ahead without the APN too, since it may complete an interrupted one.
+    editApns(
+        http,
+        (apns, index) -> {
+          if (index >= 0) {
+            apns.remove((int) index);
+          }
+        });
+  }
+
+  private void editApns(Context http, BiConsumer<List<ApnSpec>, Integer> edit) {
+    Profile profile = existing(http);
+    List<ApnSpec> apns = new ArrayList<>(profile.apns().stream().map(ApnSpec::of).toList());
+    edit.accept(
+        apns,
+        IntStream.range(0, apns.size())
+            .filter(i -> http.pathParam("apn").equalsIgnoreCase(apns.get(i).name()))
+            .findFirst()
+            .orElse(-1));
+    store(http, ProfileSpec.of(profile).withApns(apns), profile.apns());
+  }
+
+  private void store(Context http, ProfileSpec spec, List<Apn> earlier) {
+    Profile profile = spec.toProfile(name(http), earlier);
+    AuditLog.note(http, ProfileSpec.of(profile));
+    writeEverywhere(profile);
+    if (!isEverywhere(cluster.profileCopies(), profile)) {
+      throw new ApiException(
+          ApiException.CONFLICT,
+          "the profile was changed through another agent at the same time: send it again");
+    }
+    show(http, profile);
+  }
+
+  private void writeEverywhere(Profile profile) {
+    cluster
+        .askEveryPartition(partition -> new Request.PutProfile(partition, profile))
+        .forEach(answer -> Refusals.expect(answer, Answer.Done.class));
+  }
+
+  private Profile existing(Context http) {
+    return current(http)
+        .orElseThrow(() -> new ApiException(ApiException.NOT_FOUND, "no such profile"));
+  }
+
+  /** Reads the profile that the path names, and holds it against If-Match. */
+  private Optional<Profile> current(Context http) {
+    Optional<Profile> profile = find(cluster.profileCopies(), name(http));
+    String wanted = http.header("If-Match");
+    if (wanted != null
+        && profile.filter(found -> wanted.equals("*") || wanted.equals(etag(found))).isEmpty()) {
+      throw new ApiException(
+          ApiException.PRECONDITION_FAILED, "the profile has changed since it was read");
+    }
+    return profile;
+  }
+
+  private boolean isEverywhere(List<Profile> copies, Profile profile) {
+    return Collections.frequency(copies, profile) == cluster.topology().partitions();
+  }
+
+  private static Optional<Profile> find(List<Profile> copies, String name) {
+    return copies.stream().filter(copy -> copy.name().equals(name)).findFirst();
+  }
+
+  private static void show(Context http, Profile profile) {
+    http.header("ETag", etag(profile)).json(ProfileSpec.of(profile));
+  }
+
+  private static String etag(Profile profile) {
+    return "\"" + Fields.fingerprint(profile) + "\"";
+  }
+
+  private static String name(Context http) {
+    return Fields.name("profile", http.pathParam("name"));
+  }
+}

@@ -1,0 +1,180 @@
+package io.kestrel.admin.watch;
+
+import io.kestrel.agent.watch.AgentMetrics;
+import io.kestrel.agent.watch.Series;
+import io.kestrel.api.Traffic;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** The counts of this process's Diameter threads, added up for Prometheus and for the console. */
+public final class AgentCounts implements MultiCollector {
+  private static final double NANOS_PER_SECOND = 1e9;
+
+  private final List<AgentMetrics> threads;
+
+  public AgentCounts(List<AgentMetrics> threads) {
+    this.threads = threads;
+  }
+
+  public Traffic traffic() {
+    Map<String, Integer> connections = connections();
+    Map<String, List<Series>> byPeer = seriesBy(Series::peer);
+    connections.keySet().forEach(host -> byPeer.putIfAbsent(host, List.of()));
+    return new Traffic(
+        isOverloaded(),
+        inFlight(),
+        IntStream.range(0, Series.BUCKETS - 1)
+            .mapToObj(bucket -> Series.boundNanos(bucket) / 1e6)
+            .toList(),
+        seriesBy(AgentCounts::command).entrySet().stream()
+            .map(each ->
+                new Traffic.Procedure(
+                    each.getKey(),
+                    total(each.getValue()),
+                    failed(each.getValue()),
+                    LongStream.of(buckets(each.getValue())).boxed().toList()))
+            .toList(),
+        byPeer.entrySet().stream()
+            .map(each ->
+                new Traffic.Peer(
+                    each.getKey(),
+                    connections.getOrDefault(each.getKey(), 0),
+                    total(each.getValue()),
+                    failed(each.getValue())))
+            .toList());
+  }
+
+  @Override
+  public MetricSnapshots collect() {
+    return MetricSnapshots.of(
+        counter(
+            "hss_requests",
+            "Finished Diameter transactions, whichever side began them.",
+            one ->
+                Labels.of(
+                    "peer",
+                    one.peer(),
+                    "command",
+                    command(one),
+                    "result",
+                    Integer.toString(one.result().code())),
+            Series::count),
+        counter(
+            "hss_peer_wait_seconds",
+            "The sum of their waits.",
+            one -> Labels.of("peer", one.peer(), "command", command(one)),
+            one -> one.sumNanos() / NANOS_PER_SECOND),
+        waits(),
+        events(),
+        gauge("hss_agent_overloaded", isOverloaded() ? 1 : 0),
+        gauge("hss_agent_in_flight", inFlight()),
+        gauge("hss_agent_peers", connections().size()));
+  }
+
+  private CounterSnapshot counter(
+      String name, String help, Function<Series, Labels> labels, ToDoubleFunction<Series> value) {
+    var counter = CounterSnapshot.builder().name(name).help(help);
+    seriesBy(labels)
+        .forEach((key, series) ->
+            counter.dataPoint(point(key, series.stream().mapToDouble(value).sum())));
+    return counter.build();
+  }
+
+  private HistogramSnapshot waits() {
+    double[] bounds =
+        IntStream.range(0, Series.BUCKETS)
+            .mapToDouble(bucket ->
+                bucket == Series.BUCKETS - 1
+                    ? Double.POSITIVE_INFINITY
+                    : Series.boundNanos(bucket) / NANOS_PER_SECOND)
+            .toArray();
+    var histogram =
+        HistogramSnapshot.builder()
+            .name("hss_wait_seconds")
+            .help("From a request's arrival to its answer.");
+    seriesBy(AgentCounts::command)
+        .forEach((command, series) ->
+            histogram.dataPoint(
+                HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                    .labels(Labels.of("command", command))
+                    .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, buckets(series)))
+                    .sum(series.stream().mapToLong(Series::sumNanos).sum() / NANOS_PER_SECOND)
+                    .build()));
+    return histogram.build();
+  }
+
+  private CounterSnapshot events() {
+    var counter = CounterSnapshot.builder().name("hss_agent_events");
+    for (AgentMetrics.Event event : AgentMetrics.Event.values()) {
+      counter.dataPoint(
+          point(
+              Labels.of("event", event.name().toLowerCase(Locale.ROOT)),
+              threads.stream().mapToDouble(thread -> thread.total(event)).sum()));
+    }
+    return counter.build();
+  }
+
+  private <K extends Comparable<K>> Map<K, List<Series>> seriesBy(Function<Series, K> key) {
+    return threads.stream()
+        .flatMap(thread -> thread.series().stream())
+        .collect(Collectors.groupingBy(key, TreeMap::new, Collectors.toList()));
+  }
+
+  private Map<String, Integer> connections() {
+    return threads.stream()
+        .flatMap(thread -> thread.gauges().peers().stream())
+        .collect(
+            Collectors.toMap(peer -> peer.host().toLowerCase(Locale.ROOT), _ -> 1, Integer::sum));
+  }
+
+  private boolean isOverloaded() {
+    return threads.stream().anyMatch(thread -> thread.gauges().overloaded());
+  }
+
+  private int inFlight() {
+    return threads.stream().mapToInt(thread -> thread.gauges().inFlight()).sum();
+  }
+
+  private static CounterSnapshot.CounterDataPointSnapshot point(Labels labels, double value) {
+    return CounterSnapshot.CounterDataPointSnapshot.builder().labels(labels).value(value).build();
+  }
+
+  private static GaugeSnapshot gauge(String name, int value) {
+    return GaugeSnapshot.builder()
+        .name(name)
+        .dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder().value(value).build())
+        .build();
+  }
+
+  private static String command(Series series) {
+    return series.command().name().toLowerCase(Locale.ROOT);
+  }
+
+  private static long[] buckets(List<Series> series) {
+    return IntStream.range(0, Series.BUCKETS)
+        .mapToLong(bucket -> series.stream().mapToLong(one -> one.count(bucket)).sum())
+        .toArray();
+  }
+
+  private static long total(List<Series> series) {
+    return series.stream().mapToLong(Series::count).sum();
+  }
+
+  private static long failed(List<Series> series) {
+    return series.stream().filter(one -> !one.result().isSuccess()).mapToLong(Series::count).sum();
+  }
+}

@@ -1,0 +1,40 @@
+// @ts-check
+// Everything reaches the page through append(), so text from users and peers stays text.
+
+/** @param {string} id @returns {HTMLElement} */
+export function byId(id) {
+  return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+/** @param {string} tag @param {string} className @param {...(Node|string)} children */
+export function element(tag, className, ...children) {
+  const node = document.createElement(tag);
+  node.className = className;
+  node.append(...children);
+  return node;
+}
+
+/** @param {string} tag @param {Record<string, string|number>} attributes @param {string} [text] */
+export function shape(tag, attributes, text = "") {
+  const node = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  Object.entries(attributes).forEach(([name, value]) => node.setAttribute(name, String(value)));
+  node.append(text);
+  return node;
+}
+
+/** @param {string} text @param {boolean} good */
+export function badge(text, good) {
+  return element("span", good ? "badge good" : "badge bad", text);
+}
+
+/** @param {string} id @param {string[]} heading @param {string[][]} rows */
+export function fillTable(id, heading, rows) {
+  /** @param {string} tag @param {string[]} cells */
+  const row = (tag, cells) => element("tr", "", ...cells.map((cell) => element(tag, "", cell)));
+  byId(id).replaceChildren(row("th", heading), ...rows.map((cells) => row("td", cells)));
+}
+
+/** @param {number} value */
+export function count(value) {
+  return Math.round(value).toLocaleString("en");
+}

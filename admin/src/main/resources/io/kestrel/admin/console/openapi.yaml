@@ -1,0 +1,315 @@
+openapi: 3.0.3
+info:
+  title: Kestrel HSS admin API
+  version: "1"
+  description: >
+    Any agent at any site serves it. A 2xx answer to a change means that two sites have it on disk.
+    A 503 may be retried. No answer holds a key. A read-only token may use GET alone.
+security: [{token: []}]
+paths:
+  /healthz:
+    get: {summary: The process is alive, security: [], responses: {"200": {description: Alive}}}
+  /readyz:
+    get:
+      summary: Every partition is served at this site
+      security: []
+      responses: {"200": {description: Ready}, "503": {$ref: "#/components/responses/Error"}}
+  /metrics:
+    get: {summary: Metrics for Prometheus, security: [], responses: {"200": {description: The text format}}}
+  /v1/status:
+    get:
+      summary: Sites, links, ownership and alarms
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/traffic:
+    get:
+      summary: This agent's counts and waits, by command and by peer
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/subscribers:
+    get:
+      summary: List subscribers, a page at a time
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+        - {name: cursor, in: query, schema: {type: string}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/subscribers:bulk:
+    post:
+      summary: Write a stream of subscribers, one JSON object a line, each with its imsi
+      parameters:
+        - {name: existing, in: query, schema: {type: string, enum: [replace, merge, keep], default: replace}}
+      requestBody:
+        required: true
+        content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/SubscriberWrite"}}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/BulkResult"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/subscribers/{imsi}:
+    parameters: [{$ref: "#/components/parameters/imsi"}]
+    get:
+      summary: Read a subscriber. The ETag is its version
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Subscriber"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Create or replace a subscriber. Absent keys are kept; other absent fields get defaults
+      parameters:
+        - {$ref: "#/components/parameters/ifMatch"}
+        - {name: If-None-Match, in: header, description: Create only, schema: {type: string, enum: ["*"]}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SubscriberWrite"}}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
+        "201": {description: Created, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      summary: Change the given fields, to bar, swap the SIM or change the number
+      parameters:
+        - {$ref: "#/components/parameters/ifMatch"}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SubscriberWrite"}}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Delete a subscriber. Its SQN is remembered
+      parameters:
+        - {$ref: "#/components/parameters/ifMatch"}
+      responses:
+        "200": {description: Done}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/subscribers/{imsi}/sites:
+    parameters: [{$ref: "#/components/parameters/imsi"}]
+    get:
+      summary: The subscriber's owner, and each site's copy
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/subscribers/{imsi}/trace:
+    parameters: [{$ref: "#/components/parameters/imsi"}]
+    post:
+      summary: Record the subscriber's Diameter messages at this agent, masked, and answer at the end
+      parameters:
+        - {name: seconds, in: query, schema: {type: integer, minimum: 1, maximum: 3600, default: 60}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/numbers/{msisdn}:
+    parameters: [{$ref: "#/components/parameters/msisdn"}]
+    get:
+      summary: Find the subscriber who has a number
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Subscriber"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/profiles:
+    get:
+      summary: List the profiles
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Catalogue"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/profiles/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      summary: Read a profile
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Profile"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Create or replace a profile in every partition
+      parameters:
+        - {$ref: "#/components/parameters/ifMatch"}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Profile"}}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Profile"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Delete a profile that nobody has
+      parameters:
+        - {$ref: "#/components/parameters/ifMatch"}
+      responses:
+        "200": {description: Done}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/profiles/{name}/apns/{apn}:
+    parameters: [{$ref: "#/components/parameters/name"}, {$ref: "#/components/parameters/apn"}]
+    put:
+      summary: Add or replace an APN
+      parameters:
+        - {$ref: "#/components/parameters/ifMatch"}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Apn"}}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Profile"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Remove an APN
+      parameters:
+        - {$ref: "#/components/parameters/ifMatch"}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Profile"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sites/{site}/drain:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    put:
+      summary: Move ownership away from a site
+      responses:
+        "200": {description: Done}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Let ownership return
+      responses:
+        "200": {description: Done}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sites/{site}/waive:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      summary: Let recovery go on without a lost site, whose data becomes void
+      parameters:
+        - {name: confirm, in: query, required: true, description: The site's name, schema: {type: string}}
+      responses:
+        "200": {description: Done}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/audit/{partition}:
+    parameters: [{$ref: "#/components/parameters/partition"}]
+    get:
+      summary: Compare the three sites' copies of a partition
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backup:
+    post:
+      summary: Stream a backup, encrypted to the agent's backup key
+      responses:
+        "200": {description: Done, content: {application/octet-stream: {schema: {type: string, format: binary}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/reset:
+    post:
+      summary: Send a Reset to each of this agent's MMEs, and answer at the end
+      parameters:
+        - {name: gapMillis, in: query, schema: {type: integer, minimum: 1, maximum: 600000, default: 1000}}
+        - {name: prefix, in: query, schema: {type: array, items: {type: string}}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    imsi: {name: imsi, in: path, required: true, schema: {type: string, pattern: "^[0-9]{6,15}$"}}
+    msisdn: {name: msisdn, in: path, required: true, schema: {type: string}}
+    name: {name: name, in: path, required: true, schema: {type: string}}
+    apn: {name: apn, in: path, required: true, schema: {type: string}}
+    site: {name: site, in: path, required: true, schema: {type: string}}
+    partition: {name: partition, in: path, required: true, schema: {type: integer}}
+    ifMatch: {name: If-Match, in: header, description: An ETag, schema: {type: string}}
+  responses:
+    Error:
+      description: >
+        400 bad input, 401 no valid token, 403 a read-only token, 404 not found, 409 a conflict such
+        as a number that is taken, 412 a failed condition, 503 try again.
+      content: {application/json: {schema: {type: object, properties: {error: {type: string}}}}}
+  schemas:
+    Key: {type: string, pattern: "^[0-9a-fA-F]{32}$"}
+    Addresses: {type: object, description: An IP address for each APN name, additionalProperties: {type: string}}
+    SubscriberWrite:
+      type: object
+      properties:
+        imsi: {type: string}
+        msisdn: {type: string, description: Up to 15 digits; empty for none}
+        k: {$ref: "#/components/schemas/Key"}
+        op: {$ref: "#/components/schemas/Key"}
+        opc: {$ref: "#/components/schemas/Key"}
+        amf: {type: string, pattern: "^[0-9a-fA-F]{4}$", description: 8000 for a new subscriber}
+        sqn: {type: integer, format: int64, description: The highest SQN used so far. The stored one never falls}
+        profile: {type: string}
+        barred: {type: boolean}
+        staticAddresses: {$ref: "#/components/schemas/Addresses"}
+        line: {type: integer, format: int64, description: "In a bulk load, the number that an error reports"}
+    Subscriber:
+      type: object
+      properties:
+        imsi: {type: string}
+        msisdn: {type: string}
+        amf: {type: string}
+        sqn: {type: integer, format: int64, description: An SQN that no site has passed}
+        profile: {type: string}
+        barred: {type: boolean}
+        staticAddresses: {$ref: "#/components/schemas/Addresses"}
+        version: {type: integer}
+        state:
+          type: object
+          properties:
+            mme: {type: string}
+            registeredForSms: {type: boolean}
+            purged: {type: boolean}
+            nextSeq: {type: integer, format: int64}
+            noticesOwed: {type: array, items: {type: string}}
+            waitingCentres: {type: array, items: {type: string}}
+    Written:
+      type: object
+      properties: {imsi: {type: string}, version: {type: integer}, created: {type: boolean}}
+    Page:
+      type: object
+      properties:
+        subscribers: {type: array, items: {$ref: "#/components/schemas/Subscriber"}}
+        next: {type: string, description: The next page's cursor; absent on the last}
+    BulkResult:
+      type: object
+      properties:
+        created: {type: integer, format: int64}
+        updated: {type: integer, format: int64}
+        kept: {type: integer, format: int64}
+        failed: {type: integer, format: int64}
+        errors:
+          type: array
+          maxItems: 10000
+          items: {type: object, properties: {line: {type: integer, format: int64}, error: {type: string}}}
+    Profile:
+      type: object
+      properties:
+        name: {type: string}
+        uplinkBitsPerSecond: {type: integer, format: int64, default: 100000000}
+        downlinkBitsPerSecond: {type: integer, format: int64, default: 200000000}
+        accessRestrictions: {type: integer, default: 0, description: The bits of Access-Restriction-Data}
+        roaming: {type: boolean, default: true}
+        sms: {type: boolean, default: true}
+        periodicUpdateSeconds: {type: integer, default: 3240}
+        apns: {type: array, maxItems: 50, description: The first is the default, items: {$ref: "#/components/schemas/Apn"}}
+    Apn:
+      type: object
+      properties:
+        name: {type: string}
+        contextId: {type: integer, description: "Kept by name, or the next free one"}
+        pdnType: {type: string, enum: [ipv4, ipv6, ipv4v6, ipv4-or-ipv6], default: ipv4v6}
+        qci: {type: integer, minimum: 1, maximum: 254, default: 9}
+        priorityLevel: {type: integer, minimum: 1, maximum: 15, default: 8}
+        mayPreempt: {type: boolean, default: false}
+        preemptable: {type: boolean, default: true}
+        uplinkBitsPerSecond: {type: integer, format: int64, default: 100000000}
+        downlinkBitsPerSecond: {type: integer, format: int64, default: 200000000}
+    Catalogue:
+      type: object
+      properties:
+        profiles: {type: array, items: {$ref: "#/components/schemas/Profile"}}
+        incomplete: {type: array, description: Profiles whose last change was interrupted, items: {type: string}}
+    Status:
+      type: object
+      properties:
+        seenFrom: {type: string}
+        subscribers: {type: integer, format: int64}
+        sites: {type: array, items: {type: object}}
+        links:
+          type: array
+          items: {type: object, properties: {from: {type: string}, to: {type: string}, up: {type: boolean}}}
+        owners: {type: array, description: "Each partition's owner, as an index into sites, or -1", items: {type: integer}}
+        alarms:
+          type: array
+          items: {type: object, properties: {name: {type: string}, site: {type: string}, detail: {type: string}}}

@@ -1,0 +1,163 @@
+package io.kestrel.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.kestrel.admin.access.Token;
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.ClusterStatus;
+import io.kestrel.client.NodeClient;
+import io.kestrel.protocol.Timings;
+import io.kestrel.protocol.Topology;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The server, over a client that reaches no node. */
+class AdminServerTest {
+  private static final Topology TOPOLOGY =
+      new Topology(
+          4, IntStream.range(0, 3).mapToObj(site -> new Topology.Node(site, 1, 1, false)).toList());
+  private static final String IMSI = "001010000000001";
+
+  private final ScheduledExecutorService reactor = Executors.newSingleThreadScheduledExecutor();
+  private final NodeClient client = new NodeClient(0, TOPOLOGY, Timings.DEFAULT, _ -> {});
+  @TempDir Path folder;
+  private AdminServer server;
+  private Future<?> ticks;
+
+  private AdminServer start(int port) throws IOException {
+    return new AdminServer(
+        new AdminSettings(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+            Optional.empty(),
+            List.of(new Token("noc", "reader", false), new Token("crm", "writer", true)),
+            List.of("a", "b", "c"),
+            0,
+            TOPOLOGY,
+            folder.resolve("audit.log"),
+            Optional.empty()),
+        reactor,
+        client,
+        List.of());
+  }
+
+  @BeforeEach
+  void start() throws IOException {
+    // The client's time runs fast, so that its deadlines pass quickly.
+    ticks =
+        reactor.scheduleAtFixedRate(
+            () -> {
+              client.setTime(client.nowNanos() + 100_000_000);
+              client.endTurn();
+            },
+            0,
+            1,
+            TimeUnit.MILLISECONDS);
+    server = start(0);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    server.close();
+    ticks.cancel(false);
+    reactor.close();
+  }
+
+  private AdminClient as(String token) {
+    return new AdminClient(URI.create("http://127.0.0.1:" + server.port()), token);
+  }
+
+  private int statusOf(String token, String method, String path) {
+    try (AdminClient api = as(token)) {
+      api.download(method, path, null);
+      return 200;
+    } catch (ApiException e) {
+      return e.status();
+    }
+  }
+
+  @Test
+  void everyRouteIsDocumentedAndGuarded() throws IOException {
+    List<String> documented = new ArrayList<>();
+    try (AdminClient api = as("none")) {
+      new YAMLMapper()
+          .readTree(api.download("GET", "/openapi.yaml", null))
+          .path("paths")
+          .properties()
+          .forEach(path ->
+              path.getValue()
+                  .fieldNames()
+                  .forEachRemaining(method ->
+                      documented.add(method.toUpperCase(Locale.ROOT) + " " + path.getKey())));
+    }
+    documented.removeIf(entry -> entry.startsWith("PARAMETERS"));
+    assertThat(server.routes()).containsExactlyInAnyOrderElementsOf(documented);
+    for (String route : documented) {
+      String[] parts = route.replaceAll("\\{\\w+}", "1").split(" ", -1);
+      if (parts[1].startsWith("/v1/")) {
+        assertThat(statusOf("writer2", parts[0], parts[1])).as(route).isEqualTo(401);
+        assertThat(parts[0].equals("GET") || statusOf("reader", parts[0], parts[1]) == 403)
+            .as(route)
+            .isTrue();
+      }
+    }
+  }
+
+  @Test
+  void anUnreachableClusterIsNeverAnUnknownSubscriber() throws IOException {
+    assertThat(statusOf("reader", "GET", "/v1/subscribers/" + IMSI)).isEqualTo(503);
+    assertThat(statusOf("none", "GET", "/readyz")).isEqualTo(503);
+    assertThat(statusOf("none", "GET", "/healthz")).isEqualTo(200);
+    try (AdminClient api = as("reader")) {
+      assertThat(api.status().alarms())
+          .extracting(ClusterStatus.Alarm::name)
+          .contains("NO_OWNER", "SITE_UNREACHABLE");
+      assertThat(new String(api.download("GET", "/metrics", null).readAllBytes(), UTF_8))
+          .contains("hss_alarms{alarm=\"SITE_UNREACHABLE\"} 3");
+    }
+  }
+
+  @Test
+  void changesAreAuditedWithTheirTokensName() throws IOException {
+    assertThat(statusOf("reader", "DELETE", "/v1/subscribers/" + IMSI)).isEqualTo(403);
+    assertThat(statusOf("writer", "DELETE", "/v1/subscribers/x")).isEqualTo(400);
+    assertThat(Files.readAllLines(folder.resolve("audit.log")))
+        .satisfiesExactly(
+            line -> assertThat(line).contains("\"token\":\"noc\"", IMSI, "403"),
+            line -> assertThat(line).contains("\"token\":\"crm\"", "400").doesNotContain("writer"));
+  }
+
+  @Test
+  void tokensCanBeReplacedWhileItRuns() {
+    server.reconfigure(TOPOLOGY, List.of(new Token("noc", "renewed", false)), Optional.empty());
+    assertThat(statusOf("reader", "GET", "/v1/traffic")).isEqualTo(401);
+    assertThat(statusOf("renewed", "GET", "/v1/traffic")).isEqualTo(200);
+  }
+
+  @Test
+  void aPortInUseIsOneClearLine() {
+    assertThatThrownBy(() -> start(server.port()))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("free that port");
+  }
+}

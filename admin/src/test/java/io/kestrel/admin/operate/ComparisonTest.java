@@ -1,0 +1,76 @@
+package io.kestrel.admin.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.api.AuditResult;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+
+class ComparisonTest {
+  private static final long IMSI = Digits.pack("001010000000001");
+
+  private int readings;
+
+  /**
+   * Sites a and b have version 1 and a key of zeros; c has what the function gives for each
+   * reading.
+   */
+  private AuditResult compare(IntFunction<Answer> siteC) {
+    Answer profiles = new Answer.Profiles(List.of(Profile.DEFAULT));
+    return new Comparison(
+            List.of("a", "b", "c"),
+            request ->
+                request instanceof Request.Scan
+                    ? List.of(page(1, 0), page(1, 0), siteC.apply(readings++))
+                    : List.of(profiles, profiles, profiles),
+            Duration.ZERO)
+        .of(0);
+  }
+
+  private static Answer page(int version, int keyByte) {
+    byte[] keys = new byte[32];
+    keys[5] = (byte) keyByte;
+    var subscriber = new Subscriber(IMSI, 0, keys, 0, version, "default", false, List.of());
+    return new Answer.Page(
+        List.of(
+            new SubscriberState(subscriber, version, List.of(), false, 0, List.of(), List.of())),
+        List.of(),
+        -1);
+  }
+
+  @Test
+  void namesTheSiteAndFieldOfALastingDifference() {
+    assertThat(compare(_ -> page(1, 9)).differences())
+        .containsExactly(new AuditResult.Difference("001010000000001", "site c differs in keys"));
+  }
+
+  @Test
+  void findsAMissingSubscriber() {
+    assertThat(
+            compare(_ -> new Answer.Page(List.of(), List.of(), -1))
+                .differences()
+                .getFirst()
+                .detail())
+        .isEqualTo("site c differs in whether it exists");
+  }
+
+  @Test
+  void forgivesASiteThatWasOnlyBehind() {
+    assertThat(compare(reading -> page(reading < 2 ? 0 : 1, 0)))
+        .isEqualTo(new AuditResult(1, 0, 0, List.of()));
+  }
+
+  @Test
+  void doesNotJudgeASubscriberThatKeepsChanging() {
+    assertThat(compare(reading -> page(2 + reading, 0)))
+        .isEqualTo(new AuditResult(1, 1, 0, List.of()));
+  }
+}

@@ -1,0 +1,18 @@
+package io.kestrel.api;
+
+import java.util.Locale;
+
+/** What a bulk load does to a subscriber that is already there. */
+public enum Existing {
+  /** As PUT. */
+  REPLACE,
+  /** As PATCH. */
+  MERGE,
+  /** Nothing. */
+  KEEP;
+
+  /** The value of the query parameter. */
+  public String word() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,87 @@
+package io.kestrel.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.backup.RestoreRule.Restore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RestoreRuleTest {
+  private static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
+  private static final long DELTA = 1L << 28;
+  private static final long EPOCH = 1L << 14;
+
+  private record Backup(String id, Instant taken, long seq) {}
+
+  /**
+   * Takes and restores backups at random, while SEQs rise as fast as the rule allows, or not at
+   * all.
+   */
+  private static boolean repeatsAnSqn(long seed, boolean keepsLedger) {
+    var random = new Random(seed);
+    List<Backup> backups = new ArrayList<>(List.of(new Backup("first", START, 0)));
+    List<Restore> ledger = new ArrayList<>();
+    Instant now = START;
+    long seq = 0;
+    for (int step = 0; step < 14; step++) {
+      long seconds = random.nextBoolean() ? 1 : random.nextInt(30 * 86_400);
+      now = now.plusSeconds(seconds);
+      seq += random.nextBoolean() ? 0 : seconds * RestoreRule.SEQS_PER_SECOND + 34 * EPOCH;
+      if (random.nextBoolean()) {
+        backups.add(new Backup("b" + step, now, seq));
+        continue;
+      }
+      Backup backup = backups.get(random.nextInt(backups.size()));
+      long jump = RestoreRule.jump(backup.id, backup.taken, now, keepsLedger ? ledger : List.of());
+      if (backup.seq + jump <= seq) {
+        return true;
+      }
+      ledger.add(new Restore(now, backup.id, jump));
+      seq = backup.seq + jump;
+    }
+    return false;
+  }
+
+  @Test
+  void anyOrderOfBackupsAndRestoresStartsAboveAllThatWasIssued() {
+    assertThat(LongStream.range(0, 20_000).filter(seed -> repeatsAnSqn(seed, true))).isEmpty();
+  }
+
+  @Test
+  void thatCheckCatchesARuleWithoutItsLedger() {
+    assertThat(LongStream.range(0, 100).filter(seed -> repeatsAnSqn(seed, false))).isNotEmpty();
+  }
+
+  @Test
+  void aStoppedClockStillGivesAStepEachTime(@TempDir Path folder) throws IOException {
+    var ledger = new Ledger(folder.resolve("restores"));
+    for (int n = 1; n <= 30; n++) {
+      long jump = RestoreRule.jump("b", START, START, ledger.read());
+      assertThat(jump).isEqualTo(n * RestoreRule.STEP).isLessThan(DELTA);
+      ledger.append(new Restore(START, "b", jump));
+    }
+  }
+
+  @Test
+  void withoutALedgerADayBetweenRestoresCoversNineteenReboots() {
+    long first = RestoreRule.jump("b", START, START.plus(Duration.ofDays(45)), List.of());
+    long second = RestoreRule.jump("b", START, START.plus(Duration.ofDays(46)), List.of());
+    assertThat(second - first).isGreaterThan(19 * 17 * EPOCH);
+    assertThat(second).isLessThan(DELTA);
+  }
+
+  @Test
+  void refusesAClockThatIsBeforeTheBackup() {
+    assertThatThrownBy(() -> RestoreRule.jump("b", START, Instant.EPOCH, List.of()))
+        .hasMessageContaining("set the clock");
+  }
+}

@@ -1,0 +1,134 @@
+package io.kestrel.importer.read;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.kestrel.aka.Sqn;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.Fields;
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.importer.TransportKey;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A row's values as the file has them, and the checks that all formats share. */
+final class Draft {
+  private static final Pattern SCIENTIFIC = Pattern.compile("[0-9]([.,][0-9]+)?[eE]\\+?[0-9]+");
+  private static final Pattern ZEROED_ICCID = Pattern.compile("[0-9]{15}0{3,5}");
+  private static final String DAMAGED =
+      " was damaged by a spreadsheet (%s): export the column as text from its source";
+
+  @Nullable String imsi;
+  @Nullable String iccid;
+  @Nullable String msisdn;
+  @Nullable String k;
+  @Nullable String op;
+  @Nullable String opc;
+  @Nullable String amf;
+  @Nullable Long sqn;
+  @Nullable String profileName;
+  @Nullable Profile profile;
+  @Nullable Boolean barred;
+  @Nullable Map<String, String> staticAddresses;
+
+  /** Has a format fill in a draft, and makes any complaint, its own or the format's, a bad row. */
+  static Row read(long line, ReadOptions options, Consumer<Draft> fill) {
+    try {
+      var draft = new Draft();
+      fill.accept(draft);
+      return draft.finish(line, options);
+    } catch (ApiException e) {
+      return new Row.Bad(line, e.reason());
+    }
+  }
+
+  static long sqn(String text, int radix) {
+    try {
+      return Fields.inRange(
+          "sqn",
+          Long.parseLong(
+              radix == 16 && text.regionMatches(true, 0, "0x", 0, 2) ? text.substring(2) : text,
+              radix),
+          0,
+          Fields.MAX_SQN);
+    } catch (NumberFormatException e) {
+      throw ApiException.invalid(
+          "sqn is not a " + (radix == 16 ? "hexadecimal" : "decimal") + " whole number");
+    }
+  }
+
+  private Row finish(long line, ReadOptions options) {
+    long packedImsi = checkNumbers(options.homePrefixes());
+    options.transportKey().ifPresent(key -> decrypt(key, options.clearOpc()));
+    if (k != null && op == null && opc == null) {
+      op =
+          options
+              .op()
+              .orElseThrow(() ->
+                  ApiException.invalid(
+                      "the row has neither op nor opc; for a batch's OP, use --op-file"));
+    }
+    if (options.seqJump() > 0) {
+      sqn = requireNonNullElse(sqn, 0L) + Sqn.of(options.seqJump(), 0);
+    }
+    String name = options.profile().orElse(profile == null ? profileName : profile.name());
+    var write =
+        new SubscriberWrite(
+            imsi, msisdn, k, op, opc, amf, sqn, name, barred, staticAddresses, line);
+    write.toSubscriber(packedImsi);
+    return new Row.Good(line, write, options.profile().isPresent() ? null : profile);
+  }
+
+  private void decrypt(TransportKey key, boolean clearOpc) {
+    k = k == null ? null : key.decrypt("k", k);
+    if (!clearOpc) {
+      op = op == null ? null : key.decrypt("op", op);
+      opc = opc == null ? null : key.decrypt("opc", opc);
+    }
+  }
+
+  private long checkNumbers(List<String> homePrefixes) {
+    refuseScientific("imsi", imsi);
+    refuseScientific("msisdn", msisdn);
+    refuseScientific("iccid", iccid);
+    if (iccid != null && ZEROED_ICCID.matcher(iccid).matches() && !passesLuhn(iccid)) {
+      throw ApiException.invalid(
+          "iccid" + DAMAGED.formatted("its last digits are zeros, and its check digit fails"));
+    }
+    long packed = Fields.imsi(imsi);
+    String digits = requireNonNull(imsi);
+    if (homePrefixes.isEmpty() && digits.length() < Digits.MAX_DIGITS) {
+      throw ApiException.invalid(
+          "imsi has "
+              + digits.length()
+              + " digits, not 15: a spreadsheet may have dropped leading zeros. If it is right, name its network with --home-prefix");
+    }
+    if (!homePrefixes.isEmpty() && homePrefixes.stream().noneMatch(digits::startsWith)) {
+      throw ApiException.invalid(
+          "imsi does not begin with "
+              + String.join(" or ", homePrefixes)
+              + ": a spreadsheet may have dropped leading zeros");
+    }
+    return packed;
+  }
+
+  private static void refuseScientific(String field, @Nullable String text) {
+    if (text != null && SCIENTIFIC.matcher(text).matches()) {
+      throw ApiException.invalid(field + DAMAGED.formatted("it is in scientific notation"));
+    }
+  }
+
+  private static boolean passesLuhn(String digits) {
+    int sum = 0;
+    for (int i = 0; i < digits.length(); i++) {
+      int digit = (digits.charAt(digits.length() - 1 - i) - '0') << (i & 1);
+      sum += digit / 10 + digit % 10;
+    }
+    return sum % 10 == 0;
+  }
+}

@@ -1,0 +1,31 @@
+package io.kestrel.importer.read;
+
+import io.kestrel.importer.TransportKey;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+
+/**
+ * What the operator says about a file.
+ *
+ * @param sqnRadix 10 or 16, for a table's sqn column
+ * @param homePrefixes how every IMSI begins; without any, an IMSI must have 15 digits
+ * @param op the OP of rows that have neither OP nor OPc
+ * @param clearOpc whether the transport key covers K alone
+ * @param profile given to every row, in place of what the file says
+ * @param seqJump added to every row's SEQ
+ */
+public record ReadOptions(
+    OptionalInt sqnRadix,
+    List<String> homePrefixes,
+    Optional<String> op,
+    Optional<TransportKey> transportKey,
+    boolean clearOpc,
+    Optional<String> profile,
+    long seqJump) {
+  /** Keeps OP out of logs. */
+  @Override
+  public String toString() {
+    return "ReadOptions";
+  }
+}

@@ -1,0 +1,19 @@
+package io.kestrel.importer.read;
+
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.protocol.Profile;
+import org.jspecify.annotations.Nullable;
+
+/** What was found at a line of a file. */
+public sealed interface Row {
+  long line();
+
+  /**
+   * A subscriber that has passed every check that needs no cluster.
+   *
+   * @param profile what the write's profile name stands for, if the file itself defines it
+   */
+  record Good(long line, SubscriberWrite write, @Nullable Profile profile) implements Row {}
+
+  record Bad(long line, String error) implements Row {}
+}

@@ -1,0 +1,33 @@
+package io.kestrel.importer.read;
+
+import io.kestrel.api.ApiException;
+import io.kestrel.importer.Format;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a file in constant memory. What spoils the whole file is thrown; a bad row is returned. */
+public interface RowReader {
+  /** The next row, or null at the end. */
+  @Nullable Row next() throws IOException;
+
+  /**
+   * Reads up to the first row.
+   *
+   * @param notes told of what is left out, such as columns that mean nothing here
+   */
+  static RowReader open(Format format, InputStream in, ReadOptions options, Consumer<String> notes)
+      throws IOException {
+    if (options.sqnRadix().isPresent() && (format == Format.SRSRAN || format == Format.OPEN5GS)) {
+      throw ApiException.invalid(
+          "this format has its own base for SQNs, so --sqn-base does not apply");
+    }
+    return switch (format) {
+      case CSV -> new CsvReader(new Text(in), options, notes);
+      case VENDOR -> new VendorReader(new Text(in), options, notes);
+      case SRSRAN -> new SrsranReader(new Text(in), options);
+      case OPEN5GS -> new Open5gsReader(in, options);
+    };
+  }
+}

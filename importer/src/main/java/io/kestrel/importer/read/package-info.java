@@ -1,0 +1,5 @@
+/** A reader for each format. */
+@NullMarked
+package io.kestrel.importer.read;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,83 @@
+package io.kestrel.importer.write;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kestrel.api.Fields;
+import io.kestrel.api.Json;
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Profile;
+
+/** A subscriber as mongoimport takes it for Open5GS. */
+final class Open5gsDocument {
+  private static final int IPV4V6 = 3;
+
+  private Open5gsDocument() {}
+
+  static ObjectNode of(SubscriberWrite row, String k, String opc, Profile profile) {
+    ObjectNode document =
+        Json.MAPPER.createObjectNode().put("schema_version", 1).put("imsi", row.imsi());
+    ArrayNode numbers = document.putArray("msisdn");
+    if (!requireNonNull(row.msisdn()).isEmpty()) {
+      numbers.add(row.msisdn());
+    }
+    // Open5GS stores the next SQN to use.
+    document
+        .putObject("security")
+        .put("k", k)
+        .putNull("op")
+        .put("opc", opc)
+        .put("amf", row.amf())
+        .putObject("sqn")
+        .put("$numberLong", Long.toString(Math.min(requireNonNull(row.sqn()) + 1, Fields.MAX_SQN)));
+    putRates(document, profile.uplinkBitsPerSecond(), profile.downlinkBitsPerSecond());
+    ArrayNode sessions =
+        document
+            .putArray("slice")
+            .addObject()
+            .put("sst", 1)
+            .put("default_indicator", true)
+            .putArray("session");
+    for (Apn apn : profile.apns()) {
+      ObjectNode session =
+          sessions
+              .addObject()
+              .put("name", apn.name())
+              .put("type", Math.min(apn.pdnType() + 1, IPV4V6));
+      session
+          .putObject("qos")
+          .put("index", apn.qci())
+          .putObject("arp")
+          .put("priority_level", apn.priorityLevel())
+          .put("pre_emption_capability", apn.mayPreempt() ? 2 : 1)
+          .put("pre_emption_vulnerability", apn.preemptable() ? 2 : 1);
+      putRates(session, apn.uplinkBitsPerSecond(), apn.downlinkBitsPerSecond());
+      String address = requireNonNull(row.staticAddresses()).get(apn.name());
+      if (address != null) {
+        session.putObject("ue").put(address.contains(":") ? "ipv6" : "ipv4", address);
+      }
+    }
+    return document
+        .put("access_restriction_data", profile.accessRestrictions())
+        .put("subscriber_status", requireNonNull(row.barred()) ? 1 : 0)
+        .put("network_access_mode", 0)
+        .put("subscribed_rau_tau_timer", profile.periodicUpdateSeconds() / 60);
+  }
+
+  private static void putRates(ObjectNode parent, long uplink, long downlink) {
+    ObjectNode ambr = parent.putObject("ambr");
+    putRate(ambr.putObject("uplink"), uplink);
+    putRate(ambr.putObject("downlink"), downlink);
+  }
+
+  private static void putRate(ObjectNode rate, long bitsPerSecond) {
+    long value = bitsPerSecond;
+    int unit = 0;
+    for (; value > Integer.MAX_VALUE || value > 0 && value % 1000 == 0; unit++) {
+      value /= 1000;
+    }
+    rate.put("value", value).put("unit", unit);
+  }
+}

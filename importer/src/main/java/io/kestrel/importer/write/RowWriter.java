@@ -1,0 +1,109 @@
+package io.kestrel.importer.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.importer.Format;
+import io.kestrel.importer.TransportKey;
+import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Profile;
+import java.io.IOException;
+import java.io.Writer;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes subscribers in a format. Every value has passed {@link Fields}, so none needs quoting, and
+ * none can begin a spreadsheet's formula.
+ */
+public final class RowWriter {
+  private final Format format;
+  private final Writer out;
+  private final Map<String, Profile> profiles;
+  private final Optional<TransportKey> transportKey;
+
+  /** Writes the header. The count is for a vendor file's. */
+  public RowWriter(
+      Format format,
+      Writer out,
+      List<Profile> profiles,
+      long count,
+      Optional<TransportKey> transportKey)
+      throws IOException {
+    this.format = format;
+    this.out = out;
+    this.profiles = profiles.stream().collect(Collectors.toMap(Profile::name, profile -> profile));
+    this.transportKey = transportKey;
+    out.write(
+        switch (format) {
+          case CSV ->
+              "imsi,msisdn,"
+                  + (transportKey.isPresent() ? "eki,eopc" : "ki,opc")
+                  + ",amf,sqn,profile,barred,static_addresses\n";
+          case VENDOR ->
+              "*HEADER DESCRIPTION\nQuantity: "
+                  + count
+                  + "\nTransport_key: "
+                  + (transportKey.isPresent() ? 1 : 0)
+                  + "\n*OUTPUT VARIABLES\nvar_Out: IMSI/KI/OPC/AMF/SQN\n";
+          case SRSRAN -> "# Name,Auth,IMSI,Key,OP_Type,OP/OPc,AMF,SQN,QCI,IP_alloc\n";
+          case OPEN5GS -> "";
+        });
+  }
+
+  /** The row has every field but, perhaps, the keys. */
+  public void write(SubscriberWrite row) throws IOException {
+    String k = key(row.k());
+    String opc = key(row.opc());
+    long sqn = requireNonNull(row.sqn());
+    Map<String, String> addresses = requireNonNull(row.staticAddresses());
+    out.write(
+        switch (format) {
+          case CSV ->
+              String.join(
+                  ",",
+                  row.imsi(),
+                  row.msisdn(),
+                  k,
+                  opc,
+                  row.amf(),
+                  Long.toString(sqn),
+                  row.profile(),
+                  String.valueOf(row.barred()),
+                  addresses.entrySet().stream()
+                      .map(Object::toString)
+                      .collect(Collectors.joining(" ")));
+          case VENDOR -> String.join(" ", row.imsi(), k, opc, row.amf(), Long.toString(sqn));
+          case SRSRAN -> {
+            Apn apn =
+                profile(row).apns().stream().findFirst().orElse(Profile.DEFAULT.apns().getFirst());
+            yield String.join(
+                ",",
+                "ue" + row.imsi(),
+                "mil",
+                row.imsi(),
+                k,
+                "opc",
+                opc,
+                row.amf(),
+                HexFormat.of().toHexDigits(sqn, 12),
+                Integer.toString(apn.qci()),
+                addresses.getOrDefault(apn.name(), "dynamic"));
+          }
+          case OPEN5GS -> Open5gsDocument.of(row, k, opc, profile(row)).toString();
+        });
+    out.write('\n');
+  }
+
+  private Profile profile(SubscriberWrite row) {
+    return requireNonNull(profiles.get(row.profile()));
+  }
+
+  private String key(@Nullable String hex) {
+    return hex == null ? "" : transportKey.map(key -> key.encrypt(hex)).orElse(hex);
+  }
+}

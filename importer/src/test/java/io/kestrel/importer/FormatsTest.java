@@ -1,0 +1,200 @@
+package io.kestrel.importer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.importer.read.ReadOptions;
+import io.kestrel.importer.read.Row;
+import io.kestrel.importer.read.RowReader;
+import io.kestrel.importer.write.RowWriter;
+import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.StaticAddress;
+import io.kestrel.protocol.Subscriber;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FormatsTest {
+  private static final String K = "465b5ce8b199b49faa5f0a2ee238a6bc";
+  private static final String OP = "cdc202d5123e20f62b6d676ac72cb318";
+  private static final String OPC = "cd63cb71954a9f4e48a5994e37a02baf";
+  private static final String IMSI = "001010000000001";
+  private static final String TRANSPORT_KEY = "000102030405060708090a0b0c0d0e0f";
+
+  private OptionalInt radix = OptionalInt.empty();
+  private Optional<TransportKey> transportKey = Optional.empty();
+
+  private List<Row> read(Format format, String text) throws IOException {
+    byte[] bytes =
+        text.replace("$IMSI", IMSI)
+            .replace("$K", K)
+            .replace("$OPC", OPC)
+            .replace("$OP", OP)
+            .getBytes(UTF_8);
+    var options =
+        new ReadOptions(
+            radix,
+            List.of(),
+            format == Format.VENDOR ? Optional.of(OP) : Optional.empty(),
+            transportKey,
+            false,
+            Optional.empty(),
+            0);
+    RowReader reader = RowReader.open(format, new ByteArrayInputStream(bytes), options, _ -> {});
+    List<Row> rows = new ArrayList<>();
+    for (Row row; (row = reader.next()) != null; ) {
+      rows.add(row);
+    }
+    return rows;
+  }
+
+  /** The only row, which must be the known card. */
+  private static Subscriber card(List<Row> rows) {
+    assertThat(rows).singleElement().isInstanceOf(Row.Good.class);
+    Subscriber subscriber = ((Row.Good) rows.getFirst()).write().toSubscriber(Digits.pack(IMSI));
+    assertThat(HexFormat.of().formatHex(subscriber.keys())).isEqualTo(K + OPC);
+    return subscriber;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "imsi,ki,opc\n$IMSI,$K,$OPC",
+        "\ufeffOPc;IMSI;K\r\n;;\r\n$OPC;$IMSI;$K\r\n",
+        "IMSI list\rIMSI PIN1  Ki OPC\r$IMSI 1234 $K   $OPC\r",
+        "\"imsi\",note,ki,op,\n\"$IMSI\",\"two,\nlines\", $K ,$OP,\n\n",
+        "imsi\tmsisdn\tki\topc\n$IMSI\t\t$K\t$OPC\nimsi\tmsisdn\tki\topc\n"
+      })
+  void aTableIsReadHoweverItWasSaved(String text) throws IOException {
+    card(read(Format.CSV, text));
+  }
+
+  @Test
+  void neverGuessesTheBaseOfAnSqn() throws IOException {
+    String text = "imsi,ki,opc,sqn\n$IMSI,$K,$OPC,000000001234";
+    assertThatThrownBy(() -> read(Format.CSV, text)).hasMessageContaining("--sqn-base");
+    assertThatThrownBy(() -> read(Format.CSV, text.replace("sqn", "SQN (hex)")))
+        .hasMessageContaining("may hold the SQN");
+    radix = OptionalInt.of(16);
+    assertThat(card(read(Format.CSV, text)).seq()).isEqualTo(0x1234 >> 5);
+    radix = OptionalInt.of(10);
+    assertThat(card(read(Format.CSV, text)).seq()).isEqualTo(1234 >> 5);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1010000000001,,$K,$OPC              | leading zeros
+          3.1041E+14,,$K,$OPC                 | scientific notation
+          $IMSI,8988211000000120000,$K,$OPC   | check digit
+          $IMSI,,$K,                          | neither op nor opc
+          $K,,$IMSI,$OPC                      | imsi must be
+          $IMSI,$K,$OPC                       | 3 cells
+          """)
+  void aBadRowIsNamedByLineAndSparesTheNext(String row, String error) throws IOException {
+    List<Row> rows = read(Format.CSV, "imsi,iccid,ki,opc\n\n" + row + "\n$IMSI,,$K,$OPC");
+    assertThat(rows.getFirst().line()).isEqualTo(3);
+    assertThat(((Row.Bad) rows.getFirst()).error()).contains(error).doesNotContain(K);
+    card(rows.subList(1, 2));
+  }
+
+  @Test
+  void aVendorFileNeedsTheRightTransportKeyAndAllItsCards() throws IOException {
+    String text =
+        "*HEADER DESCRIPTION\nQuantity : 1\nTransport_key: 001\n*OUTPUT VARIABLES\nvar_Out: ICCID/IMSI/KI\n8988211000000000001F $IMSI 82916286ee3bf17274b425ab2cce7f91\n";
+    assertThatThrownBy(() -> read(Format.VENDOR, text)).hasMessageContaining("encrypted");
+    assertThatThrownBy(() -> new TransportKey(K, TransportKey.Mode.AES_CBC, "c6a13b"))
+        .hasMessageContaining("check value");
+    transportKey =
+        Optional.of(new TransportKey(TRANSPORT_KEY, TransportKey.Mode.AES_CBC, "C6A13B"));
+    card(read(Format.VENDOR, text));
+    assertThatThrownBy(() -> read(Format.VENDOR, text.replace(": 1", ": 2")))
+        .hasMessageContaining("cut short");
+  }
+
+  @Test
+  void srsranHasHexSqnsAndAQciForEachCard() throws IOException {
+    List<Row> rows =
+        read(Format.SRSRAN, "# users\nue1,mil,$IMSI,$K,op,$OP,9001,000000001234,7,172.16.0.2\n");
+    assertThat(card(rows))
+        .extracting(
+            Subscriber::seq, Subscriber::amf, Subscriber::profile, Subscriber::staticAddresses)
+        .containsExactly(
+            145L, 0x9001, "srsran-qci7", List.of(new StaticAddress("internet", "172.16.0.2")));
+    card(read(Format.SRSRAN, "ue1,$IMSI,$K,$OP,8000"));
+    assertThat(read(Format.SRSRAN, "ue1,xor,$IMSI,$K,opc,$OPC,9001,000000001234,7,dynamic"))
+        .singleElement()
+        .isInstanceOf(Row.Bad.class);
+  }
+
+  @Test
+  void open5gsUnitsAreConverted() throws IOException {
+    List<Row> rows =
+        read(
+            Format.OPEN5GS,
+            """
+            [{"imsi": "$IMSI", "msisdn": ["4477"], "subscribed_rau_tau_timer": 12, "access_restriction_data": 32,
+              "security": {"k": "$K", "op": "$OP", "opc": null, "amf": "8000", "sqn": {"$numberLong": "1234"}},
+              "ambr": {"downlink": {"value": 10, "unit": 3}, "uplink": {"value": 5, "unit": 2}},
+              "slice": [{"session": [{"name": "ims", "type": 1, "qos": {"index": 5, "arp":
+                {"priority_level": 1, "pre_emption_capability": 2, "pre_emption_vulnerability": 1}},
+                "ambr": {"downlink": {"value": 2, "unit": 1}, "uplink": {"value": 1, "unit": 0}}}]}]}]
+            """);
+    Subscriber card = card(rows);
+    assertThat(card.seq()).isEqualTo(1234 >> 5);
+    assertThat(((Row.Good) rows.getFirst()).profile())
+        .isEqualTo(
+            new Profile(
+                card.profile(),
+                5_000_000,
+                10_000_000_000L,
+                32,
+                true,
+                true,
+                720,
+                List.of(new Apn(1, "ims", 0, 5, 1, true, false, 1, 2000))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CSV", "VENDOR", "SRSRAN", "OPEN5GS"})
+  void whatIsExportedCanBeImportedWithNoLowerSqn(Format format) throws IOException {
+    boolean table = format == Format.CSV || format == Format.VENDOR;
+    radix = table ? OptionalInt.of(10) : OptionalInt.empty();
+    transportKey =
+        table
+            ? Optional.of(new TransportKey(TRANSPORT_KEY, TransportKey.Mode.AES_CBC, "c6a13b"))
+            : Optional.empty();
+    var text = new StringWriter();
+    var original =
+        new Subscriber(
+            Digits.pack(IMSI),
+            Digits.pack("4477"),
+            HexFormat.of().parseHex(K + OPC),
+            0x9001,
+            500,
+            "default",
+            false,
+            List.of(new StaticAddress("internet", "10.0.0.1")));
+    new RowWriter(format, text, List.of(Profile.DEFAULT), 1, transportKey)
+        .write(SubscriberWrite.of(original, null));
+    Subscriber again = card(read(format, text.toString()));
+    assertThat(again.seq()).isBetween(500L, 501L);
+    assertThat(again.amf()).isEqualTo(0x9001);
+    assertThat(text.toString().contains(K)).isEqualTo(!table);
+  }
+}

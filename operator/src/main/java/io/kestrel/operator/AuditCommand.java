@@ -1,0 +1,55 @@
+package io.kestrel.operator;
+
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.AuditResult;
+import io.kestrel.api.Fields;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code hss audit}. */
+@Command(
+    name = "audit",
+    description = "Checks that the three sites hold the same subscribers. Exits 1 if not.")
+public final class AuditCommand extends ApiCommand {
+  @Option(
+      names = "--parallel",
+      description = "Partitions compared at once (default: ${DEFAULT-VALUE}).")
+  int parallel = 16;
+
+  @Override
+  protected void run(AdminClient api) {
+    Fields.inRange("--parallel", parallel, 1, 256);
+    int partitions = api.status().owners().size();
+    List<AuditResult> results;
+    try (Progress progress = Progress.ofSteps("Audit", partitions)) {
+      results =
+          IntStream.range(0, partitions)
+              .boxed()
+              .gather(
+                  Gatherers.mapConcurrent(
+                      parallel,
+                      partition -> {
+                        AuditResult result =
+                            api.await("GET", "/v1/audit/" + partition, AuditResult.class);
+                        progress.step(1);
+                        return result;
+                      }))
+              .toList();
+    }
+    results.forEach(
+        result -> result.differences().forEach(each -> say(each.subject() + ": " + each.detail())));
+    long differing = results.stream().mapToLong(AuditResult::differing).sum();
+    say(
+        "Compared %,d subscribers at three sites: %,d differ, %,d changed too often to compare."
+            .formatted(
+                results.stream().mapToLong(AuditResult::compared).sum(),
+                differing,
+                results.stream().mapToLong(AuditResult::unsettled).sum()));
+    if (differing > 0) {
+      fail();
+    }
+  }
+}

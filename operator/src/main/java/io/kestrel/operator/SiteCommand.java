@@ -1,0 +1,100 @@
+package io.kestrel.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.ClusterStatus;
+import io.kestrel.api.Fields;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code hss site}. */
+@Command(
+    name = "site",
+    description = "Drains a site, brings it back, or gives it up.",
+    subcommands = {SiteCommand.Drain.class, SiteCommand.Undrain.class, SiteCommand.Waive.class})
+public final class SiteCommand {
+  private SiteCommand() {}
+
+  abstract static class OfSite extends ApiCommand {
+    @Parameters(paramLabel = "SITE")
+    String site = "";
+
+    void send(AdminClient api, String method, String action) {
+      api.call(
+          method, "/v1/sites/" + Fields.name("a site", site) + "/" + action, null, JsonNode.class);
+    }
+  }
+
+  @Command(
+      name = "drain",
+      description = "Moves all ownership away from a site, and waits for that.")
+  static final class Drain extends OfSite {
+    @Option(names = "--wait-seconds", description = "How long to wait (default: ${DEFAULT-VALUE}).")
+    int waitSeconds = 120;
+
+    @Override
+    protected void run(AdminClient api) throws InterruptedException {
+      send(api, "PUT", "drain");
+      Instant deadline = Instant.now().plusSeconds(waitSeconds);
+      for (int owned; (owned = owned(api)) > 0; Thread.sleep(250)) {
+        if (Instant.now().isAfter(deadline)) {
+          throw new ApiException(
+              ApiException.UNAVAILABLE,
+              "site "
+                  + site
+                  + " still owns "
+                  + owned
+                  + " partitions, and goes on handing them over: see 'hss status'");
+        }
+      }
+      say("Site " + site + " owns nothing. It still stores changes and authenticates.");
+    }
+
+    private int owned(AdminClient api) {
+      return api.status().sites().stream()
+          .filter(each -> each.name().equals(site))
+          .mapToInt(ClusterStatus.Site::owned)
+          .sum();
+    }
+  }
+
+  @Command(name = "undrain", description = "Lets ownership return to a site, at its own pace.")
+  static final class Undrain extends OfSite {
+    @Override
+    protected void run(AdminClient api) {
+      send(api, "DELETE", "drain");
+      say("Ownership returns to site " + site + ".");
+    }
+  }
+
+  @Command(
+      name = "waive",
+      description = "Lets recovery go on without a site that is lost for good.")
+  static final class Waive extends OfSite {
+    @Option(names = "--confirm", paramLabel = "SITE", description = "The site's name again.")
+    @Nullable String confirmation;
+
+    @Override
+    protected void run(AdminClient api) {
+      if (!site.equals(confirmation)) {
+        warn(
+            "Waiving site "
+                + site
+                + " makes its data void. A change that only it still has is lost, though it was acknowledged.");
+        warn("Its nodes must be stopped, and may come back only with empty data folders.");
+        warn("If it can be brought back as it is, do that. To go on, add --confirm " + site);
+        fail();
+        return;
+      }
+      send(api, "POST", "waive?confirm=" + site);
+      say(
+          "Recovery goes on without site "
+              + site
+              + ". Empty its data folders before you start it again.");
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.kestrel.operator;
+
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.ClusterStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code hss status}. */
+@Command(
+    name = "status",
+    description = "Shows the sites, links, ownership and alarms. Exits 1 on an alarm.")
+public final class StatusCommand extends ApiCommand {
+  @Option(names = "--json", description = "Print all of it, as JSON.")
+  boolean json;
+
+  @Override
+  protected void run(AdminClient api) {
+    ClusterStatus status = api.status();
+    if (!status.alarms().isEmpty()) {
+      fail();
+    }
+    if (json) {
+      sayJson(status);
+      return;
+    }
+    say(
+        "%,d subscribers in %d partitions, as seen from site %s"
+            .formatted(status.subscribers(), status.owners().size(), status.seenFrom()));
+    List<List<Object>> rows =
+        new ArrayList<>(
+            List.of(
+                List.of(
+                    "SITE",
+                    "STATE",
+                    "SHARDS",
+                    "OWNS",
+                    "SERVES",
+                    "RECOVERING",
+                    "LAG",
+                    "NOTICES OWED")));
+    for (ClusterStatus.Site site : status.sites()) {
+      long up = site.shards().stream().filter(ClusterStatus.Shard::reachable).count();
+      rows.add(
+          List.of(
+              site.name(),
+              site.state().name().toLowerCase(Locale.ROOT) + (site.drained() ? ", drained" : ""),
+              up + "/" + site.shards().size(),
+              site.owned(),
+              site.serving(),
+              site.recovering(),
+              site.lagEntries(),
+              site.noticesOwed()));
+    }
+    sayTable(rows);
+    say(
+        "Links: "
+            + status.links().stream()
+                .map(link -> link.from() + "-" + link.to() + (link.up() ? " up" : " DOWN"))
+                .collect(Collectors.joining(", ")));
+    if (status.alarms().isEmpty()) {
+      say("No alarms.");
+    }
+    status
+        .alarms()
+        .forEach(alarm ->
+            say(
+                "ALARM "
+                    + alarm.name()
+                    + (alarm.site().isEmpty() ? "" : " at " + alarm.site())
+                    + ": "
+                    + alarm.detail()));
+  }
+}

@@ -1,0 +1,255 @@
+package io.kestrel.operator;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.aka.Sqn;
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.Fields;
+import io.kestrel.api.Json;
+import io.kestrel.api.SubscriberAtSites;
+import io.kestrel.api.SubscriberPage;
+import io.kestrel.api.SubscriberView;
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.api.Written;
+import io.kestrel.protocol.Digits;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code hss subscriber}. */
+@Command(
+    name = "subscriber",
+    description = "Shows and changes subscribers.",
+    subcommands = {
+      SubscriberCommand.Show.class,
+      SubscriberCommand.ListAll.class,
+      SubscriberCommand.Add.class,
+      SubscriberCommand.Change.class,
+      SubscriberCommand.Delete.class
+    })
+public final class SubscriberCommand {
+  private SubscriberCommand() {}
+
+  @Command(name = "show", description = "Shows a subscriber at all three sites.")
+  static final class Show extends ApiCommand {
+    @Parameters(paramLabel = "IMSI", description = "An IMSI, or an MSISDN behind a plus sign.")
+    String who = "";
+
+    @Option(names = "--json", description = "Print all of it, as JSON.")
+    boolean json;
+
+    @Override
+    protected void run(AdminClient api) {
+      SubscriberAtSites found =
+          api.call(
+              "GET",
+              AdminClient.subscriberPath(imsiOf(api, who)) + "/sites",
+              null,
+              SubscriberAtSites.class);
+      SubscriberView any =
+          found.sites().stream()
+              .map(SubscriberAtSites.Copy::subscriber)
+              .filter(Objects::nonNull)
+              .max(Comparator.comparingInt(SubscriberView::version))
+              .orElseThrow(() ->
+                  new ApiException(
+                      ApiException.NOT_FOUND,
+                      "no site that answers has subscriber " + found.imsi()));
+      if (json) {
+        sayJson(found);
+        return;
+      }
+      say(
+          "IMSI %s, MSISDN %s, profile %s, AMF %s%s"
+              .formatted(
+                  any.imsi(),
+                  requireNonNullElse(any.msisdn(), "none"),
+                  any.profile(),
+                  any.amf(),
+                  any.barred() ? ", BARRED" : ""));
+      any.staticAddresses()
+          .forEach((apn, address) -> say("Static address " + address + " on " + apn));
+      say(
+          "Partition "
+              + found.partition()
+              + ", owned by "
+              + (found.owner() == null ? "nobody" : "site " + found.owner()));
+      List<List<Object>> rows =
+          new ArrayList<>(
+              List.of(
+                  List.of(
+                      "SITE", "VERSION", "MME", "NEXT SEQ", "NEXT SQN FROM", "NOTICES OWED TO")));
+      found.sites().forEach(copy -> rows.add(row(copy)));
+      sayTable(rows);
+    }
+
+    private static List<Object> row(SubscriberAtSites.Copy copy) {
+      SubscriberView view = copy.subscriber();
+      if (view == null) {
+        return List.of(copy.site(), "-", "(" + copy.error() + ")", "-", "-", "-");
+      }
+      SubscriberView.State state = view.state();
+      return List.of(
+          copy.site(),
+          view.version(),
+          requireNonNullElse(state.mme(), "none") + (state.purged() ? " (purged)" : ""),
+          state.nextSeq(),
+          "0x" + HexFormat.of().toHexDigits(Sqn.of(state.nextSeq(), 0), 12),
+          state.noticesOwed().isEmpty() ? "nobody" : String.join(", ", state.noticesOwed()));
+    }
+  }
+
+  @Command(
+      name = "list",
+      description = "Lists a page of subscribers. 'hss export' writes them all.")
+  static final class ListAll extends ApiCommand {
+    @Option(names = "--limit", description = "How many (default: ${DEFAULT-VALUE}).")
+    int limit = 50;
+
+    @Option(names = "--cursor", description = "Where the last page ended.")
+    @Nullable String cursor;
+
+    @Override
+    protected void run(AdminClient api) {
+      SubscriberPage page = api.list(cursor, limit);
+      List<List<Object>> rows =
+          new ArrayList<>(List.of(List.of("IMSI", "MSISDN", "PROFILE", "BARRED", "MME")));
+      page.subscribers()
+          .forEach(each ->
+              rows.add(
+                  List.of(
+                      each.imsi(),
+                      requireNonNullElse(each.msisdn(), "-"),
+                      each.profile(),
+                      each.barred(),
+                      requireNonNullElse(each.state().mme(), "-"))));
+      sayTable(rows);
+      if (page.next() != null) {
+        warn("For more, add --cursor " + page.next());
+      }
+    }
+  }
+
+  /** The fields of a write. Keys come from a file, since other users can read a command line. */
+  abstract static class Write extends ApiCommand {
+    @Parameters(paramLabel = "IMSI")
+    String imsi = "";
+
+    @Option(names = "--msisdn", description = "The number, or '' for none.")
+    @Nullable String msisdn;
+
+    @Option(
+        names = "--keys-file",
+        paramLabel = "FILE",
+        description = "JSON with k, and op or opc. /dev/stdin will do.")
+    @Nullable Path keysFile;
+
+    @Option(names = "--amf", description = "Four hex digits.")
+    @Nullable String amf;
+
+    @Option(names = "--sqn", description = "The highest SQN used so far, in decimal.")
+    @Nullable Long sqn;
+
+    @Option(names = "--profile", description = "A profile's name.")
+    @Nullable String profile;
+
+    @Option(
+        names = "--barred",
+        arity = "1",
+        paramLabel = "true|false",
+        description = "Whether service is barred.")
+    @Nullable Boolean barred;
+
+    @Option(
+        names = "--address",
+        paramLabel = "APN=IP",
+        description = "A static address. Those given replace all others; APN= alone clears them.")
+    @Nullable Map<String, String> addresses;
+
+    private record Keys(@Nullable String k, @Nullable String op, @Nullable String opc) {}
+
+    void send(AdminClient api, String method, String... headers) throws IOException {
+      Keys keys =
+          keysFile == null
+              ? new Keys(null, null, null)
+              : Json.parse(Files.readAllBytes(keysFile), Keys.class);
+      if (addresses != null) {
+        addresses.values().removeIf(String::isEmpty);
+      }
+      var write =
+          new SubscriberWrite(
+              null, msisdn, keys.k, keys.op, keys.opc, amf, sqn, profile, barred, addresses, null);
+      Written written =
+          api.call(method, AdminClient.subscriberPath(imsi), write, Written.class, headers);
+      say(
+          (written.created() ? "Added " : "Changed ")
+              + written.imsi()
+              + ", now at version "
+              + written.version());
+    }
+  }
+
+  @Command(name = "add", description = "Adds a subscriber that does not exist yet.")
+  static final class Add extends Write {
+    @Override
+    protected void run(AdminClient api) throws IOException {
+      send(api, "PUT", "If-None-Match", "*");
+    }
+  }
+
+  @Command(
+      name = "set",
+      description = "Changes the given fields: bars, swaps the SIM, changes the number.")
+  static final class Change extends Write {
+    @Option(names = "--if-version", description = "Only if the subscriber is at this version.")
+    @Nullable Integer version;
+
+    @Override
+    protected void run(AdminClient api) throws IOException {
+      send(api, "PATCH", ifMatch(version));
+    }
+  }
+
+  @Command(name = "delete", description = "Deletes a subscriber. Its SQN is remembered.")
+  static final class Delete extends ApiCommand {
+    @Parameters(paramLabel = "IMSI")
+    String imsi = "";
+
+    @Option(names = "--if-version", description = "Only if the subscriber is at this version.")
+    @Nullable Integer version;
+
+    @Override
+    protected void run(AdminClient api) {
+      api.call("DELETE", AdminClient.subscriberPath(imsi), null, JsonNode.class, ifMatch(version));
+      say("Deleted " + imsi);
+    }
+  }
+
+  /** The IMSI itself, or that of the MSISDN behind a plus sign. */
+  static String imsiOf(AdminClient api, String who) {
+    return who.startsWith("+")
+        ? api.call(
+                "GET",
+                "/v1/numbers/" + Digits.unpack(Fields.msisdn(who)),
+                null,
+                SubscriberView.class)
+            .imsi()
+        : who;
+  }
+
+  private static String[] ifMatch(@Nullable Integer version) {
+    return version == null ? new String[0] : new String[] {"If-Match", "\"" + version + "\""};
+  }
+}

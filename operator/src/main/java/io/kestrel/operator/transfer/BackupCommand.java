@@ -1,0 +1,37 @@
+package io.kestrel.operator.transfer;
+
+import io.kestrel.api.AdminClient;
+import io.kestrel.backup.BackupWriter;
+import io.kestrel.operator.ApiCommand;
+import io.kestrel.operator.PrivateFile;
+import io.kestrel.operator.Progress;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code hss backup}. */
+@Command(name = "backup", description = "Writes an encrypted backup while the cluster serves.")
+public final class BackupCommand extends ApiCommand {
+  @Parameters(paramLabel = "FILE", description = "A new file.")
+  Path file = Path.of("");
+
+  @Override
+  protected void run(AdminClient api) throws IOException {
+    long began = System.nanoTime();
+    try (var backup = PrivateFile.createNew(file);
+        Progress progress = Progress.ofBytes("Backup", -1);
+        InputStream in = api.download("POST", "/v1/backup", null)) {
+      long bytes = progress.watch(in).transferTo(backup.out());
+      if (!BackupWriter.isFinished(backup.draft())) {
+        throw new IOException(
+            "the backup broke off, so nothing was kept: see 'hss status' and try again");
+      }
+      backup.commit();
+      say(
+          "Wrote %s, %,d bytes, in %.1f s."
+              .formatted(file, bytes, (System.nanoTime() - began) / 1e9));
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.kestrel.operator.transfer;
+
+import io.kestrel.backup.BackupKeys;
+import io.kestrel.backup.BackupReader;
+import io.kestrel.operator.Progress;
+import io.kestrel.protocol.Profile;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.time.Instant;
+import java.util.List;
+
+/** A backup that has been read to its end, and so is known to be sound. */
+record BackupFile(
+    Path file,
+    PrivateKey key,
+    String id,
+    Instant taken,
+    List<Profile> profiles,
+    long subscribers,
+    long deleted) {
+  interface Reading<T> {
+    T read(BackupReader reader) throws IOException;
+  }
+
+  static BackupFile verify(Path file, Path keyFile) throws IOException {
+    PrivateKey key = BackupKeys.readPrivate(keyFile);
+    return read(
+        file,
+        key,
+        "Verify",
+        reader -> {
+          long entries = 0;
+          long deleted = 0;
+          for (; reader.hasNext(); entries++) {
+            deleted += reader.next().deleted() ? 1 : 0;
+          }
+          return new BackupFile(
+              file,
+              key,
+              reader.id(),
+              reader.taken(),
+              reader.profiles(),
+              entries - deleted,
+              deleted);
+        });
+  }
+
+  <T> T read(String task, Reading<T> reading) throws IOException {
+    return read(file, key, task, reading);
+  }
+
+  private static <T> T read(Path file, PrivateKey key, String task, Reading<T> reading)
+      throws IOException {
+    try (Progress progress = Progress.ofBytes(task, Files.size(file));
+        InputStream in = Files.newInputStream(file)) {
+      return reading.read(new BackupReader(progress.watch(in), key));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "Backup %s, taken %s: %,d subscribers, %,d deleted ones, %d profiles."
+        .formatted(id, taken, subscribers, deleted, profiles.size());
+  }
+}

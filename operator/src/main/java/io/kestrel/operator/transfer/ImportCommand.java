@@ -1,0 +1,216 @@
+package io.kestrel.operator.transfer;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.kestrel.aka.Sqn;
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.Existing;
+import io.kestrel.api.Fields;
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.importer.Format;
+import io.kestrel.importer.TransportKey;
+import io.kestrel.importer.read.ReadOptions;
+import io.kestrel.importer.read.Row;
+import io.kestrel.importer.read.RowReader;
+import io.kestrel.operator.ApiCommand;
+import io.kestrel.operator.Progress;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Subscriber;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code hss import}. */
+@Command(
+    name = "import",
+    description = "Loads subscribers from a file. Exits 1 if any row is refused.",
+    sortOptions = false)
+public final class ImportCommand extends ApiCommand {
+  enum Base {
+    DECIMAL,
+    HEX
+  }
+
+  @Parameters(paramLabel = "FILE")
+  Path file = Path.of("");
+
+  @Option(names = "--format", description = "csv (the default), vendor, srsran or open5gs.")
+  Format format = Format.CSV;
+
+  @Option(names = "--dry-run", description = "Check the file alone, with no cluster.")
+  boolean dryRun;
+
+  @Option(
+      names = "--show",
+      description =
+          "A dry run that prints each row as it is understood, with check values for keys.")
+  boolean show;
+
+  @Option(
+      names = "--update",
+      description = "Also change subscribers that exist, in the fields that the file has.")
+  boolean update;
+
+  @Option(
+      names = "--sqn-base",
+      paramLabel = "decimal|hex",
+      description = "How a table's sqn column is written.")
+  @Nullable Base sqnBase;
+
+  @Option(
+      names = "--home-prefix",
+      split = ",",
+      paramLabel = "DIGITS",
+      description = "Refuse IMSIs that begin otherwise.")
+  List<String> homePrefixes = new ArrayList<>();
+
+  @Option(
+      names = "--op-file",
+      paramLabel = "FILE",
+      description = "The OP, in hex, of rows with neither OP nor OPc.")
+  @Nullable Path opFile;
+
+  @Mixin final TransportOptions transport = new TransportOptions();
+
+  @Option(names = "--clear-opc", description = "The transport key covers K alone.")
+  boolean clearOpc;
+
+  @Option(names = "--profile", description = "Give every row this profile.")
+  @Nullable String profile;
+
+  @Option(
+      names = "--seq-jump",
+      paramLabel = "N",
+      description = "Raise every SEQ by the jump that a restore printed.")
+  long seqJump;
+
+  @Option(names = "--rate", paramLabel = "ROWS", description = "At most this many rows a second.")
+  long rate = Long.MAX_VALUE;
+
+  @Option(
+      names = "--resume",
+      description = "Go on where an interrupted import of this file stopped.")
+  boolean resume;
+
+  @Option(
+      names = "--progress-file",
+      paramLabel = "FILE",
+      description = "Where to note how far it got (default: FILE.progress).")
+  @Nullable Path progressFile;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!dryRun && !show) {
+      return super.call();
+    }
+    long good = 0;
+    long bad = 0;
+    try (Progress progress = Progress.ofBytes("Check", Files.size(file));
+        InputStream in = Files.newInputStream(file)) {
+      RowReader rows = RowReader.open(format, progress.watch(in), options(), this::warn);
+      for (Row row; (row = rows.next()) != null; ) {
+        switch (row) {
+          case Row.Bad(long line, String error) -> {
+            bad++;
+            refuse(line, error);
+          }
+          case Row.Good each -> {
+            good++;
+            if (show) {
+              say(describe(each.write()));
+            }
+          }
+        }
+      }
+    }
+    say("%,d rows are fine and %,d would be refused. Nothing was stored.".formatted(good, bad));
+    return exitCode();
+  }
+
+  @Override
+  protected void run(AdminClient api) throws IOException {
+    long began = System.nanoTime();
+    var checkpoint =
+        new Checkpoint(file, requireNonNullElse(progressFile, Path.of(file + ".progress")));
+    Checkpoint.Counts counts;
+    try (Progress progress = Progress.ofBytes("Import", Files.size(file));
+        InputStream in = Files.newInputStream(file)) {
+      RowReader rows = RowReader.open(format, progress.watch(in), options(), this::warn);
+      counts =
+          new Upload(
+                  api,
+                  rows,
+                  update ? Existing.MERGE : Existing.KEEP,
+                  Fields.inRange("--rate", rate, 1, Long.MAX_VALUE),
+                  this::refuse)
+              .run(checkpoint, resume);
+    }
+    say(
+        "%,d added, %,d updated, %,d already there, %,d refused, in %.1f s."
+            .formatted(
+                counts.created(),
+                counts.updated(),
+                counts.kept(),
+                counts.failed(),
+                (System.nanoTime() - began) / 1e9));
+    if (counts.kept() > 0) {
+      say(
+          "Those already there are unchanged, their SQNs too. To apply the file to them, add --update.");
+    }
+    if (counts.failed() > 0) {
+      fail();
+    }
+  }
+
+  private void refuse(long line, String error) {
+    warn(file + ":" + line + ": " + error);
+    fail();
+  }
+
+  private ReadOptions options() throws IOException {
+    Optional<String> op =
+        opFile == null ? Optional.empty() : Optional.of(Files.readString(opFile).strip());
+    op.ifPresent(text -> Fields.key("the text of --op-file", text));
+    return new ReadOptions(
+        sqnBase == null ? OptionalInt.empty() : OptionalInt.of(sqnBase == Base.HEX ? 16 : 10),
+        homePrefixes,
+        op,
+        transport.key(),
+        clearOpc,
+        Optional.ofNullable(profile),
+        Fields.inRange("--seq-jump", seqJump, 0, Sqn.MAX_SEQ));
+  }
+
+  private static String describe(SubscriberWrite write) {
+    Subscriber row = write.toSubscriber(Fields.imsi(write.imsi()));
+    byte[] keys = row.keys();
+    String checks =
+        keys.length == 0
+            ? "none"
+            : TransportKey.checkValue(Arrays.copyOf(keys, keys.length / 2))
+                + "/"
+                + TransportKey.checkValue(Arrays.copyOfRange(keys, keys.length / 2, keys.length));
+    return "imsi=%s msisdn=%s keys=%s amf=%04x sqn=%d profile=%s barred=%s addresses=%s"
+        .formatted(
+            write.imsi(),
+            Digits.unpack(row.msisdn()),
+            checks,
+            row.amf(),
+            requireNonNullElse(write.sqn(), 0L),
+            row.profile(),
+            row.barred(),
+            requireNonNullElse(write.staticAddresses(), Map.of()));
+  }
+}
