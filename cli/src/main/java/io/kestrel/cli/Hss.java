@@ -2,6 +2,8 @@ package io.kestrel.cli;
 
 import io.kestrel.config.setup.InitCommand;
 import io.kestrel.lab.command.LabCommand;
+import io.kestrel.lab.trial.BenchCommand;
+import io.kestrel.lab.trial.DemoCommand;
 import io.kestrel.load.CheckCommand;
 import io.kestrel.load.LoadCommand;
 import io.kestrel.operator.AuditCommand;
@@ -30,6 +32,7 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     versionProvider = Hss.Version.class,
     subcommands = {
+      DemoCommand.class,
       InitCommand.class,
       NodeCommand.class,
       AgentCommand.class,
@@ -45,6 +48,7 @@ import picocli.CommandLine.Command;
       ResetCommand.class,
       TraceCommand.class,
       LabCommand.class,
+      BenchCommand.class,
       LoadCommand.class,
       CheckCommand.class,
     })

@@ -70,6 +70,12 @@ public final class Faults {
     }
   }
 
+  /** Fails if a process has ended that was not stopped here. */
+  public void requireNoOtherDeaths() throws IOException {
+    List<Member> members = lab.folder().cluster().members();
+    lab.processes().requireRunning(members.stream().filter(m -> !stopped.contains(m)).toList());
+  }
+
   private void markStopped(List<Member> members) throws IOException {
     lab.processes().requireRunning(members);
     stopped.addAll(members);

@@ -86,10 +86,18 @@ public final class Lab {
     Processes.killAll(List.of(network.daemon()));
   }
 
+  /** Kills every process, and drops all that the lab keeps in memory. */
+  public void powerOff() throws IOException, InterruptedException {
+    if (folder.hasRun()) {
+      Processes.killAll(folder.daemons());
+      folder.eraseMemory();
+    }
+  }
+
   /** Kills every process, and deletes all that the lab made, in memory too. */
   public void destroy() throws IOException, InterruptedException {
     folder.requireRoom();
-    killAll();
+    powerOff();
     folder.erase();
   }
 
@@ -139,12 +147,6 @@ public final class Lab {
     destroy();
     cluster.members().forEach(member -> Ports.requireFree(Ports.of(cluster, member)));
     folder.create(shape);
-  }
-
-  private void killAll() throws IOException, InterruptedException {
-    if (folder.hasRun()) {
-      Processes.killAll(folder.daemons());
-    }
   }
 
   private static boolean allServe(ClusterStatus status) {

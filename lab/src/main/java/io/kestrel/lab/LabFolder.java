@@ -90,9 +90,14 @@ public final class LabFolder {
     return read(shapeFile(), LabShape.class);
   }
 
+  /** Whether a lab was ever laid out here. */
+  public boolean isMade() {
+    return Files.exists(shapeFile());
+  }
+
   /** Whether {@code lab up} has ever succeeded here. */
   public boolean isComplete() {
-    return Files.exists(manifestFile()) && Files.exists(shapeFile());
+    return Files.exists(manifestFile()) && isMade();
   }
 
   public Set<Link> cuts() {
@@ -129,8 +134,7 @@ public final class LabFolder {
   /** Refuses a folder in which a lab would overwrite someone's files. */
   void requireRoom() {
     for (String name : CONTENTS) {
-      if (!Files.exists(shapeFile())
-          && Files.exists(root.resolve(name), LinkOption.NOFOLLOW_LINKS)) {
+      if (!isMade() && Files.exists(root.resolve(name), LinkOption.NOFOLLOW_LINKS)) {
         throw new LabException(root + " is no lab, yet holds '" + name + "'; use another --dir");
       }
     }
@@ -167,10 +171,13 @@ public final class LabFolder {
   /** Deletes the lab's own files, and no others. */
   void erase() throws IOException {
     requireRoom();
-    deleteTree(memory);
     for (String name : CONTENTS) {
       deleteTree(root.resolve(name));
     }
+  }
+
+  void eraseMemory() throws IOException {
+    deleteTree(memory);
   }
 
   boolean hasRun() {
@@ -196,7 +203,7 @@ public final class LabFolder {
   }
 
   private void requireLab() {
-    if (!Files.exists(shapeFile())) {
+    if (!isMade()) {
       throw new LabException("there is no lab in " + root + "; make one with 'hss lab up'");
     }
   }

@@ -62,6 +62,14 @@ public final class ShapeOptions {
     subscribers = defaultSubscribers;
   }
 
+  public void scaleSubscribers(double scale) {
+    subscribers = (int) (subscribers * scale);
+  }
+
+  public long seed() {
+    return seed;
+  }
+
   public LabShape shape() {
     require("--subscribers", subscribers, 0, 1_000_000_000);
     require("--nodes-per-site", nodesPerSite, 1, 16);

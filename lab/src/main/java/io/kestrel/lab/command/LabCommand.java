@@ -5,6 +5,8 @@ import io.kestrel.lab.Lab;
 import io.kestrel.lab.LabShape;
 import io.kestrel.lab.Maintenance;
 import io.kestrel.lab.Processes;
+import io.kestrel.lab.chaos.ChaosCommand;
+import io.kestrel.lab.trial.StormCommand;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +22,8 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       UpCommand.class,
       StatusCommand.class,
+      ChaosCommand.class,
+      StormCommand.class,
       WanCommand.class,
     })
 public final class LabCommand {

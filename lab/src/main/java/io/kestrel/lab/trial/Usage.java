@@ -31,7 +31,6 @@ final class Usage {
     cpuSeconds.clear();
   }
 
-  /** Call it before a kill too, which takes a process's figures away. */
   void sample() {
     for (Member member : lab.folder().cluster().members()) {
       User user = member.isNode() ? User.NODES : User.AGENTS;

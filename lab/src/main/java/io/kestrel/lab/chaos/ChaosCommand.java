@@ -1,0 +1,73 @@
+package io.kestrel.lab.chaos;
+
+import io.kestrel.lab.trial.Trial;
+import io.kestrel.lab.trial.TrialOptions;
+import io.kestrel.load.Adversary;
+import io.kestrel.load.LoadOptions;
+import io.kestrel.load.report.TextReport;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code hss lab chaos}. */
+@Command(
+    name = "chaos",
+    sortOptions = false,
+    description = {
+      "Play a seeded campaign of faults under racing MMEs and provisioning, then heal and check.",
+      "Exits 1 on a violation, or if a process ends or fails to recover."
+    })
+public final class ChaosCommand implements Callable<Integer> {
+  private static final Duration CALM = Duration.ofSeconds(4);
+
+  /** The hot subscriber alone would keep a smaller machine busy. */
+  private static final int CORES_FOR_HOT_SUBSCRIBER = 8;
+
+  @Option(names = "--duration", paramLabel = "TIME", description = "Default: 5m.")
+  Duration duration = Duration.ofMinutes(5);
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "KIND",
+      description = "Only these, of: ${COMPLETION-CANDIDATES}.")
+  List<Episode> kinds = List.of(Episode.values());
+
+  @Mixin TrialOptions options = new TrialOptions(50_000);
+  @Mixin LoadOptions traffic = new LoadOptions();
+
+  @Override
+  public Integer call() throws Exception {
+    if (traffic.adversaries.isEmpty()) {
+      traffic.adversaries = EnumSet.of(Adversary.RACES, Adversary.PROVISIONING);
+      if (Runtime.getRuntime().availableProcessors() >= CORES_FOR_HOT_SUBSCRIBER) {
+        traffic.adversaries.add(Adversary.HOT_SUBSCRIBER);
+      }
+    }
+    return Trial.run(
+        options, traffic, this::play, (report, out) -> TextReport.print(report.verdicts(), out));
+  }
+
+  private void play(Trial trial)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    trial.phase("warm-up");
+    trial.load().ramp(Trial.gentleRates(), CALM);
+    trial.watch(CALM);
+    trial.phase("chaos");
+    var campaign =
+        new Campaign(
+            trial.lab(),
+            trial.faults(),
+            options.seed(),
+            line -> Trial.OUT.printf("%-36s %s%n", line, trial.progress()));
+    int episodes = campaign.run(kinds, duration);
+    trial.phase("healed after " + episodes + " faults");
+    trial.watch(CALM);
+  }
+}

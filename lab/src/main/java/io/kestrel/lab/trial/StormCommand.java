@@ -1,0 +1,84 @@
+package io.kestrel.lab.trial;
+
+import io.kestrel.lab.LabException;
+import io.kestrel.load.LoadOptions;
+import io.kestrel.load.workload.Rates;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code hss lab storm}. */
+@Command(
+    name = "storm",
+    sortOptions = false,
+    description = {
+      "Kill a site at peak load, ride out three times that load, and bring the site back under it.",
+      "Writes a report with plots, by default to storm-report. Exits 1 on a violation."
+    })
+public final class StormCommand implements Callable<Integer> {
+  private static final int SUBSCRIBERS = 40_000_000;
+
+  /** One phone in so many attaches again. */
+  private static final int REATTACHING = 10;
+
+  private static final Duration HANDOVER = Duration.ofSeconds(3);
+
+  @Option(
+      names = "--scale",
+      paramLabel = "X",
+      description = "Multiplies the rates, and the subscribers unless they are given (default: 1).")
+  double scale = 1;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "TIME",
+      description = "How long the storm holds (default: 10m). The other phases follow it.")
+  Duration duration = Duration.ofMinutes(10);
+
+  @Spec CommandSpec spec = CommandSpec.create();
+  @Mixin TrialOptions options = new TrialOptions(SUBSCRIBERS);
+  @Mixin LoadOptions traffic = new LoadOptions();
+
+  @Override
+  public Integer call() throws Exception {
+    if (!(scale > 0 && scale <= 20)) {
+      throw new LabException("--scale must be above 0, and 20 at most");
+    }
+    if (!spec.commandLine().getParseResult().hasMatchedOption("--subscribers")) {
+      options.shape.scaleSubscribers(scale);
+    }
+    if (options.report == null) {
+      options.report = Path.of("storm-report");
+    }
+    return Trial.run(options, traffic, this::play, Digest::print);
+  }
+
+  private void play(Trial trial) throws IOException, InterruptedException {
+    Duration step = Duration.ofSeconds(Math.clamp(duration.toSeconds() / 4, 5, 30));
+    trial.phase("warm-up");
+    trial.load().ramp(Rates.PEAK.times(scale), step);
+    trial.watch(step.multipliedBy(2));
+    trial.phase("peak");
+    trial.watch(step);
+    trial.phase("handover");
+    trial.faults().kill(trial.lab().processes().named("a"));
+    trial.watch(HANDOVER);
+    trial.phase("ramp");
+    trial.load().ramp(Rates.STORM.times(scale), step);
+    trial.load().reattach(trial.lab().folder().shape().subscribers() / REATTACHING, step);
+    trial.watch(step);
+    trial.phase("storm");
+    trial.watch(duration);
+    trial.phase("site a returns");
+    trial.faults().repair();
+    trial.watch(step);
+    trial.phase("three sites");
+    trial.watch(step);
+  }
+}

@@ -1,0 +1,150 @@
+package io.kestrel.lab.trial;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.kestrel.lab.Faults;
+import io.kestrel.lab.Lab;
+import io.kestrel.lab.LabShape;
+import io.kestrel.load.Load;
+import io.kestrel.load.LoadOptions;
+import io.kestrel.load.Target;
+import io.kestrel.load.measure.Kind;
+import io.kestrel.load.measure.Tally;
+import io.kestrel.load.report.LoadReport;
+import io.kestrel.load.workload.Rates;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+
+/** One run: a lab comes up, a script plays traffic and faults, and the promises are judged. */
+public final class Trial {
+  /** Where a run writes. */
+  public static final PrintWriter OUT = new PrintWriter(System.out, true, UTF_8);
+
+  private static final Duration PROGRESS_GAP = Duration.ofSeconds(2);
+  static final List<Kind> REQUESTS = List.of(Kind.AIR, Kind.ULR, Kind.SRR);
+
+  /** What happens while the load runs. Two sites must serve when it returns. */
+  public interface Script {
+    void play(Trial trial) throws IOException, InterruptedException, GeneralSecurityException;
+  }
+
+  private final Lab lab;
+  private final Load load;
+  private final Faults faults;
+
+  private Trial(Lab lab, Load load) {
+    this.lab = lab;
+    this.load = load;
+    faults = new Faults(lab, load::mark);
+  }
+
+  /**
+   * Prints the summary and then the verdict.
+   *
+   * @return the exit code: 0 if every promise was kept
+   */
+  public static int run(
+      TrialOptions options,
+      LoadOptions traffic,
+      Script script,
+      BiConsumer<LoadReport, PrintWriter> summary)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    LabShape shape = options.shape.shape();
+    if (options.report != null) {
+      Files.createDirectories(options.report);
+    }
+    traffic.faultsMarked = true;
+    LoadReport report;
+    try (var stage = new Stage(options.dir)) {
+      try {
+        stage.lab().up(shape, OUT::println);
+        report = play(stage.lab(), traffic, script);
+      } catch (IOException | RuntimeException e) {
+        stage.keepFiles(true);
+        throw e;
+      }
+      stage.keepFiles(!report.passed());
+    }
+    if (options.report != null) {
+      OUT.println("report: " + report.write(options.report));
+    }
+    summary.accept(report, OUT);
+    return judge(report);
+  }
+
+  /** Rates that this machine carries with ease, beside the three sites. */
+  public static Rates gentleRates() {
+    return Rates.PEAK.times(Math.min(Runtime.getRuntime().availableProcessors(), 32) / 320.0);
+  }
+
+  public Lab lab() {
+    return lab;
+  }
+
+  public Load load() {
+    return load;
+  }
+
+  public Faults faults() {
+    return faults;
+  }
+
+  /** Begins a phase of the report. */
+  public void phase(String name) {
+    load.phase(name);
+    OUT.println("-- " + name);
+  }
+
+  /** Lets the traffic run, with a line of progress now and then. */
+  public void watch(Duration duration) throws InterruptedException {
+    long endNanos = System.nanoTime() + duration.toNanos();
+    for (long left = duration.toNanos(); left > 0; left = endNanos - System.nanoTime()) {
+      Thread.sleep(Duration.ofNanos(Math.min(left, PROGRESS_GAP.toNanos())));
+      OUT.println(progress());
+    }
+  }
+
+  public String progress() {
+    long violations = load.violations();
+    return load.progress() + (violations > 0 ? "  VIOLATIONS " + violations : "");
+  }
+
+  private static LoadReport play(Lab lab, LoadOptions traffic, Script script)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    try (Load load = Load.start(Target.ofLab(lab.folder().root()), traffic)) {
+      var trial = new Trial(lab, load);
+      script.play(trial);
+      OUT.println("-- asking every site where the subscribers are");
+      LoadReport report = load.finish();
+      trial.faults.requireNoOtherDeaths();
+      return report;
+    }
+  }
+
+  private static int judge(LoadReport report) {
+    // An HSS that answers nothing breaks no promise, and must not pass for that.
+    boolean served = REQUESTS.stream().allMatch(kind -> isServedOrUnasked(report, kind));
+    String verdict =
+        !report.passed()
+            ? "FAILED, a promise was broken"
+            : served ? "passed" : "FAILED, one kind of request never succeeded";
+    OUT.println("verdict: " + verdict);
+    return report.passed() && served ? 0 : 1;
+  }
+
+  private static boolean isServedOrUnasked(LoadReport report, Kind kind) {
+    List<Tally.Summary> phases =
+        report.phases().stream()
+            .map(phase -> phase.traffic().requests().get(kind))
+            .filter(Objects::nonNull)
+            .map(LoadReport.Requests::all)
+            .toList();
+    return phases.isEmpty() || phases.stream().anyMatch(all -> all.failed() < all.count());
+  }
+}
