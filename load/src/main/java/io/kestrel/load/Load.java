@@ -122,6 +122,7 @@ public final class Load implements AutoCloseable {
     tell(worker -> worker.active = false);
     phase("sweep");
     await(Worker::isIdle, DRAIN_LIMIT);
+    await(this::isConnected, CONNECT_LIMIT);
     // Until then a ULR that was given up may still overtake a later one.
     Thread.sleep(Duration.ofNanos(Worker.stragglerNanos(target)));
     int sample = Math.ceilDiv(sweep, threads);
@@ -151,7 +152,7 @@ public final class Load implements AutoCloseable {
 
   private void connect() throws IOException, InterruptedException {
     tell(Worker::run);
-    await(w -> sites().allMatch(site -> problem(w, site).isEmpty()), CONNECT_LIMIT);
+    await(this::isConnected, CONNECT_LIMIT);
     List<Optional<String>> problems =
         workers.getFirst().ask(w -> sites().mapToObj(site -> problem(w, site)).toList()).join();
     if (problems.stream().allMatch(Optional::isPresent)) {
@@ -160,6 +161,10 @@ public final class Load implements AutoCloseable {
               .formatted(target.siteNames().getFirst(), problems.getFirst().orElseThrow()));
     }
     tell(worker -> worker.active = true);
+  }
+
+  private boolean isConnected(Worker worker) {
+    return sites().allMatch(site -> problem(worker, site).isEmpty());
   }
 
   private IntStream sites() {

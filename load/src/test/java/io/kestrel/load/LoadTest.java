@@ -1,0 +1,157 @@
+package io.kestrel.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.kestrel.api.Json;
+import io.kestrel.check.Fault;
+import io.kestrel.check.Promise;
+import io.kestrel.check.Verdict;
+import io.kestrel.load.ModelHss.Bug;
+import io.kestrel.load.history.HistoryReader;
+import io.kestrel.load.measure.Kind;
+import io.kestrel.load.report.LoadReport;
+import io.kestrel.load.workload.Rates;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class LoadTest {
+  private static final int SUBSCRIBERS = 1000;
+  private static final Rates RATES = new Rates(400, 200, 100);
+
+  @TempDir Path folder;
+
+  @Test
+  void aCorrectHssPassesAndItsHistoryChecksAlike() throws Exception {
+    LoadOptions options = options();
+    options.adversaries = EnumSet.of(Adversary.RACES);
+    options.history = folder.resolve("history");
+    LoadReport report;
+    try (var hss = new ModelHss(SUBSCRIBERS, Bug.NONE);
+        Load load = Load.start(hss.target(), options)) {
+      load.phase("first <phase>");
+      load.mark(Fault.SPLIT, 0);
+      load.setRates(RATES);
+      Thread.sleep(2500);
+      load.mark(Fault.HEALED, 0);
+      report = load.finish();
+    }
+
+    assertThat(report.verdicts()).allMatch(verdict -> verdict.violations() == 0);
+    assertThat(report.verdicts().stream().filter(v -> v.checks() > 0).map(Verdict::promise))
+        .contains(
+            Promise.UNIQUE_SQN,
+            Promise.RESYNCHRONISATION,
+            Promise.LATEST_REGISTRATION,
+            Promise.REPLACED_IS_CANCELLED,
+            Promise.AUTHENTICATES_IN_SPLIT);
+    List<List<Verdict>> replayed =
+        List.of(
+            HistoryReader.check(options.history.resolve("load-0.history")),
+            HistoryReader.check(options.history.resolve("load-10000.history")));
+    assertThat(Verdict.merge(replayed)).isEqualTo(report.verdicts());
+    assertThat(report.write(folder)).content().contains("<svg", "first &lt;phase>");
+    assertThat(Json.MAPPER.readTree(folder.resolve("report.json").toFile()).at("/faults/0/fault"))
+        .hasToString("\"SPLIT\"");
+
+    byte[] bytes = Files.readAllBytes(options.history.resolve("load-0.history"));
+    Path cut = Files.write(folder.resolve("cut"), Arrays.copyOf(bytes, bytes.length / 2));
+    assertThatIOException()
+        .isThrownBy(() -> HistoryReader.check(cut))
+        .withMessageContaining("short");
+    bytes[bytes.length - 6] ^= 1;
+    Path bad = Files.write(folder.resolve("bad"), bytes);
+    assertThatIOException()
+        .isThrownBy(() -> HistoryReader.check(bad))
+        .withMessageContaining("damaged");
+  }
+
+  @Test
+  void everyPlantedBugIsCaught() throws Exception {
+    Map<Bug, Promise> expected =
+        Map.of(
+            Bug.REPEATED_SQN, Promise.UNIQUE_SQN,
+            Bug.ONE_IND, Promise.HELD_VECTOR,
+            Bug.WRONG_KASME, Promise.RIGHT_ANSWER,
+            Bug.IGNORED_AUTS, Promise.RESYNCHRONISATION,
+            Bug.STALE_QUERY, Promise.LATEST_REGISTRATION,
+            Bug.BUSY_TAKES_EFFECT, Promise.BUSY_HAS_NO_EFFECT,
+            Bug.CANCELS_THE_WINNER, Promise.REGISTERED_IS_NOT_CANCELLED,
+            Bug.WRONG_NUMBER, Promise.RIGHT_ANSWER);
+    try (var runs = Executors.newFixedThreadPool(4)) {
+      Map<Bug, Future<List<Promise>>> found =
+          expected.keySet().stream()
+              .collect(Collectors.toMap(bug -> bug, bug -> runs.submit(() -> brokenBy(bug))));
+      for (Bug bug : expected.keySet()) {
+        assertThat(found.get(bug).get()).as(bug.name()).contains(expected.get(bug));
+      }
+    }
+  }
+
+  @Test
+  void requestsToASilentSiteAreRetransmittedThroughAnother() throws Exception {
+    LoadOptions options = options();
+    options.timeoutMillis = 1000;
+    try (var hss = new ModelHss(SUBSCRIBERS, Bug.NONE);
+        Load load = Load.start(hss.target(), options)) {
+      hss.silentSite = 0;
+      load.setRates(new Rates(100, 0, 0));
+      waitUntil(() -> hss.retransmissions.get() > 10, Duration.ofSeconds(60));
+      hss.silentSite = -1;
+      LoadReport report = load.finish();
+
+      LoadReport.Requests airs = report.phases().getFirst().traffic().requests().get(Kind.AIR);
+      assertThat(report.passed()).isTrue();
+      assertThat(airs.results()).containsKeys("timeout", "2001");
+      assertThat(airs.bySite().get("s0").maxMillis()).isGreaterThanOrEqualTo(1000);
+      assertThat(airs.all().failed()).isZero();
+    }
+  }
+
+  private static List<Promise> brokenBy(Bug bug) throws Exception {
+    LoadOptions options = options();
+    options.adversaries = EnumSet.of(Adversary.RACES);
+    try (var hss = new ModelHss(SUBSCRIBERS, bug);
+        Load load = Load.start(hss.target(), options)) {
+      load.setRates(RATES);
+      Thread.sleep(1000);
+      if (bug != Bug.CANCELS_THE_WINNER) {
+        waitUntil(() -> load.violations() > 0, Duration.ofSeconds(30));
+      }
+      return load.finish().verdicts().stream()
+          .filter(verdict -> verdict.violations() > 0)
+          .map(Verdict::promise)
+          .toList();
+    }
+  }
+
+  private static void waitUntil(BooleanSupplier condition, Duration limit)
+      throws InterruptedException {
+    for (long i = 0; i < limit.toMillis() / 20 && !condition.getAsBoolean(); i++) {
+      Thread.sleep(20);
+    }
+  }
+
+  private static LoadOptions options() {
+    var options = new LoadOptions();
+    options.mmes = 6;
+    options.threads = 1;
+    options.paceMicros = 2000;
+    options.sweep = 200;
+    options.timeoutMillis = 30_000;
+    return options;
+  }
+}
