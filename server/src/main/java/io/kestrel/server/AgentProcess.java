@@ -44,6 +44,7 @@ final class AgentProcess implements Service {
     }
     admin = new AdminEndpoint(configuration, links, agents);
     diameter = new DiameterEndpoint(configuration, agents, new Switchboard(lines));
+    links.dial();
   }
 
   @Override

@@ -41,13 +41,20 @@ final class ClusterLinks {
             new Complaints(LoggerFactory.getLogger(Links.class)::warn));
   }
 
-  /** Starts a core, and its dialling. */
+  /** Starts a core, which dials nobody yet. */
   Links start(Reactor reactor, Core core, int thread) {
     Endpoint self = configuration.self().endpoint(thread);
     Links links = Links.start(reactor, core, self, settings);
-    links.dial(dialledBy(self));
     all.put(self, links);
     return links;
+  }
+
+  /**
+   * Call it once the process has its ports: a second copy that was started by mistake would
+   * otherwise displace the links of the first before it failed.
+   */
+  void dial() {
+    all.forEach((self, links) -> links.dial(dialledBy(self)));
   }
 
   /** Open links stay; new ones use the new certificates. If this throws, nothing has changed. */
@@ -55,7 +62,7 @@ final class ClusterLinks {
     Restarts.refuseChange("roundTripMillis", configuration, next, each -> each.cluster().timings());
     tls.set(loadTls(next));
     configuration = next;
-    all.forEach((self, links) -> links.dial(dialledBy(self)));
+    dial();
   }
 
   private Map<Endpoint, InetSocketAddress> dialledBy(Endpoint self) {

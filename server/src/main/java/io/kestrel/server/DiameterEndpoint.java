@@ -10,6 +10,7 @@ import io.kestrel.transport.Reactor;
 import io.kestrel.transport.diameter.DiameterListener;
 import io.kestrel.transport.diameter.DiameterSockets;
 import io.kestrel.transport.diameter.DiameterTls;
+import io.kestrel.transport.diameter.SctpListener;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class DiameterEndpoint implements AutoCloseable {
   private final DiameterListener plain;
   private final @Nullable DiameterListener secure;
+  private final @Nullable SctpListener sctp;
   private volatile @Nullable DiameterTls tls;
 
   DiameterEndpoint(Configuration configuration, Threads<Agent> agents, Switchboard switchboard)
@@ -35,6 +37,8 @@ final class DiameterEndpoint implements AutoCloseable {
     Address secureAddress = configuration.agent().diameterTls();
     secure =
         secureAddress == null ? null : new DiameterListener(secureAddress.resolve(), tls, loops);
+    Address sctpAddress = configuration.agent().diameterSctp();
+    sctp = sctpAddress == null ? null : new SctpListener(sctpAddress.resolve(), loops);
   }
 
   /** Reads the certificates, and returns the step that applies them. */
@@ -54,6 +58,9 @@ final class DiameterEndpoint implements AutoCloseable {
     plain.close();
     if (secure != null) {
       secure.close();
+    }
+    if (sctp != null) {
+      sctp.stopAccepting();
     }
   }
 

@@ -58,6 +58,7 @@ final class NodeProcess implements Service {
       shards.add(reactors.get(index), shard);
       links.start(reactors.get(index), shard, index).listen(node.address(index).resolve());
     }
+    links.dial();
   }
 
   @Override

@@ -1,7 +1,9 @@
 package io.kestrel.transport.link;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -17,12 +19,20 @@ public final class Complaints {
 
   private final Consumer<String> log;
   private final Map<String, Seen> seen = new HashMap<>();
+  private final Set<String> troubled = new HashSet<>();
 
   public Complaints(Consumer<String> log) {
     this.log = log;
   }
 
-  synchronized void report(String problem, long nowNanos) {
+  /** Says that a peer is back, if its trouble was logged. */
+  synchronized void withdraw(String peer) {
+    if (troubled.remove(peer)) {
+      log.accept("Linked with " + peer);
+    }
+  }
+
+  synchronized void report(String peer, String problem, long nowNanos) {
     Seen before = seen.get(problem);
     if (before != null && nowNanos - before.loggedNanos < QUIET_NANOS) {
       before.repeats++;
@@ -37,6 +47,9 @@ public final class Complaints {
     Seen fresh = new Seen();
     fresh.loggedNanos = nowNanos;
     seen.put(problem, fresh);
+    if (troubled.size() < MAX_DISTINCT) {
+      troubled.add(peer);
+    }
     long repeats = before == null ? 0 : before.repeats;
     log.accept(repeats > 0 ? problem + " (and " + repeats + " more times)" : problem);
   }

@@ -92,13 +92,8 @@ final class Dialler {
   }
 
   private void onFailure(String reason) {
-    links.complain(
-        "Cannot reach "
-            + LinkTls.nameOf(wanted)
-            + " at "
-            + address.getHostString()
-            + ": "
-            + reason);
+    String who = LinkTls.nameOf(wanted);
+    links.complain(who, "Cannot reach " + who + " at " + address.getHostString() + ": " + reason);
     rest();
   }
 

@@ -105,6 +105,7 @@ public final class Links {
       older.close();
       core.onClose(older);
     }
+    settings.complaints().withdraw(LinkTls.nameOf(link.peer()));
     core.onOpen(link);
   }
 
@@ -122,9 +123,9 @@ public final class Links {
     });
   }
 
-  void complain(String problem) {
+  void complain(String peer, String problem) {
     if (!reactor.eventLoop().isShuttingDown()) {
-      settings.complaints().report(problem, reactor.nowNanos());
+      settings.complaints().report(peer, problem, reactor.nowNanos());
     }
   }
 

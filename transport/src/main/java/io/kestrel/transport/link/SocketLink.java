@@ -182,7 +182,8 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
   private void fail(String reason) {
     if (!closed) {
-      links.complain((greeted ? "Lost a link with " : "No link with ") + who() + ": " + reason);
+      String who = who();
+      links.complain(who, (greeted ? "Lost a link with " : "No link with ") + who + ": " + reason);
       close();
     }
   }

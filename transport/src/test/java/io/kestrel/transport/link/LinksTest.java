@@ -82,6 +82,8 @@ class LinksTest {
     assertThat(List.of(node.next(), node.next())).containsExactly("close", "open");
     assertThat(List.of(agent.next(), agent.next())).containsExactly("close", "open");
     assertThat(node.failures).isEmpty();
+    node.awaitComplaint("Lost a link with agent-1-1: a field of 1000 bytes");
+    node.awaitComplaint("Linked with agent-1-1");
   }
 
   @Test
