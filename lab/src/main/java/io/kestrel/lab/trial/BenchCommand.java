@@ -64,10 +64,9 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private void play(Trial trial, Rates rates) throws IOException, InterruptedException {
-    List<Member> site = trial.lab().processes().named("a");
     boolean deadThroughout = Duration.ZERO.equals(killAfter);
     if (deadThroughout) {
-      trial.faults().kill(site);
+      trial.killSite("kill");
     }
     trial.phase("warm-up");
     trial.load().ramp(rates, warmUp.dividedBy(2));
@@ -76,8 +75,7 @@ public final class BenchCommand implements Callable<Integer> {
       measure(trial, deadThroughout ? "dead" : "steady", duration);
     } else {
       measure(trial, "steady", killAfter);
-      trial.phase("handover");
-      trial.faults().kill(site);
+      trial.killSite("handover");
       trial.watch(HANDOVER);
       measure(trial, "dead", duration.minus(killAfter).minus(HANDOVER));
     }

@@ -26,6 +26,7 @@ public final class Trial {
   /** Where a run writes. */
   public static final PrintWriter OUT = new PrintWriter(System.out, true, UTF_8);
 
+  private static final Duration SETTLE = Duration.ofMillis(500);
   private static final Duration PROGRESS_GAP = Duration.ofSeconds(2);
   static final List<Kind> REQUESTS = List.of(Kind.AIR, Kind.ULR, Kind.SRR);
 
@@ -99,6 +100,13 @@ public final class Trial {
   public void phase(String name) {
     load.phase(name);
     OUT.println("-- " + name);
+  }
+
+  /** Begins a phase in which site a dies, once the last phase's requests have had their answers. */
+  public void killSite(String phase) throws IOException, InterruptedException {
+    phase(phase);
+    Thread.sleep(SETTLE);
+    faults.kill(lab.processes().named("a"));
   }
 
   /** Lets the traffic run, with a line of progress now and then. */
