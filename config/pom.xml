@@ -27,10 +27,6 @@
       <artifactId>bcpkix-jdk18on</artifactId>
     </dependency>
     <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.kestrel</groupId>
       <artifactId>kestrel-api</artifactId>
       <version>${project.version}</version>

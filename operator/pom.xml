@@ -32,5 +32,10 @@
       <groupId>me.tongfei</groupId>
       <artifactId>progressbar</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-config</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

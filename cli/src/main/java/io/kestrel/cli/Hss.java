@@ -1,6 +1,5 @@
 package io.kestrel.cli;
 
-import io.kestrel.config.setup.InitCommand;
 import io.kestrel.lab.command.LabCommand;
 import io.kestrel.lab.trial.BenchCommand;
 import io.kestrel.lab.trial.DemoCommand;
@@ -13,6 +12,8 @@ import io.kestrel.operator.SiteCommand;
 import io.kestrel.operator.StatusCommand;
 import io.kestrel.operator.SubscriberCommand;
 import io.kestrel.operator.TraceCommand;
+import io.kestrel.operator.cluster.ClusterCommand;
+import io.kestrel.operator.cluster.InitCommand;
 import io.kestrel.operator.transfer.BackupCommand;
 import io.kestrel.operator.transfer.ExportCommand;
 import io.kestrel.operator.transfer.ImportCommand;
@@ -34,6 +35,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       DemoCommand.class,
       InitCommand.class,
+      ClusterCommand.class,
       NodeCommand.class,
       AgentCommand.class,
       StatusCommand.class,

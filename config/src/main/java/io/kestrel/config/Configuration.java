@@ -120,6 +120,10 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
       Path token = process.adminTokens().get(i).file();
       at(yaml, "/adminTokens/" + i + "/file", () -> Secrets.token(token));
     }
+    Path backupKey = process.backupKey();
+    if (backupKey != null) {
+      at(yaml, "/backupKey", () -> YamlFile.textOf(backupKey));
+    }
     if (process.adminTls() != null) {
       checkTls(yaml, "/adminTls", process.adminTls());
     } else if (!agent().admin().onLoopback()) {

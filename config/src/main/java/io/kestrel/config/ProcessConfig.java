@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param witnessDir a node's folder in memory, which outlives the process but not the machine
  * @param tls for links between processes
  * @param masterKeys a node's key files: the first encrypts, and all decrypt
+ * @param backupKey the public key to which an agent encrypts backups
  * @param via by site name, a host to dial in place of that site's nodes, on their own ports
  */
 public record ProcessConfig(
@@ -22,6 +23,7 @@ public record ProcessConfig(
     Tls tls,
     @Default("[]") List<Path> masterKeys,
     @Default("[]") List<TokenFile> adminTokens,
+    @Nullable Path backupKey,
     @Nullable Tls adminTls,
     @Nullable Tls diameterTls,
     @Default("{}") Map<String, String> via) {

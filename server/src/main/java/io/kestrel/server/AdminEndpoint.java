@@ -45,7 +45,7 @@ final class AdminEndpoint implements Closeable {
             site,
             cluster.topology(),
             Files.createDirectories(configuration.process().dataDir()).resolve("audit.log"),
-            Optional.empty());
+            Optional.ofNullable(configuration.process().backupKey()));
     List<AgentThread> threads = new ArrayList<>();
     agents.forEach((thread, agent) -> threads.add(new AgentThread(agent, thread)));
     server = new AdminServer(settings, reactor, client, threads);

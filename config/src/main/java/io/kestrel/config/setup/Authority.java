@@ -5,7 +5,6 @@ import io.kestrel.config.Secrets;
 import io.kestrel.config.YamlFile;
 import java.io.IOException;
 import java.io.StringReader;
-import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -34,8 +33,6 @@ import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
-import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
-import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
@@ -134,15 +131,7 @@ final class Authority {
       X509CertificateHolder certificate, KeyPair keys, Path certificateFile, Path keyFile)
       throws IOException {
     // The certificate comes last, since its presence says that the pair is complete.
-    PrivateFiles.write(keyFile, pem(new JcaPKCS8Generator(keys.getPrivate(), null)));
-    PrivateFiles.write(certificateFile, pem(certificate));
-  }
-
-  private static String pem(Object object) throws IOException {
-    var text = new StringWriter();
-    try (var writer = new JcaPEMWriter(text)) {
-      writer.writeObject(object);
-    }
-    return text.toString();
+    Pem.write(keyFile, keys.getPrivate());
+    Pem.write(certificateFile, certificate);
   }
 }

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,15 +27,17 @@ import java.util.stream.Stream;
  * its own subfolder alone.
  *
  * <pre>
- * authority/     ca.pem, ca-key.pem, master-N.key, admin.token, monitor.token, cluster.yaml
+ * authority/     ca.pem, ca-key.pem, master-N.key, backup.key, backup.pub, *.token, cluster.yaml
  * hosts/HOST/    cluster.yaml, ca.pem, and for each process NAME.yaml, NAME.pem, NAME-key.pem,
- *                with the master keys where a node runs and the tokens where an agent does
+ *                with the master keys for a node, and the tokens and backup.pub for an agent
  * </pre>
  */
 public final class Deployment {
   private static final Path CLUSTER = Path.of("cluster.yaml");
   private static final Path CA = Path.of("ca.pem");
   private static final Path CA_KEY = Path.of("ca-key.pem");
+  private static final Path BACKUP_PUBLIC = Path.of("backup.pub");
+  private static final Path BACKUP_PRIVATE = Path.of("backup.key");
   private static final TokenFile ADMIN =
       new TokenFile("admin", Access.READ_WRITE, Path.of("admin.token"));
   private static final TokenFile MONITOR =
@@ -139,11 +143,6 @@ public final class Deployment {
     return authority.resolve(key);
   }
 
-  /** The certificate that signs all others. */
-  public Path authorityCertificate() {
-    return authority.resolve(CA);
-  }
-
   private void found() throws IOException, GeneralSecurityException {
     if (Files.exists(root.resolve("hosts"))) {
       // New keys would lock the existing hosts out, and their data with them.
@@ -151,6 +150,9 @@ public final class Deployment {
           authority.resolve(CLUSTER) + " is missing; restore that folder, or use an empty one");
     }
     Authority.create(authority.resolve(CA), authority.resolve(CA_KEY));
+    KeyPair backup = KeyPairGenerator.getInstance("X25519").generateKeyPair();
+    Pem.write(authority.resolve(BACKUP_PUBLIC), backup.getPublic());
+    Pem.write(authority.resolve(BACKUP_PRIVATE), backup.getPrivate());
     for (Path secret : List.of(masterKey(1), ADMIN.file(), MONITOR.file())) {
       PrivateFiles.write(authority.resolve(secret), Secrets.generate() + "\n");
     }
@@ -161,7 +163,7 @@ public final class Deployment {
     List<Path> keys = member.isNode() ? masterKeys() : List.of();
     List<TokenFile> tokens = member.isNode() ? List.of() : List.of(ADMIN, MONITOR);
     handOut(member, List.of(CA));
-    handOut(member, keys);
+    handOut(member, member.isNode() ? keys : List.of(BACKUP_PUBLIC));
     handOut(member, tokens.stream().map(TokenFile::file).toList());
     ProcessConfig.Tls tls = issue(member, cluster);
     var agent = member.isNode() ? null : cluster.agent(member.site(), member.id());
@@ -174,6 +176,7 @@ public final class Deployment {
             tls,
             keys,
             tokens,
+            member.isNode() ? null : BACKUP_PUBLIC,
             agent != null && !agent.admin().onLoopback() ? tls : null,
             agent != null && agent.diameterTls() != null ? tls : null,
             layout.via.apply(member));

@@ -47,6 +47,8 @@ class DeploymentTest {
         .containsExactly(Access.READ_WRITE, Access.READ_ONLY);
     assertThat(agent().agentSettings().ruleFor("m1.mme." + agent().cluster().realm())).isNotNull();
     assertThat(host.resolve("ca-key.pem")).doesNotExist();
+    assertThat(host.resolve("backup.key")).doesNotExist();
+    assertThat(agent().process().backupKey()).content().contains("BEGIN PUBLIC KEY");
   }
 
   @Test

@@ -1,13 +1,11 @@
 package io.kestrel.lab.trial;
 
-import io.kestrel.config.Member;
 import io.kestrel.lab.LabException;
 import io.kestrel.load.LoadOptions;
 import io.kestrel.load.workload.Rates;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

@@ -35,7 +35,7 @@ public final class DemoCommand implements Callable<Integer> {
     trial.watch(SCENE.multipliedBy(2));
     trial.phase("three sites");
     trial.watch(SCENE);
-trial.killSite("site a killed");
+    trial.killSite("site a killed");
     trial.watch(SCENE);
     trial.phase("site a returns");
     trial.faults().repair();

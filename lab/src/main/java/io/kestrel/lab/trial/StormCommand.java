@@ -66,7 +66,7 @@ public final class StormCommand implements Callable<Integer> {
     trial.watch(step.multipliedBy(2));
     trial.phase("peak");
     trial.watch(step);
-trial.killSite("handover");
+    trial.killSite("handover");
     trial.watch(HANDOVER);
     trial.phase("ramp");
     trial.load().ramp(Rates.STORM.times(scale), step);

@@ -1,11 +1,12 @@
-package io.kestrel.config.setup;
+package io.kestrel.operator.cluster;
 
+import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.Member;
+import io.kestrel.config.setup.ClusterEditor;
+import io.kestrel.config.setup.Deployment;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Option;
 
@@ -15,7 +16,7 @@ final class DeploymentOptions {
       names = "--cluster",
       paramLabel = "FILE",
       description = "The cluster file (default: ${DEFAULT-VALUE}).")
-  Path cluster = Path.of("cluster.yaml");
+  Path clusterFile = Path.of("cluster.yaml");
 
   @Option(
       names = "--out",
@@ -35,14 +36,32 @@ final class DeploymentOptions {
       description = "A folder in memory for new nodes' witnesses (default: ${DEFAULT-VALUE}).")
   Path witnessRoot = Path.of("/run/kestrel");
 
+  Deployment deployment() {
+    return new Deployment(out);
+  }
+
+  ClusterConfig cluster() {
+    return ClusterConfig.read(clusterFile);
+  }
+
+  /** Refuses a folder that 'hss init' did not make, since an edit must not found a cluster. */
+  ClusterEditor editor() {
+    cluster().checkSuccessorOf(deployment().cluster());
+    return new ClusterEditor(clusterFile);
+  }
+
   /** Brings the folders up to date, and says what is new. */
-  void update(PrintWriter report) throws IOException, GeneralSecurityException {
-    var deployment = new Deployment(out);
+  void update() throws IOException, GeneralSecurityException {
     var layout =
         new Deployment.Layout(
             dataRoot.toAbsolutePath(), witnessRoot.toAbsolutePath(), _ -> Map.of());
-    List<Member> added = deployment.update(cluster, layout);
-    added.forEach(member -> report.println("made " + deployment.processFile(member)));
-    report.println("Copy " + out.resolve("hosts/HOST") + " to /etc/kestrel on each host.");
+    for (Member member : deployment().update(clusterFile, layout)) {
+      System.out.println("made " + deployment().processFile(member));
+    }
+    adviseCopy();
+  }
+
+  void adviseCopy() {
+    System.out.println("Copy " + out.resolve("hosts/HOST") + " to /etc/kestrel on every host.");
   }
 }

@@ -1,10 +1,8 @@
-package io.kestrel.config.setup;
+package io.kestrel.operator.cluster;
 
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
 
 /** {@code hss init}. */
 @Command(
@@ -13,19 +11,16 @@ import picocli.CommandLine.Spec;
       "Make each host's configuration, certificates and keys from a cluster file.",
       "Run again, it adds what is missing and replaces no key."
     })
-@SuppressWarnings("NullAway.Init") // picocli fills the fields in.
 public final class InitCommand implements Callable<Integer> {
-  @Spec CommandSpec spec;
-  @Mixin DeploymentOptions options;
+  @Mixin DeploymentOptions files = new DeploymentOptions();
 
   @Override
   public Integer call() throws Exception {
-    var out = spec.commandLine().getOut();
-    options.update(out);
-    out.println(
+    files.update();
+    System.out.println(
         "Keep a private copy of "
-            + options.out.resolve("authority")
-            + ": without its master key, no data or backup can be read.");
+            + files.out.resolve("authority")
+            + ": no disk can be read without its master key, and no backup without its backup.key.");
     return 0;
   }
 }

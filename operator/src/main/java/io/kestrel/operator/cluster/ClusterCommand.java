@@ -1,0 +1,112 @@
+package io.kestrel.operator.cluster;
+
+import io.kestrel.api.AdminClient;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.ConfigException;
+import io.kestrel.config.Member;
+import io.kestrel.config.setup.ClusterEditor;
+import io.kestrel.operator.Connection;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code hss cluster}. These change files; running processes follow once the files are copied. */
+@Command(name = "cluster", description = "Add, remove and replace nodes, and rotate secrets.")
+public final class ClusterCommand {
+  private static final String NODE = "A node, such as a-node2.";
+
+  @Command(name = "add-node", description = "Add a node to a site, and make its host's folder.")
+  void addNode(
+      @Mixin DeploymentOptions files,
+      @Parameters(paramLabel = "SITE", description = "The site's name.") String site,
+      @Option(
+              names = "--host",
+              required = true,
+              paramLabel = "HOST",
+              description = "Where it runs.")
+          String host,
+      @Option(names = "--port", paramLabel = "P", description = "Default: the last node's.")
+          @Nullable Integer port,
+      @Option(names = "--shards", paramLabel = "N", description = "Default: the last node's.")
+          @Nullable Integer shards)
+      throws Exception {
+    ClusterConfig cluster = files.cluster();
+    int index = cluster.siteIndex(site);
+    ClusterConfig.Node last = cluster.sites().get(index).nodes().getLast();
+    var node =
+        new ClusterConfig.Node(
+            files.deployment().nextNodeId(site),
+            host,
+            port == null ? last.port() : port,
+            shards == null ? last.shards() : shards,
+            false);
+    files.editor().add(index, node);
+    files.update();
+    System.out.println("Then start the node, without --create. Its partitions move by themselves.");
+  }
+
+  @Command(
+      name = "remove-node",
+      description = {
+        "Mark a node as leaving, so that its partitions move away.",
+        "Run again, it asks the cluster, and removes the node if it hosts nothing."
+      })
+  void removeNode(
+      @Mixin DeploymentOptions files,
+      @Mixin Connection connection,
+      @Parameters(paramLabel = "NODE", description = NODE) String name)
+      throws Exception {
+    ClusterEditor editor = files.editor();
+    Member node = editor.node(name);
+    if (files.cluster().node(node.site(), node.id()).leaving()) {
+      requireLeft(node, connection);
+      editor.remove(node);
+      files.update();
+      System.out.println("Stop and disable " + name + " first. Its data can then be deleted.");
+    } else {
+      editor.markLeaving(node);
+      files.update();
+      System.out.println("Then run this again, with --admin and --token-file, to remove " + name);
+    }
+  }
+
+  @Command(
+      name = "replace-node",
+      description = "Put a lost node on a new host, where it rebuilds from the other sites.")
+  void replaceNode(
+      @Mixin DeploymentOptions files,
+      @Parameters(paramLabel = "NODE", description = NODE) String name,
+      @Option(names = "--host", required = true, paramLabel = "HOST", description = "The new host.")
+          String host)
+      throws Exception {
+    files.editor().move(files.editor().node(name), host);
+    files.update();
+    System.out.println("Make sure that the old " + name + " is off. Then start the new one.");
+  }
+
+  @Command(name = "renew-certificates", description = "Give every process a new certificate.")
+  void renewCertificates(@Mixin DeploymentOptions files) throws Exception {
+    files.deployment().renewCertificates();
+    files.adviseCopy();
+  }
+
+  @Command(name = "add-master-key", description = "Make the master key that new files will use.")
+  void addMasterKey(@Mixin DeploymentOptions files) throws Exception {
+    Path key = files.deployment().addMasterKey();
+    System.out.println("made " + key + "; keep a private copy, and the older keys too");
+    files.adviseCopy();
+  }
+
+  private static void requireLeft(Member node, Connection connection) throws IOException {
+    try (AdminClient admin = connection.open()) {
+      if (!ClusterEditor.hasLeft(node, admin.status())) {
+        throw new ConfigException(
+            node.name() + " has not handed over all its partitions yet; try again later");
+      }
+    }
+  }
+}
