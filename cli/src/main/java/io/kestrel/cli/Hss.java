@@ -20,10 +20,11 @@ import io.kestrel.operator.transfer.ImportCommand;
 import io.kestrel.operator.transfer.RestoreCommand;
 import io.kestrel.server.AgentCommand;
 import io.kestrel.server.NodeCommand;
+import io.kestrel.simulator.SimulateCommand;
 import java.time.Duration;
 import java.util.ResourceBundle;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine;
 
 /** The {@code hss} command. Each module brings its own subcommands. */
 @Command(
@@ -50,6 +51,7 @@ import picocli.CommandLine.Command;
       ResetCommand.class,
       TraceCommand.class,
       LabCommand.class,
+      SimulateCommand.class,
       BenchCommand.class,
       LoadCommand.class,
       CheckCommand.class,

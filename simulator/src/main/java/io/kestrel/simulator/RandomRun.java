@@ -1,0 +1,88 @@
+package io.kestrel.simulator;
+
+import static io.kestrel.simulator.world.World.MS;
+import static io.kestrel.simulator.world.World.SECOND;
+
+import io.kestrel.aka.Sqn;
+import io.kestrel.check.Verdict;
+import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.cluster.Shape;
+import io.kestrel.simulator.faults.Nemesis;
+import io.kestrel.simulator.traffic.Clients;
+import io.kestrel.simulator.traffic.History;
+import io.kestrel.simulator.traffic.Workload;
+import io.kestrel.simulator.world.World;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one seed did. The seed picks the cluster, the traffic and the faults.
+ *
+ * @param fingerprint equal in any two runs of one seed
+ * @param counts how often each fault, check and rare path ran
+ */
+public record RandomRun(
+    long seed,
+    long simulatedNanos,
+    long fingerprint,
+    Map<String, Long> counts,
+    Optional<RuntimeException> failure) {
+
+  public static RandomRun of(long seed, World.@Nullable Trace trace) {
+    World world = new World(seed, trace);
+    Cluster cluster = new Cluster(world, shape(world));
+    int subscribers = world.between(4, 8);
+    History history = new History(world, subscribers, world.chance(0.9));
+    Clients clients =
+        Clients.create(world, cluster, history, subscribers, world.between(2, 9), true);
+    world.trace(() -> cluster.shape() + ", " + subscribers + " subscribers");
+    Optional<RuntimeException> failure = Optional.empty();
+    try {
+      play(new Simulation(world, cluster, history, clients));
+    } catch (RuntimeException e) {
+      failure = Optional.of(e);
+    }
+    for (Verdict verdict : history.verdicts()) {
+      cluster.tally().add("checked: " + verdict.promise(), verdict.checks());
+    }
+    return new RandomRun(
+        seed, world.nowNanos(), world.fingerprint(), cluster.tally().counts(), failure);
+  }
+
+  private static void play(Simulation simulation) {
+    World world = simulation.world();
+    Clients clients = simulation.clients();
+    long farAhead = world.chance(0.2) ? world.roughly(Sqn.DELTA, 3 * Sqn.DELTA) : 0;
+    simulation.start(subscriber -> subscriber == clients.subscribers() - 2 ? farAhead : 0);
+    var workload = new Workload(world, clients, simulation.cluster().topology().partitions());
+    var nemesis = new Nemesis(world, simulation.cluster(), clients, simulation.history());
+    world.run(world.roughly(2 * SECOND, 12 * SECOND));
+    // Traffic that stops first leaves its cancels to be settled through the faults.
+    if (world.chance(0.5)) {
+      workload.stop();
+      world.run(world.roughly(MS, SECOND));
+    }
+    nemesis.heal();
+    world.run(world.roughly(MS, SECOND));
+    workload.stop();
+    simulation.require("every site has its data back", nemesis::isOver);
+    simulation.finish();
+    simulation.cluster().nodes().forEach(Host::kill); // Its counters are added up as it ends.
+  }
+
+  private static Shape shape(World world) {
+    return new Shape(
+        world.pick(List.of(1, 1, 2, 2, 3, 4)),
+        world.chance(0.15) ? 2 : 1,
+        world.chance(0.1) ? 2 : 1,
+        world.chance(0.25) ? 2 : 1,
+        world.chance(0.7) ? 28 * MS : world.roughly(MS / 2, 28 * MS),
+        world.roughly(1, 2 * MS),
+        Tunings.draw(world),
+        world.roughly(300, 1 << 16),
+        world.chance(0.2) ? 8 << 10 : 1 << 20);
+  }
+}

@@ -1,0 +1,85 @@
+package io.kestrel.simulator.cluster;
+
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.peer.Connection;
+import io.kestrel.simulator.world.Loop;
+import io.kestrel.simulator.world.Socket;
+import java.util.Arrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** An agent's end of a Diameter connection. */
+final class AgentConnection implements Connection {
+  private static final long LONG_QUEUE_BYTES = 64 << 10;
+
+  private final Socket socket;
+  private final Loop loop;
+  private @Nullable Listener listener;
+  private boolean closing;
+
+  AgentConnection(Socket socket, Loop loop) {
+    this.socket = socket;
+    this.loop = loop;
+  }
+
+  void open(Function<Connection, Listener> accept) {
+    loop.execute(() -> listener = accept.apply(this));
+    socket.listen(
+        bytes -> {
+          long arrivedNanos = loop.process().clockNanos();
+          loop.execute(() -> receive(bytes, arrivedNanos));
+        },
+        () -> loop.execute(this::end));
+  }
+
+  @Override
+  public byte[] localAddress() {
+    return new byte[4];
+  }
+
+  @Override
+  public void send(byte[] bytes, int offset, int length) {
+    if (!closing) {
+      byte[] message = Arrays.copyOfRange(bytes, offset, offset + length);
+      loop.write(() -> socket.send(message));
+    }
+  }
+
+  @Override
+  public void sendBy(byte[] bytes, int offset, int length, long deadlineNanos) {
+    if (!closing) {
+      byte[] message = Arrays.copyOfRange(bytes, offset, offset + length);
+      loop.write(() -> socket.sendBy(message, loop.process().trueNanos(deadlineNanos)));
+    }
+  }
+
+  @Override
+  public boolean isWritable() {
+    return socket.queuedBytes() < LONG_QUEUE_BYTES;
+  }
+
+  @Override
+  public void close() {
+    closing = true;
+    loop.write(socket::close);
+  }
+
+  @Override
+  public void reset() {
+    closing = true;
+    socket.reset();
+  }
+
+  private void receive(byte[] bytes, long arrivedNanos) {
+    if (!closing && listener != null) {
+      listener.onMessage(new Message().wrap(bytes, 0), arrivedNanos);
+    }
+  }
+
+  private void end() {
+    closing = true;
+    if (listener != null) {
+      listener.onClose();
+    }
+  }
+}

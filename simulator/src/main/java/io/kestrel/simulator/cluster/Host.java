@@ -1,0 +1,171 @@
+package io.kestrel.simulator.cluster;
+
+import static io.kestrel.simulator.world.World.MS;
+
+import io.kestrel.protocol.Topology;
+import io.kestrel.simulator.world.SimProcess;
+import io.kestrel.simulator.world.World;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A machine that runs one program. Each method does nothing where it has nothing to act on. */
+public abstract sealed class Host permits NodeHost, AgentHost {
+  final Mesh mesh;
+  final World world;
+  private final String name;
+  private final int site;
+  private final int id;
+  private Topology topology;
+  private @Nullable SimProcess process;
+  private Runnable onEnd = () -> {};
+  private int unstopped;
+  private boolean stopping;
+
+  Host(Mesh mesh, String role, int site, int id, Topology topology) {
+    this.mesh = mesh;
+    this.world = mesh.world();
+    this.name = (char) ('a' + site) + "-" + role + id;
+    this.site = site;
+    this.id = id;
+    this.topology = topology;
+  }
+
+  public void start() {
+    if (!isUp()) {
+      trace("starts");
+      stopping = false;
+      process = new SimProcess(world, name, site, this::onFailure);
+      process.onEnd(_ -> onEnd.run());
+      try {
+        boot();
+      } catch (RuntimeException e) {
+        onFailure(e);
+      }
+    }
+  }
+
+  public void kill() {
+    if (isUp()) {
+      trace("ends");
+      process().end(false);
+    }
+  }
+
+  public void restart() {
+    kill();
+    start();
+  }
+
+  public void losePower() {
+    trace("loses power");
+    if (isUp()) {
+      process().end(true);
+    }
+  }
+
+  /** SIGTERM. The process ends when all its threads have said so. */
+  public void stop() {
+    if (isUp() && !stopping) {
+      trace("is asked to stop");
+      stopping = true;
+      SimProcess asked = process();
+      unstopped =
+          askToStop(() -> {
+            if (--unstopped == 0) {
+              asked.after(MS, this::kill);
+            }
+          });
+    }
+  }
+
+  public void pause() {
+    if (isUp()) {
+      trace("is paused");
+      process().pause();
+    }
+  }
+
+  public void resume() {
+    if (isUp() && process().isPaused()) {
+      trace("resumes");
+      process().resume();
+    }
+  }
+
+  public void jumpClock(long forwardNanos) {
+    if (isUp()) {
+      trace("has its clock jump by " + forwardNanos + " ns");
+      process().jumpClock(forwardNanos);
+    }
+  }
+
+  /** The cluster file changes on this machine. */
+  public void reconfigure(Topology next) {
+    topology = next;
+    if (isUp()) {
+      apply(next);
+    }
+  }
+
+  /** The listener runs whenever the program ends, for any reason. */
+  public void onEnd(Runnable listener) {
+    onEnd = listener;
+  }
+
+  public boolean isUp() {
+    return process != null && process.isAlive();
+  }
+
+  public boolean isStopping() {
+    return isUp() && stopping;
+  }
+
+  /** Whether it is up, and neither paused nor stopping. */
+  public boolean isWorking() {
+    return isUp() && !stopping && !process().isPaused();
+  }
+
+  public int site() {
+    return site;
+  }
+
+  public int id() {
+    return id;
+  }
+
+  /** The latest run of the program. */
+  public SimProcess process() {
+    return Objects.requireNonNull(process);
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+
+  abstract void boot();
+
+  abstract void apply(Topology next);
+
+  /** Returns how often {@code stopped} will run. */
+  abstract int askToStop(Runnable stopped);
+
+  /** Whether an injected fault explains the failure. Any other fails the run. */
+  abstract boolean isExpected(RuntimeException failure);
+
+  Topology topology() {
+    return topology;
+  }
+
+  void trace(String what) {
+    world.trace(() -> name + " " + what);
+  }
+
+  private void onFailure(RuntimeException failure) {
+    if (!isExpected(failure)) {
+      throw failure;
+    }
+    trace("fails: " + failure.getMessage());
+    kill();
+  }
+}

@@ -1,0 +1,156 @@
+package io.kestrel.simulator.cluster;
+
+import io.kestrel.node.Shard;
+import io.kestrel.node.ShardSettings;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Timings;
+import io.kestrel.protocol.Topology;
+import io.kestrel.simulator.world.Disk;
+import io.kestrel.simulator.world.IoThread;
+import io.kestrel.simulator.world.Loop;
+import io.kestrel.storage.Keyring;
+import io.kestrel.storage.Store;
+import io.kestrel.wire.Endpoint;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A machine that runs a node, with a disk for each shard. */
+public final class NodeHost extends Host {
+  private static final Keyring KEYS = new Keyring(new byte[Keyring.KEY_BYTES], List.of());
+  private static final Comparator<Endpoint> DIAL_ORDER =
+      Comparator.comparingInt(Endpoint::site)
+          .thenComparingInt(Endpoint::process)
+          .thenComparingInt(Endpoint::thread);
+
+  private record Running(Endpoint self, Shard shard, Loop loop, Station station) {}
+
+  private final Tally tally;
+  private final List<Disk> disks;
+  private final List<Running> shards = new ArrayList<>();
+  private boolean founding;
+  private boolean full;
+  private boolean wasFull;
+
+  NodeHost(Mesh mesh, Tally tally, int site, int id, Topology topology, boolean founding) {
+    super(mesh, "node", site, id, topology);
+    this.tally = tally;
+    this.founding = founding;
+    disks =
+        Stream.generate(() -> new Disk(mesh.world())).limit(mesh.shape().shardsPerNode()).toList();
+  }
+
+  public List<Disk> disks() {
+    return disks;
+  }
+
+  /** The status of each shard, or nothing while the node is down. */
+  public List<Answer.Status> status() {
+    return isUp() ? shards.stream().map(running -> running.shard.status()).toList() : List.of();
+  }
+
+  public List<Disk.Copy> copyDisks() {
+    return disks.stream().map(Disk::copy).toList();
+  }
+
+  /** Kills the node and puts older files back. */
+  public void restoreDisks(List<Disk.Copy> copies) {
+    kill();
+    trace("gets other files");
+    for (int shard = 0; shard < disks.size(); shard++) {
+      disks.get(shard).restore(copies.get(shard));
+    }
+  }
+
+  public void wipe() {
+    restoreDisks(disks.stream().map(_ -> Disk.Copy.EMPTY).toList());
+  }
+
+  public void setFull(boolean full) {
+    this.full = full;
+    wasFull |= full;
+    trace(full ? "has a full disk" : "has room again");
+    disks.forEach(disk -> disk.setFull(full));
+  }
+
+  public void setSlow(long nanos) {
+    trace("has a disk delay of " + nanos + " ns");
+    disks.forEach(disk -> disk.setSlow(nanos));
+  }
+
+  /** Begins a start, and kills it after some changes to the first disk. */
+  public void startAndDie(int diskSteps) {
+    if (!isUp()) {
+      disks.getFirst().interrupt(diskSteps, this::start);
+      kill();
+    }
+  }
+
+  @Override
+  public void losePower() {
+    super.losePower();
+    disks.forEach(Disk::losePower);
+  }
+
+  @Override
+  void boot() {
+    shards.clear();
+    wasFull = full;
+    process().onEnd(_ -> countAll());
+    for (Disk disk : disks) {
+      Endpoint self = new Endpoint(Endpoint.Role.NODE, site(), id(), shards.size());
+      Loop loop = process().newLoop();
+      Store store =
+          new Store(
+              disk,
+              disk,
+              KEYS,
+              world.random().split(),
+              new IoThread(world, process(), disk),
+              new IoThread(world, process(), disk),
+              loop,
+              mesh.shape().segmentBytes());
+      var settings =
+          new ShardSettings(self, topology(), Timings.DEFAULT, founding, mesh.shape().tuning());
+      Shard shard = new Shard(settings, store, world.random().split(), this::trace);
+      Running running = new Running(self, shard, loop, new Station(mesh, self, loop, shard));
+      shards.add(running);
+      dial(running, topology());
+    }
+    founding = false;
+  }
+
+  @Override
+  void apply(Topology topology) {
+    for (Running running : shards) {
+      running.loop.execute(() -> {
+        running.shard.reconfigure(topology);
+        dial(running, topology);
+      });
+    }
+  }
+
+  @Override
+  int askToStop(Runnable stopped) {
+    shards.forEach(running -> running.loop.execute(() -> running.shard.stop(stopped)));
+    return shards.size();
+  }
+
+  @Override
+  boolean isExpected(RuntimeException failure) {
+    return wasFull && failure instanceof UncheckedIOException;
+  }
+
+  private void countAll() {
+    shards.forEach(running -> tally.addAll(running.shard.status().counters()));
+  }
+
+  private static void dial(Running running, Topology topology) {
+    running.station.dial(
+        topology.endpoints().stream()
+            .filter(other -> DIAL_ORDER.compare(running.self, other) < 0)
+            .toList());
+  }
+}

@@ -1,0 +1,113 @@
+package io.kestrel.simulator.faults;
+
+import static io.kestrel.simulator.world.World.MS;
+
+import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.simulator.world.Disk;
+import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Faults and moves after which a site must get its data back from the other two. */
+final class DataFaults {
+  private static final int MAX_NODES_PER_SITE = 3;
+
+  private record Backup(NodeHost node, List<Disk.Copy> copies) {}
+
+  private final World world;
+  private final Cluster cluster;
+  private final Outages outages;
+  private final HostFaults hosts;
+  private final List<Backup> backups = new ArrayList<>();
+  private int unaware;
+
+  DataFaults(World world, Cluster cluster, Outages outages, HostFaults hosts) {
+    this.world = world;
+    this.cluster = cluster;
+    this.outages = outages;
+    this.hosts = hosts;
+  }
+
+  /** Keeps a copy of some node's files for a later fault. */
+  void copyDisks() {
+    NodeHost node = world.pick(cluster.nodes());
+    backups.add(new Backup(node, node.copyDisks()));
+  }
+
+  void wipeNode() {
+    spoil(backup -> backup.node.wipe());
+  }
+
+  void restoreOldDisks() {
+    spoil(backup -> backup.node.restoreDisks(backup.copies));
+  }
+
+  void damageFile() {
+    spoil(backup -> {
+      int shard = world.between(0, backup.copies.size() - 1);
+      backup.node.kill();
+      world.trace(() -> backup.node + " has a file damaged");
+      backup.node.disks().get(shard).damageOneFile(backup.copies.get(shard));
+    });
+  }
+
+  /** A partition that moves is copied from the other sites, so a move counts as a loss. */
+  void addOrRemoveNode() {
+    if (!outages.mayRiskData() || unaware > 0) {
+      return;
+    }
+    NodeHost node = world.pick(cluster.nodes());
+    int site = node.site();
+    int count = cluster.nodes(site).size();
+    if (count == 1 || (count < MAX_NODES_PER_SITE && world.chance(0.5))) {
+      outages.riskData(site, () -> unaware == 0, () -> {});
+      NodeHost added = cluster.addNode(site);
+      world.trace(() -> added + " is added");
+      outages.repairAfter(world.roughly(MS, 500 * MS), added::start);
+    } else {
+      outages.riskData(site, () -> unaware == 0, () -> retire(node));
+      world.trace(() -> node + " is to leave");
+      cluster.markLeaving(node);
+    }
+    publish();
+  }
+
+  boolean isPublishing() {
+    return unaware > 0;
+  }
+
+  private void retire(NodeHost node) {
+    cluster.remove(node);
+    node.kill();
+    publish();
+  }
+
+  /** Each host reads the cluster file in its own time. */
+  private void publish() {
+    for (Host host : cluster.hosts()) {
+      unaware++;
+      outages.repairAfter(
+          world.roughly(MS, 1000 * MS),
+          () -> {
+            unaware--;
+            host.reconfigure(cluster.topology());
+          });
+    }
+  }
+
+  private void spoil(Consumer<Backup> how) {
+    Backup backup = world.pick(backups);
+    NodeHost node = backup.node;
+    if (outages.mayRiskData() && cluster.nodes().contains(node)) {
+      outages.riskData(node.site(), () -> true, () -> {});
+      outages.disturb(node.site(), outages.drawNanos(), () -> hosts.bringUp(node));
+      if (world.chance(0.3)) {
+        node.losePower();
+      }
+      how.accept(backup);
+    }
+  }
+}

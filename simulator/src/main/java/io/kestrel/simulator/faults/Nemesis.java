@@ -1,0 +1,95 @@
+package io.kestrel.simulator.faults;
+
+import static io.kestrel.simulator.world.World.MS;
+
+import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.traffic.Clients;
+import io.kestrel.simulator.traffic.History;
+import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Injects overlapping faults. Each run draws its own kinds and rate, so that some come in runs. */
+public final class Nemesis {
+  private record Kind(String name, Runnable inject) {}
+
+  private final World world;
+  private final Cluster cluster;
+  private final Outages outages;
+  private final DataFaults data;
+  private final List<Kind> mix = new ArrayList<>();
+  private final double share;
+  private final long meanGapNanos;
+  private boolean stopped;
+
+  public Nemesis(World world, Cluster cluster, Clients clients, History history) {
+    this.world = world;
+    this.cluster = cluster;
+    outages = new Outages(world, cluster, history);
+    var network = new NetworkFaults(world, cluster, clients, history, outages);
+    var hosts = new HostFaults(world, cluster, clients.operator(), outages);
+    data = new DataFaults(world, cluster, outages, hosts);
+    share = world.pick(List.of(0.15, 0.3, 0.7));
+    meanGapNanos = world.roughly(150 * MS, 1500 * MS);
+    while (mix.isEmpty()) {
+      include(4, "isolated site", network::isolateSite);
+      include(2, "cut link", network::cutLink);
+      include(3, "one-way cuts", network::cutDirections);
+      include(6, "stalled connection", network::stallConnection);
+      include(4, "reset connection", network::resetConnection);
+      include(1, "absent client", network::disconnectClient);
+      include(4, "killed node", hosts::killNode);
+      include(2, "killed agent", hosts::killAgent);
+      include(1, "killed site", hosts::killSite);
+      include(1, "kill while starting", hosts::killWhileStarting);
+      include(2, "power loss", hosts::rebootHost);
+      include(1, "power loss everywhere", hosts::rebootEverything);
+      include(1, "graceful stop", hosts::stopGracefully);
+      include(3, "pause", hosts::pause);
+      include(3, "slow disk", hosts::slowDisk);
+      include(1, "full disk", hosts::fillDisk);
+      include(2, "drain", hosts::drainSite);
+      include(2, "empty disk", data::wipeNode);
+      include(3, "old disk", data::restoreOldDisks);
+      include(2, "damaged file", data::damageFile);
+      include(2, "node added or removed", data::addOrRemoveNode);
+    }
+    if (!history.hasSteadyClocks()) {
+      mix.addAll(Collections.nCopies(1 + mix.size() / 4, new Kind("clock jump", hosts::jumpClock)));
+    }
+    next();
+  }
+
+  /** Ends the faults and repairs all that are in force. */
+  public void heal() {
+    stopped = true;
+    world.trace(() -> "everything is repaired");
+    outages.repairAll();
+  }
+
+  /** Whether every site has its data back, and every move is complete. */
+  public boolean isOver() {
+    return outages.mayRiskData() && !data.isPublishing();
+  }
+
+  private void include(int maxWeight, String name, Runnable inject) {
+    if (world.chance(share)) {
+      mix.addAll(Collections.nCopies(world.between(1, maxWeight), new Kind(name, inject)));
+    }
+  }
+
+  private void next() {
+    data.copyDisks();
+    world.after(
+        world.chance(0.2) ? world.roughly(1, 60 * MS) : world.random().nextLong(2 * meanGapNanos),
+        () -> {
+          if (!stopped) {
+            Kind kind = world.pick(mix);
+            cluster.tally().add("fault: " + kind.name, 1);
+            kind.inject.run();
+            next();
+          }
+        });
+  }
+}

@@ -1,0 +1,114 @@
+package io.kestrel.simulator.traffic;
+
+import static io.kestrel.simulator.cluster.AgentHost.REALM;
+
+import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Envelope;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import io.kestrel.simulator.world.Socket;
+import io.kestrel.simulator.world.World;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A client's end of one Diameter connection. */
+final class Leg {
+  private static final int HOP_BY_HOP_OFFSET = 12;
+
+  private final World world;
+  private final Socket socket;
+  private final String host;
+  private final BiConsumer<Leg, Message> onRequest;
+  private final Map<Integer, Consumer<@Nullable Message>> pending = new LinkedHashMap<>();
+  private int lastHopByHopId;
+  private boolean open;
+
+  Leg(
+      World world,
+      Socket socket,
+      String host,
+      int application,
+      BiConsumer<Leg, Message> onRequest) {
+    this.world = world;
+    this.socket = socket;
+    this.host = host;
+    this.onRequest = onRequest;
+    socket.listen(bytes -> receive(new Message().wrap(bytes, 0)), () -> world.after(0, this::end));
+    MessageWriter capabilities =
+        new MessageWriter()
+            .beginRequest(Command.CAPABILITIES_EXCHANGE, 0, 0)
+            .putText(Avp.ORIGIN_HOST, host)
+            .putText(Avp.ORIGIN_REALM, REALM)
+            .putAddress(Avp.HOST_IP_ADDRESS, new byte[4])
+            .putInt32(Avp.VENDOR_ID, 0)
+            .putText(Avp.PRODUCT_NAME, "simulator")
+            .putInt32(Avp.AUTH_APPLICATION_ID, application);
+    request(capabilities.end().toBytes(), Mme.PATIENT_NANOS, this::onCapabilities);
+  }
+
+  boolean isOpen() {
+    return open && !socket.isClosed();
+  }
+
+  Socket socket() {
+    return socket;
+  }
+
+  /** The answer is null after the timeout, or if the connection is lost. */
+  void request(byte[] request, long timeoutNanos, Consumer<@Nullable Message> done) {
+    int id = ++lastHopByHopId;
+    pending.put(id, done);
+    ByteBuffer.wrap(request).putInt(HOP_BY_HOP_OFFSET, id);
+    socket.send(request);
+    world.after(
+        timeoutNanos,
+        () -> {
+          if (pending.remove(id) != null) {
+            done.accept(null);
+          }
+        });
+  }
+
+  void answer(Message request, String origin, Result result) {
+    Envelope envelope = Envelope.of(request);
+    MessageWriter out =
+        Messages.putOrigin(envelope.beginAnswer(new MessageWriter(), result), origin);
+    socket.send(envelope.endAnswer(out).end().toBytes());
+  }
+
+  private void onCapabilities(@Nullable Message answer) {
+    open = answer != null && Result.of(answer).isSuccess();
+    if (!open) {
+      socket.reset();
+    }
+  }
+
+  private void receive(Message message) {
+    world.traceMessage(() -> socket.peer() + " " + Messages.describe(message));
+    if (!message.isRequest()) {
+      Consumer<@Nullable Message> done = pending.remove(message.hopByHopId());
+      if (done != null) {
+        done.accept(message);
+      }
+    } else if (message.command().application() == Application.BASE) {
+      open &= message.command() != Command.DISCONNECT_PEER;
+      answer(message, host, Result.SUCCESS);
+    } else {
+      onRequest.accept(this, message);
+    }
+  }
+
+  private void end() {
+    List<Consumer<@Nullable Message>> lost = List.copyOf(pending.values());
+    pending.clear();
+    lost.forEach(done -> done.accept(null));
+  }
+}

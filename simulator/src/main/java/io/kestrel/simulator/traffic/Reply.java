@@ -1,0 +1,55 @@
+package io.kestrel.simulator.traffic;
+
+import io.kestrel.check.Outcome;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The end of a call, once it has come. */
+public final class Reply {
+  private @Nullable Outcome outcome;
+  private long value;
+  private Consumer<Reply> next = _ -> {};
+
+  /** For a call that could not even be sent. */
+  static Reply unsent() {
+    Reply reply = new Reply();
+    reply.end(Outcome.REFUSED, 0);
+    return reply;
+  }
+
+  public boolean hasEnded() {
+    return outcome != null;
+  }
+
+  public boolean succeeded() {
+    return outcome == Outcome.SUCCESS;
+  }
+
+  public Outcome outcome() {
+    return Objects.requireNonNull(outcome);
+  }
+
+  /** The MME that a query found, or the SQN of the first vector. */
+  public long value() {
+    return value;
+  }
+
+  public void then(Consumer<Reply> action) {
+    if (hasEnded()) {
+      action.accept(this);
+    } else {
+      next = next.andThen(action);
+    }
+  }
+
+  void end(Outcome how, long result) {
+    outcome = how;
+    value = result;
+    next.accept(this);
+  }
+
+  void endLike(Reply other) {
+    end(other.outcome(), other.value);
+  }
+}

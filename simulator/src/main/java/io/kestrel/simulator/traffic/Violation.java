@@ -1,0 +1,10 @@
+package io.kestrel.simulator.traffic;
+
+/** The cluster broke a promise, or made no progress when it had to. */
+public final class Violation extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  public Violation(String message) {
+    super(message);
+  }
+}

@@ -1,0 +1,38 @@
+package io.kestrel.simulator.world;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+
+/** A thread whose jobs block on a {@link Disk}. The end of the process may cut one short. */
+public final class IoThread implements Executor {
+  private static final int MAX_STEPS_OF_A_JOB = 9;
+
+  private final SimProcess process;
+  private final Disk disk;
+  private final ArrayDeque<Runnable> jobs = new ArrayDeque<>();
+
+  public IoThread(World world, SimProcess process, Disk disk) {
+    this.process = process;
+    this.disk = disk;
+    process.onEnd(_ -> {
+      if (!jobs.isEmpty()) {
+        disk.interrupt(world.between(0, world.between(1, MAX_STEPS_OF_A_JOB)), jobs.remove());
+      }
+    });
+  }
+
+  @Override
+  public void execute(Runnable job) {
+    jobs.add(job);
+    if (jobs.size() == 1) {
+      process.after(disk.jobNanos(), this::finishJob);
+    }
+  }
+
+  private void finishJob() {
+    jobs.remove().run();
+    if (!jobs.isEmpty()) {
+      process.after(disk.jobNanos(), this::finishJob);
+    }
+  }
+}

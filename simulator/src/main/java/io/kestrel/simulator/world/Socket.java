@@ -1,0 +1,193 @@
+package io.kestrel.simulator.world;
+
+import static io.kestrel.simulator.world.World.MS;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/**
+ * One end of a TCP connection that carries whole messages: in order, with no gap, or not at all.
+ */
+public final class Socket {
+  /** Stands for the FIN or RST that follows the data. */
+  private static final byte[] END = new byte[0];
+
+  private record Packet(byte[] bytes, long dueNanos) {}
+
+  private final World world;
+  private final Network network;
+  private final SimProcess owner;
+  private final Socket peer;
+  private final ArrayDeque<Packet> outgoing = new ArrayDeque<>();
+  private Consumer<byte[]> onMessage = _ -> {};
+  private Runnable onClose = () -> {};
+  private long queuedBytes;
+  private long sentCount;
+  private long deliveredCount;
+  private boolean stalled;
+  private boolean moving;
+  private boolean closed;
+
+  Socket(World world, Network network, SimProcess owner, SimProcess other) {
+    this.world = world;
+    this.network = network;
+    this.owner = owner;
+    this.peer = new Socket(this, other);
+    owner.onEnd(this::onOwnerEnd);
+  }
+
+  private Socket(Socket peer, SimProcess owner) {
+    this.world = peer.world;
+    this.network = peer.network;
+    this.owner = owner;
+    this.peer = peer;
+    owner.onEnd(this::onOwnerEnd);
+  }
+
+  /** Both are called by the kernel, so also while the owner is paused. */
+  public void listen(Consumer<byte[]> onMessage, Runnable onClose) {
+    this.onMessage = onMessage;
+    this.onClose = onClose;
+  }
+
+  public void send(byte[] message) {
+    if (!closed) {
+      world.note(Arrays.hashCode(message));
+      sentCount++;
+      enqueue(message);
+    }
+  }
+
+  /** Resets the connection unless the message has been delivered by the true time given. */
+  public void sendBy(byte[] message, long deadlineNanos) {
+    if (world.nowNanos() >= deadlineNanos) {
+      reset();
+      return;
+    }
+    send(message);
+    long count = sentCount;
+    world.after(
+        deadlineNanos - world.nowNanos(),
+        () -> {
+          if (deliveredCount < count) {
+            reset();
+          }
+        });
+  }
+
+  /** What was sent is still delivered, however long that takes. */
+  public void close() {
+    if (!closed) {
+      enqueue(END);
+      shut();
+    }
+  }
+
+  /** Closes, and drops what is undelivered. */
+  public void reset() {
+    dropOutgoing();
+    enqueue(END);
+    shut();
+  }
+
+  /** Holds back what this end sends, or lets it go on at once. */
+  public void setStalled(boolean stalled) {
+    this.stalled = stalled;
+    if (!stalled && !moving) {
+      moveAfter(0);
+    }
+  }
+
+  public long queuedBytes() {
+    return queuedBytes;
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  public SimProcess owner() {
+    return owner;
+  }
+
+  public Socket peer() {
+    return peer;
+  }
+
+  @Override
+  public String toString() {
+    return owner + ">" + peer.owner;
+  }
+
+  /** A path has healed, which TCP finds out at its next retransmission. */
+  void retransmit() {
+    if (!moving && !outgoing.isEmpty()) {
+      moveAfter(network.delayNanos(owner, peer.owner) + world.roughly(MS, 300 * MS));
+    }
+  }
+
+  boolean isSpent() {
+    return closed && outgoing.isEmpty();
+  }
+
+  private void onOwnerEnd(boolean powerLost) {
+    if (powerLost) {
+      dropOutgoing();
+      closed = true;
+    } else if (!closed && world.chance(0.5)) {
+      reset();
+    } else {
+      close();
+    }
+  }
+
+  private void enqueue(byte[] bytes) {
+    long delayNanos = network.delayNanos(owner, peer.owner);
+    outgoing.add(new Packet(bytes, world.nowNanos() + delayNanos));
+    queuedBytes += bytes.length;
+    if (!moving && outgoing.size() == 1) {
+      moveAfter(delayNanos);
+    }
+  }
+
+  private void dropOutgoing() {
+    outgoing.clear();
+    queuedBytes = 0;
+  }
+
+  private void moveAfter(long delayNanos) {
+    moving = true;
+    world.after(delayNanos, this::move);
+  }
+
+  private void move() {
+    while (!outgoing.isEmpty() && !stalled && network.carries(owner, peer.owner)) {
+      long waitNanos = outgoing.element().dueNanos - world.nowNanos();
+      if (waitNanos > 0) {
+        moveAfter(waitNanos);
+        return;
+      }
+      deliver(outgoing.remove().bytes);
+    }
+    moving = false;
+  }
+
+  private void deliver(byte[] bytes) {
+    queuedBytes -= bytes.length;
+    if (bytes.length == 0) {
+      peer.dropOutgoing();
+      peer.shut();
+    } else if (!peer.closed) {
+      deliveredCount++;
+      peer.onMessage.accept(bytes);
+    }
+  }
+
+  private void shut() {
+    if (!closed) {
+      closed = true;
+      onClose.run();
+    }
+  }
+}
