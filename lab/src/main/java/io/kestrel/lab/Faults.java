@@ -34,7 +34,14 @@ public final class Faults {
     lab.processes().pause(members);
   }
 
-  /** To be called before a site's data is harmed, or moves to another node. */
+  /** Kills a node whose data is about to be harmed. That is one loss of its state, not two. */
+  public void killToHarm(Member node) throws IOException, InterruptedException {
+    noteStopped(List.of(node));
+    markDiskLost(node.site());
+    lab.processes().kill(List.of(node));
+  }
+
+  /** A replica that moves to another node starts there from an empty disk. */
   public void markDiskLost(int site) {
     checker.accept(Fault.DISK_LOST, site);
   }
@@ -76,9 +83,13 @@ public final class Faults {
     lab.processes().requireRunning(members.stream().filter(m -> !stopped.contains(m)).toList());
   }
 
-  private void markStopped(List<Member> members) throws IOException {
+  private void noteStopped(List<Member> members) throws IOException {
     lab.processes().requireRunning(members);
     stopped.addAll(members);
+  }
+
+  private void markStopped(List<Member> members) throws IOException {
+    noteStopped(members);
     for (Member member : members) {
       checker.accept(member.isNode() ? Fault.NODE_STOPPED : Fault.DISTURBED, member.site());
     }

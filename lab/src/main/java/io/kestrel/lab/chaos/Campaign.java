@@ -82,12 +82,12 @@ public final class Campaign {
       case REBOOT_SITE -> reboot(members);
       case REBOOT_ALL -> reboot(lab.folder().cluster().members());
       case WIPE_NODE -> {
-        killToHarm(node);
+        faults.killToHarm(node);
         lab.processes().wipe(List.of(node));
       }
       case OLD_DISK -> putOldDiskBack(node);
       case FLIPPED_BIT -> {
-        killToHarm(node);
+        faults.killToHarm(node);
         log.accept("  in " + Disks.flipBit(lab.folder().dataDir(node), random));
       }
       case ISOLATE_SITE -> faults.isolate(site);
@@ -110,11 +110,6 @@ public final class Campaign {
     lab.processes().reboot(members);
   }
 
-  private void killToHarm(Member node) throws IOException, InterruptedException {
-    faults.markDiskLost(node.site());
-    faults.kill(List.of(node));
-  }
-
   /** The node keeps its witness, which alone can tell that the disk is old. */
   private void putOldDiskBack(Member node) throws IOException, InterruptedException {
     Path disk = lab.folder().dataDir(node);
@@ -123,7 +118,7 @@ public final class Campaign {
     Disks.copy(disk, copy);
     faults.repair();
     hold();
-    killToHarm(node);
+    faults.killToHarm(node);
     Disks.copy(copy, disk);
     LabFolder.deleteTree(copy);
   }
@@ -132,15 +127,16 @@ public final class Campaign {
       throws IOException, InterruptedException, GeneralSecurityException {
     int nodes = lab.folder().cluster().sites().get(node.site()).nodes().size();
     boolean grow = nodes <= lab.folder().shape().nodesPerSite();
+    // Each partition moves at its own moment, so the checker is told at both ends of the move.
     faults.markDiskLost(node.site());
     Member changed =
         grow ? maintenance.addNode(node.siteName()) : maintenance.beginRemoval(node.siteName());
     log.accept("  " + changed.name() + (grow ? " joins" : " leaves"));
     if (interrupted) {
       hold();
+      faults.markDiskLost(node.site());
       faults.kill(List.of(pick(List.of(changed, node))));
       faults.repair();
-      faults.markDiskLost(node.site());
     }
     if (grow) {
       maintenance.awaitPlacement();

@@ -1,0 +1,94 @@
+package io.kestrel.cli;
+
+import static io.kestrel.cli.Run.hss;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.lab.Lab;
+import io.kestrel.lab.Manifest;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real processes, sockets and disks. The tests share one lab, and each leaves it serving. */
+@Timeout(value = 4, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LabTest {
+  private static final String IMSI = "001019999999999";
+  private static final String MSISDN = "4915100000001";
+
+  @TempDir static Path dir;
+
+  @BeforeAll
+  static void up() throws Exception {
+    succeed("lab up --subscribers 5000 --shards 1 --agent-threads 1 --partitions 8");
+  }
+
+  @AfterAll
+  static void destroy() throws Exception {
+    Path memory = Files.readSymbolicLink(dir.resolve("run"));
+    new Lab(dir).destroy();
+    assertThat(memory).doesNotExist();
+    assertThat(dir).isEmptyDirectory();
+  }
+
+  @Test
+  void aChangeMadeInASplitOutlivesAWipeAndARestartOfEverything() throws Exception {
+    succeed("lab split a b,c");
+    assertThat(succeed("lab status")).containsPattern("a-b +cut").containsPattern("b-c +up");
+    try (AdminClient b = admin(1)) {
+      b.put(IMSI, SubscriberWrite.of(IMSI, MSISDN, "11".repeat(16), "22".repeat(16), "8000", 0));
+    }
+    succeed("lab wipe b-node1");
+    assertThat(dir.resolve("data/b-node1")).isEmptyDirectory();
+    succeed("lab down");
+    assertThat(succeed("lab status")).doesNotContain("running");
+    succeed("lab up");
+    for (int site = 0; site < 3; site++) {
+      try (AdminClient admin = admin(site)) {
+        assertThat(admin.get(IMSI).msisdn()).isEqualTo(MSISDN);
+      }
+    }
+  }
+
+  @Test
+  void aShortChaosCampaignKeepsEveryPromise() throws Exception {
+    assertThat(succeed("lab chaos --seed 1 --duration 20s --mmes 30 --threads 1 --sweep 500"))
+        .containsPattern("kept +no SQN is issued twice")
+        .containsPattern("kept +a query returns the last acknowledged MME")
+        .endsWith("verdict: passed");
+  }
+
+  @Test
+  void aSiteGrowsAndShrinks() throws Exception {
+    succeed("lab grow c");
+    String added = manifest().processes().reversed().get(1).name();
+    assertThat(new Lab(dir).status().orElseThrow().sites().get(2).shards())
+        .hasSizeGreaterThan(1)
+        .allMatch(shard -> shard.replicas() > 0);
+    assertThat(succeed("lab shrink c")).isEqualTo("removed " + added);
+    assertThat(manifest().processes()).noneMatch(process -> process.name().equals(added));
+  }
+
+  private static String succeed(String words) throws Exception {
+    Run run = hss(words, "--dir", dir);
+    assertThat(run.exitCode()).as("hss %s printed:%n%s", words, run.output()).isZero();
+    return run.output();
+  }
+
+  private static Manifest manifest() throws Exception {
+    return new ObjectMapper().readValue(dir.resolve("lab.json").toFile(), Manifest.class);
+  }
+
+  private static AdminClient admin(int site) throws Exception {
+    return new AdminClient(
+        URI.create(manifest().sites().get(site).admin()), manifest().adminToken());
+  }
+}
