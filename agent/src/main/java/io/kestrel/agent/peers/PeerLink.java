@@ -44,7 +44,8 @@ public final class PeerLink implements Peer.Handler {
   private @Nullable Origin lastOrigin;
   private int inFlight;
 
-  private record Opened(RemoteNode remote, Origin origin, PeerMetrics metrics) {}
+  private record Opened(
+      RemoteNode remote, Origin origin, PeerMetrics metrics, AgentMetrics.OpenPeer description) {}
 
   /** {@code expectedHost} is who we dialled, or empty. */
   PeerLink(
@@ -227,9 +228,7 @@ public final class PeerLink implements Peer.Handler {
   }
 
   AgentMetrics.OpenPeer describe() {
-    RemoteNode remote = opened().remote;
-    return new AgentMetrics.OpenPeer(
-        remote.host(), remote.realm(), remote.relay(), !connection.certifiedNames().isEmpty());
+    return opened().description;
   }
 
   void poll() {
@@ -269,7 +268,9 @@ public final class PeerLink implements Peer.Handler {
   private void adopt(RemoteNode remote) {
     PeerRule rule = Objects.requireNonNull(peers.settings().ruleFor(remote.host()));
     Origin origin = remember(new Host(remote.host(), remote.realm()), rule);
-    opened = new Opened(remote, origin, peers.metrics().forPeer(remote.host()));
+    boolean tls = !connection.certifiedNames().isEmpty();
+    var description = new AgentMetrics.OpenPeer(remote.host(), remote.realm(), remote.relay(), tls);
+    opened = new Opened(remote, origin, peers.metrics().forPeer(remote.host()), description);
     lastOrigin = null;
     if (remote.relay() && rule.has(Role.RELAY)) {
       peers.client().reaches(id, ToNode.Reaches.ANY_HOST);

@@ -26,7 +26,7 @@ public final class PeerMetrics {
   public void record(Command command, Result result, long waitNanos) {
     for (int i = 0; i < series.size(); i++) {
       Series one = series.get(i);
-      if (one.command() == command && one.result().equals(result)) {
+      if (one.counts(command, result)) {
         one.add(waitNanos);
         return;
       }

@@ -58,6 +58,12 @@ public final class Series {
     return cells.get(BUCKETS);
   }
 
+  boolean counts(Command command, Result result) {
+    return this.command == command
+        && this.result.code() == result.code()
+        && this.result.experimental() == result.experimental();
+  }
+
   void add(long waitNanos) {
     int bucket = 0;
     while (waitNanos > boundNanos(bucket)) {
