@@ -63,12 +63,9 @@ final class Call {
 
   /** Withdraws a refusal's claim that nothing happened, if an abandoned attempt may belie it. */
   Answer honest(Answer answer) {
-    if (!abandoned || !(answer instanceof Answer.Refused(Refusal reason)) || !writes()) {
-      return answer;
-    }
-    // A conditional write that took effect is just what makes its own repeat fail.
-    boolean conditional = request instanceof Request.Put || request instanceof Request.Delete;
-    return reason == Refusal.BUSY || conditional ? Refusal.FATE_UNKNOWN.answer() : answer;
+    // Not BUSY alone: a write that took effect can be just what makes its own repeat fail.
+    boolean doubtful = abandoned && answer instanceof Answer.Refused && writes();
+    return doubtful ? Refusal.FATE_UNKNOWN.answer() : answer;
   }
 
   private boolean writes() {

@@ -78,12 +78,15 @@ class NodeClientTest {
     call(WRITE);
     call(new Request.Delete(11, 1));
     call(LOCAL_READ);
+    call(WRITE);
     home.close();
     away.answer(BUSY.answer());
     away.answer(CONFLICT.answer());
     away.answer(BUSY.answer());
+    away.answer(USER_UNKNOWN.answer());
     assertThat(answers)
-        .containsExactly(FATE_UNKNOWN.answer(), FATE_UNKNOWN.answer(), BUSY.answer());
+        .containsExactly(
+            FATE_UNKNOWN.answer(), FATE_UNKNOWN.answer(), BUSY.answer(), FATE_UNKNOWN.answer());
   }
 
   @Test
