@@ -40,7 +40,7 @@ public final class Checker implements Consumer<Event> {
         Sent sent = close(answer.call());
         vectors.onVectors(sent, answer);
         splits.onVectors(sent, answer);
-        registrations.onAuthenticated(sent, answer.nanos());
+        registrations.onAuthenticated(sent, Outcome.SUCCESS, answer.nanos());
       }
       case Event.Challenged challenge -> vectors.onChallenged(challenge);
       case Event.SimMoved moved -> vectors.onSimMoved(moved.subscriber());
@@ -86,7 +86,7 @@ public final class Checker implements Consumer<Event> {
     switch (sent.procedure()) {
       case AUTHENTICATE, RESYNCHRONISE -> {
         vectors.onSent(sent);
-        registrations.onSent(sent);
+        registrations.onAuthenticating(sent);
       }
       case REGISTER, PURGE, QUERY, CREATE, DELETE -> registrations.onSent(sent);
       case GIVE_NUMBER, RELEASE_NUMBER, QUERY_NUMBER -> numbers.onSent(sent);
@@ -108,7 +108,7 @@ public final class Checker implements Consumer<Event> {
         if (!registrations.isReprovisioned(sent.subject())) {
           splits.onNoVectors(sent);
         }
-        registrations.onEnded(sent, ended);
+        registrations.onAuthenticated(sent, ended.outcome(), ended.nanos());
       }
       case REGISTER, PURGE, QUERY, CREATE, DELETE -> registrations.onEnded(sent, ended);
       case GIVE_NUMBER, RELEASE_NUMBER, QUERY_NUMBER -> numbers.onEnded(sent, ended);

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 
 /** Checks each subscriber's existence and serving MME, and the cancels that follow from them. */
 final class RegistrationCheck {
@@ -13,6 +14,7 @@ final class RegistrationCheck {
   private final long[] settled;
   private final Int2ObjectHashMap<Registration> unsettled = new Int2ObjectHashMap<>();
   private final BitSet reprovisioned = new BitSet();
+  private final LongHashSet existenceReads = new LongHashSet();
 
   RegistrationCheck(Conditions conditions, Findings findings) {
     this.conditions = conditions;
@@ -44,12 +46,22 @@ final class RegistrationCheck {
     }
   }
 
+  /** An AIR can only tell whether a subscriber exists, which for most is never in question. */
+  void onAuthenticating(Sent sent) {
+    if (isReprovisioned(sent.subject())) {
+      existenceReads.add(sent.call());
+      state(sent.subject()).register.beginRead(sent);
+    }
+  }
+
   /** Vectors say nothing of existence: a site that is cut off serves from what it last heard. */
-  void onAuthenticated(Sent sent, long nanos) {
+  void onAuthenticated(Sent sent, Outcome outcome, long nanos) {
     findings.checked(Promise.PROVISIONING_KEPT);
-    Registration state = state(sent.subject());
-    state.register.end(sent);
-    settle(sent.subject(), state, nanos);
+    if (existenceReads.remove(sent.call())) {
+      onEnded(sent, new Event.Ended(nanos, sent.call(), outcome, 0));
+    } else if (outcome == Outcome.USER_UNKNOWN && !isReprovisioned(sent.subject())) {
+      fail(Promise.PROVISIONING_KEPT, state(sent.subject()), sent, nanos, "found unknown user");
+    }
   }
 
   void onEnded(Sent sent, Event.Ended ended) {

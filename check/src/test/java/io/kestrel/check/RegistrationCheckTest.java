@@ -150,6 +150,12 @@ class RegistrationCheckTest {
   }
 
   @Test
+  void findsAnUnknownUserThatWasNeverDeleted() {
+    assertThat(story.call(AUTHENTICATE, 1, USER_UNKNOWN).broken())
+        .containsExactly(PROVISIONING_KEPT);
+  }
+
+  @Test
   void findsALostDeletion() {
     assertThat(story.call(DELETE, 0, SUCCESS).register(1).broken())
         .containsExactly(PROVISIONING_KEPT);

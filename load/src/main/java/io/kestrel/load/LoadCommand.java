@@ -1,6 +1,5 @@
 package io.kestrel.load;
 
-import io.kestrel.load.measure.Timeline;
 import io.kestrel.load.report.LoadReport;
 import io.kestrel.load.workload.Rates;
 import java.io.IOException;
@@ -100,14 +99,15 @@ public final class LoadCommand implements Callable<Integer> {
       out.println("report: " + report.write(reportDir));
       out.flush();
     }
-    if (report.seconds().stream().allMatch(LoadCommand::nothingSucceeded) && rates.total() > 0) {
+    if (report.phases().stream().allMatch(LoadCommand::nothingSucceeded) && rates.total() > 0) {
       throw new IOException("no request succeeded, so the verdicts say nothing");
     }
     return report.passed() ? 0 : 1;
   }
 
-  private static boolean nothingSucceeded(Timeline.Second second) {
-    return second.ended().values().stream().allMatch(ended -> ended.failed() == ended.count());
+  private static boolean nothingSucceeded(LoadReport.Phase phase) {
+    return phase.traffic().requests().values().stream()
+        .allMatch(r -> r.all().failed() == r.all().count());
   }
 
   private void setAdversaries(Load load, boolean active) {

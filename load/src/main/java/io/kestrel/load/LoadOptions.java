@@ -14,9 +14,8 @@ public final class LoadOptions {
 
   @Option(
       names = "--threads",
-      description =
-          "Threads; each carries about 60,000 requests a second (default: a fifth of the cores).")
-  public int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 5, 1, 16);
+      description = "Threads; allow one for 40,000 requests a second (default: cores / 4).")
+  public int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 24);
 
   @Option(
       names = "--parts",

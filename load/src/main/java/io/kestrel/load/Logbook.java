@@ -44,7 +44,7 @@ final class Logbook {
     marks.add(mark);
   }
 
-  /** The workers must have stopped. */
+  /** The workers must have stopped, and the last two phases be the sweep and the end. */
   LoadReport report(List<Worker> workers, Timeline timeline) {
     var resumption = new Resumption();
     workers.stream()
@@ -57,13 +57,14 @@ final class Logbook {
         phases.add(phase);
       }
     }
+    long sweepSecond = starts.get(starts.size() - 2).nanos() / 1_000_000_000;
     return new LoadReport(
         LoadReport.VERSION,
         target.roundTrip().plusNanos(Meter.ALLOWANCE_NANOS).toNanos() / 1e6,
         Verdict.merge(workers.stream().map(worker -> worker.checker.verdicts()).toList()),
         phases,
         marks.stream().map(mark -> fault(mark, resumption)).toList(),
-        timeline.seconds(),
+        timeline.seconds().stream().limit(sweepSecond).toList(),
         new LoadReport.Steps(Resumption.STEP_NANOS / 1e6, resumption.due(), resumption.missed()));
   }
 

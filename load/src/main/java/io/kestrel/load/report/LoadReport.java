@@ -21,7 +21,7 @@ import java.util.Map;
  *
  * @param version of this structure, as JSON
  * @param targetMillis the longest wait that is on time
- * @param seconds the ordinary traffic, without the adversaries
+ * @param seconds the ordinary traffic, without the adversaries and the final sweep
  */
 public record LoadReport(
     int version,

@@ -56,7 +56,7 @@ public final class TextReport {
     for (LoadReport.Phase phase : report.phases()) {
       out.printf(
           Locale.ROOT,
-          "%n%s: %.1f s; the generator used %.1f cores and began 99%% of requests within %.1f ms%n",
+          "%n%s: %.1f s; the generator used %.2f cores and began 99%% of requests within %.1f ms%n",
           phase.name(),
           phase.seconds(),
           phase.cpuCores(),
