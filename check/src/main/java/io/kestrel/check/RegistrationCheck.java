@@ -153,11 +153,11 @@ final class RegistrationCheck {
     Promise promise =
         value == Register.MISSING ? Promise.PROVISIONING_KEPT : Promise.LATEST_REGISTRATION;
     findings.checked(promise);
-    if (sent.nanos() > state.lastSeenNanos) {
-      state.lastSeen = value;
-      state.lastSeenNanos = sent.nanos();
-    }
     if (state.register.saw(sent, value, nanos)) {
+      if (sent.nanos() > state.lastSeenNanos) {
+        state.lastSeen = value;
+        state.lastSeenNanos = sent.nanos();
+      }
       return;
     }
     if (value >= 0 && state.register.wouldStraggle(value, sent.nanos())) {

@@ -18,6 +18,9 @@ final class VectorCheck {
   /** How long an AIR that was given up may still be served. */
   private static final long LINGER_NANOS = 30_000_000_000L;
 
+  /** An AIR that took this long may have been tried at two sites. */
+  private static final long FAILOVER_NANOS = 100_000_000;
+
   private static final int ISSUE = 0;
   private static final int ASKED_NANOS = 1;
 
@@ -67,6 +70,12 @@ final class VectorCheck {
       }
       onVector(sent, answer.nanos(), sqn, overlap);
       previous = sqn;
+    }
+    // An agent that fails over leaves an attempt behind, which its first site may still serve.
+    if (previous != Sims.FORGED
+        && (Slices.site(Sqn.ind(previous)) != sent.site()
+            || answer.nanos() - sent.nanos() > FAILOVER_NANOS)) {
+      unseen.add(sent.subject(), answer.nanos());
     }
     close(sent, overlap);
   }

@@ -80,6 +80,12 @@ class VectorCheckTest {
   }
 
   @Test
+  void anAirThatAnotherSiteAnsweredMayHaveTakenAnIndHereToo() {
+    story.fetch(1, 0, 1).fetch(2, 1, 2).fetch(3, 2, 3).fetch(4, 3, 4);
+    assertThat(story.fetch(5, 10, 1).fetch(6, 0, 6).broken()).isEmpty();
+  }
+
+  @Test
   void racingMmesMayNotShareAnInd() {
     long first = story.send(AUTHENTICATE, 1);
     assertThat(story.fetch(2, 0, 2).vectors(first, 0, 1).broken()).containsExactly(HELD_VECTOR);
