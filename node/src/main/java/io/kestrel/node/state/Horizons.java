@@ -8,22 +8,29 @@ import java.nio.ByteOrder;
  * What the owner knew of time when it ordered a command, as log indexes. This keeps clocks out of
  * the state machine.
  *
- * @param stragglerIndex a stale request may not undo a registration made after this entry
- * @param retransmissionIndex the same for a retransmitted request, whose true age is unknown
+ * @param arrivalIndex the entries up to here came before the request reached its agent
+ * @param stale whether the request may no longer undo a registration made since then
+ * @param retransmissionIndex stands in for the arrival of a retransmitted request, whose true age is unknown
  * @param quietIndex the ULA of an entry up to here can no longer be on its way
  */
-record Horizons(long stragglerIndex, long retransmissionIndex, long quietIndex) {
-  static final int BYTES = 3 * Long.BYTES;
+record Horizons(long arrivalIndex, boolean stale, long retransmissionIndex, long quietIndex) {
+  static final int BYTES = 3 * Long.BYTES + 1;
 
   static Horizons decode(Decoder in) {
-    return new Horizons(in.getLong(), in.getLong(), in.getLong());
+    return new Horizons(in.getLong(), in.getBoolean(), in.getLong(), in.getLong());
+  }
+
+  /** The request may not undo a registration made after this entry. */
+  long stragglerIndex() {
+    return stale ? arrivalIndex : Long.MAX_VALUE;
   }
 
   /** Fills the room at the head of a command. */
   void writeInto(byte[] command) {
     ByteBuffer.wrap(command)
         .order(ByteOrder.LITTLE_ENDIAN)
-        .putLong(stragglerIndex)
+        .putLong(arrivalIndex)
+.put((byte) (stale ? 1 : 0))
         .putLong(retransmissionIndex)
         .putLong(quietIndex);
   }

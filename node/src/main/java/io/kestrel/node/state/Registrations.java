@@ -128,7 +128,9 @@ public final class Registrations {
           request.retransmitted()
               ? Math.min(horizons.retransmissionIndex(), horizons.stragglerIndex())
               : horizons.stragglerIndex();
-      if (table.registeredIndex(row) > horizon && !isAttachedAt(row, request.mme().host())) {
+      // An agent repeats a call whose link fails, and the other copy may have been forgotten.
+      boolean uncheckable = table.forgottenIndex(row) > horizons.arrivalIndex();
+      if ((uncheckable || table.registeredIndex(row) > horizon) && !isAttachedAt(row, request.mme().host())) {
         return Refusal.BUSY;
       }
     }

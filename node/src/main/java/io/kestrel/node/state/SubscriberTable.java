@@ -48,6 +48,9 @@ public final class SubscriberTable {
   private static final int WAITING = 112;
   private static final int ROW_BYTES = 120;
 
+  /** The low bits of a ULR's key give way to those of the index of the registration before it. */
+  private static final long INDEX_MASK = (1 << 20) - 1;
+
   final Rows rows;
   final KeyIndex index;
 
@@ -183,18 +186,25 @@ public final class SubscriberTable {
   /** How many ULRs have come after this one, or -1 if it is not remembered. */
   int requestAge(int row, long requestKey) {
     for (int at = REQUESTS; at < WAITING; at += Long.BYTES) {
-      if (rows.getLong(row, at) == requestKey) {
+      if (((rows.getLong(row, at) ^ requestKey) & ~INDEX_MASK) == 0) {
         return (at - REQUESTS) / Long.BYTES;
       }
     }
     return -1;
   }
 
+  /** No ULR that has been forgotten was applied after this entry. */
+  long forgottenIndex(int row) {
+    long last = registeredIndex(row);
+    return last - (last - rows.getLong(row, WAITING - Long.BYTES) & INDEX_MASK);
+  }
+
+  /** Call it before the registration's index is set. */
   void rememberRequest(int row, long requestKey) {
     for (int at = WAITING - Long.BYTES; at > REQUESTS; at -= Long.BYTES) {
       rows.putLong(row, at, rows.getLong(row, at - Long.BYTES));
     }
-    rows.putLong(row, REQUESTS, requestKey);
+    rows.putLong(row, REQUESTS, requestKey & ~INDEX_MASK | registeredIndex(row) & INDEX_MASK);
   }
 
   /** The id of a waiting SMS centre, or 0. */

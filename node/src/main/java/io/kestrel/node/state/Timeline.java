@@ -32,7 +32,7 @@ final class Timeline {
   Horizons horizons(long nowNanos, long bornNanos) {
     boolean stale = nowNanos - bornNanos > timings.stragglerNanos();
     return new Horizons(
-        stale ? indexAt(bornNanos) : Long.MAX_VALUE, retransmissionIndex, quietIndex);
+        indexAt(bornNanos), stale, retransmissionIndex, quietIndex);
   }
 
   /** An index that was committed by the given time. Too low is always safe. */
