@@ -35,9 +35,7 @@ public record Simulation(World world, Cluster cluster, History history, Clients 
             .toList();
     loads.forEach(load -> requireSuccess("loading a subscriber", load));
     world.run(100 * MS);
-    for (Host node : cluster.nodes()) {
-      node.onEnd(() -> history.mark(Fault.NODE_STOPPED, node.site()));
-    }
+    cluster.onNodeEnd(site -> history.mark(Fault.NODE_STOPPED, site));
   }
 
   public void awaitServing() {

@@ -19,7 +19,8 @@ import java.util.zip.CRC32C;
  * @param id random, and with {@code salt} makes the file's key unique
  * @param subject a segment's sequence number or a snapshot's partition, as in the file's name
  * @param position the batch that a segment's numbers follow, or the last that a snapshot covers
- * @param previousId the id of the segment before this one
+ * @param previousId the id of the segment before this one, or of the one that a snapshot is
+ *     anchored in
  * @param previousLast the last batch that counts in that segment
  */
 record Header(

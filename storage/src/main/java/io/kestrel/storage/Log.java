@@ -53,8 +53,18 @@ final class Log {
   }
 
   /** The last batch before the start of the log. */
-  long truncated() {
+  private long truncated() {
     return segments.getFirst().header().previousLast();
+  }
+
+  /** The segment in which the batches after {@code position} begin, as far as they exist now. */
+  long anchor(long position) {
+    return segments.reversed().stream()
+        .map(StoredFile::header)
+        .filter(segment -> segment.position() <= position)
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("the log must go on where a snapshot ends"))
+        .id();
   }
 
   void append(Worker worker, byte[] records, int length, Runnable durable) {
@@ -116,6 +126,7 @@ final class Log {
     }
     writer = segment.create(folder, RESERVE_BYTES);
     writer.install();
+    witness.set(Slot.SEGMENT, segment.header().id());
     return writer;
   }
 }

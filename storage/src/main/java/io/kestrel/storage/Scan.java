@@ -28,6 +28,11 @@ final class Scan {
     identity = Identity.read(folder);
     segments = find(Kind.SEGMENT);
     snapshots = find(Kind.SNAPSHOT);
+    for (int i = 1; i < segments.size(); i++) {
+      if (header(i).previousId() != header(i - 1).id()) {
+        cutAfter(i - 1);
+      }
+    }
   }
 
   void replay(Replay replay) throws IOException {
@@ -40,14 +45,10 @@ final class Scan {
       }
     }
     for (int i = 0; i < segments.size(); i++) {
-      StoredFile segment = segments.get(i);
-      Header next = i + 1 < segments.size() ? segments.get(i + 1).header() : null;
-      boolean chained = next != null && next.previousId() == segment.header().id();
-      long last = next != null && chained ? next.previousLast() : Long.MAX_VALUE;
-      replaySegment(segment, last, replay);
-      if (next != null && lastValid != last) {
-        damage.add("the log is broken after batch " + lastValid + " in " + segment.name());
-        segments.subList(i + 1, segments.size()).clear();
+      long last = i + 1 < segments.size() ? header(i + 1).previousLast() : Long.MAX_VALUE;
+      replaySegment(segments.get(i), last, replay);
+      if (i + 1 < segments.size() && lastValid != last) {
+        cutAfter(i);
       }
     }
   }
@@ -64,6 +65,9 @@ final class Scan {
     }
     if (lastValid < witness.get(Slot.LAST_BATCH)) {
       damage.add("the log ends at batch " + lastValid + ", not " + witness.get(Slot.LAST_BATCH));
+    }
+    if (segments.stream().noneMatch(file -> file.header().id() == witness.get(Slot.SEGMENT))) {
+      damage.add("the segment that was last written is missing");
     }
     if (truncated() > witness.get(Slot.TRUNCATED)) {
       damage.add("the start of the log is missing");
@@ -123,13 +127,40 @@ final class Scan {
 
   /** The last batch before the start of the log. */
   private long truncated() {
-    return segments.isEmpty() ? 0 : segments.getFirst().header().previousLast();
+    return segments.isEmpty() ? 0 : header(0).previousLast();
+  }
+
+  private Header header(int segment) {
+    return segments.get(segment).header();
+  }
+
+  private void cutAfter(int segment) {
+    damage.add("the log is broken in or after " + segments.get(segment).name());
+    segments.subList(segment + 1, segments.size()).clear();
+  }
+
+  /**
+   * Whether the batches after a snapshot are those that were written on top of it. A disk that was
+   * emptied or put back in time has used the same numbers for other batches.
+   */
+  private boolean fitsLog(Header snapshot) {
+    long position = snapshot.position();
+    for (int i = 0; i < segments.size(); i++) {
+      boolean anchored =
+          header(i).id() == snapshot.previousId()
+              && (i + 1 == segments.size() || header(i + 1).previousLast() >= position);
+      boolean inGap = header(i).previousLast() < position && position <= header(i).position();
+      if (anchored || inGap) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void replaySnapshot(StoredFile snapshot, Replay replay) throws IOException {
     Header header = snapshot.header();
-    if (header.position() < truncated()) {
-      throw new DamagedException(snapshot.name() + " is older than the start of the log");
+    if (!fitsLog(header)) {
+      throw new DamagedException(snapshot.name() + " does not belong to this log");
     }
     try (RecordReader reader = new RecordReader(folder, snapshot)) {
       replay.snapshot(

@@ -100,8 +100,9 @@ public final class Store {
   public SnapshotWriter beginSnapshot(int partition, long position) {
     Invariant.check(lastBegun == null || lastBegun.isFinished(), "one snapshot at a time");
     Invariant.check(position <= log.lastBatch(), "a snapshot covers durable batches alone");
-    Invariant.check(position >= log.truncated(), "the log goes on where a snapshot ends");
-    Header header = Header.fresh(Kind.SNAPSHOT, keys, random, partition, position);
+    Header header =
+        Header.fresh(Kind.SNAPSHOT, keys, random, partition, position)
+            .after(log.anchor(position), position);
     StoredFile file = StoredFile.of(header, keys);
     lastBegun = new SnapshotWriter(folder, file, snapshotWorker, snapshots);
     return lastBegun;
@@ -112,12 +113,15 @@ public final class Store {
   }
 
   /**
-   * The batches up to {@code position} are no longer needed. Those above any snapshot's position
-   * are kept regardless, since that snapshot could not be used without them.
+   * The batches up to {@code position} are no longer needed. The segments from each snapshot's
+   * position on are kept regardless, since it could not be used without them.
    */
   public void truncate(long position) {
-    long writing = lastBegun == null || lastBegun.isFinished() ? position : lastBegun.position();
-    log.truncate(snapshotWorker, Math.min(Math.min(position, writing), snapshots.oldestPosition()));
+    long oldest = snapshots.oldestPosition();
+    if (lastBegun != null && !lastBegun.isFinished()) {
+      oldest = Math.min(oldest, lastBegun.position());
+    }
+    log.truncate(snapshotWorker, Math.min(position, oldest - 1));
   }
 
   private void repair(Scan scan) throws IOException {

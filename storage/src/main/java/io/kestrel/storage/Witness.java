@@ -16,7 +16,9 @@ public interface Witness {
     /** The digest of the set of snapshots. */
     SNAPSHOTS,
     /** The same, once a change that is under way has been made. */
-    NEXT_SNAPSHOTS
+    NEXT_SNAPSHOTS,
+    /** The id of the newest segment that counts. */
+    SEGMENT
   }
 
   long get(Slot slot);

@@ -98,6 +98,17 @@ class StoreTest {
   }
 
   @Test
+  void aLongerSegmentFromAnotherLifeOfTheDiskIsNoticed() throws IOException {
+    rig.append(2);
+    byte[] stranger = Files.readAllBytes(rig.segment(1));
+    rig.restore(Map.of());
+    rig.open();
+    rig.store.vouch(() -> {});
+    Files.write(rig.segment(1), stranger);
+    assertThat(rig.open().vouched()).isFalse();
+  }
+
+  @Test
   void anySingleMissingFileIsNoticed() throws IOException {
     rig.append(8);
     rig.writeSnapshot(1, Rig.bytes(1, 10));
@@ -144,7 +155,22 @@ class StoreTest {
     rig.store.truncate(7);
     Files.write(rig.snapshotFile(1), old);
     rig.slots.clear();
-    assertThat(rig.open().damage()).singleElement().asString().contains("older than");
+    assertThat(rig.open().damage()).singleElement().asString().contains("does not belong");
+    assertThat(rig.snapshots).isEmpty();
+  }
+
+  @Test
+  void aSnapshotFromAnotherLifeOfTheDiskIsDropped() throws IOException {
+    rig.append(1);
+    Map<String, byte[]> old = rig.copy();
+    rig.append(1);
+    rig.writeSnapshot(1);
+    byte[] stranger = Files.readAllBytes(rig.snapshotFile(1));
+    rig.restore(old);
+    rig.open();
+    rig.append(4);
+    Files.write(rig.snapshotFile(1), stranger);
+    assertThat(rig.open().damage()).singleElement().asString().contains("does not belong");
     assertThat(rig.snapshots).isEmpty();
   }
 

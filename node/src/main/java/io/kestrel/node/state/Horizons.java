@@ -10,7 +10,8 @@ import java.nio.ByteOrder;
  *
  * @param arrivalIndex the entries up to here came before the request reached its agent
  * @param stale whether the request may no longer undo a registration made since then
- * @param retransmissionIndex stands in for the arrival of a retransmitted request, whose true age is unknown
+ * @param retransmissionIndex stands in for the arrival of a retransmitted request, whose true age
+ *     is unknown
  * @param quietIndex the ULA of an entry up to here can no longer be on its way
  */
 record Horizons(long arrivalIndex, boolean stale, long retransmissionIndex, long quietIndex) {
@@ -30,7 +31,7 @@ record Horizons(long arrivalIndex, boolean stale, long retransmissionIndex, long
     ByteBuffer.wrap(command)
         .order(ByteOrder.LITTLE_ENDIAN)
         .putLong(arrivalIndex)
-.put((byte) (stale ? 1 : 0))
+        .put((byte) (stale ? 1 : 0))
         .putLong(retransmissionIndex)
         .putLong(quietIndex);
   }

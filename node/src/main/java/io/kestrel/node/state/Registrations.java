@@ -130,7 +130,8 @@ public final class Registrations {
               : horizons.stragglerIndex();
       // An agent repeats a call whose link fails, and the other copy may have been forgotten.
       boolean uncheckable = table.forgottenIndex(row) > horizons.arrivalIndex();
-      if ((uncheckable || table.registeredIndex(row) > horizon) && !isAttachedAt(row, request.mme().host())) {
+      if ((uncheckable || table.registeredIndex(row) > horizon)
+          && !isAttachedAt(row, request.mme().host())) {
         return Refusal.BUSY;
       }
     }

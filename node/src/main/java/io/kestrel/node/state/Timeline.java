@@ -31,8 +31,7 @@ final class Timeline {
 
   Horizons horizons(long nowNanos, long bornNanos) {
     boolean stale = nowNanos - bornNanos > timings.stragglerNanos();
-    return new Horizons(
-        indexAt(bornNanos), stale, retransmissionIndex, quietIndex);
+    return new Horizons(indexAt(bornNanos), stale, retransmissionIndex, quietIndex);
   }
 
   /** An index that was committed by the given time. Too low is always safe. */

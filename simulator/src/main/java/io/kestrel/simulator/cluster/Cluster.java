@@ -12,6 +12,7 @@ import io.kestrel.wire.Endpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ public final class Cluster {
   private final List<AgentHost> agents = new ArrayList<>();
   private Topology topology;
   private int lastNodeId;
+  private IntConsumer onNodeEnd = _ -> {};
 
   /** Builds a new cluster, with nothing started. */
   public Cluster(World world, Shape shape) {
@@ -36,13 +38,17 @@ public final class Cluster {
     }
     lastNodeId = shape.nodesPerSite();
     topology = new Topology(shape.partitions(), wanted);
-    wanted.forEach(
-        node -> nodes.add(new NodeHost(mesh, tally, node.site(), node.id(), topology, true)));
+    wanted.forEach(node -> nodes.add(newNode(node.site(), node.id(), true)));
     for (int site = 0; site < SITES; site++) {
       for (int id = 1; id <= shape.agentsPerSite(); id++) {
         agents.add(new AgentHost(mesh, site, id, topology));
       }
     }
+  }
+
+  /** The listener is told the site of each node process that ends from now on. */
+  public void onNodeEnd(IntConsumer listener) {
+    onNodeEnd = listener;
   }
 
   public Network network() {
@@ -90,7 +96,7 @@ public final class Cluster {
   public NodeHost addNode(int site) {
     var added = new Topology.Node(site, ++lastNodeId, mesh.shape().shardsPerNode(), false);
     edit(Stream.concat(topology.nodes().stream(), Stream.of(added)));
-    nodes.add(new NodeHost(mesh, tally, site, added.id(), topology, false));
+    nodes.add(newNode(site, added.id(), false));
     return nodes.getLast();
   }
 
@@ -109,7 +115,7 @@ public final class Cluster {
 
   /** Gives a node's name and address to a new machine. The old one is left as it is. */
   public NodeHost replace(NodeHost old) {
-    NodeHost fresh = new NodeHost(mesh, tally, old.site(), old.id(), topology, false);
+    NodeHost fresh = newNode(old.site(), old.id(), false);
     nodes.set(nodes.indexOf(old), fresh);
     return fresh;
   }
@@ -159,6 +165,19 @@ public final class Cluster {
       node.status().forEach(shard -> text.append("\n  " + node + " " + shard.replicas()));
     }
     return text.toString();
+  }
+
+  private NodeHost newNode(int site, int id, boolean founding) {
+    return new NodeHost(
+        mesh,
+        site,
+        id,
+        topology,
+        founding,
+        last -> {
+          last.forEach(shard -> tally.addAll(shard.counters()));
+          onNodeEnd.accept(site);
+        });
   }
 
   private boolean allReplicas(int site, Predicate<Readiness> such) {

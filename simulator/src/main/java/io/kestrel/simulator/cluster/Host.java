@@ -17,7 +17,6 @@ public abstract sealed class Host permits NodeHost, AgentHost {
   private final int id;
   private Topology topology;
   private @Nullable SimProcess process;
-  private Runnable onEnd = () -> {};
   private int unstopped;
   private boolean stopping;
 
@@ -35,7 +34,6 @@ public abstract sealed class Host permits NodeHost, AgentHost {
       trace("starts");
       stopping = false;
       process = new SimProcess(world, name, site, this::onFailure);
-      process.onEnd(_ -> onEnd.run());
       try {
         boot();
       } catch (RuntimeException e) {
@@ -105,11 +103,6 @@ public abstract sealed class Host permits NodeHost, AgentHost {
     if (isUp()) {
       apply(next);
     }
-  }
-
-  /** The listener runs whenever the program ends, for any reason. */
-  public void onEnd(Runnable listener) {
-    onEnd = listener;
   }
 
   public boolean isUp() {

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A machine that runs a node, with a disk for each shard. */
@@ -27,16 +28,22 @@ public final class NodeHost extends Host {
 
   private record Running(Endpoint self, Shard shard, Loop loop, Station station) {}
 
-  private final Tally tally;
+  private final Consumer<List<Answer.Status>> onEnd;
   private final List<Disk> disks;
   private final List<Running> shards = new ArrayList<>();
   private boolean founding;
   private boolean full;
   private boolean wasFull;
 
-  NodeHost(Mesh mesh, Tally tally, int site, int id, Topology topology, boolean founding) {
+  NodeHost(
+      Mesh mesh,
+      int site,
+      int id,
+      Topology topology,
+      boolean founding,
+      Consumer<List<Answer.Status>> onEnd) {
     super(mesh, "node", site, id, topology);
-    this.tally = tally;
+    this.onEnd = onEnd;
     this.founding = founding;
     disks =
         Stream.generate(() -> new Disk(mesh.world())).limit(mesh.shape().shardsPerNode()).toList();
@@ -48,7 +55,7 @@ public final class NodeHost extends Host {
 
   /** The status of each shard, or nothing while the node is down. */
   public List<Answer.Status> status() {
-    return isUp() ? shards.stream().map(running -> running.shard.status()).toList() : List.of();
+    return isUp() ? lastStatus() : List.of();
   }
 
   public List<Disk.Copy> copyDisks() {
@@ -98,7 +105,7 @@ public final class NodeHost extends Host {
   void boot() {
     shards.clear();
     wasFull = full;
-    process().onEnd(_ -> countAll());
+    process().onEnd(_ -> onEnd.accept(lastStatus()));
     for (Disk disk : disks) {
       Endpoint self = new Endpoint(Endpoint.Role.NODE, site(), id(), shards.size());
       Loop loop = process().newLoop();
@@ -143,8 +150,8 @@ public final class NodeHost extends Host {
     return wasFull && failure instanceof UncheckedIOException;
   }
 
-  private void countAll() {
-    shards.forEach(running -> tally.addAll(running.shard.status().counters()));
+  private List<Answer.Status> lastStatus() {
+    return shards.stream().map(running -> running.shard.status()).toList();
   }
 
   private static void dial(Running running, Topology topology) {

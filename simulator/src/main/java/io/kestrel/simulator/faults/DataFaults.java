@@ -63,7 +63,7 @@ final class DataFaults {
     int site = node.site();
     int count = cluster.nodes(site).size();
     if (count == 1 || (count < MAX_NODES_PER_SITE && world.chance(0.5))) {
-      outages.riskData(site, () -> unaware == 0, () -> {});
+      outages.riskData(site, () -> unaware == 0, () -> outages.markMoved(site));
       NodeHost added = cluster.addNode(site);
       world.trace(() -> added + " is added");
       outages.repairAfter(world.roughly(MS, 500 * MS), added::start);
@@ -80,6 +80,7 @@ final class DataFaults {
   }
 
   private void retire(NodeHost node) {
+    outages.markMoved(node.site());
     cluster.remove(node);
     node.kill();
     publish();
@@ -105,7 +106,7 @@ final class DataFaults {
       outages.riskData(node.site(), () -> true, () -> {});
       outages.disturb(node.site(), outages.drawNanos(), () -> hosts.bringUp(node));
       if (world.chance(0.3)) {
-        node.losePower();
+        hosts.cutPower(node);
       }
       how.accept(backup);
     }

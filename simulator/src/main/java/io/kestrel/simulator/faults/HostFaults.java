@@ -15,6 +15,8 @@ import java.util.function.Consumer;
 
 /** Faults of processes and machines that destroy nothing that was synced. */
 final class HostFaults {
+  private static final long IDLE_LINK_NANOS = 2200 * MS;
+
   private final World world;
   private final Cluster cluster;
   private final Operator operator;
@@ -40,13 +42,12 @@ final class HostFaults {
   }
 
   void rebootHost() {
-    takeDown(List.of(world.chance(0.8) ? node() : host()), Host::losePower);
+    reboot(world.chance(0.8) ? node() : host());
   }
 
   void rebootEverything() {
     for (Host host : cluster.hosts()) {
-      outages.repairAfter(
-          world.roughly(1, 50 * MS), () -> takeDown(List.of(host), Host::losePower));
+      outages.repairAfter(world.roughly(1, 50 * MS), () -> reboot(host));
     }
   }
 
@@ -86,6 +87,7 @@ final class HostFaults {
         outages.drawNanos(),
         () -> {
           node.setFull(false);
+          node.kill(); // It may have met the fault and not yet stopped.
           bringUp(node);
         });
     node.setFull(true);
@@ -110,6 +112,16 @@ final class HostFaults {
     } else if (cluster.hosts().contains(host)) {
       host.start();
     }
+  }
+
+  /** Its peers are not told, and dial again only when their links have been idle for long. */
+  void cutPower(Host host) {
+    outages.disturb(host.site(), IDLE_LINK_NANOS, () -> {});
+    host.losePower();
+  }
+
+  private void reboot(Host host) {
+    takeDown(List.of(host), this::cutPower);
   }
 
   private void takeDown(List<Host> hosts, Consumer<Host> how) {

@@ -89,6 +89,11 @@ final class Outages {
         });
   }
 
+  /** A move drops the lane's table of INDs at some moment between its start and its end. */
+  void markMoved(int site) {
+    history.mark(Fault.DISK_LOST, site);
+  }
+
   void repairAll() {
     while (!repairs.isEmpty()) {
       repairs.removeFirst().run();
