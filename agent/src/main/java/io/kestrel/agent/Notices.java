@@ -3,6 +3,7 @@ package io.kestrel.agent;
 import io.kestrel.agent.messages.RequestEncoder;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
+import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.client.NodeClient;
 import io.kestrel.diameter.Application;
@@ -35,6 +36,7 @@ final class Notices {
     Application application =
         deliver.notice() instanceof Notice.Alert ? Application.S6C : Application.S6A;
     if (link == null
+        || !link.has(Role.toUse(application))
         || !link.takes(application)
         || deliver.deadlineNanos() - client.nowNanos() < DELIVERY_NANOS) {
       peers.metrics().count(AgentMetrics.Event.NOTICE_DROPPED);

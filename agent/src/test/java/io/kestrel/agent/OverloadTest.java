@@ -34,6 +34,8 @@ class OverloadTest {
   private final Map<String, Integer> tally = new HashMap<>();
   private final List<TestPeer> mmes =
       IntStream.range(0, 4).mapToObj(i -> rig.open("mme" + i)).toList();
+  private final Map<Long, Integer> passesDone = new HashMap<>();
+  private int ulrPasses = 1;
   private long commitNanos = 60 * MS;
   private long nextImsi = 1;
   private Message lastAnswer;
@@ -56,6 +58,36 @@ class OverloadTest {
     run(500, calm);
     assertThat(total("3004")).isZero();
     assertThat(rig.agent.metrics().gauges().overloaded()).isFalse();
+  }
+
+  @Test
+  void ulrsThatCrossManyQueuesStillComeBeforeAirs() {
+    ulrPasses = 8;
+    Runnable storm =
+        () -> {
+          mmes.forEach(mme -> repeat(7, () -> mme.write(mme.air(imsi()))));
+          mme(0).write(mme(0).ulr(imsi()));
+        };
+    run(2000, storm);
+    run(1000, storm);
+    assertThat(total("ULR 3004")).isZero();
+    assertThat(total("AIR 2001") + ulrPasses * total("ULR 2001"))
+        .isGreaterThan(950 * CAPACITY_PER_MS);
+    assertThat(rig.calls.size()).isLessThan(15 * CAPACITY_PER_MS);
+  }
+
+  @Test
+  void aSlowDiskAfterAnOverloadGetsNoAirRefused() {
+    run(1000, () -> repeat(30, () -> mme(0).write(mme(0).air(imsi()))));
+    commitNanos = 600 * MS;
+    Runnable load =
+        () -> {
+          repeat(5, () -> mme(0).write(mme(0).air(imsi())));
+          repeat(3, () -> mme(0).write(mme(0).ulr(imsi())));
+        };
+    run(1000, load);
+    run(2000, load);
+    assertThat(total("AIR 3004")).isZero();
   }
 
   @Test
@@ -192,6 +224,8 @@ class OverloadTest {
   private void serve() {
     if (rig.calls.element().request() instanceof Request.Authenticate) {
       rig.reply(VECTOR);
+    } else if (passesDone.merge(rig.calls.element().id(), 1, Integer::sum) < ulrPasses) {
+      rig.calls.add(rig.calls.remove());
     } else {
       committing
           .computeIfAbsent(rig.nowNanos + commitNanos, _ -> new ArrayList<>())

@@ -17,6 +17,7 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToNode;
 import java.util.ArrayList;
@@ -57,6 +58,13 @@ class RoutingTest {
       assertThat(peer.result()).isEqualTo(Result.AUTHORIZATION_REJECTED);
     }
     assertThat(rig.calls).isEmpty();
+  }
+
+  @Test
+  void anSmsCentreGetsNoCancelsEither() {
+    TestPeer smsc = rig.open("smsc");
+    rig.deliver(1, smsc, 400 * MS, new Notice.Cancel(false));
+    assertThat(smsc.inbox).isEmpty();
   }
 
   @Test

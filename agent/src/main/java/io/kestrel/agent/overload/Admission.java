@@ -17,13 +17,15 @@ import java.util.function.LongSupplier;
  *
  * <p>AIRs and the rest have a gate each. The rest wait for an owner, a disk or a handover, which
  * says nothing about AIRs. Both share the nodes' queues, and the AIRs' target is the shorter one,
- * so new attaches are shed before those under way.
+ * and shrinks while both are slow, so new attaches are shed before those under way.
  */
 public final class Admission {
   private static final long WINDOW_NANOS = 25_000_000;
+  private static final double LEAST_AIR_TARGET_SHARE = 0.25;
 
-  private final Gate authentications = new Gate();
-  private final Gate others = new Gate();
+  private final Gate authentications = new Gate(8);
+  private final Gate others = new Gate(256);
+  private final StandingDelay othersSlow = new StandingDelay();
   private final StandingDelay intake = new StandingDelay();
   private final HotSubscribers hotSubscribers = new HotSubscribers();
   private final Timings timings;
@@ -31,6 +33,7 @@ public final class Admission {
   private final BooleanSupplier servedLocally;
   private Limits limits;
   private long windowStartNanos;
+  private double airTargetShare = 1;
 
   /** {@code servedLocally} says whether this site's nodes take all AIRs. */
   public Admission(
@@ -83,6 +86,9 @@ public final class Admission {
     // IMSI.
     if (!(answer instanceof Answer.Refused(Refusal reason)) || (air && reason == Refusal.BUSY)) {
       gate.sample(delayNanos);
+      if (!air) {
+        othersSlow.add(delayNanos > ownerNanos(2));
+      }
     }
   }
 
@@ -105,9 +111,13 @@ public final class Admission {
     if (windowNanos >= WINDOW_NANOS) {
       windowStartNanos = nowNanos;
       long detourNanos = servedLocally.getAsBoolean() ? 0 : timings.roundTripNanos();
-      authentications.endWindow(windowNanos, queueNanos() + detourNanos);
-      // A way round a broken link takes two round trips.
-      others.endWindow(windowNanos, 2 * (queueNanos() + timings.roundTripNanos()) + detourNanos);
+      othersSlow.endWindow();
+      boolean giveWay = authentications.isLimiting() && othersSlow.isStanding();
+      airTargetShare =
+          Math.clamp(airTargetShare * (giveWay ? 0.8 : 1.05), LEAST_AIR_TARGET_SHARE, 1);
+      authentications.endWindow(windowNanos, (long) (queueNanos() * airTargetShare) + detourNanos);
+      // A ULR passes through about five queues, and AIRs must give way well before it is refused.
+      others.endWindow(windowNanos, ownerNanos(12) + detourNanos);
       intake.endWindow();
       hotSubscribers.endWindow(isOverloaded());
     }
@@ -121,6 +131,11 @@ public final class Admission {
             ? queueNanos() * (air ? 1 : 4) * (30 - priority) / 20
             : timings.callNanos() / 2;
     return waitedNanos <= allowedNanos;
+  }
+
+  /** The wait for an owner behind some queues. A way round a broken link takes two round trips. */
+  private long ownerNanos(int queues) {
+    return 2 * timings.roundTripNanos() + queues * queueNanos();
   }
 
   private long queueNanos() {

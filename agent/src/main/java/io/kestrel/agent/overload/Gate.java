@@ -5,18 +5,24 @@ package io.kestrel.agent.overload;
  * the nodes finish in that time (Little's law), so they stay busy and their queues stay short.
  */
 final class Gate {
-  private static final int LEAST_LIMIT = 64;
+
   private static final long CALM_NANOS = 500_000_000;
   private static final double SMOOTHING = 0.25;
 
   private final StandingDelay delay = new StandingDelay();
+  private final int leastLimit;
   private long targetNanos = Long.MAX_VALUE;
   private int inFlight;
   private int finished;
+  private int refused;
   private double finishedPerNano;
-  private int limit = LEAST_LIMIT;
+  private int limit;
   private boolean limiting;
   private long calmNanos;
+
+  Gate(int leastLimit) {
+    this.leastLimit = leastLimit;
+  }
 
   /**
    * A sender may hold twice the room that is left, so the heaviest are refused first, and a light
@@ -28,7 +34,7 @@ final class Gate {
     if (senderInFlight < 2 * room) {
       return true;
     }
-    calmNanos = 0;
+    refused++;
     return false;
   }
 
@@ -52,10 +58,12 @@ final class Gate {
   void endWindow(long windowNanos, long targetNanos) {
     this.targetNanos = targetNanos;
     finishedPerNano += SMOOTHING * ((double) finished / windowNanos - finishedPerNano);
-    finished = 0;
-    limit = Math.max(LEAST_LIMIT, (int) (finishedPerNano * targetNanos));
+    limit = Math.max(leastLimit, (int) (finishedPerNano * targetNanos));
     delay.endWindow();
-    calmNanos = delay.isStanding() ? 0 : calmNanos + windowNanos;
+    // A few refusals come from bursts alone, and must not keep the limit in force.
+    calmNanos = delay.isStanding() || 50L * refused > finished ? 0 : calmNanos + windowNanos;
+    finished = 0;
+    refused = 0;
     limiting = delay.isStanding() || (limiting && calmNanos < CALM_NANOS);
   }
 }

@@ -2,8 +2,6 @@ package io.kestrel.agent.peers;
 
 import io.kestrel.agent.overload.Sender;
 import io.kestrel.agent.settings.PeerRule;
-import io.kestrel.agent.settings.Role;
-import io.kestrel.diameter.Application;
 import io.kestrel.protocol.Host;
 
 /**
@@ -11,9 +9,4 @@ import io.kestrel.protocol.Host;
  *
  * @param rule its own entry of the allow list, or else its relay's
  */
-public record Origin(Host host, long hostKey, PeerRule rule, Sender sender) {
-  /** The role that the requests of an application need. */
-  static Role roleFor(Application application) {
-    return application == Application.S6A ? Role.MME : Role.SMS_CENTRE;
-  }
-}
+public record Origin(Host host, long hostKey, PeerRule rule, Sender sender) {}

@@ -96,7 +96,7 @@ public final class PeerLink implements Peer.Handler {
 
   /** Checks that both the sender and any relay in between may use an application. */
   public void authorise(Origin origin, Application application) {
-    Role role = Origin.roleFor(application);
+    Role role = Role.toUse(application);
     if (!origin.rule().has(role) || !has(role)) {
       throw new DiameterException(Result.AUTHORIZATION_REJECTED);
     }

@@ -1,0 +1,36 @@
+# What an agent refuses in an overload
+
+## Problem
+
+At three times capacity, queues grow until every answer is too late. Yet a refusal is dear: some MMEs turn 3004 into hours
+without service. And long waits are normal at times: in a handover a quarter of the ULRs wait up to a second.
+
+## Options
+
+Only the last was built; the others were rejected by reasoning.
+
+| Option | Verdict |
+|---|---|
+| A fixed number in flight | A handover needs tens of thousands of places, and that many AIRs are a queue of hundreds of milliseconds. It stays only as a bound on memory. |
+| The least wait in a window, as in CoDel | One idle shard hides all the busy ones. |
+| A limit that rises and falls by steps | It needs tuning for each capacity, and saws. |
+| **Most requests late for 125 ms, then a limit of rate × target** | It settles where the queue equals the target, whatever the capacity. |
+
+## Wrong guesses
+
+**A hot subscriber was limited only while the gate was.** Refusing it ended the overload, which ended the refusing. The
+model test showed the cycle. The limit now lasts while it refuses 1,000 requests a second.
+
+**A ULR's target was two round trips and two queues, 160 ms.** The model, in which a ULR queues once, passed. On a lab with
+each node pinned to one shared CPU, offered 36,000 AIR/s and 15,000 ULR/s, every AIR got through in the end and only 2,900
+ULRs a second did: the wrong way round. A ULR queues at about five places, so with AIRs holding each queue at 20 ms it was always
+late, and rate × target shrinks without end when the wait cannot reach the target. The least limit of 64 also let 139,000 AIRs a
+second through.
+
+Now the ULRs' target is 360 ms, the AIRs' target shrinks while ULRs are slow, and the least AIR limit is 8. A model in which a
+ULR queues eight times refused 815 of 1,000 ULRs before, and none after.
+
+## Left as it is
+
+A retransmitted AIR does not join its original. One answer for both would put an SQN on the wire twice, and an AIR is
+under way for a few milliseconds while an MME waits seconds to retry.

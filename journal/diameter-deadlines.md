@@ -1,0 +1,34 @@
+# Keeping a deadline on a Diameter socket
+
+## Problem
+
+The [order of ULA and CLR](cancel-order.md) needs two things of a socket. A CLR or ULA must arrive by its deadline or never,
+even from the kernel's send queue. And a ULR must not look younger than it is after the agent was paused.
+
+## Is it delivered?
+
+| Option | Verdict |
+|---|---|
+| Reset if the CLA has not come | Resets an MME that has the CLR and is merely slow. A ULA has no answer at all. |
+| Netty's `tcpInfo` | It counts unacknowledged packets, but not bytes that wait unsent behind a closed window. |
+| `TCP_USER_TIMEOUT` alone | It works while we are paused, but a peer that reads slowly keeps restarting it. |
+| **`SIOCOUTQ` when a deadline is near, and `TCP_USER_TIMEOUT` behind it** | Chosen. One call clears every deadline up to the acknowledged byte, so it is made a few times a second. |
+
+Sockets linger for no time, so a killed agent leaves nothing queued either. Two gaps remain: a pause between the last look at
+the clock and the write itself, and a pause while the peer is draining a backlog slowly.
+
+## When did it arrive?
+
+Kernel timestamps would be exact, but Netty does not read them for TCP, and they miss time spent in the sender's queue while our
+window was closed. A lower bound is enough: a socket that the last poll left empty holds nothing older than that poll. After
+a backlog the bound stays put until the backlog has gone, and 50 ms more if there was a stall.
+
+On a lab, a ULR sent to a stopped agent and read over a second later got 3004, and the MME that had registered meanwhile kept
+the subscriber.
+
+## Cost
+
+With no sockets, the agent's core took 0.85 to 1.05 µs of CPU a transaction (five rounds of a million after one to warm up; 200
+MMEs, seven AIRs to three ULRs, ZGC, a busy shared machine). In a lab at 110,000 transactions a second over nine agent threads,
+the same busy machine showed about 30 µs, nearly half of it in the kernel. At that rate a connection has at most one message a
+turn, so each pays for its own read and write; see [pacing](threading-and-pacing.md).
