@@ -37,3 +37,19 @@ write and the reads that saw it form a group with an earliest end and a latest s
 must each precede the other. MME names repeat, so a read can have several explanations. It then constrains the others
 less, which can miss a violation and cannot invent one. A test runs 5,000 random correct histories to show the second.
 A settled subscriber takes 8 bytes.
+
+## False alarms
+
+| Found by | Alarm | Cause, and the change |
+|---|---|---|
+| Simulator | Held vector | An agent that fails an AIR over leaves an attempt that its first site may still serve. A slow or foreign answer now counts as one more unseen fetch. |
+| Simulator | Registered MME left cancelled | The MME's *last* ULR had succeeded, but an earlier one that it gave up took effect after its cancel. That is now excused too. |
+| Chaos at a load average of 89 | Split | Sites that already took a second for an AIR shed 4 to 6% during a cut. AIRs no longer count while their site is visibly overloaded. |
+| Demo on two starved cores | Straggler | Probably the generator stalled between timing a ULR and writing it. Stalls are now events. Stretching the allowance to the answer was rejected: it would excuse every straggler. |
+
+## Cost
+
+A thread at 47,500 requests a second takes 0.7 of a core: `send` 26%, `recv` 7%, the checker 11%, the SIMs' cryptography
+9%. ZGC with a 32 GB limit ran no cycle in 30 s and kept touching fresh pages (0.75 of a core); a young collection each
+second keeps the heap under 500 MB (0.70). G1 with huge pages took 0.67, with pauses, which would show as waits. These are
+single runs on a busy machine.

@@ -45,6 +45,7 @@ public final class Checker implements Consumer<Event> {
       case Event.Challenged challenge -> vectors.onChallenged(challenge);
       case Event.SimMoved moved -> vectors.onSimMoved(moved.subscriber());
       case Event.Cancelled cancel -> registrations.onCancelled(cancel);
+      case Event.Stalled stall -> registrations.onStalled(stall.forNanos());
       case Event.Marked mark -> {
         splits.onMarked(mark);
         restarts.onMarked(mark);

@@ -53,6 +53,12 @@ public sealed interface Event {
   /** An MME receives Cancel-Location. */
   record Cancelled(long nanos, int subscriber, int mme) implements Event {}
 
+  /**
+   * The clients themselves did not run for this long until now, so the requests that they had begun
+   * may have left that much later.
+   */
+  record Stalled(long nanos, long forNanos) implements Event {}
+
   /** The test injects or repairs a fault. */
   record Marked(long nanos, Fault fault, int site) implements Event {}
 

@@ -54,6 +54,23 @@ final class Register {
     open.add(new Call(sent, write));
   }
 
+  /** Begins a write to which the rule on stragglers applies, after this much stalling in all. */
+  void beginWrite(Sent sent, int value, long stalledNanos) {
+    beginWrite(sent, value);
+    writes.getLast().runningNanos -= stalledNanos;
+  }
+
+  /** Whether another write of the same value is in doubt, and may yet come after this one. */
+  boolean hasStraggler(Sent sent) {
+    Write own = writeOf(sent);
+    for (Write write : writes) {
+      if (write != own && write.value == own.value && !write.certain && !isFarApart(write, own)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns false if no write explains what the call saw. */
   boolean saw(Sent sent, int value, long nanos) {
     Write only = null;
@@ -213,7 +230,11 @@ final class Register {
         && first.value != second.value
         && !first.witness
         && !second.witness
-        && second.sentNanos - first.sentNanos > stragglerNanos;
+        && isFarApart(first, second);
+  }
+
+  private boolean isFarApart(Write first, Write second) {
+    return second.runningNanos - first.runningNanos > stragglerNanos;
   }
 
   /** Overlapping reads say little more than one does, so a busy subscriber keeps few. */

@@ -22,7 +22,7 @@ final class Registration {
   /** The MMEs whose last ULR succeeded, and that have been cancelled since. */
   final IntArrayList cancelled = new IntArrayList();
 
-  /** The believers whose last ULR failed, so that they may be left cancelled. */
+  /** The believers with a failed ULR that may take effect last, and so leave them cancelled. */
   private final IntArrayList doubters = new IntArrayList();
 
   /** The last MME whose ULR may no longer take effect, or ABSENT. It only explains violations. */
@@ -94,13 +94,13 @@ final class Registration {
     return believers.size() > 1 || !possibleValues(stragglerNanos).containsAll(believers);
   }
 
-  void onUpdateEnded(int mme, boolean success) {
+  void onUpdateEnded(int mme, boolean success, boolean hasStraggler) {
     boolean believes = success || believers.containsInt(mme);
     forget(mme);
     if (believes) {
       believers.addInt(mme);
     }
-    if (believes && !success) {
+    if (believes && (!success || hasStraggler)) {
       doubters.addInt(mme);
     }
   }

@@ -15,6 +15,7 @@ final class RegistrationCheck {
   private final Int2ObjectHashMap<Registration> unsettled = new Int2ObjectHashMap<>();
   private final BitSet reprovisioned = new BitSet();
   private final LongHashSet existenceReads = new LongHashSet();
+  private long stalledNanos;
 
   RegistrationCheck(Conditions conditions, Findings findings) {
     this.conditions = conditions;
@@ -32,7 +33,7 @@ final class RegistrationCheck {
   void onSent(Sent sent) {
     Registration state = state(sent.subject());
     switch (sent.procedure()) {
-      case REGISTER -> state.register.beginWrite(sent, sent.party());
+      case REGISTER -> state.register.beginWrite(sent, sent.party(), stalledNanos);
       case PURGE -> {
         state.forget(sent.party());
         state.register.beginWrite(sent, Event.ABSENT);
@@ -82,6 +83,10 @@ final class RegistrationCheck {
     settle(sent.subject(), state, ended.nanos());
   }
 
+  void onStalled(long forNanos) {
+    stalledNanos += forNanos;
+  }
+
   void onCancelled(Event.Cancelled cancel) {
     Registration state = state(cancel.subscriber());
     if (state.believers.containsInt(cancel.mme())) {
@@ -117,7 +122,8 @@ final class RegistrationCheck {
   private void onWritten(Registration state, Sent sent, Event.Ended ended) {
     boolean registers = sent.procedure() == Procedure.REGISTER;
     if (registers) {
-      state.onUpdateEnded(sent.party(), ended.outcome() == Outcome.SUCCESS);
+      state.onUpdateEnded(
+          sent.party(), ended.outcome() == Outcome.SUCCESS, state.register.hasStraggler(sent));
     }
     switch (ended.outcome()) {
       case SUCCESS -> onAcknowledged(state, sent, ended.nanos());

@@ -8,18 +8,25 @@ import java.util.Arrays;
 final class SplitCheck {
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** An AIR needs no other site, so one that takes this long shows a queue at its own. */
+  private static final long QUEUED_NANOS = 200_000_000;
+
+  private static final long OVERLOAD_LASTS_NANOS = 1_000_000_000;
+
   private final double failureShare;
   private final Findings findings;
   private final long[] servingSince = new long[Slices.SITES];
   private final long[] isolatedSince = new long[Slices.SITES];
   private final long[] asked = new long[Slices.SITES];
   private final long[] failed = new long[Slices.SITES];
+  private final long[] overloadedUntil = new long[Slices.SITES];
   private long splitSince = NEVER;
 
   SplitCheck(Conditions conditions, Findings findings) {
     this.failureShare = conditions.splitFailureShare();
     this.findings = findings;
     Arrays.fill(servingSince, Long.MIN_VALUE);
+    Arrays.fill(overloadedUntil, Long.MIN_VALUE);
     Arrays.fill(isolatedSince, NEVER);
   }
 
@@ -42,6 +49,11 @@ final class SplitCheck {
 
   void onVectors(Sent sent, Event.Vectors answer) {
     count(sent);
+    if (failureShare > 0
+        && sent.procedure() == Procedure.AUTHENTICATE
+        && answer.nanos() - sent.nanos() > QUEUED_NANOS) {
+      overloadedUntil[sent.site()] = answer.nanos() + OVERLOAD_LASTS_NANOS;
+    }
     if (sent.nanos() <= isolatedSince[sent.site()]) {
       return;
     }
@@ -78,6 +90,7 @@ final class SplitCheck {
   /** A resynchronisation does not count, since it may need the other sites. */
   private boolean count(Sent sent) {
     if (sent.procedure() != Procedure.AUTHENTICATE
+        || sent.nanos() < overloadedUntil[sent.site()]
         || sent.nanos() < Math.max(splitSince, servingSince[sent.site()])) {
       return false;
     }

@@ -8,6 +8,9 @@ final class Write {
   int value;
   final long sentNanos;
 
+  /** When it was sent, by a clock that stops while the clients are stalled. */
+  long runningNanos;
+
   /** When its call ended, or NEVER while it is open. */
   long closedNanos = NEVER;
 
@@ -26,6 +29,7 @@ final class Write {
   Write(int value, long sentNanos) {
     this.value = value;
     this.sentNanos = sentNanos;
+    runningNanos = sentNanos;
     latestStartNanos = sentNanos;
   }
 

@@ -97,6 +97,18 @@ class RegistrationCheckTest {
   }
 
   @Test
+  void aRequestThatItsOwnClientHeldUpIsNoStraggler() {
+    long slow = story.send(REGISTER, 1);
+    assertThat(story.stallSeconds(1).register(2).end(slow, SUCCESS).query(1).broken()).isEmpty();
+  }
+
+  @Test
+  void anUpdateThatWasGivenUpMayTakeEffectAfterItsMmesCancel() {
+    story.call(REGISTER, 1, IN_DOUBT).register(1).register(2).cancel(1).cancel(2);
+    assertThat(story.waitSeconds(5).query(1).quiet().broken()).isEmpty();
+  }
+
+  @Test
   void findsAMissingCancel() {
     assertThat(story.register(1).register(2).quiet().broken())
         .containsExactly(REPLACED_IS_CANCELLED);

@@ -78,6 +78,11 @@ final class Story {
     return this;
   }
 
+  Story stallSeconds(int seconds) {
+    events.add(new Event.Stalled(waitSeconds(seconds).step(), seconds * 1_000_000_000L));
+    return this;
+  }
+
   Story quiet() {
     events.add(new Event.Quiet(step()));
     return this;

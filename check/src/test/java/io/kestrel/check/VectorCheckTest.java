@@ -106,6 +106,16 @@ class VectorCheckTest {
   }
 
   @Test
+  void anOverloadedSiteMayShedInASplitUntilItsQueueHasGone() {
+    var tolerant = new Conditions(new Range(0, 1), Conditions.Start.NEW, 0, 0, true, 0.002);
+    long slow = story.mark(Fault.SPLIT, 0).send(AUTHENTICATE, 1);
+    story.waitSeconds(1).vectors(slow, 0, 1).call(AUTHENTICATE, 1, Outcome.REFUSED);
+    assertThat(story.quiet().broken(tolerant)).isEmpty();
+    story.waitSeconds(2).call(AUTHENTICATE, 1, Outcome.REFUSED);
+    assertThat(story.quiet().broken(tolerant)).containsExactly(AUTHENTICATES_IN_SPLIT);
+  }
+
+  @Test
   void aServingSiteMustAuthenticateInASplit() {
     story.mark(Fault.NODE_STOPPED, 0).mark(Fault.SPLIT, 0).call(AUTHENTICATE, 1, Outcome.REFUSED);
     assertThat(story.mark(Fault.HEALED, 0).broken()).isEmpty();

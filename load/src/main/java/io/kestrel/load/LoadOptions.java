@@ -56,6 +56,11 @@ public final class LoadOptions {
   public Set<Adversary> adversaries = EnumSet.noneOf(Adversary.class);
 
   @Option(
+      names = "--adversary-scale",
+      description = "Multiplies the rates of races and provisioning (default: 1).")
+  public double adversaryScale = 1;
+
+  @Option(
       names = "--flood-rate",
       description = "Requests a second of the flooding MME (default: ${DEFAULT-VALUE}).")
   public int floodRate = 50_000;
@@ -79,7 +84,8 @@ public final class LoadOptions {
     require(mmes >= 3 * parts && mmes <= 10_000, "--mmes must be 3 for each part, to 10,000");
     require(threads >= 1 && attempts >= 1, "--threads and --attempts must be 1 or more");
     require(timeoutMillis >= 1 && timeoutMillis <= 30_000, "--timeout-ms must be 1 to 30,000");
-    require(paceMicros >= 1 && paceMicros <= 100_000, "--pace-us must be 1 to 100,000");
+    require(paceMicros >= 1 && paceMicros <= 20_000, "--pace-us must be 1 to 20,000");
+    require(adversaryScale >= 0 && adversaryScale <= 100, "--adversary-scale must be 0 to 100");
     require(ageLimit >= 1, "--age-limit must be 1 or more");
     require(sweep >= 0 && floodRate >= 0, "--sweep and --flood-rate must be 0 or more");
   }

@@ -38,6 +38,7 @@ final class Worker implements AutoCloseable {
   private static final long LAST_INSTANTS_NANOS = 2_000_000_000;
   private static final double SPLIT_FAILURE_SHARE = 0.002;
   private static final long POLL_NANOS = 10_000_000;
+  private static final long STALL_NANOS = 50_000_000;
   private static final int HOT_RATE = 10_000;
   private static final int FROZEN_RATE = 2_000;
 
@@ -53,6 +54,7 @@ final class Worker implements AutoCloseable {
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private boolean running;
   private long pollAtNanos;
+  private long ranNanos;
 
   /** Times count from {@code originNanos}. It dials once it is told to {@link #run}. */
   Worker(
@@ -98,7 +100,7 @@ final class Worker implements AutoCloseable {
     workload =
         switch (share.adversary()) {
           case null -> new Traffic(pool);
-          case RACES -> new Races(pool);
+          case RACES -> new Races(pool, options.adversaryScale);
           case PROVISIONING ->
               new Provisioning(
                   pool,
@@ -106,6 +108,7 @@ final class Worker implements AutoCloseable {
                       .map(a -> new AdminClient(a, target.adminToken()))
                       .toList(),
                   target.seed(),
+                  options.adversaryScale,
                   reactor);
           case HOT_SUBSCRIBER -> Flood.ofOneSubscriber(pool, HOT_RATE);
           case FLOODING_MME -> Flood.ofOneMme(pool, options.floodRate);
@@ -159,6 +162,7 @@ final class Worker implements AutoCloseable {
       return;
     }
     long nowNanos = pool.nowNanos();
+    noteRunning(nowNanos);
     pool.meter().poll(nowNanos);
     if (nowNanos >= pollAtNanos) {
       pollAtNanos = nowNanos + POLL_NANOS;
@@ -171,6 +175,18 @@ final class Worker implements AutoCloseable {
   }
 
   private void onEvent(Event event) {
+    noteRunning(event.nanos());
+    keep(event);
+  }
+
+  private void noteRunning(long nowNanos) {
+    if (running && nowNanos - ranNanos > STALL_NANOS) {
+      keep(new Event.Stalled(nowNanos, nowNanos - ranNanos));
+    }
+    ranNanos = nowNanos;
+  }
+
+  private void keep(Event event) {
     checker.accept(event);
     sweep.observe(event);
     if (history != null) {

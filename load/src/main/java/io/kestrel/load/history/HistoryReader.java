@@ -106,6 +106,7 @@ public final class HistoryReader {
       case SIM_MOVED -> new Event.SimMoved(nanos, in.readInt());
       case CANCELLED -> new Event.Cancelled(nanos, in.readInt(), in.readInt());
       case MARKED -> new Event.Marked(nanos, constant(Fault.values()), in.readByte());
+      case STALLED -> new Event.Stalled(nanos, in.readLong());
       case QUIET -> new Event.Quiet(nanos);
       case END -> throw new IllegalArgumentException("the end is not an event");
     };

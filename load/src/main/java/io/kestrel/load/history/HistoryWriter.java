@@ -40,7 +40,8 @@ public final class HistoryWriter implements Consumer<Event>, AutoCloseable {
     SIM_MOVED,
     CANCELLED,
     MARKED,
-    QUIET
+    QUIET,
+    STALLED
   }
 
   private final DataOutputStream out;
@@ -129,6 +130,10 @@ public final class HistoryWriter implements Consumer<Event>, AutoCloseable {
         begin(Tag.MARKED, event);
         out.writeByte(mark.fault().ordinal());
         out.writeByte(mark.site());
+      }
+      case Event.Stalled stall -> {
+        begin(Tag.STALLED, event);
+        out.writeLong(stall.forNanos());
       }
       case Event.Quiet _ -> begin(Tag.QUIET, event);
     }

@@ -32,6 +32,7 @@ public final class Provisioning implements Workload {
   private static final int CREATED = 201;
 
   private final Pool pool;
+  private final double scale;
   private final List<AdminClient> sites;
   private final Executor owner;
   private final TestSubscribers rule;
@@ -40,8 +41,9 @@ public final class Provisioning implements Workload {
   private final BitSet changing = new BitSet();
   private final BitSet attaching = new BitSet();
 
-  /** The owner runs tasks on the pool's thread. */
-  public Provisioning(Pool pool, List<AdminClient> sites, long seed, Executor owner) {
+  /** The scale multiplies its rates. The owner runs tasks on the pool's thread. */
+  public Provisioning(Pool pool, List<AdminClient> sites, long seed, double scale, Executor owner) {
+    this.scale = scale;
     this.pool = pool;
     this.sites = sites;
     this.owner = owner;
@@ -56,8 +58,8 @@ public final class Provisioning implements Workload {
 
   @Override
   public void turn(boolean active) {
-    changes.run(active ? CHANGES_PER_SECOND : 0);
-    uses.run(active ? USES_PER_SECOND : 0);
+    changes.run(active ? scale * CHANGES_PER_SECOND : 0);
+    uses.run(active ? scale * USES_PER_SECOND : 0);
   }
 
   @Override

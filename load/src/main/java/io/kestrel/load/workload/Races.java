@@ -27,19 +27,22 @@ public final class Races implements Workload {
   private record Step(long nanos, Runnable action) {}
 
   private final Pool pool;
+  private final double scale;
   private final Arrivals stories;
   private final BitSet playing = new BitSet();
   private final PriorityQueue<Step> steps =
       new PriorityQueue<>(Comparator.comparingLong(Step::nanos));
 
-  public Races(Pool pool) {
+  /** The scale multiplies its rate. */
+  public Races(Pool pool, double scale) {
+    this.scale = scale;
     this.pool = pool;
     stories = new Arrivals(pool, _ -> begin());
   }
 
   @Override
   public void turn(boolean active) {
-    stories.run(active ? STORIES_PER_SECOND : 0);
+    stories.run(active ? scale * STORIES_PER_SECOND : 0);
     while (!steps.isEmpty() && steps.element().nanos() <= pool.nowNanos()) {
       steps.remove().action().run();
     }
