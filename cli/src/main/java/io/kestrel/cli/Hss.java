@@ -23,8 +23,8 @@ import io.kestrel.server.NodeCommand;
 import io.kestrel.simulator.SimulateCommand;
 import java.time.Duration;
 import java.util.ResourceBundle;
-import picocli.CommandLine.Command;
 import picocli.CommandLine;
+import picocli.CommandLine.Command;
 
 /** The {@code hss} command. Each module brings its own subcommands. */
 @Command(

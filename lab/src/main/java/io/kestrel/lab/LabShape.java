@@ -30,12 +30,25 @@ public record LabShape(
   public static final String REALM = "epc.mnc001.mcc001.3gppnetwork.org";
   public static final List<String> SITES = List.of("a", "b", "c");
 
+  /** A lab of up to so many is for trying things, and is sized for a quick start. */
+  static final int SMALL_SUBSCRIBERS = 100_000;
+
+  private static final int FEW_CORES = 4;
+
   public Duration wanDelay() {
     return Duration.ofNanos(wanDelayMicros * 1000);
   }
 
   public int ports() {
     return SITES.size() * (2 * agentsPerSite + nodesPerSite * shards);
+  }
+
+  /** Seven optimising compilers and concurrent collectors would take all of a few cores. */
+  String javaOptions() {
+    boolean cramped = Runtime.getRuntime().availableProcessors() <= FEW_CORES;
+    return cramped && subscribers <= SMALL_SUBSCRIBERS
+        ? "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmn32m"
+        : "";
   }
 
   ClusterConfig cluster() {

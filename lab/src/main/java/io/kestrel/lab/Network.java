@@ -58,7 +58,10 @@ public final class Network {
     if (!daemon().isRunning()) {
       Ports.requireFree(Route.of(folder.cluster()).stream().map(Route::entrance).toList());
       folder.prepare();
-      daemon().startHss(List.of("lab", "wan", "--dir", folder.root().toString()));
+      daemon()
+          .startHss(
+              List.of("lab", "wan", "--dir", folder.root().toString()),
+              folder.shape().javaOptions());
     }
   }
 

@@ -102,7 +102,7 @@ public final class Processes {
       if (founding && member.isNode()) {
         arguments.add("--create");
       }
-      folder.daemon(member.name()).startHss(arguments);
+      folder.daemon(member.name()).startHss(arguments, folder.shape().javaOptions());
     }
     return stopped;
   }

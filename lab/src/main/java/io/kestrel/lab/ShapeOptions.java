@@ -7,7 +7,6 @@ import picocli.CommandLine.Option;
 
 /** The options that shape a new lab. What is not given is sized to the machine. */
 public final class ShapeOptions {
-  private static final int SMALL_LAB_SUBSCRIBERS = 100_000;
   private static final int SMALL_LAB_PARTITIONS = 32;
   private static final int SMALL_LAB_THREADS = 2;
   private static final int MOST_THREADS = 16;
@@ -83,7 +82,7 @@ public final class ShapeOptions {
   }
 
   private LabShape shapeAt(int port) {
-    boolean small = subscribers <= SMALL_LAB_SUBSCRIBERS;
+    boolean small = subscribers <= LabShape.SMALL_SUBSCRIBERS;
     // Three sites, the WAN and the load share the machine.
     int cores = Runtime.getRuntime().availableProcessors();
     int most = small ? SMALL_LAB_THREADS : MOST_THREADS;

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -21,22 +22,31 @@ public record Daemon(String name, Path pidFile, Path log) {
     CONT
   }
 
-  /** Starts {@code hss} from this program's own jars, so that a rebuild changes nothing. */
-  public void startHss(List<String> arguments) throws IOException {
+  /**
+   * Starts {@code hss} from this program's own jars, so that a rebuild changes nothing.
+   *
+   * @param javaOptions used unless HSS_JAVA_OPTS is set
+   */
+  public void startHss(List<String> arguments, String javaOptions) throws IOException {
     List<String> command = new ArrayList<>(List.of(System.getProperty("hss.launcher", "hss")));
     command.addAll(arguments);
-    start(command);
+    String users = System.getenv().getOrDefault("HSS_JAVA_OPTS", "");
+    start(
+        command,
+        Map.of(
+            "JAVA_HOME", System.getProperty("java.home"),
+            "HSS_CLASSPATH", System.getProperty("java.class.path"),
+            "HSS_JAVA_OPTS", users.isBlank() ? javaOptions : users));
   }
 
   /** Its own session keeps it from the terminal's signals. */
-  void start(List<String> command) throws IOException {
+  void start(List<String> command, Map<String, String> environment) throws IOException {
     var builder =
         new ProcessBuilder(Stream.concat(Stream.of("setsid"), command.stream()).toList())
             .redirectInput(new File("/dev/null"))
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
             .redirectErrorStream(true);
-    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    builder.environment().put("HSS_CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().putAll(environment);
     Optional<ProcessStat> started = ProcessStat.of(builder.start().pid());
     if (started.isPresent()) {
       Path draft = pidFile.resolveSibling(name + ".new");

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,7 @@ class DaemonTest {
   @BeforeEach
   void start() throws Exception {
     daemon = new Daemon("sleeper", dir.resolve("sleeper.pid"), dir.resolve("sleeper.log"));
-    daemon.start(List.of("sleep", "60"));
+    daemon.start(List.of("sleep", "60"), Map.of());
   }
 
   @AfterEach
