@@ -59,7 +59,7 @@ public record ApnSpec(
     }
     return new Apn(
         (int) Fields.inRange("contextId", id, 1, Integer.MAX_VALUE),
-        ANY_APN.equals(name) ? ANY_APN : Fields.name("an APN's name", name),
+        ANY_APN.equals(name) ? ANY_APN : Fields.apn(name),
         type,
         Fields.optional("qci", qci, usual.qci(), 1, 254),
         Fields.optional("priorityLevel", priorityLevel, usual.priorityLevel(), 1, 15),

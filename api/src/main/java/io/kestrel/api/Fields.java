@@ -8,6 +8,7 @@ import io.kestrel.protocol.Profile;
 import io.kestrel.wire.Encoder;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ public final class Fields {
 
   private static final int KEY_BYTES = 16;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+
+  private static final int MAX_APN_CHARS = 63;
+  private static final Pattern APN = Pattern.compile("\\w[\\w-]*(\\.[\\w-]+)*");
 
   private Fields() {}
 
@@ -57,7 +61,16 @@ public final class Fields {
     return Sqn.of(Math.min(seq, Sqn.MAX_SEQ), Sqn.IND_COUNT - 1);
   }
 
-  /** The name of a profile or an APN. */
+  /** An APN's network identifier (TS 23.003 9.1), in lower case since its case means nothing. */
+  public static String apn(@Nullable String text) {
+    if (text == null || text.length() > MAX_APN_CHARS || !APN.matcher(text).matches()) {
+      throw ApiException.invalid(
+          "an APN must be up to 63 letters, digits and hyphens, in labels with dots between");
+    }
+    return text.toLowerCase(Locale.ROOT);
+  }
+
+  /** The name of a profile or a site. */
   public static String name(String field, @Nullable String text) {
     if (text == null || !NAME.matcher(text).matches()) {
       throw ApiException.invalid(

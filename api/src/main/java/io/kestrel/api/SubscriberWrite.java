@@ -128,8 +128,8 @@ public record SubscriberWrite(
     Fields.inRange("the number of staticAddresses", byApn.size(), 0, MAX_STATIC_ADDRESSES);
     List<StaticAddress> addresses = new ArrayList<>();
     new TreeMap<>(byApn)
-        .forEach((apn, address) ->
-            addresses.add(new StaticAddress(Fields.name("an APN", apn), literal(address))));
+        .forEach(
+            (apn, address) -> addresses.add(new StaticAddress(Fields.apn(apn), literal(address))));
     return addresses;
   }
 

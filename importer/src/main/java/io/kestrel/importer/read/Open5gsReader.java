@@ -92,8 +92,7 @@ final class Open5gsReader implements RowReader {
         if (apns.stream().noneMatch(other -> Objects.equals(other.name(), apn.name()))) {
           apns.add(apn);
           address(session.path("ue"))
-              .ifPresent(
-                  address -> addresses.put(Fields.name("a session's name", apn.name()), address));
+              .ifPresent(address -> addresses.put(Fields.apn(apn.name()), address));
         }
       }
     }

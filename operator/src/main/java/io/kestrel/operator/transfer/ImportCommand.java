@@ -135,6 +135,7 @@ public final class ImportCommand extends ApiCommand {
         }
       }
     }
+    requireRows(good + bad);
     say("%,d rows are fine and %,d would be refused. Nothing was stored.".formatted(good, bad));
     return exitCode();
   }
@@ -157,6 +158,7 @@ public final class ImportCommand extends ApiCommand {
                   this::refuse)
               .run(checkpoint, resume);
     }
+    requireRows(counts.rows());
     say(
         "%,d added, %,d updated, %,d already there, %,d refused, in %.1f s."
             .formatted(
@@ -171,6 +173,12 @@ public final class ImportCommand extends ApiCommand {
     }
     if (counts.failed() > 0) {
       fail();
+    }
+  }
+
+  private void requireRows(long rows) throws IOException {
+    if (rows == 0) {
+      throw new IOException(file + " has no subscribers in it");
     }
   }
 

@@ -1,0 +1,103 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+
+/** A small lab of real processes, and the operator's commands against it. */
+final class OperatedLab implements AutoCloseable {
+  final Path dir;
+
+  /** All that the commands have printed. */
+  final StringBuilder printed = new StringBuilder();
+
+  OperatedLab(Path dir, int subscribers) throws IOException, InterruptedException {
+    this.dir = dir;
+    Run up =
+        Run.hss(
+            "lab up --partitions 8 --shards 1 --agent-threads 1 --wan-delay 2ms --subscribers "
+                + subscribers
+                + " --dir",
+            dir);
+    assertThat(up.exitCode()).as(up.output()).isZero();
+  }
+
+  /** Runs a command in this JVM, which is quicker than starting another. */
+  Run run(String words, Object... rest) {
+    String[] arguments =
+        Stream.of(words.split(" ", -1), rest, new Object[] {"--dir", dir})
+            .flatMap(Arrays::stream)
+            .map(String::valueOf)
+            .toArray(String[]::new);
+    var output = new StringWriter();
+    var writer = new PrintWriter(output, true);
+    int exitCode = Hss.commandLine().setOut(writer).setErr(writer).execute(arguments);
+    printed.append(output);
+    return new Run(exitCode, output.toString());
+  }
+
+  /** The output of a command that must succeed. */
+  String ok(String words, Object... rest) {
+    Run run = run(words, rest);
+    assertThat(run.exitCode()).as(words + ": " + run.output()).isZero();
+    return run.output();
+  }
+
+  URI admin() throws IOException {
+    return URI.create(description().at("/sites/0/admin").asText());
+  }
+
+  String token() throws IOException {
+    return description().path("adminToken").asText();
+  }
+
+  AdminClient api() throws IOException {
+    return new AdminClient(admin(), token());
+  }
+
+  /** Plays a little traffic in the background, with every answer checked. */
+  Future<Run> play(int seconds, int subscribers) throws IOException {
+    Object[] sites =
+        description().findValues("diameter").stream()
+            .map(agents -> "--site=" + agents.get(0).asText())
+            .toArray();
+    var load =
+        new FutureTask<>(() ->
+            Run.hss(
+                "load --air 100 --ulr 50 --srr 20 --mmes 3 --threads 1 --warm-up 1 --seconds "
+                    + seconds
+                    + " --subscribers "
+                    + subscribers,
+                sites));
+    Thread.ofPlatform().start(load);
+    return load;
+  }
+
+  static void await(String what, Callable<Boolean> condition) throws Exception {
+    for (Instant deadline = Instant.now().plusSeconds(60); !condition.call(); Thread.sleep(100)) {
+      assertThat(Instant.now()).as("waiting until " + what).isBefore(deadline);
+    }
+  }
+
+  private JsonNode description() throws IOException {
+    return Json.MAPPER.readTree(dir.resolve("lab.json").toFile());
+  }
+
+  @Override
+  public void close() {
+    ok("lab down");
+  }
+}
