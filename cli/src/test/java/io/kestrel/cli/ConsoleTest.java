@@ -77,7 +77,7 @@ class ConsoleTest {
           .containsExactly("4477", true);
       lab.ok("subscriber set 001010000000099 --barred false");
       type("[name=msisdn]", "4478");
-      awaitText("#outcome", "not at the version");
+      awaitText("#outcome", "has changed");
 
       assertThat(load.get().exitCode()).as(load.get().output()).isZero();
       lab.ok("lab kill c");

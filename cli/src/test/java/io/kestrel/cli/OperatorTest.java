@@ -12,8 +12,6 @@ import io.kestrel.api.SubscriberWrite;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,13 +50,7 @@ class OperatorTest {
     work = folder;
     lab = new OperatedLab(work.resolve("lab"), SUBSCRIBERS);
     api = lab.api();
-    KeyPair pair = KeyPairGenerator.getInstance("X25519").generateKeyPair();
-    backupKey =
-        Files.writeString(
-            work.resolve("backup.key"), pem("PRIVATE", pair.getPrivate().getEncoded()));
-    Files.writeString(
-        lab.dir.resolve("deployment/hosts/127.0.0.1/backup.pub"),
-        pem("PUBLIC", pair.getPublic().getEncoded()));
+    backupKey = lab.dir.resolve("deployment/authority/backup.key");
   }
 
   @AfterAll
@@ -79,7 +72,7 @@ class OperatorTest {
     lab.ok(
         "subscriber set 001017000000001 --msisdn 4471 --barred true --sqn 0 --if-version", version);
     assertThat(lab.run("subscriber delete 001017000000001 --if-version", version).output())
-        .contains("not at the version");
+        .contains("has changed");
     assertThat(lab.ok("subscriber show +4471")).contains("001017000000001", "BARRED");
     assertThat(lab.run("subscriber show +4470").output()).contains("no such subscriber");
     assertThat(api.get("001017000000001").state().nextSeq()).isGreaterThan(2000);
@@ -183,6 +176,15 @@ class OperatorTest {
     assertThat(Files.readString(seen.resolve("_metrics")))
         .contains("hss_wait_seconds_bucket", "hss_shard_vectors_total")
         .doesNotContain(FIRST);
+    for (String file : List.of("alerts.yaml", "grafana.json")) {
+      assertThat(Files.readString(seen.resolve("_metrics")))
+          .contains(
+              Pattern.compile("hss_\\w+")
+                  .matcher(Files.readString(Path.of("../docs/monitoring", file)))
+                  .results()
+                  .map(name -> name.group())
+                  .toList());
+    }
     api.patch(
         FIRST,
         SubscriberWrite.of(FIRST, null, k, HexFormat.of().formatHex(keys, 16, 32), "8000", 0));
@@ -257,10 +259,5 @@ class OperatorTest {
       }
     }
     return found;
-  }
-
-  private static String pem(String kind, byte[] der) {
-    return "-----BEGIN %1$s KEY-----\n%2$s\n-----END %1$s KEY-----\n"
-        .formatted(kind, Base64.getEncoder().encodeToString(der));
   }
 }

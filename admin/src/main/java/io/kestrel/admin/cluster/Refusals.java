@@ -43,7 +43,7 @@ public final class Refusals {
       case CONFLICT ->
           new ApiException(
               ApiException.PRECONDITION_FAILED,
-              "the subscriber is not at the version that the request names");
+              "the subscriber has changed since it was read, or already exists");
       case UNKNOWN_PROFILE -> ApiException.invalid("no such profile");
       case KEYS_MISSING -> ApiException.invalid("a new subscriber needs k, and op or opc");
       case FATE_UNKNOWN ->

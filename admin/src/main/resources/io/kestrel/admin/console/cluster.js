@@ -60,7 +60,7 @@ function siteCard(site, index, rate) {
     element("h2", "", `Site ${site.name} `, badge(state, state === "serving")),
     element("div", "", element("span", "figure", count(rate)), " requests a second"),
     element("div", "", `Owns ${site.owned} partitions, ${up} of ${site.shards.length} shards up`),
-    element("div", "muted", `${count(site.lagEntries)} entries behind, ${count(site.noticesOwed)} notices owed`),
+    element("div", "muted", up ? `${count(site.lagEntries)} entries behind, ${count(site.noticesOwed)} notices owed` : ""),
   );
 }
 

@@ -17,7 +17,7 @@ export function showTraffic(traffic, before, seconds) {
   byId("overloaded").hidden = !traffic.overloaded;
   fillTable(
     "commands",
-    ["Command", "Per second", "Not success", "Median", "99th percentile"],
+    ["Command", "Per second", "Failed", "p50", "p99"],
     traffic.commands.map((now) => {
       const then = before.commands.find((each) => each.command === now.command);
       const buckets = now.buckets.map((n, i) => n - (then?.buckets[i] ?? 0));
@@ -30,7 +30,7 @@ export function showTraffic(traffic, before, seconds) {
   byId("peer-count").textContent = `(${traffic.peers.filter((peer) => peer.connections).length} connected)`;
   fillTable(
     "peers",
-    ["Host", "Links", "Per second", "Not success"],
+    ["Host", "Links", "Per second", "Failed"],
     traffic.peers
       .toSorted((a, b) => b.total - a.total)
       .map((peer) => [peer.host, count(peer.connections), ...rates(peer, earlier.get(peer.host))]),

@@ -1,0 +1,59 @@
+# Prometheus alert rules. docs/runbook.md has an entry for each alert, and for each value of "alarm".
+groups:
+  - name: kestrel-hss
+    rules:
+      - alert: HssAlarm
+        expr: max by (alarm) (hss_alarms{alarm=~"SITE_UNREACHABLE|NO_OWNER|RECOVERY_BLOCKED|EPOCHS_LOW|DISK_STALLED"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.alarm }}: run 'hss status'"}
+      - alert: HssAlarm
+        expr: max by (alarm) (hss_alarms{alarm!~"SITE_UNREACHABLE|NO_OWNER|RECOVERY_BLOCKED|EPOCHS_LOW|DISK_STALLED"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.alarm }}: run 'hss status'"}
+      - alert: HssAgentDown
+        expr: up{job="hss"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: HssOverloaded
+        expr: rate(hss_agent_events_total{event="shed"}[1m]) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} refuses requests that it has no room for"}
+      - alert: HssRequestsFailing
+        expr: sum(rate(hss_requests_total{result=~"3...|4181|5012"}[2m])) / sum(rate(hss_requests_total[2m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Over 1% of requests get a transient error"}
+      - alert: HssSlowAuthentication
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(hss_wait_seconds_bucket{command="authentication_information"}[5m]))) > 0.02
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 of AIR at {{ $labels.instance }} is over 20 ms"}
+      - alert: HssResynchronisations
+        expr: sum(rate(hss_agent_events_total{event="resynchronisation"}[10m])) / sum(rate(hss_requests_total{command="authentication_information"}[10m])) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Over 1% of AIRs resynchronise"}
+      - alert: HssCardsWalkedUp
+        expr: sum(increase(hss_shard_cards_walked_up_total[15m])) > 0
+        for: 0s
+        labels: {severity: warning}
+        annotations: {summary: "Cards are too far behind their SQN to accept it at once"}
+      - alert: HssVectorsUnavailable
+        expr: sum by (site) (increase(hss_shard_vectors_unavailable_total[5m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Site {{ $labels.site }} has no safe SQN for some subscribers"}
+      - alert: HssOwnershipFlapping
+        expr: max(changes(hss_partitions_owned[30m])) > 20
+        for: 0s
+        labels: {severity: warning}
+        annotations: {summary: "Ownership keeps moving"}
+      - alert: HssAuditLogLost
+        expr: increase(hss_audit_entries_lost_total[10m]) > 0
+        for: 0s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot write its audit log"}
