@@ -51,10 +51,11 @@ final class Notices {
       case Notice.Alert alert ->
           copy.send(requests.alert(link.nextHopByHopId(), target, imsi, alert));
       case Notice.Update update -> {
+        // The IDR first: an MME refuses to delete the APN that is still its default.
+        copy.send(requests.insertData(link.nextHopByHopId(), target, imsi, update));
         if (update.withdrawn() != 0) {
           copy.send(requests.deleteData(link.nextHopByHopId(), target, imsi, update));
         }
-        copy.send(requests.insertData(link.nextHopByHopId(), target, imsi, update));
       }
     }
   }

@@ -105,9 +105,10 @@ class NoticesTest {
   void anUpdateIsSettledByBothItsAnswers() {
     Subscription barred =
         new Subscription(Digits.NONE, true, false, Encoder.bytesOf(Profile.DEFAULT), List.of());
-    rig.deliver(1, mme, 400 * MS, new Notice.Update(barred, 8, List.of(7)));
-    Message dsr = mme.read();
+    rig.deliver(1, mme, 400 * MS, new Notice.Update(barred, 8 | 1 << 13, List.of(7)));
     Message idr = mme.read();
+    Message dsr = mme.read();
+    assertThat(TestPeer.all(dsr.avps(), Avp.TS_CODE)).containsExactly("21", "22");
     assertThat(at(dsr, Avp.CONTEXT_IDENTIFIER).int32()).isEqualTo(7);
     assertThat(at(idr, Avp.SUBSCRIPTION_DATA, Avp.OPERATOR_DETERMINED_BARRING).int32())
         .isEqualTo(1);

@@ -166,7 +166,7 @@ class S6aTest {
     rig.reply(Rig.registered());
     assertThat(all(mme.read().avps(), Avp.SUPPORTED_FEATURES))
         .extracting(list -> list.substring(list.length() - 8))
-        .containsExactly("00000001", "08000001");
+        .containsExactly("20200001", "08800001");
   }
 
   @Test

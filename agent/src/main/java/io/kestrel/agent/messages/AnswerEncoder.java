@@ -22,8 +22,11 @@ public final class AnswerEncoder {
   private static final int DEREGISTERED = 3;
   private static final int PURGED = 4;
 
-  /** TS 29.272 7.3.10. List 1: barring of all APNs. List 2: SMS in MME, and NR as secondary RAT. */
-  private static final byte[] FEATURES = features(1, 1 | 1 << 27);
+  /**
+   * TS 29.272 7.3.10. List 1: barring of all APNs, sending texts, and partial purge. List 2: SMS in
+   * MME, removal of the MSISDN, and NR as secondary RAT.
+   */
+  private static final byte[] FEATURES = features(1 | 1 << 21 | 1 << 29, 1 | 1 << 23 | 1 << 27);
 
   private final byte[] origin;
   private final SubscriptionEncoder subscriptions;

@@ -22,12 +22,12 @@ public final class SubscriptionEncoder {
   private static final int PACKET_AND_CIRCUIT = 0;
   private static final int PACKET_ONLY = 2;
   private static final int ALL_APNS_INCLUDED = 0;
-  private static final byte[] SMS_TELESERVICES =
+
+  /** The teleservices of receiving and of sending a text. */
+  static final byte[] SMS_CODES =
       new MessageWriter()
-          .beginGroup(Avp.TELESERVICE_LIST)
           .putOctets(Avp.TS_CODE, new byte[] {0x21})
           .putOctets(Avp.TS_CODE, new byte[] {0x22})
-          .endGroup()
           .toBytes();
 
   private final Map<ByteBuffer, byte[]> profiles = new HashMap<>();
@@ -42,7 +42,7 @@ public final class SubscriptionEncoder {
       out.putInt32(Avp.OPERATOR_DETERMINED_BARRING, ALL_PACKET_SERVICES);
     }
     if (subscription.registeredForSms()) {
-      out.putEncoded(SMS_TELESERVICES);
+      out.putOctets(Avp.TELESERVICE_LIST, SMS_CODES);
     }
     if (subscription.staticAddresses().isEmpty()) {
       if (profiles.size() > MAX_PROFILES) {
