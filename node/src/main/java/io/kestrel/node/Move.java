@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import static io.kestrel.wire.Endpoint.SITES;
 
+import io.kestrel.node.lane.Lane;
 import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.node.procedure.Chore;
@@ -26,10 +27,12 @@ final class Move {
   private final Services shard;
   private final Replica<Answer> replica;
   private final PartitionLog log;
+  private final Lane lane;
   private final Procedures procedures;
   private final Chore chore;
   private @Nullable Neighbour wantedBy;
   private long wantedNanos;
+  private long startedNanos;
   private boolean leaving;
   private long leavingIndex;
 
@@ -38,13 +41,21 @@ final class Move {
       Services shard,
       Replica<Answer> replica,
       PartitionLog log,
+      Lane lane,
       Procedures procedures) {
     this.partition = partition;
     this.shard = shard;
     this.replica = replica;
     this.log = log;
+    this.lane = lane;
     this.procedures = procedures;
     chore = new Chore(shard.context, log);
+  }
+
+  /** A replica that restarts in mid-move may have been released already, and must not serve. */
+  void start() {
+    startedNanos = shard.context.nowNanos();
+    leaving = mayHaveLeft();
   }
 
   boolean isLeaving() {
@@ -64,6 +75,7 @@ final class Move {
         && owner != shard.context.site()
         && procedures.isIdle()
         && !replica.hasProposals()
+        && lane.report(log.state().epochs) == null
         && log.everywhereIndex() >= leavingIndex) {
       sibling.send(new ToShard.Release(partition));
     }
@@ -82,10 +94,10 @@ final class Move {
     if (!leaving) {
       leavingIndex = log.appliedIndex();
     }
+    boolean justStarted =
+        shard.context.nanosSince(startedNanos) < shard.context.timings.callNanos();
     leaving =
-        movingSite == site
-            && !placedHere
-            && (wanted || shard.placement.siblingWith(partition) != null);
+        mayHaveLeft() && (wanted || justStarted || shard.placement.siblingWith(partition) != null);
     if (wanted && movingSite == PartitionState.NO_SITE) {
       chore.submit(new Command.BeginMove(site));
     } else if (movingSite == site
@@ -94,6 +106,10 @@ final class Move {
         && shard.placement.isOnNoSibling(partition)) {
       chore.submit(new Command.EndMove(site));
     }
+  }
+
+  private boolean mayHaveLeft() {
+    return log.state().movingSite() == shard.context.site() && !shard.placement.isHere(partition);
   }
 
   private boolean othersServe() {

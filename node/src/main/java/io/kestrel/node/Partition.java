@@ -12,7 +12,6 @@ import io.kestrel.node.procedure.Authentication;
 import io.kestrel.node.procedure.Chore;
 import io.kestrel.node.procedure.Procedures;
 import io.kestrel.node.state.Command;
-import io.kestrel.node.state.Epochs;
 import io.kestrel.node.state.PartitionLog;
 import io.kestrel.node.state.PartitionMachine;
 import io.kestrel.node.state.PartitionState;
@@ -54,16 +53,11 @@ final class Partition implements Checkpoints.Subject {
     this.shard = shard;
     this.mark = mark;
     context = shard.context;
-    Tuning tuning = shard.settings.tuning();
+
     PartitionEnvironment env = new PartitionEnvironment(this, shard);
     deliveries =
         new Deliveries(context, shard.courier, site -> shard.neighbours.servesAt(site, id));
-    machine =
-        new PartitionMachine(
-            context,
-            shard.memory,
-            new Epochs.Rules(tuning.windowSeqs(), tuning.ceilingEpochs()),
-            deliveries);
+    machine = new PartitionMachine(context, shard.commons, deliveries);
     replica = new Replica<>(id, context.site(), shard.pace, env, machine);
     log = new PartitionLog(replica, machine);
     lane = new Lane(context, shard.memory, env);
@@ -72,13 +66,14 @@ final class Partition implements Checkpoints.Subject {
             context, log, lane, new Authentication(context, log, lane, shard.centre), deliveries);
     laneChore = new Chore(context, log);
     sweepChore = new Chore(context, log);
-    move = new Move(id, shard, replica, log, procedures);
+    move = new Move(id, shard, replica, log, lane, procedures);
     announced = new ToShard.Hosting(id, 0, Readiness.RECOVERING);
   }
 
   void start(boolean vouched) {
     replica.start(vouched);
     deliveries.start(log);
+    move.start();
     recovering = replica.isRecovering();
     ownedNanos = context.nowNanos() - context.timings.callNanos();
     inTouchNanos = ownedNanos;

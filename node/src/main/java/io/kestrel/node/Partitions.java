@@ -110,6 +110,12 @@ final class Partitions implements Replay {
     }
   }
 
+  /** A batch begins a new segment of the log, and checkpoints behind it free all older files. */
+  void rewriteFiles() {
+    shard.log.write(RecordKind.FILLER.of(0, NOTHING));
+    shard.log.afterFlush(checkpoints::rewriteAll);
+  }
+
   void onRelease(int id) {
     if (byId[id] == null && shard.placement.isHere(id) && !shard.stopping) {
       create(id, true);
@@ -123,6 +129,7 @@ final class Partitions implements Replay {
       boolean stays =
           switch (kind) {
             case CREATE, DROP -> false;
+            case FILLER -> true;
             case REPLICA -> partition.replica.replay(record);
             case LANE -> {
               partition.lane.replay(record);

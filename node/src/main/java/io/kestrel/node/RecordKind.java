@@ -9,7 +9,9 @@ enum RecordKind {
   CREATE,
   DROP,
   REPLICA,
-  LANE;
+  LANE,
+  /** Has no effect. */
+  FILLER;
 
   private static final RecordKind[] ALL = values();
 

@@ -6,6 +6,8 @@ import io.kestrel.node.disk.GroupCommit;
 import io.kestrel.node.link.Agents;
 import io.kestrel.node.link.Neighbours;
 import io.kestrel.node.notice.Courier;
+import io.kestrel.node.state.Commons;
+import io.kestrel.node.state.Epochs;
 import io.kestrel.ownership.Pace;
 import io.kestrel.protocol.Timings;
 import io.kestrel.storage.Memory;
@@ -21,6 +23,7 @@ final class Services {
   final Context context;
   final Pace pace;
   final Memory memory = new Memory();
+  final Commons commons;
   final AuthenticationCentre centre;
   final GroupCommit log;
   final Agents agents;
@@ -44,6 +47,7 @@ final class Services {
             timings.callNanos(),
             tuning.windowEntries(),
             tuning.retainedEntries());
+    commons = new Commons(memory, new Epochs.Rules(tuning.windowSeqs(), tuning.ceilingEpochs()));
     centre = new AuthenticationCentre(random);
     log = new GroupCommit(context, store);
     agents = new Agents(context);

@@ -69,7 +69,7 @@ public final class Shard implements Core {
 
   /** Writes every partition afresh, as after a change of the master key. */
   public void rewriteFiles() {
-    partitions.checkpoints.rewriteAll();
+    partitions.rewriteFiles();
   }
 
   /** Hands ownership over, finishes the calls under way, and calls back within a few seconds. */

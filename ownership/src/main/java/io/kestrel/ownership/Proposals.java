@@ -80,14 +80,18 @@ final class Proposals<R> {
   }
 
   void expire() {
-    if (!isEmpty()) {
-      long oldest = env.nowNanos() - pace.expiryNanos();
-      fail(p -> p.bornNanos - oldest < 0);
+    // The queues are nearly in order of age, and any that is overlooked soon comes first.
+    if (isExpired(unsent.peek()) || isExpired(sent.peek())) {
+      fail(this::isExpired);
     }
   }
 
   void failAll() {
     fail(_ -> true);
+  }
+
+  private boolean isExpired(@Nullable Proposal<R> proposal) {
+    return proposal != null && env.nowNanos() - proposal.bornNanos > pace.expiryNanos();
   }
 
   private void fail(Predicate<Proposal<R>> which) {

@@ -84,7 +84,8 @@ final class Recovery {
 
   void tick() {
     // The best log reported may itself be lost, so the reports are renewed while we are behind.
-    if (env.nowNanos() - askNanos >= 2 * pace.roundTripNanos()
+    if (ledger.hasRecoveryNote()
+        && env.nowNanos() - askNanos >= 2 * pace.roundTripNanos()
         && !allowsVoteFor(ledger.log.last())) {
       ask();
     }

@@ -85,9 +85,9 @@ public final class Checkpoints {
     return new Mark(log.sealedNumber(), log.totalBytes());
   }
 
-  /** Makes every partition due, however short the log. */
+  /** Makes every partition due whose checkpoint lacks the last batch, however short the log. */
   public void rewriteAll() {
-    rewriteBeforeBatch = log.sealedNumber() + 1;
+    rewriteBeforeBatch = log.sealedNumber();
   }
 
   public void tick() {
@@ -95,7 +95,7 @@ public final class Checkpoints {
       Subject oldest = oldest();
       boolean isDue =
           oldest != null
-              && (oldest.mark().batch() < Math.min(rewriteBeforeBatch, log.sealedNumber())
+              && (oldest.mark().batch() < rewriteBeforeBatch
                   || log.totalBytes() - oldest.mark().logBytes() > logLimitBytes());
       due = isDue ? oldest : null;
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's schedule of notices: those that are due, those that await an answer, and the parked.
@@ -24,7 +25,7 @@ public final class Courier {
   final Agents agents;
   final QuietTimes quietTimes;
   private final Context context;
-  private final List<List<Delivery>> wheel = new ArrayList<>();
+  private final List<List<@Nullable Delivery>> wheel = new ArrayList<>();
   private final Map<Long, LinkedHashSet<Delivery>> parked = new LinkedHashMap<>();
   private final Long2ObjectHashMap<Delivery> tickets = new Long2ObjectHashMap<>();
   private long turn;
@@ -65,7 +66,8 @@ public final class Courier {
       int slot = (int) (++turn % WHEEL_TURNS);
       if (!wheel.get(slot).isEmpty()) {
         for (Delivery delivery : wheel.set(slot, new ArrayList<>(0))) {
-          if (delivery.dueTurn == turn && !delivery.ended) {
+          if (delivery != null) {
+            delivery.turn = null;
             delivery.partition.attempt(delivery);
           }
         }
@@ -76,14 +78,18 @@ public final class Courier {
 
   /** Sets the next attempt, in place of any other. A long delay is cut to the wheel's length. */
   void schedule(Delivery delivery, long delayNanos) {
-    delivery.dueTurn = turn + Math.clamp(delayNanos / TURN_NANOS + 2, 1, WHEEL_TURNS - 1);
-    wheel.get((int) (delivery.dueTurn % WHEEL_TURNS)).add(delivery);
+    unschedule(delivery);
+    long dueTurn = turn + Math.clamp(delayNanos / TURN_NANOS + 2, 1, WHEEL_TURNS - 1);
+    List<@Nullable Delivery> due = wheel.get((int) (dueTurn % WHEEL_TURNS));
+    delivery.turn = due;
+    delivery.place = due.size();
+    due.add(delivery);
   }
 
   /** Sets it aside until its peer can be reached. */
   void park(Delivery delivery) {
     context.count(Stat.NOTICES_PARKED);
-    delivery.dueTurn = -1;
+    unschedule(delivery);
     delivery.parked = true;
     parked.computeIfAbsent(delivery.hostKey, _ -> new LinkedHashSet<>()).add(delivery);
   }
@@ -98,11 +104,20 @@ public final class Courier {
 
   void forget(Delivery delivery) {
     delivery.ended = true;
+    unschedule(delivery);
     if (delivery.ticket != 0) {
       tickets.remove(delivery.ticket);
     }
     if (delivery.parked) {
       Objects.requireNonNull(parked.get(delivery.hostKey)).remove(delivery);
+    }
+  }
+
+  /** Most end long before they are due. Left in the wheel, they would burden the collector. */
+  private static void unschedule(Delivery delivery) {
+    if (delivery.turn != null) {
+      delivery.turn.set(delivery.place, null);
+      delivery.turn = null;
     }
   }
 

@@ -1,6 +1,8 @@
 package io.kestrel.node.notice;
 
 import io.kestrel.node.state.Owed;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** This replica's progress with one owed notice. */
 final class Delivery {
@@ -20,8 +22,10 @@ final class Delivery {
   boolean ended;
   boolean parked;
 
-  /** The courier's turn at which it is due. An entry for any other turn is out of date. */
-  long dueTurn = -1;
+  /** The list of the courier's turn at which it is due, and its place there. */
+  @Nullable List<@Nullable Delivery> turn;
+
+  int place;
 
   Delivery(Deliveries partition, Owed owed, long knownNanos) {
     this.partition = partition;

@@ -4,10 +4,11 @@ import io.kestrel.wire.Decoder;
 import io.kestrel.wire.Encodable;
 import io.kestrel.wire.Encoder;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Gives small ids, from 1, to the few values that many rows share.
@@ -15,8 +16,16 @@ import java.util.function.Function;
  * @param <T> the kind of value
  */
 final class Catalogue<T extends Encodable> {
+  private final ToLongFunction<T> fingerprint;
+  private final UnaryOperator<T> share;
   private final List<T> values = new ArrayList<>();
-  private final Map<T, Integer> ids = new HashMap<>();
+  private final Long2LongHashMap ids = new Long2LongHashMap(0);
+
+  /** Values with one 64-bit fingerprint count as one. {@code share} gives the copy to keep. */
+  Catalogue(ToLongFunction<T> fingerprint, UnaryOperator<T> share) {
+    this.fingerprint = fingerprint;
+    this.share = share;
+  }
 
   T get(int id) {
     return values.get(id - 1);
@@ -24,15 +33,15 @@ final class Catalogue<T extends Encodable> {
 
   /** The value's id, or 0. */
   int find(T value) {
-    return ids.getOrDefault(value, 0);
+    return (int) ids.get(fingerprint.applyAsLong(value));
   }
 
   int findOrAdd(T value) {
     int id = find(value);
     if (id == 0) {
-      values.add(value);
+      values.add(share.apply(value));
       id = values.size();
-      ids.put(value, id);
+      ids.put(fingerprint.applyAsLong(value), id);
     }
     return id;
   }

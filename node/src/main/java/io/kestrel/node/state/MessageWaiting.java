@@ -37,10 +37,11 @@ public final class MessageWaiting {
     boolean purged = table.has(row, Flag.PURGED);
     boolean notReachable = table.has(row, Flag.NOT_REACHABLE);
     boolean memoryFull = table.has(row, Flag.MEMORY_FULL);
+    // A full memory alone does not hold a text back.
     if (mme != null
         && mme.smsNumber() != Digits.NONE
         && !purged
-        && (request.priority() || !(notReachable || memoryFull))) {
+        && (request.priority() || !notReachable)) {
       return new Answer.SmsRoute(request.imsi(), mme);
     }
     boolean stored =

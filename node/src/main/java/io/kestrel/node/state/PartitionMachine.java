@@ -5,7 +5,6 @@ import io.kestrel.ownership.Machine;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
-import io.kestrel.storage.Memory;
 import io.kestrel.wire.Decoder;
 import io.kestrel.wire.Encoder;
 
@@ -19,19 +18,17 @@ public final class PartitionMachine implements Machine<Answer> {
   }
 
   private final Context context;
-  private final Memory memory;
-  private final Epochs.Rules rules;
+  private final Commons commons;
   private final Listener listener;
   private final Timeline timeline;
   private PartitionState state;
 
-  public PartitionMachine(Context context, Memory memory, Epochs.Rules rules, Listener listener) {
+  public PartitionMachine(Context context, Commons commons, Listener listener) {
     this.context = context;
-    this.memory = memory;
-    this.rules = rules;
+    this.commons = commons;
     this.listener = listener;
     timeline = new Timeline(context.timings);
-    state = new PartitionState(memory, rules, listener);
+    state = new PartitionState(commons, listener);
   }
 
   /** A command as the log carries it, behind the room for the owner's {@link Horizons}. */
@@ -96,7 +93,7 @@ public final class PartitionMachine implements Machine<Answer> {
 
   @Override
   public Sink restore() {
-    PartitionState fresh = new PartitionState(memory, rules, listener);
+    PartitionState fresh = new PartitionState(commons, listener);
     return new Sink() {
       @Override
       public void accept(byte[] chunk) {

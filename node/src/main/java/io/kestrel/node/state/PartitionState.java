@@ -4,7 +4,6 @@ import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.StaticAddress;
-import io.kestrel.storage.Memory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,17 +21,19 @@ public final class PartitionState {
   public final Records records = new Records(this);
   final Provisioner provisioner = new Provisioner(this);
   final Profiles profiles = new Profiles();
-  final Catalogue<ServingNode> mmes = new Catalogue<>();
-  final Catalogue<ServiceCentre> centres = new Catalogue<>();
+  final Catalogue<ServingNode> mmes;
+  final Catalogue<ServiceCentre> centres =
+      new Catalogue<>(centre -> centre.host().fingerprint() + centre.address(), centre -> centre);
   final Map<Long, List<StaticAddress>> staticAddresses = new HashMap<>();
   int provisioned;
   int drainedSites;
   int movingSite = NO_SITE;
 
-  PartitionState(Memory memory, Epochs.Rules rules, OwedNotices.Listener listener) {
-    subscribers = new SubscriberTable(memory);
-    numbers = new NumberDirectory(memory);
-    epochs = new Epochs(rules);
+  PartitionState(Commons commons, OwedNotices.Listener listener) {
+    subscribers = new SubscriberTable(commons.memory);
+    numbers = new NumberDirectory(commons.memory);
+    epochs = new Epochs(commons.rules);
+    mmes = new Catalogue<>(mme -> mme.host().fingerprint() + mme.smsNumber(), commons::share);
     notices = new OwedNotices(listener);
   }
 

@@ -198,6 +198,6 @@ public final class Registrations {
   }
 
   private static boolean isSame(Host one, Host other) {
-    return one.name().equalsIgnoreCase(other.name());
+    return one.key() == other.key();
   }
 }

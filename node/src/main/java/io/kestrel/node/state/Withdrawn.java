@@ -11,13 +11,13 @@ import java.util.stream.Stream;
 /** What an MME must delete, as DSR-Flags (TS 29.272 7.3.25) and the APNs that were removed. */
 public record Withdrawn(int flags, List<Integer> contexts) implements Encodable {
   static final int SMS = 1 << 13;
+  static final int PERIODIC_TIMER = 1 << 14;
   static final int MSISDN = 1 << 23;
   static final int CONTEXTS = 1 << 3;
   static final Withdrawn NOTHING = new Withdrawn(0, List.of());
 
   static Withdrawn between(Profile before, Profile after) {
-    return new Withdrawn(
-            before.sms() ? SMS : 0, before.apns().stream().map(Apn::contextId).toList())
+    return new Withdrawn(heldIn(before), before.apns().stream().map(Apn::contextId).toList())
         .absentFrom(after, true);
   }
 
@@ -33,8 +33,12 @@ public record Withdrawn(int flags, List<Integer> contexts) implements Encodable 
         contexts.stream()
             .filter(id -> profile.apns().stream().noneMatch(apn -> apn.contextId() == id))
             .toList();
-    int stillGone = (profile.sms() ? 0 : SMS) | (hasMsisdn ? 0 : MSISDN);
+    int stillGone = (SMS | PERIODIC_TIMER) & ~heldIn(profile) | (hasMsisdn ? 0 : MSISDN);
     return new Withdrawn(flags & stillGone | (gone.isEmpty() ? 0 : CONTEXTS), gone);
+  }
+
+  private static int heldIn(Profile profile) {
+    return (profile.sms() ? SMS : 0) | (profile.periodicUpdateSeconds() > 0 ? PERIODIC_TIMER : 0);
   }
 
   public static Withdrawn decode(Decoder in) {
