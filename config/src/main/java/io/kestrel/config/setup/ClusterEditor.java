@@ -26,7 +26,7 @@ public final class ClusterEditor {
         .member(name)
         .filter(Member::isNode)
         .orElseThrow(() ->
-            new ConfigException(file + " has no node '" + name + "'; names are like a-node1"));
+            new ConfigException(file + " has no node '" + name + "'; name one as SITE-nodeID"));
   }
 
   public void add(int site, ClusterConfig.Node node) throws IOException {

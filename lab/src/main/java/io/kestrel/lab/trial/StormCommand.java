@@ -68,9 +68,10 @@ public final class StormCommand implements Callable<Integer> {
     trial.watch(step);
     trial.killSite("handover");
     trial.watch(HANDOVER);
+    trial.phase("re-attach");
+    reattach(trial);
     trial.phase("ramp");
     trial.load().ramp(Rates.STORM.times(scale), step);
-    trial.load().reattach(trial.lab().folder().shape().subscribers() / REATTACHING, step);
     trial.watch(step);
     trial.phase("storm");
     trial.watch(duration);
@@ -79,5 +80,15 @@ public final class StormCommand implements Callable<Integer> {
     trial.watch(step);
     trial.phase("three sites");
     trial.watch(step);
+  }
+
+  /** On top of the peak, and as fast as brings the ULRs to the storm's rate. */
+  private void reattach(Trial trial) throws InterruptedException {
+    double perSecond = (Rates.STORM.ulr() - Rates.PEAK.ulr()) * scale;
+    int phones = trial.lab().folder().shape().subscribers() / REATTACHING;
+    double seconds = Math.min(phones / perSecond, (double) duration.toSeconds());
+    Duration time = Duration.ofMillis((long) (1000 * seconds));
+    trial.load().reattach((int) (perSecond * seconds), time);
+    trial.watch(time);
   }
 }
