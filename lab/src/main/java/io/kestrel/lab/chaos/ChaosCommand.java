@@ -8,7 +8,6 @@ import io.kestrel.load.report.TextReport;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -45,7 +44,7 @@ public final class ChaosCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     if (traffic.adversaries.isEmpty()) {
-      traffic.adversaries = EnumSet.of(Adversary.RACES, Adversary.PROVISIONING);
+      Trial.addAdversaries(traffic);
       if (Runtime.getRuntime().availableProcessors() >= CORES_FOR_HOT_SUBSCRIBER) {
         traffic.adversaries.add(Adversary.HOT_SUBSCRIBER);
       }

@@ -1,10 +1,8 @@
 package io.kestrel.lab.trial;
 
-import io.kestrel.load.Adversary;
 import io.kestrel.load.LoadOptions;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,7 +22,7 @@ public final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     var traffic = new LoadOptions();
-    traffic.adversaries = EnumSet.of(Adversary.RACES, Adversary.PROVISIONING);
+    Trial.addAdversaries(traffic);
     traffic.sweep = 2000;
     return Trial.run(options, traffic, DemoCommand::play, Digest::print);
   }

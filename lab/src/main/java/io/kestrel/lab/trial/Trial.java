@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.kestrel.lab.Faults;
 import io.kestrel.lab.Lab;
 import io.kestrel.lab.LabShape;
+import io.kestrel.load.Adversary;
 import io.kestrel.load.Load;
 import io.kestrel.load.LoadOptions;
 import io.kestrel.load.Target;
@@ -17,6 +18,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -81,7 +83,13 @@ public final class Trial {
 
   /** Rates that this machine carries with ease, beside the three sites. */
   public static Rates gentleRates() {
-    return Rates.PEAK.times(Math.min(Runtime.getRuntime().availableProcessors(), 32) / 320.0);
+    return Rates.PEAK.times(machineSize() / 10);
+  }
+
+  /** Adds racing MMEs and provisioning, at rates that suit this machine. */
+  public static void addAdversaries(LoadOptions traffic) {
+    traffic.adversaries = EnumSet.of(Adversary.RACES, Adversary.PROVISIONING);
+    traffic.adversaryScale *= machineSize();
   }
 
   public Lab lab() {
@@ -133,6 +141,11 @@ public final class Trial {
       trial.faults.requireNoOtherDeaths();
       return report;
     }
+  }
+
+  /** From 0 to 1. */
+  private static double machineSize() {
+    return Math.min(1, Runtime.getRuntime().availableProcessors() / 32.0);
   }
 
   private static int judge(LoadReport report) {
