@@ -8,6 +8,7 @@ import io.kestrel.node.ShardSettings;
 import io.kestrel.node.SupersededException;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Topology;
+import io.kestrel.server.warmup.WarmUp;
 import io.kestrel.storage.Keyring;
 import io.kestrel.storage.Store;
 import io.kestrel.transport.Reactor;
@@ -27,6 +28,9 @@ final class NodeProcess implements Service {
 
   /** The exit status on which a supervisor must not start the node again. */
   private static final int SUPERSEDED = 3;
+
+  private static final int WARM_UP_ATTACHES = 100_000;
+  private static final long WARM_UP_NANOS = Long.getLong("hss.warmUpMillis", 4000) * 1_000_000;
 
   private final Configuration started;
   private final DataFolder data;
@@ -52,6 +56,9 @@ final class NodeProcess implements Service {
     for (int index = 0; index < node.shards(); index++) {
       reactors.add(new Reactor("shard-" + index, Reactor.DEFAULT_PACE, NodeProcess::onFailure));
       replays.add(replay(index, reactors.get(index), founding));
+    }
+    if (!founding) {
+      warmUp();
     }
     for (int index = 0; index < node.shards(); index++) {
       Shard shard = replays.get(index).join();
@@ -91,6 +98,18 @@ final class NodeProcess implements Service {
   @Override
   public List<Reactor> reactors() {
     return shards.reactors();
+  }
+
+  /** Runs while the shards read their disks. */
+  private void warmUp() throws IOException {
+    long startNanos = System.nanoTime();
+    int attaches =
+        WarmUp.run(
+            started.witnessDir().resolve("warm-up"),
+            new BufferedDrbg(),
+            WARM_UP_ATTACHES,
+            () -> System.nanoTime() - startNanos >= WARM_UP_NANOS);
+    LOG.info("Warmed up on {} scratch attaches", attaches);
   }
 
   private CompletableFuture<Shard> replay(int index, Reactor reactor, boolean founding)
