@@ -1,0 +1,5 @@
+/** The subscriber table against RocksDB. */
+@NullMarked
+package io.kestrel.experiments.rocksdb;
+
+import org.jspecify.annotations.NullMarked;
