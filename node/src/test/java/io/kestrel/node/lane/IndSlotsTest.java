@@ -54,7 +54,7 @@ class IndSlotsTest implements LaneDisk {
         slots = restart();
         half ^= 1;
       }
-      long mme = 1 + random.nextInt(9);
+      long mme = 1L + random.nextInt(9);
       int slot = slots.take(0, half, mme);
       assertThat(slot / IndSlots.HALF_SLOTS).isEqualTo(half);
       mmes.add(mme);
