@@ -80,17 +80,21 @@ public final class LoadCommand implements Callable<Integer> {
     LoadReport report;
     try (Load load = Load.start(hss, options)) {
       setAdversaries(load, false);
+      load.phase("warm-up");
       load.ramp(rates, Duration.ofSeconds(warmUpSeconds).multipliedBy(2).dividedBy(3));
-      play(load, "warm-up", warmUpSeconds);
-      play(load, "steady", seconds);
+      play(load, warmUpSeconds);
+      load.phase("steady");
+      play(load, seconds);
       if (surge != 1 || reattach > 0 || !options.adversaries.isEmpty()) {
+        load.phase("stress");
         setAdversaries(load, true);
         load.setRates(surged);
         load.reattach(reattach, Duration.ofSeconds(seconds));
-        play(load, "stress", seconds);
+        play(load, seconds);
         setAdversaries(load, false);
         load.setRates(rates);
-        play(load, "after", seconds);
+        load.phase("after");
+        play(load, seconds);
       }
       report = load.finish();
     }
@@ -114,10 +118,7 @@ public final class LoadCommand implements Callable<Integer> {
     options.adversaries.forEach(adversary -> load.setActive(adversary, active));
   }
 
-  private void play(Load load, String phase, int phaseSeconds) throws InterruptedException {
-    if (phaseSeconds > 0) {
-      load.phase(phase);
-    }
+  private void play(Load load, int phaseSeconds) throws InterruptedException {
     PrintWriter err = spec.commandLine().getErr();
     for (int i = 0; i < phaseSeconds; i++) {
       Thread.sleep(Duration.ofSeconds(1));

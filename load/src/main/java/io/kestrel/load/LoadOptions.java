@@ -14,8 +14,8 @@ public final class LoadOptions {
 
   @Option(
       names = "--threads",
-      description = "Threads; allow one for 40,000 requests a second (default: cores / 4).")
-  public int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 24);
+      description = "Threads; allow one for 30,000 requests a second (default: cores / 3).")
+  public int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 32);
 
   @Option(
       names = "--parts",

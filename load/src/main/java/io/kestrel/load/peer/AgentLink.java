@@ -32,7 +32,6 @@ final class AgentLink implements Peer.Handler {
   private long dialAtNanos;
   private long openedNanos;
   private long heardNanos;
-  private boolean resetting;
   private String problem = "it does not answer";
 
   AgentLink(Client client, Network network, Dialler dialler, LocalNode local, int site, int first) {
@@ -46,7 +45,7 @@ final class AgentLink implements Peer.Handler {
   }
 
   boolean isOpen() {
-    return peer != null && peer.isOpen() && !resetting;
+    return peer != null && peer.isOpen();
   }
 
   boolean isUsable() {
@@ -94,8 +93,7 @@ final class AgentLink implements Peer.Handler {
         oldest = pending.firstEntry()) {
       pending.remove(oldest.getKey());
       // Nothing at all has come for a whole timeout, so the agent is frozen or cut off.
-      if (heardNanos < oldest.getValue().sentNanos && connection != null && !resetting) {
-        resetting = true;
+      if (heardNanos < oldest.getValue().sentNanos && connection != null) {
         connection.reset();
       }
       client.onFailed(oldest.getValue(), Transaction.TIMED_OUT);
@@ -142,7 +140,6 @@ final class AgentLink implements Peer.Handler {
   public void onClose() {
     peer = null;
     connection = null;
-    resetting = false;
     redial();
     List<Transaction> lost = List.copyOf(pending.values());
     pending.clear();
