@@ -8,12 +8,11 @@ import io.kestrel.protocol.ToNode;
 import java.util.ArrayDeque;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each call through its attempts, waits and deadline to exactly one answer. */
 final class Dispatcher {
-  static final int MAX_CALLS = 1 << 17;
+  static final int MAX_CALLS = Slots.CAPACITY;
 
   private static final long RETRY_NANOS = 10_000_000;
   private static final Answer BUSY = Refusal.BUSY.answer();
@@ -21,13 +20,12 @@ final class Dispatcher {
   private final Timings timings;
   private final Function<Call, @Nullable ShardLink> router;
   private final CallList calls = new CallList();
-  private final Long2ObjectHashMap<Call> attempts = new Long2ObjectHashMap<>();
+  private final Slots<Call> attempts = new Slots<>();
   private final ArrayDeque<Call> waiting = new ArrayDeque<>();
 
   /** Answered at the end of the turn, so that a caller is never re-entered. */
   private final ArrayDeque<Call> refused = new ArrayDeque<>();
 
-  private long lastAttemptId;
   private long lastRetryNanos;
 
   Dispatcher(Timings timings, Function<Call, @Nullable ShardLink> router) {
@@ -111,9 +109,9 @@ final class Dispatcher {
     boolean stale = nowNanos - call.arrivedNanos >= timings.callNanos();
     if (shard != null && !stale && shard.link.isWritable()) {
       call.shard = shard;
-      call.attemptId = ++lastAttemptId;
+      call.attemptId = attempts.add(call);
       shard.attempts++;
-      attempts.put(call.attemptId, call);
+
       long arrivedNanos = shard.clock.toPeer(call.arrivedNanos);
       shard.link.send(new ToNode.Call(call.attemptId, arrivedNanos, call.request));
     } else if (shard == null && !stale && call.waitedNanos < timings.suspectNanos()) {

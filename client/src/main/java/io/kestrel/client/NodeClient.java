@@ -17,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * means that no attempt took effect.
  */
 public final class NodeClient implements Core {
-  /** Older notices are forgotten; their shards ask again. */
-  private static final int MAX_TICKETS = 1 << 18;
 
   /** A longer gap between two turns was our own pause, in which nobody could be heard. */
   private static final long MAX_TURN_NANOS = 20_000_000;
@@ -43,13 +40,15 @@ public final class NodeClient implements Core {
   private final List<ShardLink> shards = new ArrayList<>();
   private final IdentityHashMap<Link, ShardLink> shardsByLink = new IdentityHashMap<>();
   private final Set<ToNode.Reaches> reached = new LinkedHashSet<>();
-  private final Long2ObjectHashMap<Ticket> tickets = new Long2ObjectHashMap<>();
+
+  /** The shard of a notice that is pushed out asks again. */
+  private final Slots<Ticket> tickets = new Slots<>();
+
   private Topology topology;
   private long nowNanos;
   private long lastTurnNanos;
   private long listenedNanos;
   private long sinceHeartbeatNanos;
-  private long lastTicket;
 
   /** A notice's ticket is this client's own, and new for each copy. */
   public NodeClient(
@@ -198,11 +197,10 @@ public final class NodeClient implements Core {
 
   /** Shards number their tickets independently, so each gets a number of ours. */
   private void onDeliver(Link link, ToAgent.Deliver deliver) {
-    tickets.put(++lastTicket, new Ticket(link, deliver.ticket()));
-    tickets.remove(lastTicket - MAX_TICKETS);
+
     notices.accept(
         new ToAgent.Deliver(
-            lastTicket,
+            tickets.add(new Ticket(link, deliver.ticket())),
             deliver.connection(),
             deliver.deadlineNanos(),
             deliver.imsi(),

@@ -5,6 +5,7 @@ import io.kestrel.wire.Invariant;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -31,6 +32,11 @@ public final class Reactor implements Executor, AutoCloseable {
       Duration.of(Long.getLong("hss.paceMicros", 400), ChronoUnit.MICROS);
 
   private static final long IDLE_WAIT_NANOS = 5_000_000;
+
+  static {
+    // It records a stack trace for one buffer in 128.
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+  }
 
   private final ManualIoEventLoop loop;
   private final long paceNanos;

@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class Dialler {
   private static final long REDIAL_NANOS = 150_000_000;
 
+  /** After so many dials that came to nothing, they begin no closer than the slow gap. */
+  private static final int QUICK_DIALS = 20;
+
+  private static final long SLOW_GAP_NANOS = 500_000_000;
+
   private final Links links;
   private final Endpoint wanted;
   private final InetSocketAddress address;
@@ -25,6 +30,8 @@ final class Dialler {
   private boolean busy;
   private boolean stopped;
   private long dueNanos;
+  private long dialledNanos;
+  private int vainDials;
 
   Dialler(Links links, Endpoint wanted, InetSocketAddress address) {
     this.links = links;
@@ -40,6 +47,7 @@ final class Dialler {
   void dialIfDue() {
     if (!busy && links.reactor().nowNanos() - dueNanos >= 0) {
       busy = true;
+      dialledNanos = links.reactor().nowNanos();
       // A name is looked up afresh for each dial, and off the reactor, since that can block.
       Thread.startVirtualThread(() -> {
         var resolved = new InetSocketAddress(address.getHostString(), address.getPort());
@@ -98,8 +106,11 @@ final class Dialler {
   }
 
   private void rest() {
+    vainDials = link != null && link.wasGreeted() ? 0 : Math.min(vainDials + 1, QUICK_DIALS);
     link = null;
     busy = false;
-    dueNanos = links.reactor().nowNanos() + REDIAL_NANOS;
+    long nowNanos = links.reactor().nowNanos();
+    long slowNanos = vainDials == QUICK_DIALS ? dialledNanos + SLOW_GAP_NANOS - nowNanos : 0;
+    dueNanos = nowNanos + Math.max(REDIAL_NANOS, slowNanos);
   }
 }

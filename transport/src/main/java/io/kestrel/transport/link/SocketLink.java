@@ -90,6 +90,10 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     }
   }
 
+  boolean wasGreeted() {
+    return greeted;
+  }
+
   void flush() {
     int size = batch.size();
     if (size == 0) {
