@@ -28,7 +28,9 @@ late, and rate × target shrinks without end when the wait cannot reach the targ
 second through.
 
 Now the ULRs' target is 360 ms, the AIRs' target shrinks while ULRs are slow, and the least AIR limit is 8. A model in which a
-ULR queues eight times refused 815 of 1,000 ULRs before, and none after.
+ULR queues eight times refused 815 of 1,000 ULRs before, and none after. On the pinned lab, offered 120,000 AIR/s and 50,000
+attaches a second for 10 s, 25,000 ULRs a second succeeded and none failed for good; 99% of the refusals went to AIRs. That
+machine had twice as many runnable threads as cores, so it shows the order of shedding, and not whether throughput stays flat.
 
 ## Left as it is
 
