@@ -56,6 +56,20 @@ class CommandLineTest {
     assertThat(data).hasContent("mine");
   }
 
+  @Test
+  void aNodeIsAddedButNotRemovedUntilTheClusterHasBeenAsked() throws Exception {
+    Path file = Files.copy(Path.of("../packaging/cluster.yaml"), dir.resolve("cluster.yaml"));
+    Object[] files = {"--cluster", file, "--out", dir.resolve("out")};
+    assertThat(hss("init", files).exitCode()).isZero();
+    assertThat(hss("cluster add-node b --host 192.0.2.22", files).output())
+        .contains("b-node2.yaml");
+    assertThat(hss("cluster remove-node b-node2", files).exitCode()).isZero();
+    assertOneLine(hss("cluster remove-node b-node2", files), 1, "--admin");
+    assertThat(dir.resolve("out/hosts/192.0.2.11/cluster.yaml"))
+        .content()
+        .contains("leaving: true");
+  }
+
   private static void assertHelp(CommandLine command) {
     assertThat(command.getUsageMessage()).as(command.getCommandName()).contains("--help");
     command.getSubcommands().values().forEach(CommandLineTest::assertHelp);
