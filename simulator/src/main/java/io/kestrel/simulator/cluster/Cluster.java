@@ -116,6 +116,7 @@ public final class Cluster {
   /** Gives a node's name and address to a new machine. The old one is left as it is. */
   public NodeHost replace(NodeHost old) {
     NodeHost fresh = newNode(old.site(), old.id(), false);
+    old.markReplaced();
     nodes.set(nodes.indexOf(old), fresh);
     return fresh;
   }

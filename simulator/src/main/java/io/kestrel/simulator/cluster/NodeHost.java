@@ -2,6 +2,7 @@ package io.kestrel.simulator.cluster;
 
 import io.kestrel.node.Shard;
 import io.kestrel.node.ShardSettings;
+import io.kestrel.node.SupersededException;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
@@ -32,6 +33,7 @@ public final class NodeHost extends Host {
   private final List<Disk> disks;
   private final List<Running> shards = new ArrayList<>();
   private boolean founding;
+  private boolean replaced;
   private boolean full;
   private boolean wasFull;
 
@@ -147,7 +149,13 @@ public final class NodeHost extends Host {
 
   @Override
   boolean isExpected(RuntimeException failure) {
-    return wasFull && failure instanceof UncheckedIOException;
+    return failure instanceof SupersededException
+        ? replaced
+        : wasFull && failure instanceof UncheckedIOException;
+  }
+
+  void markReplaced() {
+    replaced = true;
   }
 
   private List<Answer.Status> lastStatus() {

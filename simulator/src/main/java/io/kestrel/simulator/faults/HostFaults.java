@@ -120,7 +120,7 @@ final class HostFaults {
     host.losePower();
   }
 
-  private void reboot(Host host) {
+  void reboot(Host host) {
     takeDown(List.of(host), this::cutPower);
   }
 

@@ -29,7 +29,7 @@ public final class Nemesis {
     outages = new Outages(world, cluster, history);
     var network = new NetworkFaults(world, cluster, clients, history, outages);
     var hosts = new HostFaults(world, cluster, clients.operator(), outages);
-    data = new DataFaults(world, cluster, outages, hosts);
+    data = new DataFaults(world, cluster, clients.operator(), outages, hosts);
     share = world.pick(List.of(0.15, 0.3, 0.7));
     meanGapNanos = world.roughly(150 * MS, 1500 * MS);
     while (mix.isEmpty()) {
@@ -53,6 +53,7 @@ public final class Nemesis {
       include(2, "empty disk", data::wipeNode);
       include(3, "old disk", data::restoreOldDisks);
       include(2, "damaged file", data::damageFile);
+      include(1, "waived site", data::waiveSite);
       include(2, "node added or removed", data::addOrRemoveNode);
     }
     if (!history.hasSteadyClocks()) {

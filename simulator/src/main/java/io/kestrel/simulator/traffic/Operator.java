@@ -12,6 +12,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.wire.Endpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -93,6 +94,14 @@ public final class Operator {
             old.periodicUpdateSeconds(),
             old.apns());
     return call(site, new Request.PutProfile(partition, profile));
+  }
+
+  /** Lets a shard's recovering replicas go on without a site. */
+  public Reply waive(Endpoint shard, int lostSite) {
+    return run(
+        shard.site(),
+        (client, done) -> client.callShard(shard, new Request.Waive(lostSite), done),
+        Operator::outcome);
   }
 
   /** Makes a call that the history does not record. */

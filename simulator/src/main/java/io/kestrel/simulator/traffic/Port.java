@@ -55,7 +55,7 @@ public final class Port {
   }
 
   public boolean isConnected() {
-    return legs.values().stream().filter(Leg::isOpen).count() == agents.size();
+    return legs.values().stream().filter(leg -> leg.isOpen() && !isDead(leg)).count() == agents.size();
   }
 
   /** Its ends of the open connections to a site. */
@@ -86,9 +86,7 @@ public final class Port {
   private void dial() {
     for (AgentHost agent : agents) {
       Leg leg = legs.get(agent);
-      boolean dead =
-          leg == null || leg.socket().isClosed() || !leg.socket().peer().owner().isAlive();
-      if (dead && !away && agent.isWorking()) {
+      if ((leg == null || isDead(leg)) && !away && agent.isWorking()) {
         if (leg != null) {
           leg.socket().reset();
         }
@@ -97,6 +95,10 @@ public final class Port {
       }
     }
     world.after(REDIAL_NANOS, this::dial);
+  }
+
+  private static boolean isDead(Leg leg) {
+    return leg.socket().isClosed() || !leg.socket().peer().owner().isAlive();
   }
 
   private void onRequest(Leg leg, Message request) {

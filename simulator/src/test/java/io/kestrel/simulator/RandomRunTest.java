@@ -1,0 +1,60 @@
+package io.kestrel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.simulator.world.World;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+class RandomRunTest {
+  private static final int SEEDS = 300;
+
+  @Test
+  void seedsKeepEveryPromiseAndReachEveryRarePath() {
+    List<String> failures = new ArrayList<>();
+    Sweep sweep = new Sweep(SEEDS, failures::add);
+    sweep.run(1, SEEDS, Math.min(4, Runtime.getRuntime().availableProcessors()));
+    assertThat(failures).isEmpty();
+
+    Map<String, Long> counts = new TreeMap<>(sweep.counts());
+    // The simulated SIMs are honest.
+    assertThat(counts.remove("bad_auts_total")).isZero();
+    assertThat(counts)
+        .containsKeys("state_installed_total", "fault: old disk", "checked: UNIQUE_SQN");
+    assertThat(counts).allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
+  }
+
+  @Test
+  void aSeedRunsTheSameWayEveryTimeTracedOrNot() {
+    for (long seed = 1; seed <= 20; seed++) {
+      List<String> lines = new ArrayList<>();
+      RandomRun traced = RandomRun.of(seed, new World.Trace(lines::add, false));
+      assertThat(lines).isNotEmpty();
+      assertThat(RandomRun.of(seed, null)).isEqualTo(traced);
+      assertThat(RandomRun.of(seed + 100, null).fingerprint()).isNotEqualTo(traced.fingerprint());
+    }
+  }
+
+  @Test
+  void theCommandSumsUpReplaysAndRefusesABadRange() {
+    assertThat(simulate(0, "--seeds", "1..2")).contains("2 seeds, 0 failed");
+    assertThat(simulate(0, "--seed", "1", "--messages"))
+        .contains("Heartbeat")
+        .endsWith("passed.\n");
+    assertThat(simulate(2, "--seeds", "5..1")).contains("first..last");
+  }
+
+  private static String simulate(int expectedExit, String... arguments) {
+    StringWriter text = new StringWriter();
+    PrintWriter out = new PrintWriter(text);
+    int exit = new CommandLine(new SimulateCommand()).setOut(out).setErr(out).execute(arguments);
+    assertThat(exit).isEqualTo(expectedExit);
+    return text.toString();
+  }
+}

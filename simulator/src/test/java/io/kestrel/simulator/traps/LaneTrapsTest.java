@@ -1,0 +1,170 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.aka.Sqn;
+import io.kestrel.check.Outcome;
+import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Counter;
+import org.junit.jupiter.api.Test;
+
+/** Ways to repeat an SQN or spoil a held vector. */
+class LaneTrapsTest {
+  private static final long WINDOW = Tuning.DEFAULT.windowSeqs();
+
+  @Test
+  void anEpochThatWasOnlyInMemoryIsNotTakenAgain() {
+    tell(s -> {
+      s.restart(B);
+      s.node(C).setSlow(200 * MS);
+      s.seqFrom(B);
+      s.runUpTo(700);
+      long last = s.seqFrom(C);
+      s.network.isolate(C);
+      s.node(C).setSlow(0);
+      s.restart(C);
+      long afterKill = s.seqFrom(C);
+      assertThat(afterKill).isGreaterThan(last);
+      s.reboot(C);
+      s.heal();
+      assertThat(s.seqFrom(C)).isGreaterThan(afterKill);
+    });
+  }
+
+  @Test
+  void anOlderDiskDoesNotRetakeTheEpochOfARestartInASplit() {
+    tell(s -> {
+      s.network.isolate(B);
+      var old = s.node(B).copyDisks();
+      s.restart(B);
+      long issued = s.seqFrom(B);
+      s.restore(B, old);
+      s.run(1000);
+      s.assertFails(s.first.fetch(ALICE, B, 1));
+      s.heal();
+      assertThat(s.seqFrom(B)).isGreaterThan(issued);
+    });
+  }
+
+  @Test
+  void aResynchronisationInASplitIsNotForgottenWithTheDisk() {
+    tell(s -> {
+      s.network.isolate(B);
+      s.run(1000);
+      s.clients.phones().advance(ALICE, 3 * WINDOW);
+      s.succeed(s.first.authenticate(ALICE, B, 1));
+      long issued = s.seqFrom(B);
+      assertThat(issued).isGreaterThan(3 * WINDOW);
+      s.wipe(B);
+      s.heal();
+      assertThat(Sqn.seq(s.succeed(s.first.authenticate(ALICE, B, 1)).value()))
+          .isGreaterThan(issued);
+    });
+  }
+
+  @Test
+  void aSubscriberThatIsCreatedAgainKeepsItsCount() {
+    tell(s -> {
+      long issued = s.seqFrom(B);
+      s.succeed(s.operator.delete(ALICE, A));
+      s.succeed(s.operator.create(ALICE, A));
+      assertThat(s.seqFrom(B)).isGreaterThan(issued);
+    });
+  }
+
+  @Test
+  void aStateThatIsInstalledOnARunningReplicaKeepsItsCounts() {
+    Tuning real = Tuning.DEFAULT;
+    Tuning shortLog =
+        new Tuning(
+            WINDOW,
+            real.ceilingEpochs(),
+            2,
+            real.windowEntries(),
+            real.minLogBytes(),
+            real.maxLogBytes(),
+            real.settleNanos());
+    tell(
+        shortLog,
+        s -> {
+          s.network.isolate(C);
+          long issued = s.seqFrom(C);
+          for (int i = 0; i < 40; i++) {
+            s.succeed(s.first.register(ALICE, A));
+          }
+          s.heal();
+          s.succeed(s.query(C));
+          assertThat(s.node(C).status().getFirst().counters())
+              .filteredOn(counter -> counter.name().equals("state_installed_total"))
+              .extracting(Counter::value)
+              .allMatch(count -> count > 0)
+              .isNotEmpty();
+          assertThat(s.seqFrom(C)).isGreaterThan(issued);
+        });
+  }
+
+  @Test
+  void anotherSitesRestartDoesNotMakeALaneReuseItsHalfOfTheInds() {
+    tell(s -> {
+      s.restart(A);
+      s.succeed(s.clients.mmes().getFirst().fetch(ALICE - 1, A, 1));
+      s.restart(B);
+      s.seqFrom(B);
+      s.run(1500);
+      long held = s.succeed(s.first.fetch(ALICE, A, 1)).value();
+      s.restart(A);
+      s.succeed(s.second.authenticate(ALICE, A, 1));
+      assertThat(s.succeed(s.first.challenge(ALICE, A)).value()).isEqualTo(held);
+    });
+  }
+
+  @Test
+  void aPhoneMayUseTheLaterOfTwoMmesVectorsFirst() {
+    tell(s -> {
+      long held = s.succeed(s.first.fetch(ALICE, A, 2)).value();
+      s.succeed(s.second.authenticate(ALICE, A, 2));
+      assertThat(s.succeed(s.first.challenge(ALICE, A)).value()).isEqualTo(held);
+    });
+  }
+
+  @Test
+  void aSubscriberThatIsNewElsewhereIsNotUnknownAtALaggingSite() {
+    tell(s -> {
+      s.succeed(s.operator.delete(ALICE, A));
+      s.run(200);
+      s.node(C).setSlow(300 * MS);
+      s.succeed(s.operator.create(ALICE, B));
+      assertThat(s.await(s.first.fetch(ALICE, C, 1)).outcome()).isNotEqualTo(Outcome.USER_UNKNOWN);
+    });
+  }
+
+  @Test
+  void aSeqThatIsImportedThroughALaneThatIsAheadHoldsAtEverySite() {
+    tell(s -> {
+      long imported = 100 * WINDOW;
+      s.network.isolate(B);
+      s.restart(B);
+      s.seqFrom(B);
+      s.restart(B);
+      s.seqFrom(B);
+      s.network.heal();
+      s.runUpTo(400);
+      while (!s.await(s.operator.load(ALICE, B, imported)).succeeded()) {
+        s.run(10);
+      }
+      long last = s.seqFrom(A);
+      assertThat(last).isGreaterThan(imported);
+      s.heal();
+      s.succeed(s.operator.delete(ALICE, B));
+      s.succeed(s.operator.create(ALICE, B));
+      assertThat(s.seqFrom(A)).isGreaterThan(last);
+      assertThat(s.seqFrom(C)).isGreaterThan(imported);
+    });
+  }
+}

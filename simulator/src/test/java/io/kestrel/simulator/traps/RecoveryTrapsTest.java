@@ -1,0 +1,146 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.node.Tuning;
+import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.simulator.traffic.Reply;
+import org.junit.jupiter.api.Test;
+
+/** Disks that have forgotten something. */
+class RecoveryTrapsTest {
+  @Test
+  void anOldDiskAndALaggingSiteDoNotElectEachOther() {
+    tell(s -> {
+      s.network.isolate(B);
+      var old = s.node(A).copyDisks();
+      s.succeed(s.first.register(ALICE, A));
+      s.network.isolate(C);
+      s.restore(A, old);
+      s.network.heal(A, B);
+      s.run(3000);
+      s.assertFails(s.query(A));
+      s.assertFails(s.query(B));
+      s.assertRegisteredAt(s.first);
+    });
+  }
+
+  @Test
+  void anEntryOutlivesTheWipeOfItsAcknowledgerAndTheDeathOfTheOwner() {
+    tell(s -> {
+      s.network.isolate(C);
+      s.succeed(s.first.register(ALICE, B));
+      s.wipe(B);
+      s.network.heal();
+      s.runUpTo(800);
+      s.node(A).kill();
+      s.run(2000);
+      Reply found = s.await(s.query(C));
+      assertThat(!found.succeeded() || found.value() == s.first.number()).isTrue();
+      s.assertRegisteredAt(s.first);
+    });
+  }
+
+  @Test
+  void threeSitesComeBackFromAPowerLossWithLogsOfThreeLengths() {
+    tell(s -> {
+      s.network.isolate(C);
+      s.succeed(s.first.register(ALICE, A));
+      s.network.isolate(B);
+      s.second.register(ALICE - 1, A);
+      s.run(20);
+      assertThat(s.replica(C).appliedIndex()).isLessThan(s.replica(B).appliedIndex());
+      s.cluster.hosts().forEach(Host::losePower);
+      s.assertRegisteredAt(s.first);
+    });
+  }
+
+  @Test
+  void aCrashLateInARecoveryDoesNotBringAForgottenEpochBack() {
+    tell(s -> {
+      s.network.isolate(B);
+      var old = s.node(B).copyDisks();
+      s.restart(B);
+      long forgotten = s.seqFrom(B);
+      s.restore(B, old);
+      s.network.heal();
+      s.runUpTo(900);
+      s.node(B).restart();
+      s.heal();
+      assertThat(s.seqFrom(B)).isGreaterThan(forgotten);
+    });
+  }
+
+  @Test
+  void aWitnessThatStartedAgainDoesNotVouchForALongerOldDisk() {
+    tell(s -> {
+      for (int i = 0; i < 40; i++) {
+        s.succeed(s.first.register(ALICE, A));
+      }
+      var old = s.node(B).copyDisks();
+      s.node(B).losePower();
+      s.wipe(B);
+      s.heal();
+      s.seqFrom(B);
+      s.network.isolate(B);
+      s.restore(B, old);
+      s.run(1000);
+      s.assertFails(s.first.fetch(ALICE, B, 1));
+    });
+  }
+
+  @Test
+  void aReplacedProcessThatReturnsIsFencedAndStops() {
+    tell(s -> {
+      NodeHost old = s.node(A);
+      old.kill();
+      NodeHost fresh = s.cluster.replace(old);
+      s.heal();
+      s.succeed(s.first.register(ALICE, A));
+      old.start();
+      s.await(s.second.register(ALICE - 1, A));
+      s.run(3000);
+      assertThat(old.isUp()).isFalse();
+      fresh.restart(); // The old process had taken its address.
+      s.assertRegisteredAt(s.first);
+    });
+  }
+
+  @Test
+  void aTornWriteDoesNotStopAPartitionWhoseThirdSiteIsDead() {
+    tell(s -> {
+      s.cluster.hosts(C).forEach(Host::kill);
+      s.node(A).setSlow(40 * MS);
+      s.first.register(ALICE, A);
+      s.run(10);
+      s.node(A).setSlow(0);
+      s.restart(A);
+      s.run(2000);
+      s.succeed(s.second.register(ALICE, A));
+    });
+  }
+
+  @Test
+  void recoveriesAtOnceEachGoAboveTheOthersCeiling() {
+    tell(s -> {
+      long headroom = Tuning.DEFAULT.ceilingEpochs();
+      long ceiling = s.replica(C).ceiling();
+      s.reboot(A);
+      s.runUpTo(30);
+      s.reboot(B);
+      s.heal();
+      assertThat(s.replica(C).epoch()).isGreaterThan(ceiling + 1 + headroom);
+      long before = s.seqFrom(B);
+      s.wipe(B);
+      s.heal();
+      assertThat(s.seqFrom(B)).isGreaterThan(before);
+    });
+  }
+}

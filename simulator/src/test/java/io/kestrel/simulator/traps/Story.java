@@ -1,0 +1,194 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.world.World.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.aka.Sqn;
+import io.kestrel.check.Fault;
+import io.kestrel.node.Tuning;
+import io.kestrel.protocol.ReplicaStatus;
+import io.kestrel.simulator.Simulation;
+import io.kestrel.simulator.cluster.AgentHost;
+import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.simulator.cluster.Shape;
+import io.kestrel.simulator.traffic.Clients;
+import io.kestrel.simulator.traffic.History;
+import io.kestrel.simulator.traffic.Mme;
+import io.kestrel.simulator.traffic.Operator;
+import io.kestrel.simulator.traffic.Reply;
+import io.kestrel.simulator.world.Disk;
+import io.kestrel.simulator.world.Network;
+import io.kestrel.simulator.world.Socket;
+import io.kestrel.simulator.world.World;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A scripted run: one partition that site A owns, sites 58 ms apart by round trip, and MMEs that
+ * reach every site. The checker watches throughout, and every story ends as a random run does.
+ */
+final class Story {
+  static final int A = 0;
+  static final int B = 1;
+  static final int C = 2;
+  static final int ALICE = 2;
+
+  /** Each telling has other clocks, disk times and moments. */
+  private static final int TELLINGS = 12;
+
+  final World world;
+  final Cluster cluster;
+  final Network network;
+  final Clients clients;
+  final Operator operator;
+  final Mme first;
+  final Mme second;
+  private final Simulation simulation;
+
+  private Story(long seed, Tuning tuning) {
+    world = new World(seed, null);
+    cluster = new Cluster(world, new Shape(1, 1, 1, 1, 28 * MS, MS, tuning, 1 << 16, 1 << 20));
+    History history = new History(world, ALICE + 1, true);
+    clients = Clients.create(world, cluster, history, ALICE + 1, 3, false);
+    simulation = new Simulation(world, cluster, history, clients);
+    network = cluster.network();
+    operator = clients.operator();
+    first = clients.mmes().get(1);
+    second = clients.mmes().get(2);
+  }
+
+  static void tell(Consumer<Story> plot) {
+    tell(Tuning.DEFAULT, plot);
+  }
+
+  static void tell(Tuning tuning, Consumer<Story> plot) {
+    for (int seed = 1; seed <= TELLINGS; seed++) {
+      Story story = new Story(seed, tuning);
+      try {
+        story.simulation.start(_ -> 0);
+        story.simulation.require("site a owns", () -> story.replica(B).owner() == A);
+        story.run(700);
+        plot.accept(story);
+        story.heal();
+        story.simulation.finish();
+      } catch (RuntimeException | AssertionError e) {
+        throw new AssertionError("in telling " + seed + ": " + e.getMessage(), e);
+      }
+    }
+  }
+
+  NodeHost node(int site) {
+    return cluster.nodes(site).getFirst();
+  }
+
+  AgentHost agent(int site) {
+    return cluster.firstAgent(site);
+  }
+
+  ReplicaStatus replica(int site) {
+    return cluster.replica(site, 0).orElseThrow();
+  }
+
+  void run(long millis) {
+    world.run(millis * MS);
+  }
+
+  /** Runs to a moment that differs from telling to telling. */
+  void runUpTo(long millis) {
+    world.run(world.random().nextLong(millis * MS));
+  }
+
+  Reply await(Reply reply) {
+    return simulation.await(reply);
+  }
+
+  Reply succeed(Reply reply) {
+    return simulation.requireSuccess("a call", reply);
+  }
+
+  void assertFails(Reply reply) {
+    assertThat(await(reply).succeeded()).isFalse();
+  }
+
+  Reply query(int site) {
+    return clients.centre().query(ALICE, site);
+  }
+
+  /** The SEQ of a vector for Alice that the site itself must issue. */
+  long seqFrom(int site) {
+    long sqn = succeed(first.fetch(ALICE, site, 1)).value();
+    assertThat(Sqn.ind(sqn) / 10).as("the site of the IND").isEqualTo(site);
+    return Sqn.seq(sqn);
+  }
+
+  /** Restarts a node, and gives its agent time to find it. */
+  void restart(int site) {
+    node(site).restart();
+    run(300);
+  }
+
+  void restore(int site, List<Disk.Copy> copies) {
+    simulation.history().mark(Fault.DISK_LOST, site);
+    node(site).restoreDisks(copies);
+    node(site).start();
+  }
+
+  void wipe(int site) {
+    restore(site, List.of(Disk.Copy.EMPTY));
+  }
+
+  void reboot(int site) {
+    node(site).losePower();
+    node(site).start();
+  }
+
+  /** Holds back what one host sends to another on the connections that are open now. */
+  void stall(Host from, Host to) {
+    for (Socket socket : network.sockets()) {
+      if (socket.owner().equals(from.process()) && socket.peer().owner().equals(to.process())) {
+        socket.setStalled(true);
+      }
+    }
+  }
+
+  /** Holds back what a site's agent sends to an MME. */
+  void stallTo(Mme mme, int site) {
+    mme.port().sockets(site).forEach(socket -> socket.peer().setStalled(true));
+  }
+
+  void awaitCancel(Mme mme) {
+    simulation.require("the MME is cancelled", () -> !serves(mme));
+  }
+
+  /** Repairs everything, and waits until every site serves. */
+  void heal() {
+    network.heal();
+    network.sockets().forEach(socket -> socket.setStalled(false));
+    cluster.nodes().forEach(node -> node.setSlow(0));
+    cluster.hosts().forEach(Host::resume);
+    cluster.hosts().forEach(Host::start);
+    run(100);
+    simulation.awaitServing();
+  }
+
+  /** After a heal, every site routes Alice's texts to this MME. */
+  void assertRegisteredAt(Mme mme) {
+    heal();
+    for (int site : List.of(A, B, C)) {
+      assertThat(succeed(query(site)).value()).isEqualTo(mme.number());
+    }
+  }
+
+  /** After a heal, only this MME believes that it serves Alice, and it is right. */
+  void assertServedOnlyBy(Mme mme) {
+    assertRegisteredAt(mme);
+    simulation.require("every cancel is settled", cluster::isSettled);
+    assertThat(clients.mmes()).filteredOn(this::serves).containsExactly(mme);
+  }
+
+  private boolean serves(Mme mme) {
+    return mme.servedUplink(ALICE).isPresent();
+  }
+}
