@@ -19,7 +19,7 @@ final class VectorCheck {
   private static final long LINGER_NANOS = 30_000_000_000L;
 
   /** An AIR that took this long may have been tried at two sites. */
-  private static final long FAILOVER_NANOS = 100_000_000;
+  private static final long FAILOVER_NANOS = 5_000_000;
 
   private static final int ISSUE = 0;
   private static final int ASKED_NANOS = 1;

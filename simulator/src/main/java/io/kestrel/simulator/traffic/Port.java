@@ -55,7 +55,8 @@ public final class Port {
   }
 
   public boolean isConnected() {
-    return legs.values().stream().filter(leg -> leg.isOpen() && !isDead(leg)).count() == agents.size();
+    return legs.values().stream().filter(leg -> leg.isOpen() && !isDead(leg)).count()
+        == agents.size();
   }
 
   /** Its ends of the open connections to a site. */
