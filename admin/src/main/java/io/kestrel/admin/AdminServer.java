@@ -27,6 +27,10 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
 /** The HTTP server. Each request has a virtual thread, which waits for the nodes' answers. */
 public final class AdminServer implements AutoCloseable {
   private static final int ACCEPT_QUEUE = 4096;
+
+  /** Javalin allocates this for each answer, and most answers are tiny. */
+  private static final int COPY_BUFFER_BYTES = 1024;
+
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
   private final Cluster cluster;
@@ -111,6 +115,7 @@ public final class AdminServer implements AutoCloseable {
     config.useVirtualThreads = true;
     config.http.prefer405over404 = true;
     config.http.disableCompression();
+    config.http.responseBufferSize = COPY_BUFFER_BYTES;
     config.staticFiles.add("/io/kestrel/admin/console");
     config.jsonMapper(new JavalinJackson(Json.MAPPER, true));
     config.jetty.addConnector((server, _) -> {

@@ -22,10 +22,12 @@ import java.util.concurrent.Semaphore;
 
 /** Loads a stream of subscribers, one JSON object a line. */
 public final class BulkRoute {
-  /** A row takes two wide-area round trips, so this allows some 230,000 rows a second. */
-  private static final int WINDOW_ROWS = 32_768;
+  /** A row takes two or three wide-area round trips, and this many allow 300,000 rows a second. */
+  private static final int WINDOW_ROWS = 60_000;
 
-  private static final int MAX_LOADS = 4;
+  /** Together they leave room for single changes among the client's calls. */
+  private static final int MAX_LOADS = 2;
+
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private final Cluster cluster;

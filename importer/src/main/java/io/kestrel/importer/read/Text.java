@@ -24,6 +24,7 @@ final class Text {
 
   private static final int MAX_RECORD_CHARS = 64 * 1024;
   private static final Pattern BLANK_RUN = Pattern.compile("\\s+");
+  private static final Pattern EMPTY_ROW = Pattern.compile("[\",;\t| ]*");
   private static final CsvFactory CSV = new CsvFactory().enable(CsvParser.Feature.TRIM_SPACES);
 
   private final Reader reader;
@@ -52,8 +53,7 @@ final class Text {
                 + lines
                 + " is not UTF-8 text: save the file as UTF-8, not as UTF-16 or a workbook");
       }
-      if (!line.chars().allMatch(c -> c == '"' || SEPARATORS.contains((char) c))
-          && !line.stripLeading().startsWith("#")) {
+      if (!EMPTY_ROW.matcher(line).matches() && !line.stripLeading().startsWith("#")) {
         recordLine = lines;
         return line;
       }

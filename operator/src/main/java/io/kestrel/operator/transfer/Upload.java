@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends a file's rows as a series of bulk requests, with a checkpoint after each. */
 final class Upload {
   /** Each request ends by draining the server's pipeline, so they must not be short. */
-  private static final long REQUEST_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long REQUEST_NANOS = Duration.ofSeconds(10).toNanos();
 
   private static final int MAX_PROFILES = 200;
 
