@@ -38,7 +38,7 @@ public final class Bench implements Callable<Integer> {
   boolean kill;
 
   @Option(names = "--warm-up", description = "Seconds in which to climb to the first rate.")
-  int warmUpSeconds = 25;
+  int warmUpSeconds = 40;
 
   @Option(names = "--duration", description = "Seconds at each rate.")
   int seconds = 10;
@@ -78,10 +78,6 @@ public final class Bench implements Callable<Integer> {
       callersBySite.add(new ArrayList<>());
     }
     for (int group = 0; group < groups; group++) {
-      var acknowledged = new AtomicLongArray(SUBSCRIBERS / groups);
-      for (int site = 0; site < Layout.SITES; site++) {
-        callersBySite.get(site).add(new Caller(site, group, acknowledged));
-      }
       try (var admin =
           RaftClient.newBuilder()
               .setRaftGroup(Layout.group(group, Layout.ELSEWHERE))
@@ -89,6 +85,10 @@ public final class Bench implements Callable<Integer> {
               .setRetryPolicy(RetryPolicies.retryForeverWithSleep(Tuning.millis(100)))
               .build()) {
         admin.admin().transferLeadership(Layout.peer(group % Layout.SITES), 10_000);
+      }
+      var acknowledged = new AtomicLongArray(SUBSCRIBERS / groups);
+      for (int site = 0; site < Layout.SITES; site++) {
+        callersBySite.get(site).add(new Caller(site, group, acknowledged));
       }
     }
   }
@@ -108,16 +108,20 @@ public final class Bench implements Callable<Integer> {
 
   private void measureTakeover(int rate) throws InterruptedException {
     List<List<Caller>> survivors = callersBySite.subList(1, Layout.SITES);
-    List<Caller> callers = survivors.stream().flatMap(List::stream).toList();
-    callers.forEach(Caller::watchTakeover);
     long killedNanos = System.nanoTime();
     servers.getFirst().destroyForcibly();
     Tally tally = offer(rate, 5, survivors);
     Thread.sleep(1000);
     tally.print("kill");
-    var resumed = callers.stream().mapToLong(Caller::takenOverNanos).summaryStatistics();
-    double resumedSeconds = (resumed.getMax() - killedNanos) / 1e9;
-    System.out.printf("kill resumed_s=%.2f%n", resumed.getMin() == 0 ? Double.NaN : resumedSeconds);
+    long foundNanos =
+        survivors.stream()
+            .flatMap(List::stream)
+            .mapToLong(Caller::leaderFoundNanos)
+            .max()
+            .orElseThrow();
+    System.out.printf(
+        "kill resumed_s=%.2f%n",
+        foundNanos < killedNanos ? Double.NaN : (foundNanos - killedNanos) / 1e9);
   }
 
   private Tally offer(int rate, int seconds, List<List<Caller>> sites) {

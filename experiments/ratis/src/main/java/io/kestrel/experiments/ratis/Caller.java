@@ -14,7 +14,6 @@ final class Caller {
   private final int site;
   private final LeaderLink leader;
   private final AtomicLongArray acknowledged;
-  private volatile long takenOverNanos;
 
   /**
    * @param acknowledged for each of the group's subscribers, the log index of its last update
@@ -25,14 +24,8 @@ final class Caller {
     leader = new LeaderLink(site, group);
   }
 
-  /** Starts to watch for the first update that a site other than 0 acknowledges. */
-  void watchTakeover() {
-    takenOverNanos = 0;
-  }
-
-  /** When that came, or 0. */
-  long takenOverNanos() {
-    return takenOverNanos;
+  long leaderFoundNanos() {
+    return leader.foundNanos();
   }
 
   /** Sends one ULR for each due time, all in one log entry. */
@@ -44,9 +37,6 @@ final class Caller {
         .thenAccept(reply -> {
           for (int imsi : imsis) {
             acknowledged.accumulateAndGet(imsi, reply.getLogIndex(), Math::max);
-          }
-          if (takenOverNanos == 0 && !reply.getServerId().equals(Layout.peer(0))) {
-            takenOverNanos = System.nanoTime();
           }
           record("ulr", reply, dueNanos, tally);
         });

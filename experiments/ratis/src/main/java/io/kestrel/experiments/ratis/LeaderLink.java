@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.apache.ratis.client.RaftClient;
 import org.apache.ratis.client.api.AsyncApi;
+import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.exceptions.NotLeaderException;
@@ -23,32 +24,54 @@ final class LeaderLink {
 
   private final int site;
   private final int group;
-  private volatile RaftClient client;
+  private volatile CompletableFuture<RaftClient> leader;
+  private volatile long foundNanos;
 
   LeaderLink(int site, int group) {
     this.site = site;
     this.group = group;
-    client = connect(Layout.peer(site));
+    leader = search(Layout.peer(site));
+  }
+
+  /** When a newly found leader last acknowledged its first write. */
+  long foundNanos() {
+    return foundNanos;
   }
 
   /** Repeats the call until a leader answers it. */
   CompletableFuture<RaftClientReply> send(
       Function<AsyncApi, CompletableFuture<RaftClientReply>> call) {
-    RaftClient used = client;
-    return call.apply(used.async())
-        .exceptionallyComposeAsync(
-            failure -> {
-              replace(used, failure);
-              return send(call);
-            },
-            LATER);
+    CompletableFuture<RaftClient> used = leader;
+    return used.thenCompose(client -> call.apply(client.async()))
+        .exceptionallyComposeAsync(failure -> {
+          replace(used, failure);
+          return send(call);
+        });
   }
 
-  private synchronized void replace(RaftClient failed, Throwable failure) {
-    if (client == failed) {
-      client = connect(nextLeader(failure));
-      Thread.startVirtualThread(() -> close(failed));
+  private synchronized void replace(CompletableFuture<RaftClient> failed, Throwable failure) {
+    if (leader == failed) {
+      leader = search(nextLeader(failure));
+      failed.thenAccept(LeaderLink::closeLater);
     }
+  }
+
+  /** One empty write does the searching, so that waiting calls make no storm of retries. */
+  private CompletableFuture<RaftClient> search(RaftPeerId guess) {
+    RaftClient client = connect(guess);
+    return client
+        .async()
+        .send(Message.EMPTY)
+        .thenApply(_ -> {
+          foundNanos = System.nanoTime();
+          return client;
+        })
+        .exceptionallyComposeAsync(
+            failure -> {
+              closeLater(client);
+              return search(nextLeader(failure));
+            },
+            LATER);
   }
 
   /** The leader that a server named, or else this site's server, which will name one. */
@@ -61,20 +84,24 @@ final class LeaderLink {
     return Layout.peer(site);
   }
 
-  private RaftClient connect(RaftPeerId leader) {
+  private RaftClient connect(RaftPeerId server) {
     return RaftClient.newBuilder()
         .setRaftGroup(Layout.group(group, site))
-        .setLeaderId(leader)
+        .setLeaderId(server)
         .setProperties(Tuning.properties())
         .setRetryPolicy(RetryPolicies.noRetry())
         .build();
   }
 
-  private static void close(RaftClient client) {
-    try {
-      client.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private static void closeLater(RaftClient client) {
+    Thread.ofPlatform()
+        .daemon()
+        .start(() -> {
+          try {
+            client.close();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 }
