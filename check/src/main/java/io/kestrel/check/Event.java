@@ -15,7 +15,8 @@ public sealed interface Event {
 
   /**
    * A call begins; one {@link Ended} or {@link Vectors} must follow. A ULR with all its
-   * retransmissions is one call. Each transmission of an AIR is a call of its own.
+   * retransmissions is one call, which a refusal as busy ends. Each transmission of an AIR is a
+   * call of its own.
    *
    * @param call unique among the open calls
    * @param subject the subscriber, or the MSISDN of a procedure on numbers
