@@ -34,7 +34,7 @@ public record RandomRun(
   public static RandomRun of(long seed, World.@Nullable Trace trace) {
     World world = new World(seed, trace);
     Cluster cluster = new Cluster(world, shape(world));
-    int subscribers = world.between(4, 8);
+    int subscribers = world.chance(0.5) ? world.between(4, 8) : 16;
     History history = new History(world, subscribers, world.chance(0.9));
     Clients clients =
         Clients.create(world, cluster, history, subscribers, world.between(2, 9), true);
@@ -59,7 +59,8 @@ public record RandomRun(
     simulation.start(subscriber -> subscriber == clients.subscribers() - 2 ? farAhead : 0);
     var workload = new Workload(world, clients, simulation.cluster().topology().partitions());
     var nemesis = new Nemesis(world, simulation.cluster(), clients, simulation.history());
-    world.run(world.roughly(2 * SECOND, 12 * SECOND));
+    // A few runs outlast the protocol's longest memory, that of retransmissions.
+    world.run(world.chance(0.02) ? 45 * SECOND : world.roughly(2 * SECOND, 12 * SECOND));
     // Traffic that stops first leaves its cancels to be settled through the faults.
     if (world.chance(0.5)) {
       workload.stop();

@@ -21,7 +21,6 @@ import java.util.stream.Stream;
 
 /** A machine that runs a node, with a disk for each shard. */
 public final class NodeHost extends Host {
-  private static final Keyring KEYS = new Keyring(new byte[Keyring.KEY_BYTES], List.of());
   private static final Comparator<Endpoint> DIAL_ORDER =
       Comparator.comparingInt(Endpoint::site)
           .thenComparingInt(Endpoint::process)
@@ -32,6 +31,8 @@ public final class NodeHost extends Host {
   private final Consumer<List<Answer.Status>> onEnd;
   private final List<Disk> disks;
   private final List<Running> shards = new ArrayList<>();
+  private final List<byte[]> keys = new ArrayList<>(List.of(new byte[Keyring.KEY_BYTES]));
+  private final Keyring keyring = new Keyring(keys.getLast(), List.of());
   private boolean founding;
   private boolean replaced;
   private boolean full;
@@ -89,6 +90,16 @@ public final class NodeHost extends Host {
     disks.forEach(disk -> disk.setSlow(nanos));
   }
 
+  /** Takes a new master key, keeps the old ones, and has every file written afresh. */
+  public void rotateKey() {
+    trace("gets a new master key");
+    byte[] key = new byte[Keyring.KEY_BYTES];
+    world.random().nextBytes(key);
+    keyring.replace(key, keys);
+    keys.add(key);
+    shards.forEach(running -> running.loop.execute(running.shard::rewriteFiles));
+  }
+
   /** Begins a start, and kills it after some changes to the first disk. */
   public void startAndDie(int diskSteps) {
     if (!isUp()) {
@@ -115,7 +126,7 @@ public final class NodeHost extends Host {
           new Store(
               disk,
               disk,
-              KEYS,
+              keyring,
               world.random().split(),
               new IoThread(world, process(), disk),
               new IoThread(world, process(), disk),

@@ -28,6 +28,7 @@ final class DataFaults {
   private final List<Backup> backups = new ArrayList<>();
   private int unaware;
   private boolean waiving;
+  private boolean waived;
 
   DataFaults(World world, Cluster cluster, Operator operator, Outages outages, HostFaults hosts) {
     this.world = world;
@@ -69,7 +70,9 @@ final class DataFaults {
     }
     world.trace(() -> "site " + lost + " is given up");
     waiving = true;
-    outages.riskData(lost, () -> !waiving && cluster.isServing(), () -> {});
+    outages.riskData(lost, () -> !waiving && cluster.isServing(), () -> waived = false);
+    waived = true;
+    markWhileWaived(lost);
     cluster.nodes(lost).forEach(Host::kill);
     hosts.reboot(rebooted);
     world.after(world.roughly(100 * MS, 4000 * MS), () -> waive(rebooted, lost));
@@ -84,7 +87,7 @@ final class DataFaults {
     int site = node.site();
     int count = cluster.nodes(site).size();
     if (count == 1 || (count < MAX_NODES_PER_SITE && world.chance(0.5))) {
-      outages.riskData(site, () -> unaware == 0, () -> outages.markMoved(site));
+      outages.riskData(site, () -> unaware == 0, () -> outages.markDataDropped(site));
       NodeHost added = cluster.addNode(site);
       world.trace(() -> added + " is added");
       outages.repairAfter(world.roughly(MS, 500 * MS), added::start);
@@ -100,6 +103,14 @@ final class DataFaults {
     return unaware > 0;
   }
 
+  /** The site drops its data whenever it learns that it was given up. */
+  private void markWhileWaived(int lost) {
+    if (waived) {
+      outages.markDataDropped(lost);
+      world.after(200 * MS, () -> markWhileWaived(lost));
+    }
+  }
+
   private void waive(NodeHost through, int lost) {
     cluster.nodes(lost).forEach(Host::kill);
     var shard = new Endpoint(Endpoint.Role.NODE, through.site(), through.id(), 0);
@@ -113,7 +124,7 @@ final class DataFaults {
   }
 
   private void retire(NodeHost node) {
-    outages.markMoved(node.site());
+    outages.markDataDropped(node.site());
     cluster.remove(node);
     node.kill();
     publish();

@@ -93,6 +93,10 @@ final class HostFaults {
     node.setFull(true);
   }
 
+  void rotateKey() {
+    node().rotateKey();
+  }
+
   void drainSite() {
     int site = site();
     long nanos = outages.drawNanos();

@@ -37,6 +37,7 @@ public final class Nemesis {
       include(2, "cut link", network::cutLink);
       include(3, "one-way cuts", network::cutDirections);
       include(6, "stalled connection", network::stallConnection);
+      include(8, "stalled MME", network::stallMme);
       include(4, "reset connection", network::resetConnection);
       include(1, "absent client", network::disconnectClient);
       include(4, "killed node", hosts::killNode);
@@ -49,6 +50,7 @@ public final class Nemesis {
       include(3, "pause", hosts::pause);
       include(3, "slow disk", hosts::slowDisk);
       include(1, "full disk", hosts::fillDisk);
+      include(1, "new master key", hosts::rotateKey);
       include(2, "drain", hosts::drainSite);
       include(2, "empty disk", data::wipeNode);
       include(3, "old disk", data::restoreOldDisks);

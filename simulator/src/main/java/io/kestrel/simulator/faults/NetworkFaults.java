@@ -66,6 +66,12 @@ final class NetworkFaults {
     onAnySocket(this::stall);
   }
 
+  /** What an agent writes to an MME is held back, ULAs and cancels included. */
+  void stallMme() {
+    Port port = world.pick(clients.mmes()).port();
+    port.sockets(world.pick(port.sites())).forEach(socket -> stall(socket.peer()));
+  }
+
   void resetConnection() {
     onAnySocket(this::reset);
   }

@@ -89,8 +89,8 @@ final class Outages {
         });
   }
 
-  /** A move drops the lane's table of INDs at some moment between its start and its end. */
-  void markMoved(int site) {
+  /** A replica may have been dropped lately, and its table of INDs with it. */
+  void markDataDropped(int site) {
     history.mark(Fault.DISK_LOST, site);
   }
 

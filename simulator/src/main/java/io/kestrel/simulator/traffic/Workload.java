@@ -21,6 +21,7 @@ public final class Workload {
   private final int partitions;
   private final List<Runnable> mix = new ArrayList<>();
   private final long meanGapNanos;
+  private final long driftNanos;
   private boolean stopped;
 
   public Workload(World world, Clients clients, int partitions) {
@@ -28,6 +29,7 @@ public final class Workload {
     this.clients = clients;
     this.partitions = partitions;
     meanGapNanos = world.roughly(8 * MS, 150 * MS);
+    driftNanos = clients.subscribers() > 8 ? world.roughly(100 * MS, 700 * MS) : 0;
     mix.add(this::attach);
     mix.add(() -> query(subscriber()));
     include(6, this::attach);
@@ -116,7 +118,7 @@ public final class Workload {
                 () ->
                     register(mme(), subscriber)
                         .then(_ ->
-                            later(world.roughly(1, 100 * MS), () -> register(home, subscriber)))));
+                            later(world.roughly(MS / 10, 2 * SECOND), () -> register(home, subscriber)))));
   }
 
   /** One subscriber is asked for many vectors, which uses up a small window. */
@@ -182,8 +184,15 @@ public final class Workload {
         });
   }
 
+  /**
+   * Beliefs are judged at the end, so a later attach hides a wrong one. Traffic therefore drifts
+   * through the subscribers, and leaves each as it was at some moment of the faults.
+   */
   private int subscriber() {
-    return world.between(0, clients.subscribers() - 1);
+    if (driftNanos == 0) {
+      return world.between(0, clients.subscribers() - 1);
+    }
+    return (int) ((world.nowNanos() / driftNanos + world.between(0, 1)) % clients.subscribers());
   }
 
   private Mme mme() {

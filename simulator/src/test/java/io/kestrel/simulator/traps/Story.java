@@ -158,6 +158,13 @@ final class Story {
     mme.port().sockets(site).forEach(socket -> socket.peer().setStalled(true));
   }
 
+  /** How long a call takes to succeed, in simulated milliseconds. */
+  long millisOf(Reply reply) {
+    long startNanos = world.nowNanos();
+    succeed(reply);
+    return (world.nowNanos() - startNanos) / MS;
+  }
+
   void awaitCancel(Mme mme) {
     simulation.require("the MME is cancelled", () -> !serves(mme));
   }

@@ -1,0 +1,49 @@
+# What the simulator found
+
+Seed numbers are left out, because any change to the code or the workload reshuffles them. The first
+3,000 seeds gave 56 failures. Most were false alarms, and those are listed too.
+
+## Bugs in the product
+
+**A repeated ULR took a subscriber back** (5 of the first 3,000 seeds). An agent repeats a call whose
+link fails. The record remembered three ULRs, and a ULR counts as stale only after half a second. With
+three registrations inside that time, the second copy was taken for new, and a cancelled MME became
+the registered one. Refusing every ULR that is ordered behind a later arrival would fix it, but would
+refuse ordinary races. Instead each remembered key gives 20 bits to the index of the registration
+before it, so the row knows when it last forgot one, at no cost in memory. Lesson: a bounded memory
+of requests needs a rule for what has fallen out of it.
+
+**USER_UNKNOWN for a change that had happened** (13 of 3,000). The first copy of a ULR took effect,
+the subscriber was deleted, and the repeat was refused. The client withdrew only BUSY after an
+abandoned attempt; now it withdraws every refusal of a write.
+
+**A foreign log segment was vouched for** (1 of 8,000). A disk was emptied and recovered, and then
+its only segment was replaced by the longer one of the same name from before. The identity file
+matched and the count was reached, so the node voted with an old log. Only a generation check
+happened to stop it. The witness now holds the id of the newest segment. Lesson: an id for the disk
+says nothing about its files.
+
+**A snapshot was replayed under another life's log** (1 of 8,000). Batch numbers are used again after
+a disk is emptied or put back. The node stopped on a gap in its log at every start, and with other
+luck could have mixed two histories. A snapshot now names the segment in which it was taken.
+
+## False alarms in the checker
+
+- A held vector seemed to be spoiled too early, in 1 seed of 90. When an agent fails over, the first
+  site may still serve the attempt that was abandoned, and so give an IND to an MME that never sees
+  it. An AIR that was slow, or was answered by another site, now counts as a possible unseen fetch.
+- An MME gave a ULR up, succeeded with a new one and was cancelled, and then the first took effect
+  within the half second that stragglers are allowed. The MME is registered and cancelled, as after
+  any ULR in doubt.
+
+## Mistakes in the simulator
+
+Stalls that outlived the repair, drains whose undoing was lost, and restarts of added nodes that the
+checker was not told of. An MME whose ULR had failed was still expected to hold the newest profile.
+
+## A weak spot that a planted bug showed
+
+With 4 to 8 subscribers, a cancel without its deadline survived 1,500 seeds. Beliefs are judged when
+all is quiet, and by then a later attach had always repaired the damage. Half the runs now drift
+through 16 subscribers, so that each is left as it was at some moment of the faults, and a fault of
+its own stalls what an agent writes to an MME.

@@ -1,0 +1,105 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.check.Outcome;
+import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.simulator.traffic.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+/** What callers get meanwhile. The times are simulated, so they count trips and timers alone. */
+class ServiceTest {
+  @Test
+  void fromEverySiteAnAirTakesNoTripAndAnUpdateOrQueryOne() {
+    tell(s -> {
+      for (int site : List.of(A, B, C)) {
+        s.seqFrom(site);
+        assertThat(s.millisOf(s.first.fetch(ALICE, site, 2))).isLessThan(5);
+        assertThat(s.millisOf(s.first.register(ALICE, site))).isBetween(56L, 75L);
+        s.run(100);
+        assertThat(s.millisOf(s.query(site))).isBetween(56L, 75L);
+      }
+    });
+  }
+
+  @Test
+  void registrationResumesWithinASecondOfTheOwnersDeath() {
+    tell(s -> {
+      s.runUpTo(50);
+      s.cluster.hosts(A).forEach(Host::losePower);
+      assertThat(s.millisOf(s.first.register(ALICE, s.world.between(B, C)))).isLessThan(1000);
+    });
+  }
+
+  @Test
+  void aSiteThatIsCutOffRefusesUpdatesAndAuthenticatesEvenAfterARestart() {
+    tell(s -> {
+      s.network.isolate(A);
+      s.run(700);
+      assertThat(s.await(s.first.register(ALICE, A)).outcome()).isEqualTo(Outcome.REFUSED);
+      long before = s.seqFrom(A);
+      s.restart(A);
+      assertThat(s.seqFrom(A)).isGreaterThan(before);
+    });
+  }
+
+  @Test
+  void oneCutLinkRefusesNobody() {
+    tell(s -> {
+      s.network.cut(A, B);
+      s.run(1000);
+      for (int site : List.of(A, B, C)) {
+        s.succeed(s.first.register(ALICE, site));
+      }
+    });
+  }
+
+  @Test
+  void aRollingRestartOfTheNodesFailsNoRequest() {
+    tell(s -> {
+      for (NodeHost node : s.cluster.nodes()) {
+        node.stop();
+        assertServesUntil(s, () -> !node.isUp());
+        node.start();
+        assertServesUntil(s, s.cluster::isServing);
+      }
+    });
+  }
+
+  @Test
+  void movingToAnotherNodeFailsNoRequest() {
+    tell(s -> {
+      NodeHost old = s.node(A);
+      s.cluster.markLeaving(old);
+      s.cluster.addNode(A).start();
+      s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+      assertServesUntil(
+          s, () -> s.cluster.isServing() && old.status().getFirst().replicas().isEmpty());
+    });
+  }
+
+  private static void assertServesUntil(Story s, BooleanSupplier done) {
+    List<Reply> replies = new ArrayList<>();
+    long endNanos = s.world.nowNanos() + 20 * SECOND;
+    Reply update = s.first.register(ALICE, A);
+    while (!done.getAsBoolean()) {
+      assertThat(s.world.nowNanos()).isLessThan(endNanos);
+      int site = s.world.between(A, C);
+      replies.addAll(List.of(update, s.second.fetch(ALICE, site, 1), s.query(site)));
+      update = update.hasEnded() ? s.first.register(ALICE, site) : update;
+      s.run(10);
+    }
+    s.succeed(update);
+    replies.forEach(s::succeed);
+  }
+}
