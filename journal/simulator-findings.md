@@ -35,6 +35,9 @@ luck could have mixed two histories. A snapshot now names the segment in which i
 - An MME gave a ULR up, succeeded with a new one and was cancelled, and then the first took effect
   within the half second that stragglers are allowed. The MME is registered and cancelled, as after
   any ULR in doubt.
+- The same holds for a PUR: one that was held for 190 ms undid its own MME's next registration. This
+  is a real limit, and not only a false alarm. The owner's knowledge of arrival times is too coarse to
+  tell that case from a PUR sent right after the ULA, which must succeed.
 
 ## Mistakes in the simulator
 

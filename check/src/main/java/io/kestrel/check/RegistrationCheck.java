@@ -3,18 +3,23 @@ package io.kestrel.check;
 import io.kestrel.check.Event.Sent;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 
 /** Checks each subscriber's existence and serving MME, and the cancels that follow from them. */
 final class RegistrationCheck {
+  /** Longer than a ULR stays open. */
+  private static final long PURGE_MEMORY_NANOS = 30_000_000_000L;
+
   private final Conditions conditions;
   private final Findings findings;
   private final long[] settled;
   private final Int2ObjectHashMap<Registration> unsettled = new Int2ObjectHashMap<>();
   private final BitSet reprovisioned = new BitSet();
   private final LongHashSet existenceReads = new LongHashSet();
+  private final LinkedHashMap<Long, Sent> recentPurges = new LinkedHashMap<>();
   private long stalledNanos;
 
   RegistrationCheck(Conditions conditions, Findings findings) {
@@ -36,6 +41,7 @@ final class RegistrationCheck {
       case REGISTER -> state.register.beginWrite(sent, sent.party(), stalledNanos);
       case PURGE -> {
         state.forget(sent.party());
+        notePurge(sent);
         state.register.beginWrite(sent, Event.ABSENT);
       }
       case CREATE, DELETE -> {
@@ -124,6 +130,9 @@ final class RegistrationCheck {
     if (registers) {
       state.onUpdateEnded(
           sent.party(), ended.outcome() == Outcome.SUCCESS, state.register.hasStraggler(sent));
+      if (followsOwnPurge(sent)) {
+        state.forget(sent.party());
+      }
     }
     switch (ended.outcome()) {
       case SUCCESS -> onAcknowledged(state, sent, ended.nanos());
@@ -138,6 +147,23 @@ final class RegistrationCheck {
         }
       }
     }
+  }
+
+  /** A PUR may straggle as a ULR may, and so undo the same MME's next registration. */
+  private boolean followsOwnPurge(Sent update) {
+    Sent purge = recentPurges.isEmpty() ? null : recentPurges.get(pair(update));
+    return purge != null && update.nanos() - purge.nanos() <= conditions.stragglerNanos();
+  }
+
+  private void notePurge(Sent purge) {
+    recentPurges.putLast(pair(purge), purge);
+    while (purge.nanos() - recentPurges.firstEntry().getValue().nanos() > PURGE_MEMORY_NANOS) {
+      recentPurges.pollFirstEntry();
+    }
+  }
+
+  private static long pair(Sent sent) {
+    return (long) sent.subject() << 32 | sent.party();
   }
 
   private void onAcknowledged(Registration state, Sent sent, long nanos) {

@@ -148,6 +148,15 @@ class RegistrationCheckTest {
   }
 
   @Test
+  void aPurgeInDoubtMayUndoOnlyARegistrationThatFollowsItClosely() {
+    story.register(1).call(PURGE, 1, IN_DOUBT).register(1);
+    assertThat(story.waitSeconds(5).query(ABSENT).quiet().broken()).isEmpty();
+    Story later = new Story().register(1).call(PURGE, 1, IN_DOUBT).waitSeconds(5).register(1);
+    assertThat(later.waitSeconds(5).query(ABSENT).quiet().broken())
+        .containsExactly(REPLACED_IS_CANCELLED);
+  }
+
+  @Test
   void findsALostPurge() {
     assertThat(story.register(1).call(PURGE, 1, SUCCESS).query(1).broken())
         .containsExactly(LATEST_REGISTRATION);

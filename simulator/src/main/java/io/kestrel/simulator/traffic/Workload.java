@@ -118,7 +118,9 @@ public final class Workload {
                 () ->
                     register(mme(), subscriber)
                         .then(_ ->
-                            later(world.roughly(MS / 10, 2 * SECOND), () -> register(home, subscriber)))));
+                            later(
+                                world.roughly(MS / 10, 2 * SECOND),
+                                () -> register(home, subscriber)))));
   }
 
   /** One subscriber is asked for many vectors, which uses up a small window. */
