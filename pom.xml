@@ -37,6 +37,7 @@
     <module>lab</module>
     <module>simulator</module>
     <module>cli</module>
+    <module>interop</module>
   </modules>
 
   <properties>

@@ -1,0 +1,167 @@
+%% MMEs and SMS centres on OTP's diameter application, driven by the Java tests.
+%%
+%% Each input is a term {Id, Command}, and gets one JSON line {"id": Id, ...} in reply. Two more
+%% kinds of line come unasked: {"wire": Hex} for every message received, and {"peer": Peer, ...}
+%% for every request received, which is answered with success.
+-module(peers).
+
+-include_lib("diameter/include/diameter.hrl").
+
+-export([main/1]).
+-export([peer_up/3, peer_down/3, pick_peer/4, prepare_request/3, prepare_retransmit/3,
+         handle_answer/4, handle_error/4, handle_request/3]).
+
+-type peer() :: integer().
+-type remote() :: {diameter_app:peer_ref(), #diameter_caps{}}.
+-type command() :: {start, peer(), Host :: binary(), Realm :: binary()}
+                 | {connect | listen, peer(), inet:port_number()}
+                 | {await_up | stop, peer()}
+                 | {call, peer(), Request :: atom(), Avps :: map()}.
+
+-define(TGPP, 10415).
+-define(LOOPBACK, {127, 0, 0, 1}).
+-define(PATIENCE_MILLIS, 20000).
+
+-spec main([Folder :: string()]) -> no_return().
+main([Folder]) ->
+    [load(filename:join(Folder, Name)) || Name <- ["ietf.dia", "tgpp.dia", "s6a.dia", "s6c.dia"]],
+    ok = diameter:start(),
+    serve().
+
+-spec load(file:filename()) -> {module, module()}.
+load(File) ->
+    {ok, [Forms]} = diameter_make:codec(File, [return, forms]),
+    {ok, Module, Code} = compile:forms(Forms, [no_copt, no_ssa_opt]),
+    {module, Module} = code:load_binary(Module, File, Code).
+
+-spec serve() -> no_return().
+serve() ->
+    case io:read("") of
+        {ok, {Id, Command}} ->
+            spawn(fun() -> emit((attempt(Command))#{id => Id}) end),
+            serve();
+        eof ->
+            halt()
+    end.
+
+-spec attempt(command()) -> map().
+attempt(Command) ->
+    try
+        run(Command)
+    catch
+        _:Reason -> #{errors => [text(Reason)]}
+    end.
+
+-spec run(command()) -> map().
+run({start, Peer, Host, Realm}) ->
+    ok = diameter:start_service(Peer, service(Host, Realm)),
+    #{};
+run({await_up, Peer}) ->
+    await_up(Peer, ?PATIENCE_MILLIS);
+run({connect, Peer, Port}) ->
+    true = diameter:subscribe(Peer),
+    {ok, _} = diameter:add_transport(Peer, {connect, transport([{raddr, ?LOOPBACK}, {rport, Port}])}),
+    receive
+        #diameter_event{info = Up} when element(1, Up) == up -> #{};
+        #diameter_event{info = {closed, _, Reason, _}} -> error(Reason)
+    after ?PATIENCE_MILLIS -> error(no_connection)
+    end;
+run({listen, Peer, Port}) ->
+    {ok, _} = diameter:add_transport(Peer, {listen, transport([{port, Port}, {reuseaddr, true}])}),
+    #{};
+run({stop, Peer}) ->
+    _ = diameter:stop_service(Peer),
+    #{};
+run({call, Peer, Request, Avps}) ->
+    Application = if Request == 'SRR'; Request == 'RDR' -> s6c; true -> s6a end,
+    #{} = diameter:call(Peer, Application, [Request | Avps], [{timeout, ?PATIENCE_MILLIS}]).
+
+-spec await_up(peer(), integer()) -> map().
+await_up(Peer, LeftMillis) when LeftMillis > 0 ->
+    case diameter:service_info(Peer, connections) of
+        [] -> timer:sleep(10), await_up(Peer, LeftMillis - 10);
+        _ -> #{}
+    end.
+
+%% Arities are enforced on what we receive alone, so that a test can send a faulty request.
+-spec service(binary(), binary()) -> [diameter:service_opt()].
+service(Host, Realm) ->
+    [{'Origin-Host', Host}, {'Origin-Realm', Realm}, {'Vendor-Id', 0},
+     {'Product-Name', "Erlang/OTP"}, {'Supported-Vendor-Id', [?TGPP]},
+     {'Vendor-Specific-Application-Id',
+      [[{'Vendor-Id', ?TGPP}, {'Auth-Application-Id', [App:id()]}] || App <- [s6a, s6c]]},
+     {decode_format, map}, {string_decode, false}, {strict_arities, decode}, {strict_mbit, true},
+     {restrict_connections, false}
+     | [{application, [{alias, Dictionary}, {dictionary, Dictionary}, {module, ?MODULE},
+                       {answer_errors, callback}, {request_errors, callback}]}
+        || Dictionary <- [diameter_gen_base_rfc6733, s6a, s6c]]].
+
+-spec transport([{atom(), term()}]) -> [diameter:transport_opt()].
+transport(Options) ->
+    [{transport_module, diameter_tcp},
+     {transport_config, [{ip, ?LOOPBACK}, {nodelay, true}, {message_cb, fun tap/2} | Options]}].
+
+-spec tap(recv | send | ack, binary() | false) -> [binary()].
+tap(recv, Bytes) -> emit(#{wire => Bytes}), [Bytes];
+tap(send, Bytes) -> [Bytes];
+tap(ack, _) -> [].
+
+%% The callbacks of diameter_app(3).
+
+-spec peer_up(peer(), remote(), State) -> State.
+peer_up(_, _, State) -> State.
+
+-spec peer_down(peer(), remote(), State) -> State.
+peer_down(_, _, State) -> State.
+
+-spec pick_peer([remote()], [remote()], peer(), term()) -> {ok, remote()}.
+pick_peer([Remote | _], _, _, _) -> {ok, Remote}.
+
+-spec prepare_request(#diameter_packet{}, peer(), remote()) -> {send, diameter_codec:message()}.
+prepare_request(#diameter_packet{msg = [Name | Avps]}, _, {_, Caps}) ->
+    {Host, _} = Caps#diameter_caps.origin_host,
+    Common = (common(Caps))#{'Session-Id' => [diameter:session_id(Host)]},
+    {send, [Name | maps:merge(Common, Avps)]}.
+
+-spec prepare_retransmit(#diameter_packet{}, peer(), remote()) -> discard.
+prepare_retransmit(_, _, _) -> discard.
+
+-spec handle_answer(#diameter_packet{}, term(), peer(), remote()) -> map().
+handle_answer(Packet, _, _, _) -> describe(Packet).
+
+-spec handle_error(term(), term(), peer(), remote()) -> map().
+handle_error(Reason, _, _, _) -> #{errors => [text(Reason)]}.
+
+-spec handle_request(#diameter_packet{}, peer(), remote()) -> {reply, diameter_codec:message()}.
+handle_request(#diameter_packet{msg = [Name | Avps]} = Packet, Peer, {_, Caps}) ->
+    emit((describe(Packet))#{peer => Peer}),
+    Answer = list_to_atom(lists:droplast(atom_to_list(Name)) ++ "A"),
+    {reply, [Answer | (common(Caps))#{'Session-Id' => [maps:get('Session-Id', Avps)],
+                                      'Result-Code' => [2001]}]}.
+
+-spec common(#diameter_caps{}) -> map().
+common(#diameter_caps{origin_host = {Host, _}, origin_realm = {Realm, _}}) ->
+    #{'Origin-Host' => [Host], 'Origin-Realm' => [Realm], 'Auth-Session-State' => [1]}.
+
+-spec describe(#diameter_packet{}) -> map().
+describe(#diameter_packet{msg = [Name | Avps], errors = Errors}) ->
+    #{name => Name, avps => Avps, errors => lists:map(fun text/1, Errors)}.
+
+%% Output.
+
+-spec emit(map()) -> ok.
+emit(Line) -> io:put_chars([json(Line), $\n]).
+
+-spec text(term()) -> binary().
+text(Term) -> iolist_to_binary(io_lib:format("~0p", [Term])).
+
+%% Octets and text alike become hex. An AVP outside the grammar, as in Failed-AVP, becomes its code.
+-spec json(term()) -> iodata().
+json(Map) when is_map(Map) ->
+    [${, lists:join($,, [[json(Key), $:, json(Value)] || {Key, Value} <- maps:to_list(Map)]), $}];
+json(List) when is_list(List) -> [$[, lists:join($,, lists:map(fun json/1, List)), $]];
+json(Bytes) when is_binary(Bytes) -> [$", binary:encode_hex(Bytes), $"];
+json(Number) when is_integer(Number) -> integer_to_list(Number);
+json(Name) when is_atom(Name) -> [$", atom_to_list(Name), $"];
+json(#diameter_avp{code = Code}) -> json(Code);
+json(Address) when is_tuple(Address) -> json(list_to_binary(inet:ntoa(Address))).

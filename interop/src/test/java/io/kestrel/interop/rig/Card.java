@@ -1,0 +1,85 @@
+package io.kestrel.interop.rig;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.aka.Milenage;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/** A phone's card, for which osmo-auc-gen does the arithmetic. */
+public final class Card {
+  private static final HexFormat HEX = HexFormat.of();
+
+  private final Phone phone;
+
+  public Card(Phone phone) {
+    this.phone = phone;
+  }
+
+  /** Checks all of an E-UTRAN vector that was made for this network, and returns its SQN. */
+  public long verifyEutran(Avps vector, byte[] plmn) throws Exception {
+    Map<String, String> expected = verify(vector, "8000");
+    assertThat(vector.hex("KASME"))
+        .isEqualTo(kasme(expected.get("CK") + expected.get("IK"), plmn, vector.hex("AUTN")));
+    return Long.parseLong(expected.get("SQN"));
+  }
+
+  /** The same for UTRAN, where the AMF's separation bit is clear. */
+  public long verifyUtran(Avps vector) throws Exception {
+    Map<String, String> expected = verify(vector, "0000");
+    assertThat(vector.hex("Confidentiality-Key")).isEqualTo(expected.get("CK"));
+    assertThat(vector.hex("Integrity-Key")).isEqualTo(expected.get("IK"));
+    return Long.parseLong(expected.get("SQN"));
+  }
+
+  /** RAND and AUTS. osmo-auc-gen cannot make an AUTS, so we do, and it reads the SQN back. */
+  public byte[] resynchronisation(String rand, long sqn) throws Exception {
+    Milenage milenage = new Milenage();
+    milenage.setKeys(HEX.parseHex(phone.k() + phone.opc()));
+    milenage.compute(HEX.parseHex(rand), 0, sqn, 0);
+    String auts = "%012x%016x".formatted(sqn ^ milenage.resynchronisationAk(), milenage.macS());
+    assertThat(osmo(rand, "-A", auts)).containsEntry("SQN.MS", Long.toString(sqn));
+    return HEX.parseHex(rand + auts);
+  }
+
+  private Map<String, String> verify(Avps vector, String amf) throws Exception {
+    String rand = vector.hex("RAND");
+    // With an SQN of zero, AUTN starts with the bare anonymity key.
+    long sqn = maskedSqn(vector.hex("AUTN")) ^ maskedSqn(osmo(rand, "-s", "0").get("AUTN"));
+    Map<String, String> expected = osmo(rand, "-s", Long.toString(sqn), "-f", amf);
+    assertThat(vector.hex("AUTN")).isEqualTo(expected.get("AUTN"));
+    assertThat(vector.hex("XRES")).isEqualTo(expected.get("RES"));
+    return expected;
+  }
+
+  private Map<String, String> osmo(String rand, String... more)
+      throws IOException, InterruptedException {
+    String words =
+        "osmo-auc-gen -3 -a milenage -k %s -o %s -r %s".formatted(phone.k(), phone.opc(), rand);
+    Map<String, String> fields = new HashMap<>();
+    Program.run(words, (Object[]) more)
+        .lines()
+        .map(line -> line.split(":\t", 2))
+        .filter(field -> field.length == 2)
+        .forEach(field -> fields.put(field[0], field[1]));
+    return fields;
+  }
+
+  private static long maskedSqn(String autn) {
+    return HexFormat.fromHexDigitsToLong(autn, 0, 12);
+  }
+
+  /** TS 33.401 A.2. */
+  private static String kasme(String ckThenIk, byte[] plmn, String autn)
+      throws GeneralSecurityException {
+    Mac mac = Mac.getInstance("HmacSHA256");
+    mac.init(new SecretKeySpec(HEX.parseHex(ckThenIk), "HmacSHA256"));
+    String input = "10" + HEX.formatHex(plmn) + "0003" + autn.substring(0, 12) + "0006";
+    return HEX.formatHex(mac.doFinal(HEX.parseHex(input)));
+  }
+}

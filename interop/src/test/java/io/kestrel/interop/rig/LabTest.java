@@ -1,0 +1,39 @@
+package io.kestrel.interop.rig;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+
+/** Gives a test the lab, and closes the peers that it made. */
+public abstract class LabTest {
+  protected static TestLab lab;
+
+  private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+
+  @BeforeAll
+  static void startLab() throws Exception {
+    lab = TestLab.get();
+  }
+
+  @AfterEach
+  void closePeers() throws Exception {
+    while (!opened.isEmpty()) {
+      opened.pop().close();
+    }
+  }
+
+  /** An OTP peer in the home realm, connected to a site. */
+  protected OtpPeer peer(String name, String site) throws Exception {
+    return closedLater(new OtpPeer(name, TestLab.REALM)).connect(lab.port(site));
+  }
+
+  protected RawPeer rawPeer(String name, String site) throws Exception {
+    return closedLater(RawPeer.open(name, lab.port(site)));
+  }
+
+  protected <T extends AutoCloseable> T closedLater(T resource) {
+    opened.push(resource);
+    return resource;
+  }
+}
