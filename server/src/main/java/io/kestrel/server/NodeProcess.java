@@ -9,6 +9,7 @@ import io.kestrel.node.SupersededException;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Topology;
 import io.kestrel.server.warmup.WarmUp;
+import io.kestrel.storage.Folder;
 import io.kestrel.storage.Keyring;
 import io.kestrel.storage.Store;
 import io.kestrel.transport.Reactor;
@@ -35,6 +36,7 @@ final class NodeProcess implements Service {
   private final Configuration started;
   private final DataFolder data;
   private final Keyring keys;
+  private final List<Folder> folders = new ArrayList<>();
   private final ClusterLinks links;
   private final Threads<Shard> shards = new Threads<>();
 
@@ -79,6 +81,13 @@ final class NodeProcess implements Service {
       throw new ConfigException(
           "masterKeys lacks the key in use; put a new key first, and keep the old one after it");
     }
+    Keyring offered = new Keyring(masterKeys.getFirst(), masterKeys);
+    for (Folder folder : folders) {
+      if (!offered.opensAll(folder)) {
+        throw new ConfigException(
+            "masterKeys lacks an old key that files still need; keep it until they are rewritten");
+      }
+    }
     links.reload(next);
     keys.replace(masterKeys.getFirst(), masterKeys);
     if (keys.currentId() != keyId) {
@@ -114,9 +123,11 @@ final class NodeProcess implements Service {
 
   private CompletableFuture<Shard> replay(int index, Reactor reactor, boolean founding)
       throws IOException {
+    Folder folder = data.folder(index);
+    folders.add(folder);
     Store store =
         new Store(
-            data.folder(index),
+            folder,
             data.witness(index),
             keys,
             new SecureRandom(),

@@ -3,6 +3,8 @@ package io.kestrel.storage;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.kestrel.wire.Decoder;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.security.GeneralSecurityException;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +39,20 @@ public final class Keyring {
   /** Names the current key without revealing it. */
   public long currentId() {
     return keys.currentId();
+  }
+
+  /** Whether these keys open every file in the folder, which may be in use meanwhile. */
+  public boolean opensAll(Folder folder) throws IOException {
+    for (String name : folder.list()) {
+      try {
+        if (Kind.isEncrypted(name) && !keys.byId().containsKey(Header.read(folder, name).keyId())) {
+          return false;
+        }
+      } catch (NoSuchFileException | DamagedException e) {
+        // It has just been deleted, or will be at the next start.
+      }
+    }
+    return true;
   }
 
   /** The key of the file with this header, which therefore cannot be altered unnoticed. */

@@ -12,6 +12,11 @@ enum Kind {
     this.prefix = prefix;
   }
 
+  /** Whether the name is that of a segment or a snapshot. */
+  static boolean isEncrypted(String name) {
+    return SEGMENT.names(name) || SNAPSHOT.names(name);
+  }
+
   /** Names sort as their subjects do. */
   String fileName(long subject) {
     String digits = Long.toString(subject);

@@ -107,8 +107,7 @@ final class Scan {
   }
 
   private static boolean isOurs(String name) {
-    String installed = name.replace(RecordWriter.TEMPORARY, "");
-    return Kind.SEGMENT.names(installed) || Kind.SNAPSHOT.names(installed);
+    return Kind.isEncrypted(name.replace(RecordWriter.TEMPORARY, ""));
   }
 
   private List<StoredFile> find(Kind kind) throws IOException {

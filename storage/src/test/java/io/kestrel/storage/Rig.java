@@ -25,7 +25,7 @@ final class Rig implements Witness, Replay, AutoCloseable {
   final Keyring keys = new Keyring(key(1), List.of());
   private final SplittableRandom random = new SplittableRandom(-1);
   private final Path directory;
-  private final DiskFolder folder;
+  final DiskFolder folder;
   Store store;
   private long lastBatch;
 

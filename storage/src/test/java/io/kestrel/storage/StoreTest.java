@@ -228,12 +228,15 @@ class StoreTest {
   }
 
   @Test
-  void theOldKeyIsNotNeededOnceItsFilesAreGone() {
+  void theOldKeyIsNotNeededOnceItsFilesAreGone() throws IOException {
     rig.append(1);
     rig.keys.replace(Rig.key(2), List.of(Rig.key(1)));
     rig.append(1);
     rig.writeSnapshot(1);
+    Keyring onlyNew = new Keyring(Rig.key(2), List.of());
+    assertThat(onlyNew.opensAll(rig.folder)).isFalse();
     rig.store.truncate(2);
+    assertThat(onlyNew.opensAll(rig.folder)).isTrue();
     rig.keys.replace(Rig.key(2), List.of());
     assertThat(rig.open()).isEqualTo(new Opened(true, 2, List.of()));
   }
