@@ -9,6 +9,7 @@ import io.kestrel.admin.access.Token;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ClusterStatus;
+import io.kestrel.api.SubscriberWrite;
 import io.kestrel.client.NodeClient;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
@@ -145,6 +146,15 @@ class AdminServerTest {
         .satisfiesExactly(
             line -> assertThat(line).contains("\"token\":\"noc\"", IMSI, "403"),
             line -> assertThat(line).contains("\"token\":\"crm\"", "400").doesNotContain("writer"));
+  }
+
+  @Test
+  void anOverlongBodyIsRefused() {
+    try (AdminClient api = as("writer")) {
+      assertThatThrownBy(
+              () -> api.put(IMSI, SubscriberWrite.of(IMSI, "1".repeat(70_000), "", "", "", 0)))
+          .hasMessageContaining("65536 bytes");
+    }
   }
 
   @Test

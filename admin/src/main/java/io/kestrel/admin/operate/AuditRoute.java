@@ -8,6 +8,7 @@ import io.kestrel.api.ApiException;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Request;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
@@ -34,14 +35,16 @@ public final class AuditRoute {
       LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
       answers = cluster.askEverySite(request);
     }
+    List<String> silent = new ArrayList<>();
     for (int site = 0; site < answers.size(); site++) {
       if (answers.get(site) instanceof Answer.Refused) {
-        throw new ApiException(
-            ApiException.UNAVAILABLE,
-            "site "
-                + cluster.siteNames().get(site)
-                + " does not answer, and an audit needs all three");
+        silent.add(cluster.siteNames().get(site));
       }
+    }
+    if (!silent.isEmpty()) {
+      throw new ApiException(
+          ApiException.UNAVAILABLE,
+          "an audit needs all three sites, but these do not serve: " + String.join(", ", silent));
     }
     return answers;
   }

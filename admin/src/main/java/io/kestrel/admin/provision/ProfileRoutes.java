@@ -7,7 +7,6 @@ import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ApnSpec;
 import io.kestrel.api.Fields;
-import io.kestrel.api.Json;
 import io.kestrel.api.ProfileSpec;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Apn;
@@ -50,7 +49,7 @@ public final class ProfileRoutes {
   }
 
   public synchronized void put(Context http) {
-    ProfileSpec spec = Json.parse(http.bodyAsBytes(), ProfileSpec.class);
+    ProfileSpec spec = Bodies.parse(http, ProfileSpec.class);
     store(http, spec, current(http).map(Profile::apns).orElse(List.of()));
   }
 
@@ -75,7 +74,7 @@ public final class ProfileRoutes {
   }
 
   public synchronized void putApn(Context http) {
-    ApnSpec apn = Json.parse(http.bodyAsBytes(), ApnSpec.class);
+    ApnSpec apn = Bodies.parse(http, ApnSpec.class);
     if (apn.name() != null && !apn.name().equals(http.pathParam("apn"))) {
       throw ApiException.invalid("name differs from the one in the path");
     }

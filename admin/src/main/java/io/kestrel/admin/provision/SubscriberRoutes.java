@@ -7,7 +7,6 @@ import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Fields;
-import io.kestrel.api.Json;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.Written;
@@ -139,6 +138,6 @@ public final class SubscriberRoutes {
   }
 
   private static SubscriberWrite body(Context http) {
-    return Json.parse(http.bodyAsBytes(), SubscriberWrite.class);
+    return Bodies.parse(http, SubscriberWrite.class);
   }
 }
