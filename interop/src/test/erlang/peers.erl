@@ -57,7 +57,7 @@ run({start, Peer, Host, Realm}) ->
     ok = diameter:start_service(Peer, service(Host, Realm)),
     #{};
 run({await_up, Peer}) ->
-    await_up(Peer, ?PATIENCE_MILLIS);
+    await(fun() -> diameter:service_info(Peer, connections) /= [] end, ?PATIENCE_MILLIS);
 run({connect, Peer, Port}) ->
     true = diameter:subscribe(Peer),
     {ok, _} = diameter:add_transport(Peer, {connect, transport([{raddr, ?LOOPBACK}, {rport, Port}])}),
@@ -67,8 +67,8 @@ run({connect, Peer, Port}) ->
     after ?PATIENCE_MILLIS -> error(no_connection)
     end;
 run({listen, Peer, Port}) ->
-    {ok, _} = diameter:add_transport(Peer, {listen, transport([{port, Port}, {reuseaddr, true}])}),
-    #{};
+    {ok, Ref} = diameter:add_transport(Peer, {listen, transport([{port, Port}, {reuseaddr, true}])}),
+    await(fun() -> diameter_tcp:ports(Ref) /= [] end, ?PATIENCE_MILLIS);
 run({stop, Peer}) ->
     _ = diameter:stop_service(Peer),
     #{};
@@ -76,11 +76,11 @@ run({call, Peer, Request, Avps}) ->
     Application = if Request == 'SRR'; Request == 'RDR' -> s6c; true -> s6a end,
     #{} = diameter:call(Peer, Application, [Request | Avps], [{timeout, ?PATIENCE_MILLIS}]).
 
--spec await_up(peer(), integer()) -> map().
-await_up(Peer, LeftMillis) when LeftMillis > 0 ->
-    case diameter:service_info(Peer, connections) of
-        [] -> timer:sleep(10), await_up(Peer, LeftMillis - 10);
-        _ -> #{}
+-spec await(fun(() -> boolean()), integer()) -> map().
+await(Condition, LeftMillis) when LeftMillis > 0 ->
+    case Condition() of
+        true -> #{};
+        false -> timer:sleep(10), await(Condition, LeftMillis - 10)
     end.
 
 %% Arities are enforced on what we receive alone, so that a test can send a faulty request.
