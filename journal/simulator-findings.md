@@ -27,6 +27,19 @@ says nothing about its files.
 a disk is emptied or put back. The node stopped on a gap in its log at every start, and with other
 luck could have mixed two histories. A snapshot now names the segment in which it was taken.
 
+**Repeated power losses emptied a partition at all three sites** (2 of 34,000, one of them with a
+waiver). A recovering replica that heard of a generation above the one it was replacing took it for a
+successor's, and dropped its data as moved if its site's other shards had not yet been heard. But the
+generation was its own, which that peer had learned from the third. After a power loss everywhere all
+three can do this. It now gives way only to a generation that its disk never took. Lesson: deleting
+data needs positive evidence, and "not heard yet" is the normal state after a reboot. The bug needs
+several shards a site, so more runs now have them.
+
+**A moved replica fenced its successor** (1 of 34,000). The old node rebooted and asked for a new
+generation, and a peer with an old disk granted it. That peer then ignored the real replica and never
+finished its own recovery. A replica that is placed elsewhere now asks only once every other shard of
+its site has said that it lacks the partition. The price is that it waits for a node that is down.
+
 ## False alarms in the checker
 
 - A held vector seemed to be spoiled too early, in 1 seed of 90. When an agent fails over, the first
@@ -42,7 +55,8 @@ luck could have mixed two histories. A snapshot now names the segment in which i
 ## Mistakes in the simulator
 
 Stalls that outlived the repair, drains whose undoing was lost, and restarts of added nodes that the
-checker was not told of. An MME whose ULR had failed was still expected to hold the newest profile.
+checker was not told of. A subscriber that an agent shed for flooding it counted against the promise
+on splits. An MME whose ULR had failed was still expected to hold the newest profile.
 
 ## A weak spot that a planted bug showed
 

@@ -95,6 +95,9 @@ final class Partition implements Checkpoints.Subject {
     procedures.tick();
     doChores();
     move.tick(recovering);
+    // No peer tells a replica that holds back its request for a generation that it has moved.
+    superseded |=
+        recovering && !shard.placement.isHere(id) && shard.neighbours.servesAt(context.site(), id);
     Readiness readiness = readiness();
     if (readiness != announced.readiness() || replica.generation() != announced.generation()) {
       announce(new ToShard.Hosting(id, replica.generation(), readiness));

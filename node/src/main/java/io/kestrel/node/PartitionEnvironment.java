@@ -71,7 +71,10 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
 
   @Override
   public void send(Envelope envelope) {
-    shard.neighbours.send(partition.id(), envelope);
+    // A peer with an old disk would grant a moved replica's request, and so fence its successor.
+    if (!envelope.isAsk() || !shard.placement.mayHaveMoved(partition.id())) {
+      shard.neighbours.send(partition.id(), envelope);
+    }
   }
 
   @Override

@@ -41,6 +41,11 @@ final class Placement {
     return neighbours.host(self.site(), partition);
   }
 
+  /** Whether the partition belongs elsewhere, and another shard has it or has not been heard. */
+  boolean mayHaveMoved(int partition) {
+    return !isHere(partition) && !isOnNoSibling(partition);
+  }
+
   /** Whether every other shard of this site has said that it lacks the partition. */
   boolean isOnNoSibling(int partition) {
     return siblingWith(partition) == null && neighbours.haveListed(siblings);

@@ -23,6 +23,11 @@ final class Recovery {
   private final IntConsumer onNewGeneration;
   private final @Nullable Position[] reports = new Position[SITES];
   private final long[] replacedGenerations = new long[SITES];
+
+  // A peer may know any generation that this disk took. Only another one shows a successor.
+  private final List<Long> taken = new ArrayList<>();
+  private long inheritedGeneration;
+
   private boolean asking;
   private long highestTerm;
   private long askNanos;
@@ -39,7 +44,8 @@ final class Recovery {
     env.count(Environment.Event.RECOVERY_BEGUN);
     asking = true;
     ledger.setRecoveryNote(true);
-    Arrays.fill(replacedGenerations, ledger.generation(peers.self));
+    inheritedGeneration = ledger.generation(peers.self);
+    Arrays.fill(replacedGenerations, inheritedGeneration);
     takeGenerationAbove(ledger.generation(peers.self));
   }
 
@@ -129,7 +135,7 @@ final class Recovery {
       }
     } else if (Generation.isWaiver(known) && ledger.log.lastIndex() > 0) {
       env.onSuperseded(true);
-    } else if (known > replacedGenerations[site] && !env.isPlacedHere()) {
+    } else if (known > inheritedGeneration && !taken.contains(known) && !env.isPlacedHere()) {
       env.onSuperseded(false);
     } else {
       replacedGenerations[site] = known;
@@ -162,6 +168,7 @@ final class Recovery {
   private void takeGenerationAbove(long generation) {
     Arrays.fill(reports, null);
     ledger.setGeneration(peers.self, Generation.after(generation, env.random()));
+    taken.add(ledger.generation(peers.self));
     ask();
   }
 

@@ -77,7 +77,7 @@ public record RandomRun(
   private static Shape shape(World world) {
     return new Shape(
         world.pick(List.of(1, 1, 2, 2, 3, 4)),
-        world.chance(0.15) ? 2 : 1,
+        world.chance(0.3) ? 2 : 1,
         world.chance(0.1) ? 2 : 1,
         world.chance(0.25) ? 2 : 1,
         world.chance(0.7) ? 28 * MS : world.roughly(MS / 2, 28 * MS),

@@ -3,6 +3,7 @@ package io.kestrel.simulator.traffic;
 import static io.kestrel.simulator.cluster.AgentHost.REALM;
 
 import io.kestrel.check.Event;
+import io.kestrel.check.Fault;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
 import io.kestrel.check.TestSubscribers;
@@ -163,6 +164,9 @@ public final class Mme {
           if (answer != null && outcome == Outcome.SUCCESS) {
             reply.end(outcome, hold(subscriber, call, Messages.vectors(answer)));
           } else {
+            if (Messages.code(answer) == Result.TOO_BUSY.code()) {
+              history.mark(Fault.DISTURBED, site); // The agent sheds a subscriber that floods it.
+            }
             history.ended(call, outcome, Messages.code(answer));
             reply.end(outcome, 0);
           }
