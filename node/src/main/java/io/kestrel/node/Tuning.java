@@ -5,7 +5,8 @@ package io.kestrel.node;
  *
  * @param windowSeqs the SEQs of one epoch; at least 32, and the same for a cluster's whole life
  * @param ceilingEpochs how far the ceiling is above the epoch; more than 3, and also fixed for life
- * @param retainedEntries how far a follower may fall behind before it needs a partition's state
+ * @param retainedEntries how far an absent follower may fall behind before it needs a partition's
+ *     state
  * @param windowEntries the most entries, proposals or queries under way in one partition
  * @param minLogBytes the write-ahead log may always grow to this before checkpoints begin
  * @param maxLogBytes and never further than this; in between, it may be as large as the state

@@ -6,6 +6,9 @@ package io.kestrel.ownership;
  * @param <R> the result of a command
  */
 final class Applier<R> {
+  /** A follower that is only slow gets more slack: sending it the state would slow it further. */
+  private static final long LAG_FACTOR = 8;
+
   final Machine<R> machine;
   private final Environment env;
   private final Pace pace;
@@ -49,9 +52,9 @@ final class Applier<R> {
     }
   }
 
-  /** Drops applied entries that no one needs, and any beyond the bound. */
+  /** Drops applied entries that no one needs, and any beyond the bound for a lagging follower. */
   void trim(long unneededIndex) {
-    long bound = appliedIndex - pace.retainedEntries();
+    long bound = appliedIndex - LAG_FACTOR * pace.retainedEntries();
     ledger.log.trimTo(Math.min(appliedIndex, Math.max(unneededIndex, bound)));
   }
 

@@ -66,7 +66,9 @@ final class Feed {
     if (transfer != null) {
       return transfer.position.index();
     }
-    return neededIndex < ledger.log.baseIndex() ? Long.MAX_VALUE : neededIndex;
+    boolean awayTooLong =
+        !isInTouch() && applier.appliedIndex() - neededIndex > pace.retainedEntries();
+    return awayTooLong || neededIndex < ledger.log.baseIndex() ? Long.MAX_VALUE : neededIndex;
   }
 
   boolean isInTouch() {

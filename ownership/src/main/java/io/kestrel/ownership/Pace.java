@@ -6,7 +6,7 @@ package io.kestrel.ownership;
  * @param settleNanos how long a site must be fit before ownership returns to it
  * @param expiryNanos the owner declines a proposal that is older
  * @param windowEntries the most entries, proposals or queries under way
- * @param retainedEntries how far a follower may fall behind before it needs the whole state
+ * @param retainedEntries how far an absent follower may fall behind before it needs the whole state
  */
 public record Pace(
     long roundTripNanos,

@@ -19,7 +19,7 @@ public sealed interface Notice extends Encodable {
   }
 
   /**
-   * IDR, behind a DSR if anything was withdrawn. It is answered when both are.
+   * IDR, then a DSR if anything was withdrawn. It is answered when both are.
    *
    * @param withdrawn DSR-Flags (TS 29.272 7.3.25)
    */
