@@ -1,0 +1,1 @@
+"""An audit of the promises that shares no code with the product."""

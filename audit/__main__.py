@@ -1,0 +1,122 @@
+"""The command line: `python3 -m audit record|check|lab`."""
+
+import argparse
+import asyncio
+import json
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+from . import record
+from .campaign import HSS, KINDS
+from .checks.judge import judge
+from .history import History
+from .run import run
+
+LOAD_SUBSCRIBERS = 160_000
+AUDIT_SUBSCRIBERS = 40_000
+
+
+def _parser() -> argparse.ArgumentParser:
+    traffic = argparse.ArgumentParser(add_help=False)
+    traffic.add_argument("--seed", type=int, default=1, help="picks the traffic, and a lab's faults")
+    traffic.add_argument("--key-seed", type=int, default=1, help="the seed of the test subscribers' keys")
+    traffic.add_argument("--first", type=int, default=LOAD_SUBSCRIBERS, help="the first subscriber to use")
+    traffic.add_argument("--count", type=int, default=AUDIT_SUBSCRIBERS, help="how many; nobody else may use them")
+    traffic.add_argument("--names", default="audit", help="the peers are NAMES-mme1 to 8, and NAMES-smsc")
+    traffic.add_argument("--scale", type=float, default=1, help="multiplies the open-loop rates")
+    traffic.add_argument("--quiet", type=float, default=12, help="seconds to wait for the last cancels")
+    parser = argparse.ArgumentParser(prog="python3 -m audit", description="Audits the promises from outside.")
+    commands = parser.add_subparsers(dest="command", required=True)
+
+    plain = commands.add_parser("record", parents=[traffic], help="record traffic against any three sites")
+    plain.add_argument("records", type=Path, help="the folder of this cluster's records")
+    plain.add_argument("--site", action="append", required=True, help="HOST:PORT[,HOST:PORT]; for a, b and c")
+    plain.add_argument("--admin", action="append", help="URL; for a, b and c")
+    plain.add_argument("--token-file", type=Path)
+    plain.add_argument("--ca", help="the admin API's certificate authority")
+    plain.add_argument("--seconds", type=float, default=60)
+
+    check = commands.add_parser("check", help="hold the records against the promises")
+    check.add_argument("records", type=Path)
+    check.add_argument("--marks", type=Path, help="faults that someone else injected, as lines of JSON")
+
+    lab = commands.add_parser("lab", parents=[traffic], help="start a lab, record a schedule of faults, and check")
+    lab.add_argument("--dir", type=Path, required=True, help="holds the lab and its records; may be used again")
+    lab.add_argument("--faults", default=",".join(KINDS), help="default: %(default)s")
+    lab.add_argument("--load", type=int, default=30_000, help="requests a second from `hss load` beside the audit")
+    lab.add_argument("--base-port", default="15000")
+    return parser
+
+
+def _histories(folder: Path, marks: Path | None) -> Iterator[tuple[str, History]]:
+    for path in record.records_in(folder):
+        history = History(record.read(path))
+        for line in marks.read_text().splitlines() if marks else ():
+            fault = record.Fault(**json.loads(line))
+            fault.sure = (fault.sure or fault.start + 1) - history.unix_offset
+            fault.start -= history.unix_offset
+            fault.until -= history.unix_offset
+            if history.calls and 0 <= fault.start <= history.calls[-1].sent:
+                history.faults.append(fault)
+        yield path.name, history
+
+
+def _check(folder: Path, marks: Path | None) -> int:
+    verdicts = judge(_histories(folder, marks))
+    if not verdicts.checked:
+        raise RuntimeError(f"{folder} holds no recorded request")
+    print(verdicts.report())
+    return 1 if verdicts.broken else 0
+
+
+def _record(options: argparse.Namespace) -> None:
+    if len(options.site) != 3 or options.admin and (len(options.admin) != 3 or not options.token_file):
+        raise RuntimeError("give --site three times, and --admin three times with --token-file or not at all")
+    options.token = options.token_file.read_text().strip() if options.admin else ""
+    asyncio.run(run(options, None))
+
+
+def _record_in_lab(options: argparse.Namespace) -> None:
+    if unknown := set(options.faults.split(",")) - set(KINDS):
+        raise RuntimeError(f"no such fault: {', '.join(unknown)}")
+    lab, options.records = options.dir.resolve() / "lab", options.dir / "records"
+    shape = f"--subscribers {options.first + options.count} --seed {options.key_seed} --base-port {options.base_port}"
+    shape += " --nodes-per-site 2 --agents-per-site 2 --shards 1 --agent-threads 1 --partitions 64"
+    subprocess.run([HSS, "lab", "up", "--dir", lab, *shape.split()], check=True)
+    described = json.loads((lab / "lab.json").read_text())
+    options.site = [",".join(site["diameter"]) for site in described["sites"]]
+    options.admin = [site["admin"] for site in described["sites"]]
+    options.token, options.ca = described["adminToken"], None
+    rates = f"--air {options.load * 12 // 19} --ulr {options.load * 5 // 19} --srr {options.load * 2 // 19}"
+    words = f"--subscribers {options.first} --seconds 3600 --threads 2 {rates}".split()
+    load = subprocess.Popen([HSS, "load", "--dir", lab, *words], stdout=subprocess.DEVNULL) if options.load else None
+    try:
+        asyncio.run(run(options, lab))
+        if load and load.poll() is not None:
+            raise RuntimeError("the background load ended early")
+    finally:
+        if load:
+            load.kill()
+        subprocess.run([HSS, "lab", "down", "--dir", lab], check=True)
+
+
+def main() -> int:
+    options = _parser().parse_args()
+    try:
+        if options.command == "check":
+            return _check(options.records, options.marks)
+        if options.count < 1000:
+            raise RuntimeError("--count must be 1000 or more")
+        if options.command == "record":
+            _record(options)
+            return 0
+        _record_in_lab(options)
+        return _check(options.records, None)
+    except (OSError, RuntimeError, ValueError, subprocess.CalledProcessError) as error:
+        print(f"audit: {error}", file=sys.stderr)
+        return 2
+
+
+sys.exit(main())

@@ -1,0 +1,19 @@
+"""Holds the runs on one cluster, in order, against every promise."""
+
+from collections.abc import Iterable
+
+from ..history import History
+from . import provisioning, registration, service
+from .vectors import Vectors
+from .verdicts import Verdicts
+
+
+def judge(runs: Iterable[tuple[str, History]]) -> Verdicts:
+    verdicts = Verdicts()
+    vectors = Vectors(verdicts)
+    for verdicts.run, history in runs:
+        vectors.check(history)
+        registration.check(history, verdicts)
+        provisioning.check(history, verdicts)
+        service.check(history, verdicts)
+    return verdicts

@@ -1,0 +1,74 @@
+"""Promise 3 for subscribers and their numbers."""
+
+import math
+from collections import defaultdict
+from itertools import pairwise
+from typing import NamedTuple
+
+from .. import diameter as d
+from .. import sim
+from ..history import History, Http
+from .linear import Operation, first_misfit
+from .verdicts import Verdicts
+
+
+class Holding(NamedTuple):
+    """A time throughout which a subscriber surely had a number."""
+
+    start: float
+    end: float
+    subscriber: int
+
+
+def _operation(call: Http) -> Operation | None:
+    if call.status == 404:
+        return Operation(call.sent, call.answered, None, False)
+    if call.status // 100 == 2:
+        return Operation(
+            call.sent, call.answered, call.msisdn if call.method != "DELETE" else None, call.method != "GET"
+        )
+    if call.method != "GET" and (call.status == 0 or call.status >= 500 and "may" in call.error):
+        return Operation(call.sent, math.inf, call.msisdn, True)
+    return None
+
+
+def check(history: History, verdicts: Verdicts) -> None:
+    subscribers = defaultdict(list)
+    for call in history.http:
+        subscribers[call.subscriber].append(call)
+    fetches = history.by_subscriber(d.AIR)
+    holdings: defaultdict[str, list[Holding]] = defaultdict(list)
+    for index, calls in subscribers.items():
+        operations = [op for op in map(_operation, calls) if op]
+        misfit = first_misfit(operations)
+        verdicts.checked["provisioning"] += len(operations)
+        if misfit:
+            verdicts.hold("provisioning", False, misfit, *[c for c in calls if c.sent <= misfit.end][-12:])
+        else:
+            unknown = [Operation(c.sent, c.answered, None, False) for c in fetches[index] if c.result == d.USER_UNKNOWN]
+            wrong = first_misfit(operations + unknown) if unknown else None
+            verdicts.hold("known", wrong is None, f"subscriber {index}", wrong)
+        if any(op.writes and op.end < math.inf for op in operations):
+            for sweep in history.sweeps:
+                sites = {c.site for c in calls if c.sent >= sweep and c.status in (200, 404)}
+                verdicts.hold("durable", len(sites) >= 2 and not (misfit and misfit.start >= sweep), *calls[-8:])
+        seen = [c for c in calls if c.status // 100 == 2 or c.status == 404]
+        for first, second in pairwise(seen):
+            same = (first.msisdn, first.version) == (second.msisdn, second.version)
+            if first.msisdn and same and second.method == "GET" and first.answered < second.sent:
+                holdings[first.msisdn].append(Holding(first.answered, second.sent, index))
+    _check_numbers(history, verdicts, holdings)
+
+
+def _check_numbers(history: History, verdicts: Verdicts, holdings: dict[str, list[Holding]]) -> None:
+    queries = history.by_subscriber(d.SRR)
+    for msisdn, held in holdings.items():
+        latest = Holding(0, 0, -1)
+        for holding in sorted(held):
+            alone = latest.subscriber == holding.subscriber or latest.end < holding.start
+            verdicts.hold("one_holder", alone, msisdn, latest, holding)
+            latest = max(latest, holding, key=lambda each: each.end)
+            for query in queries[int(msisdn[3:])]:
+                if holding.start <= query.sent and query.answered <= holding.end:
+                    verdicts.hold("known", query.result != d.USER_UNKNOWN, holding, query)
+                    verdicts.hold("one_holder", query.imsi in ("", sim.imsi_of(holding.subscriber)), holding, query)

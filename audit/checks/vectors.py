@@ -1,0 +1,79 @@
+"""Promise 1. The SQNs and the cards carry over from run to run."""
+
+from collections import defaultdict
+from itertools import pairwise
+
+from .. import diameter as d
+from .. import sim
+from ..history import Call, History
+from .verdicts import Verdicts
+
+INDS_PER_SITE = 10
+OTHER_MMES = 4
+
+
+class Vectors:
+    def __init__(self, verdicts: Verdicts) -> None:
+        self._verdicts = verdicts
+        self._issued: dict[tuple[str, int], Call] = {}
+        self._cards: defaultdict[str, sim.Card] = defaultdict(sim.Card)
+        self._advanced_seq: dict[str, int] = {}
+        self._imported_sqn: dict[str, int] = {}
+
+    def check(self, history: History) -> None:
+        self._imported_sqn |= {sim.imsi_of(h.subscriber): h.imported_sqn for h in history.http if h.imported_sqn}
+        self._check_issue(history)
+        fetches = history.by_subscriber(d.AIR)
+        for event in history.card_events:
+            match event:
+                case ["advance", _, imsi, seq]:
+                    self._cards[imsi].advance(seq)
+                    self._advanced_seq[imsi] = seq
+                case ["challenge", time, _, imsi, rand, autn]:
+                    sqn = sim.milenage_of(history.plan.key_seed, imsi).sqn(bytes.fromhex(rand), bytes.fromhex(autn))
+                    fetch = self._issued[imsi, sqn]
+                    refusal = self._cards[imsi].challenge(sqn)
+                    evidence = f"refused at {time:.3f} by the {refusal} test", fetch
+                    if fetch.resynchronises and sqn == fetch.sqns[0]:
+                        self._verdicts.hold("resynchronisation", not refusal, *evidence)
+                    elif refusal and (excuse := self._excuse(history, fetches[fetch.index], fetch, sqn, time, refusal)):
+                        self._verdicts.excused[excuse] += 1
+                    else:
+                        self._verdicts.hold("fresh", not refusal, *evidence)
+
+    def _check_issue(self, history: History) -> None:
+        last: dict[tuple[int, str, int], int] = {}
+        for call in sorted((c for c in history.of(d.AIR) if c.sqns), key=lambda c: c.answered):
+            for sqn in call.sqns:
+                earlier = self._issued.get((call.imsi, sqn))
+                self._verdicts.hold("unique_sqn", earlier is None, earlier, call)
+                self._issued[call.imsi, sqn] = call
+            lane = call.connection, call.imsi, call.sqns[0] % sim.SLOTS
+            sqns = [last.get(lane, call.sqns[0] - sim.SLOTS), *call.sqns]
+            rising = all(a < b and (b - a) % sim.SLOTS == 0 for a, b in pairwise(sqns))
+            self._verdicts.hold("vector_order", rising, f"after {sqns[0]}", call)
+            last[lane] = call.sqns[-1]
+
+    def _excuse(self, history: History, fetches: list[Call], fetch: Call, sqn: int, time: float, refusal: str) -> str:
+        """The limits that docs/promises.md states, and no others."""
+        if sqn // sim.SLOTS <= self._advanced_seq.get(fetch.imsi, 0):
+            return "a vector refused by a card that the audit had moved ahead"
+        behind = self._imported_sqn.get(fetch.imsi, 0) - self._cards[fetch.imsi].highest_sqn
+        if refusal == "delta" and behind >= sim.DELTA * sim.SLOTS:
+            return "a vector refused by a card that the audit had left over delta behind"
+        if refusal != "slot":
+            return ""
+        site = sqn % sim.SLOTS // INDS_PER_SITE
+        since = [c for c in fetches if c.host != fetch.host and c.sent <= time and c.answered >= fetch.sent]
+        # An AIR with no answer, or 3002, may have been served by any site.
+        others = {c.host for c in since if c.sqns and c.sqns[0] % sim.SLOTS // INDS_PER_SITE == site}
+        others |= {c.host for c in since if c.result in (0, 3002) and c.sent >= fetch.sent - 10}
+        if len(others) > OTHER_MMES:
+            return "a held vector refused after over 4 other MMEs had fetched from its site"
+        letter = "abc"[site : site + 1]
+        starts = [
+            f for f in history.faults if letter in f.restarted + f.rebuilt and fetch.sent < f.until and f.start < time
+        ]
+        if len(starts) > 1 and any(letter in f.rebuilt or f.start - 0.02 < fetch.answered for f in starts):
+            return "a held vector refused after two restarts, with a lost disk, a move or a slot given just before"
+        return ""

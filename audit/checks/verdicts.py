@@ -1,0 +1,46 @@
+"""What the checks found."""
+
+from collections import Counter, defaultdict
+
+PROMISES = {
+    "unique_sqn": "no SQN is issued twice",
+    "right_answer": "vectors verify, and answers match their requests",
+    "vector_order": "one IND for a batch, rising on a connection",
+    "fresh": "the SIM takes each vector, held or not",
+    "resynchronisation": "the vector that answers an AUTS passes",
+    "latest_mme": "ULRs and SRRs are linearizable",
+    "busy": "a ULR refused as busy has no effect",
+    "take_back": "no copy or straggler takes a subscriber back",
+    "cancels": "only the registered MME believes that it serves",
+    "durable": "what was acknowledged is found at two sites or more",
+    "provisioning": "PUT, GET and DELETE are linearizable",
+    "one_holder": "a number has one holder",
+    "known": "no 5001 for a known subscriber",
+    "split": "every site authenticates in a split",
+    "alone": "a site that is alone registers and routes nothing",
+    "resumes": "registration resumes within 1 s",
+}
+
+
+class Verdicts:
+    def __init__(self) -> None:
+        self.checked: Counter[str] = Counter()
+        self.broken: defaultdict[str, list[str]] = defaultdict(list)
+        self.excused: Counter[str] = Counter()
+        self.notes: list[str] = []
+        self.run = ""
+
+    def hold(self, promise: str, kept: bool, *evidence: object) -> None:
+        self.checked[promise] += 1
+        if not kept:
+            self.broken[promise].append("\n      ".join([self.run, *map(str, evidence)]))
+
+    def report(self) -> str:
+        lines = list(self.notes)
+        lines += [f"excused {count}: {reason}" for reason, count in self.excused.items()]
+        for name, promise in PROMISES.items():
+            cases = self.broken.get(name, [])
+            word = "BROKEN" if cases else "held" if self.checked[name] else "untested"
+            lines.append(f"{word:9}{promise}: {len(cases)} violations in {self.checked[name]} checks")
+            lines += [f"    {case}" for case in cases[:5]]
+        return "\n".join(lines)

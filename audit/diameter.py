@@ -1,0 +1,139 @@
+"""The little of RFC 6733, TS 29.272 and TS 29.338 that the audit's clients need."""
+
+import struct
+from typing import NamedTuple
+
+REALM = "epc.mnc001.mcc001.3gppnetwork.org"
+PLMN = bytes.fromhex("00f110")
+VENDOR = 10415
+S6A, S6C = 16777251, 16777312
+CER, DPR, ULR, CLR, AIR, SRR = 257, 282, 316, 317, 318, 8388647
+REQUEST, PROXIABLE, RETRANSMITTED = 0x80, 0x40, 0x10
+SUCCESS, BUSY = 2001, 3004
+# Experimental results are negated, since 5001 means something else as a base result.
+USER_UNKNOWN, ABSENT = -5001, -5550
+
+USER_NAME, HOST_IP_ADDRESS, AUTH_APPLICATION_ID, VENDOR_APPLICATION_ID = 1, 257, 258, 260
+SESSION_ID, ORIGIN_HOST, SUPPORTED_VENDOR_ID, VENDOR_ID = 263, 264, 265, 266
+RESULT_CODE, PRODUCT_NAME, AUTH_SESSION_STATE = 268, 269, 277
+DESTINATION_REALM, DESTINATION_HOST, ORIGIN_REALM = 283, 293, 296
+EXPERIMENTAL_RESULT, EXPERIMENTAL_RESULT_CODE = 297, 298
+MSISDN, RAT_TYPE, ULR_FLAGS, VISITED_PLMN_ID = 701, 1032, 1405, 1407
+REQUESTED_EUTRAN, NUMBER_OF_VECTORS, RESYNCHRONIZATION_INFO = 1408, 1410, 1411
+AUTHENTICATION_INFO, EUTRAN_VECTOR = 1413, 1414
+RAND, XRES, AUTN, KASME = 1447, 1448, 1449, 1450
+MME_NUMBER, SMS_REGISTER_REQUEST, SERVING_NODE, MME_NAME = 1645, 1648, 2401, 2402
+SC_ADDRESS, SRR_FLAGS = 3300, 3310
+FIRST_3GPP_CODE = 700
+
+
+class Vector(NamedTuple):
+    rand: bytes
+    xres: bytes
+    autn: bytes
+    kasme: bytes
+
+
+def avp(code: int, value: bytes | str | int) -> bytes:
+    if isinstance(value, int):
+        value = value.to_bytes(4)
+    elif isinstance(value, str):
+        value = value.encode()
+    if code >= FIRST_3GPP_CODE:
+        head = struct.pack(">III", code, 0xC0 << 24 | 12 + len(value), VENDOR)
+    else:
+        head = struct.pack(">II", code, 0x40 << 24 | 8 + len(value))
+    return head + value + bytes(-len(value) % 4)
+
+
+def members(data: bytes) -> list[tuple[int, bytes]]:
+    found, at = [], 0
+    while at < len(data):
+        code, word = struct.unpack_from(">II", data, at)
+        length, head = word & 0xFFFFFF, 12 if word >> 31 else 8
+        if length < head or at + length > len(data):
+            raise ValueError(f"AVP {code} has a bad length")
+        found.append((code, data[at + head : at + length]))
+        at += length + -length % 4
+    return found
+
+
+def encode(flags: int, command: int, application: int, hop: int, end: int, body: bytes) -> bytes:
+    first, second = 1 << 24 | 20 + len(body), flags << 24 | command
+    return struct.pack(">5I", first, second, application, hop, end) + body
+
+
+class Message:
+    def __init__(self, raw: bytes) -> None:
+        _, word, self.application, self.hop, self.end = struct.unpack_from(">5I", raw)
+        self.flags: int = word >> 24
+        self.command: int = word & 0xFFFFFF
+        self.avps = dict(members(raw[20:]))
+
+    def text(self, code: int) -> str:
+        return self.avps.get(code, b"").decode()
+
+    def group(self, code: int) -> dict[int, bytes]:
+        return dict(members(self.avps.get(code, b"")))
+
+    def result(self) -> int:
+        if RESULT_CODE in self.avps:
+            return int.from_bytes(self.avps[RESULT_CODE])
+        return -int.from_bytes(self.group(EXPERIMENTAL_RESULT)[EXPERIMENTAL_RESULT_CODE])
+
+    def vectors(self) -> list[Vector]:
+        info = members(self.avps.get(AUTHENTICATION_INFO, b""))
+        groups = [dict(members(data)) for code, data in info if code == EUTRAN_VECTOR]
+        return [Vector(g[RAND], g[XRES], g[AUTN], g[KASME]) for g in groups]
+
+
+def tbcd(digits: str) -> bytes:
+    padded = digits + "f" * (len(digits) % 2)
+    return bytes.fromhex(padded[::-1])[::-1]
+
+
+def digits_of(number: bytes) -> str:
+    return number[::-1].hex()[::-1].rstrip("f")
+
+
+def origin(host: str) -> bytes:
+    return avp(ORIGIN_HOST, host) + avp(ORIGIN_REALM, REALM)
+
+
+def capabilities(host: str) -> bytes:
+    body = origin(host) + avp(HOST_IP_ADDRESS, bytes([0, 1, 127, 0, 0, 1])) + avp(VENDOR_ID, 0)
+    body += avp(PRODUCT_NAME, "audit") + avp(SUPPORTED_VENDOR_ID, VENDOR)
+    for application in (S6A, S6C):
+        body += avp(VENDOR_APPLICATION_ID, avp(VENDOR_ID, VENDOR) + avp(AUTH_APPLICATION_ID, application))
+    return encode(REQUEST, CER, 0, 0, 0, body)
+
+
+def request(host: str, command: int, hop: int, end: int, body: bytes, copy: bool) -> bytes:
+    common = avp(SESSION_ID, f"{host};{end}") + avp(AUTH_SESSION_STATE, 1) + origin(host)
+    flags = REQUEST | PROXIABLE | (RETRANSMITTED if copy else 0)
+    application = S6C if command == SRR else S6A
+    return encode(flags, command, application, hop, end, common + avp(DESTINATION_REALM, REALM) + body)
+
+
+def success(host: str, asked: Message) -> bytes:
+    body = avp(RESULT_CODE, SUCCESS) + origin(host)
+    if SESSION_ID in asked.avps:
+        body = avp(SESSION_ID, asked.avps[SESSION_ID]) + avp(AUTH_SESSION_STATE, 1) + body
+    return encode(asked.flags & PROXIABLE, asked.command, asked.application, asked.hop, asked.end, body)
+
+
+def air(imsi: str, count: int, resynchronisation: bytes = b"") -> bytes:
+    wanted = avp(NUMBER_OF_VECTORS, count)
+    if resynchronisation:
+        wanted += avp(RESYNCHRONIZATION_INFO, resynchronisation)
+    return avp(USER_NAME, imsi) + avp(VISITED_PLMN_ID, PLMN) + avp(REQUESTED_EUTRAN, wanted)
+
+
+def ulr(imsi: str, mme_number: str) -> bytes:
+    attach = avp(RAT_TYPE, 1004) + avp(ULR_FLAGS, 0x22) + avp(VISITED_PLMN_ID, PLMN)
+    return avp(USER_NAME, imsi) + attach + avp(MME_NUMBER, tbcd(mme_number)) + avp(SMS_REGISTER_REQUEST, 0)
+
+
+def srr(msisdn: str) -> bytes:
+    """A single attempt, so that asking for an absent subscriber leaves nothing behind."""
+    return avp(MSISDN, tbcd(msisdn)) + avp(SC_ADDRESS, tbcd("99800000")) + avp(SRR_FLAGS, 4)

@@ -1,0 +1,86 @@
+"""The record of a run: gzipped lines of JSON, each `[kind, seconds, fields...]`. README.md lists them."""
+
+import gzip
+import json
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+FORMAT = 1
+SITES = "abc"
+Event = list[Any]
+
+
+@dataclass
+class Plan:
+    """Which subscribers a run uses for what, as indexes of test subscribers."""
+
+    key_seed: int
+    first: int
+    count: int
+    scratch: int
+    """The first of the subscribers that the run creates itself."""
+
+    def part(self, name: str) -> range:
+        end = self.first + self.count
+        middle = self.first + self.count * 2 // 5
+        return {
+            "hot": range(self.first, self.first + 1),
+            "contended": range(self.first + 1, self.first + 5),
+            "phones": range(self.first + 5, self.first + 105),
+            "races": range(self.first + 105, middle),
+            "ledger": range(middle, end),
+            "loaded": range(self.first, end),
+            "churn": range(self.scratch, self.scratch + 8),
+            "behind": range(self.scratch + 10, self.scratch + 14),
+            "created": range(self.scratch + 100, self.scratch + 100_000),
+        }[name]
+
+
+@dataclass
+class Fault:
+    """It began between `start` and `sure`, and held until `until` at least. Sites are letters."""
+
+    name: str
+    start: float
+    until: float
+    sure: float = 0
+    split: bool = False
+    alone: str = ""
+    stopped: str = ""
+    restarted: str = ""
+    rebuilt: str = ""
+
+
+@dataclass
+class Recorder:
+    path: Path
+    began: float = field(default_factory=time.monotonic)
+
+    def __post_init__(self) -> None:
+        self._file = gzip.open(self.path, "xt", compresslevel=1)  # noqa: SIM115
+
+    def now(self) -> float:
+        return round(time.monotonic() - self.began, 6)
+
+    def note(self, kind: str, *fields: object) -> None:
+        self._file.write(json.dumps([kind, self.now(), *fields]) + "\n")
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def records_in(folder: Path) -> list[Path]:
+    return sorted(folder.glob("run-*.jsonl.gz"))
+
+
+def read(path: Path, *kinds: str) -> Iterator[Event]:
+    """The events of these kinds, or all. A run that was killed is read as far as it goes."""
+    prefixes = tuple(f'["{kind}"' for kind in kinds) or ("[",)
+    with gzip.open(path, "rt") as lines:
+        try:
+            yield from (json.loads(line) for line in lines if line.startswith(prefixes))
+        except EOFError:
+            return

@@ -1,0 +1,83 @@
+"""One recorded run: connect, play traffic while faults happen, fall quiet, read everything back."""
+
+import asyncio
+import gc
+import random
+import time
+from argparse import Namespace
+from collections import defaultdict
+from dataclasses import asdict
+from pathlib import Path
+
+from . import record, sim
+from .campaign import Campaign
+from .clients import Admin, Peer
+from .traffic import Traffic
+
+MMES = 8
+
+
+def _cards_after(earlier: list[Path], key_seed: int) -> defaultdict[str, sim.Card]:
+    cards: defaultdict[str, sim.Card] = defaultdict(sim.Card)
+    for path in earlier:
+        for event in record.read(path, "challenge", "advance"):
+            match event:
+                case ["advance", _, imsi, seq]:
+                    cards[imsi].advance(seq)
+                case ["challenge", _, _, imsi, rand, autn]:
+                    cards[imsi].challenge(sim.milenage_of(key_seed, imsi).sqn(bytes.fromhex(rand), bytes.fromhex(autn)))
+    return cards
+
+
+async def _note_stalls(recorder: record.Recorder) -> None:
+    while True:
+        due = recorder.now() + 0.02
+        await asyncio.sleep(0.02)
+        if (late := recorder.now() - due) > 0.05:
+            recorder.note("stall", late)
+
+
+async def run(options: Namespace, lab: Path | None) -> None:
+    options.records.mkdir(parents=True, exist_ok=True)
+    earlier = record.records_in(options.records)
+    cards = _cards_after(earlier, options.key_seed)
+    scratch = 800_000_000 + int(time.time()) // 10 % 900 * 100_000
+    plan = record.Plan(options.key_seed, options.first, options.count, scratch)
+    recorder = record.Recorder(options.records / f"run-{len(earlier) + 1:03}.jsonl.gz")
+    recorder.note("run", record.FORMAT, time.time(), asdict(plan))
+    rng = random.Random(options.seed)
+    mmes = [Peer(recorder, f"{options.names}-mme{n}", f"9980000{n}", rng) for n in range(1, MMES + 1)]
+    centre = Peer(recorder, f"{options.names}-smsc", "", rng)
+    admin = Admin(recorder, options.admin, options.token, options.ca) if options.admin else None
+    traffic = Traffic(recorder, plan, mmes, centre, admin, cards, rng)
+    gc.freeze()  # The cards of earlier runs need not be scanned again.
+    background = [asyncio.create_task(_note_stalls(recorder))] + [
+        asyncio.create_task(peer.stay_connected(site, address))
+        for peer in (*mmes, centre)
+        for site, addresses in enumerate(options.site)
+        for address in addresses.split(",")
+    ]
+    try:
+        await asyncio.sleep(1)
+        if not any(centre.connections(site) for site in range(3)):
+            raise RuntimeError("no site took a connection; check the addresses and the allow list")
+        campaign = Campaign(recorder, lab, options.seed) if lab else None
+        async with asyncio.TaskGroup() as group:
+            group.create_task(traffic.play(options.scale))
+            if campaign:
+                await campaign.play(options.faults.split(","))
+                await campaign.lose_a_site()
+            else:
+                await asyncio.sleep(options.seconds)
+            traffic.stopping = True
+        await traffic.sweep()
+        if campaign:
+            await campaign.repair()
+            await traffic.sweep()
+        await asyncio.sleep(options.quiet)
+    finally:
+        for task in background:
+            task.cancel()
+        await asyncio.wait(background)
+        await asyncio.sleep(0)
+        recorder.close()

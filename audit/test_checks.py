@@ -1,0 +1,189 @@
+"""A correct record passes, and each check catches the same record once it is doctored."""
+
+import itertools
+import json
+import unittest
+from dataclasses import asdict
+
+from . import diameter as d
+from . import sim
+from .checks.judge import judge
+from .checks.verdicts import PROMISES, Verdicts
+from .history import History
+from .record import FORMAT, Event, Fault, Plan
+
+PLAN = Plan(key_seed=1, first=0, count=1000, scratch=800_000_000)
+PHONE, MOVER, LEDGER, NEW, OTHER = 5, 200, 900, PLAN.scratch, PLAN.scratch + 1
+A, B, CENTRE = "a.example", "b.example", "smsc.example"
+
+
+class Story:
+    """Writes raw events, as a run against a correct HSS would, except for the one named flaw."""
+
+    def __init__(self, flaw: str = "") -> None:
+        self.flaw, self.time = flaw, 0.0
+        self.ids = itertools.count(1)
+        self.events: list[Event] = [["run", 0, FORMAT, 0, asdict(PLAN)]]
+        self.connections = {key: n for n, key in enumerate(itertools.product((A, B, CENTRE), range(3)))}
+        for key, n in self.connections.items():
+            self.note("open", n, *key)
+        self.vectors()
+        self.registrations()
+        self.numbers()
+        self.split()
+        self.note("sweep")
+        for site in range(1 if flaw == "one copy" else 3):
+            self.query(site, MOVER, B)
+            self.query(site, LEDGER, None if flaw == "lost registration" else A)
+            self.http("GET", NEW, 404, site=site)
+            self.http("GET", OTHER, 404 if flaw == "lost subscriber" else 200, site=site)
+
+    def note(self, kind: str, *fields: object) -> None:
+        self.time += 0.01
+        self.events.append([kind, self.time, *fields])
+
+    def call(
+        self, host: str, site: int, command: int, body: bytes, result: int, more: bytes = b"", copy_of: int = 0
+    ) -> int:
+        hop, connection = next(self.ids), self.connections[host, site]
+        end = copy_of or hop
+        self.note("sent", connection, d.request(host, command, hop, end, body, bool(copy_of)).hex())
+        experimental = d.avp(d.EXPERIMENTAL_RESULT, d.avp(d.EXPERIMENTAL_RESULT_CODE, abs(result)))
+        code = d.avp(d.RESULT_CODE, result) if result > 0 else experimental
+        self.note("received", connection, d.encode(0, command, 0, hop, end, code + more).hex())
+        return end
+
+    def fetch(self, host: str, site: int, seq: int, ind: int, auts: bytes = b"", amf: bytes = sim.AMF) -> d.Vector:
+        imsi = sim.imsi_of(PHONE)
+        vector = sim.milenage_of(1, imsi).vector(next(self.ids).to_bytes(16), seq * sim.SLOTS + ind, amf)
+        fields = b"".join(map(d.avp, (d.RAND, d.XRES, d.AUTN, d.KASME), vector))
+        info = d.avp(d.AUTHENTICATION_INFO, d.avp(d.EUTRAN_VECTOR, fields))
+        self.call(host, site, d.AIR, d.air(imsi, 1, auts), d.SUCCESS, info)
+        return vector
+
+    def use(self, host: str, vector: d.Vector) -> None:
+        self.note("challenge", host, sim.imsi_of(PHONE), vector.rand.hex(), vector.autn.hex())
+
+    def update(self, host: str, site: int, index: int, result: int = d.SUCCESS, copy_of: int = 0) -> int:
+        return self.call(host, site, d.ULR, d.ulr(sim.imsi_of(index), "1"), result, copy_of=copy_of)
+
+    def query(self, site: int, index: int, host: str | None) -> None:
+        found = d.avp(d.USER_NAME, sim.imsi_of(index)) + d.avp(d.SERVING_NODE, d.avp(d.MME_NAME, host or ""))
+        self.call(CENTRE, site, d.SRR, d.srr(sim.msisdn_of(index)), d.SUCCESS if host else d.ABSENT, found)
+
+    def cancel(self, host: str, index: int) -> None:
+        body = d.avp(d.USER_NAME, sim.imsi_of(index)) + d.avp(d.DESTINATION_HOST, host)
+        self.note("received", self.connections[host, 0], d.request("hss", d.CLR, 0, 0, body, False).hex())
+
+    def http(self, method: str, index: int, status: int, site: int = 0) -> None:
+        body = {"msisdn": sim.msisdn_of(NEW), "sqn": 0, "version": 1}
+        sent = body if method == "PUT" else None
+        self.note("http", self.time + 0.001, site, method, sim.imsi_of(index), sent, status, json.dumps(body))
+
+    def vectors(self) -> None:
+        held = self.fetch(A, 0, 1, 0)
+        self.use(B, self.fetch(B, 0, 2, 0 if self.flaw == "shared IND" else 1))
+        self.use(A, held)
+        self.fetch(A, 0, 4, 2, amf=bytes(2) if self.flaw == "wrong AMF" else sim.AMF)
+        self.fetch(A, 0, 3 if self.flaw == "reordered" else 5, 2)
+        self.fetch(A, 1, 5, 2 if self.flaw == "repeated SQN" else 10)
+        self.note("advance", sim.imsi_of(PHONE), 100)
+        self.use(A, self.fetch(A, 0, 6, 0))
+        self.use(A, self.fetch(A, 0, 100 if self.flaw == "short jump" else 101, 0, auts=bytes(30)))
+        self.use(B, self.fetch(B, 0, 200 + (sim.DELTA if self.flaw == "beyond delta" else 0), 3))
+
+    def registrations(self) -> None:
+        first = self.update(A, 0, MOVER)
+        self.update(B, 1, MOVER)
+        self.query(2, MOVER, A if self.flaw == "stale read" else B)
+        self.update(A, 2, MOVER, d.SUCCESS if self.flaw == "copy succeeds" else 3002, copy_of=first)
+        self.update(A, 0, MOVER, d.BUSY)
+        self.query(2, MOVER, A if self.flaw == "busy took effect" else B)
+        self.update(A, 0, MOVER, 3002)
+        self.time += 1
+        self.update(B, 1, MOVER)
+        self.query(2, MOVER, A if self.flaw == "straggler" else B)
+        self.update(B, 1, MOVER)
+        if self.flaw != "no cancel":
+            self.cancel(A, MOVER)
+        if self.flaw == "winner cancelled":
+            self.cancel(B, MOVER)
+
+    def numbers(self) -> None:
+        self.http("PUT", NEW, 201)
+        if self.flaw == "new and unknown":
+            self.call(A, 1, d.AIR, d.air(sim.imsi_of(NEW), 1), d.USER_UNKNOWN)
+        self.http("PUT", OTHER, 201 if self.flaw == "two holders" else 409)
+        self.http("GET", OTHER, 200 if self.flaw == "two holders" else 404)
+        self.http("GET", NEW, 200)
+        self.http("DELETE", NEW, 200)
+        self.http("GET", NEW, 200 if self.flaw == "undeleted" else 404)
+        self.http("PUT", OTHER, 201)
+        if self.flaw == "unknown":
+            self.call(A, 1, d.AIR, d.air(sim.imsi_of(PHONE), 1), d.USER_UNKNOWN)
+
+    def split(self) -> None:
+        start = self.time
+        for site in range(3):
+            self.fetch(A, site, 300, site * 10)
+        if self.flaw == "refused in a split":
+            self.call(A, 0, d.AIR, d.air(sim.imsi_of(PHONE), 1), -4181)
+        self.update(B, 0, MOVER, d.SUCCESS if self.flaw == "guessed" else d.BUSY)
+        self.update(A, 1, LEDGER, d.BUSY)
+        self.time += 1.1 if self.flaw == "slow handover" else 0.5
+        self.update(A, 1, LEDGER)
+        self.note("fault", asdict(Fault("isolate", start, self.time, start, split=True, alone="a")))
+
+
+FLAWS = {
+    "repeated SQN": {"unique_sqn"},
+    "wrong AMF": {"right_answer"},
+    "reordered": {"vector_order"},
+    "shared IND": {"fresh"},
+    "beyond delta": {"fresh"},
+    "short jump": {"resynchronisation"},
+    "stale read": {"latest_mme"},
+    "busy took effect": {"busy"},
+    "copy succeeds": {"take_back"},
+    "straggler": {"take_back"},
+    "no cancel": {"cancels"},
+    "winner cancelled": {"cancels"},
+    "one copy": {"durable"},
+    "lost registration": {"durable", "latest_mme", "cancels"},
+    "lost subscriber": {"durable", "provisioning"},
+    "undeleted": {"provisioning"},
+    "two holders": {"one_holder"},
+    "unknown": {"known"},
+    "new and unknown": {"known"},
+    "refused in a split": {"split"},
+    "guessed": {"alone"},
+    "slow handover": {"resumes"},
+}
+
+
+def verdicts_on(*stories: Story) -> Verdicts:
+    return judge((f"run {n}", History(story.events)) for n, story in enumerate(stories))
+
+
+class ChecksTest(unittest.TestCase):
+    def test_a_correct_record_passes_every_check(self) -> None:
+        verdicts = verdicts_on(Story())
+        self.assertEqual(verdicts.broken, {})
+        self.assertEqual(set(+verdicts.checked), set(PROMISES))
+
+    def test_each_flaw_is_caught_by_its_own_check(self) -> None:
+        self.assertEqual(set[str]().union(*FLAWS.values()), set(PROMISES))
+        for flaw, promises in FLAWS.items():
+            with self.subTest(flaw):
+                self.assertEqual(set(verdicts_on(Story(flaw)).broken), promises)
+
+    def test_an_sqn_from_an_earlier_run_is_caught(self) -> None:
+        self.assertIn("unique_sqn", verdicts_on(Story(), Story()).broken)
+
+    def test_milenage_matches_ts_35_208_set_1(self) -> None:
+        k, opc = bytes.fromhex("465b5ce8b199b49faa5f0a2ee238a6bc"), bytes.fromhex("cd63cb71954a9f4e48a5994e37a02baf")
+        vector = sim.Milenage(k, opc).vector(
+            bytes.fromhex("23553cbe9637a89d218ae64dae47bf35"), 0xFF9BB4D0B607, b"\xb9\xb9"
+        )
+        self.assertEqual(vector.autn.hex(), "55f328b43577b9b94a9ffac354dfafb3")
+        self.assertEqual(vector.xres.hex(), "a54211d5e3ba50bf")
