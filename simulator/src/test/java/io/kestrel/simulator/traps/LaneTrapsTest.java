@@ -91,6 +91,7 @@ class LaneTrapsTest {
             real.maxLogBytes(),
             real.settleNanos());
     tell(
+        1,
         shortLog,
         s -> {
           s.network.isolate(C);

@@ -71,21 +71,22 @@ class LogTrapsTest {
   void aConfirmationFromBeforeARestartAnswersNoNewQuery() {
     tell(s -> {
       s.succeed(s.first.register(ALICE, A));
-      s.run(100);
-      // The owner's confirmation takes the way through c, whose link to b is renewed.
+      s.node(B).restart();
+      s.run(700);
+      // The confirmation of this run's first query is held on its way through c.
       s.network.cut(A, B);
-      s.run(400);
+      s.run(300);
       s.query(B);
       s.run(70);
       s.stall(s.node(A), s.node(C));
       s.node(B).restart();
-      s.run(250);
-      s.second.register(ALICE, A);
-      s.query(B);
-      s.runUpTo(50);
+      s.network.heal();
+      s.run(1000);
+      s.node(B).setSlow(280 * MS);
+      s.succeed(s.second.register(ALICE, A));
       s.network.sockets().forEach(socket -> socket.setStalled(false));
-      s.succeed(s.second.register(ALICE - 1, A));
-      s.assertRegisteredAt(s.second);
+      s.run(10);
+      assertThat(s.succeed(s.query(B)).value()).isEqualTo(s.second.number());
     });
   }
 

@@ -63,6 +63,23 @@ class RecoveryTrapsTest {
   }
 
   @Test
+  void repeatedPowerLossesDropNoReplicaWhileItsSitesOtherNodeIsDown() {
+    tell(
+        2,
+        Tuning.DEFAULT,
+        s -> {
+          s.succeed(s.first.register(ALICE, A));
+          s.cluster.nodes().forEach(Host::losePower);
+          for (int i = 0; i < 40; i++) {
+            s.reboot(s.world.between(A, C));
+            s.runUpTo(400);
+          }
+          assertThat(s.cluster.tally().counts()).containsEntry("replicas_dropped_total", 0L);
+          s.assertRegisteredAt(s.first);
+        });
+  }
+
+  @Test
   void aCrashLateInARecoveryDoesNotBringAForgottenEpochBack() {
     tell(s -> {
       s.network.isolate(B);

@@ -47,9 +47,10 @@ final class Story {
   final Mme second;
   private final Simulation simulation;
 
-  private Story(long seed, Tuning tuning) {
+  private Story(long seed, int nodesPerSite, Tuning tuning) {
     world = new World(seed, null);
-    cluster = new Cluster(world, new Shape(1, 1, 1, 1, 28 * MS, MS, tuning, 1 << 16, 1 << 20));
+    cluster =
+        new Cluster(world, new Shape(1, nodesPerSite, 1, 1, 28 * MS, MS, tuning, 1 << 16, 1 << 20));
     History history = new History(world, ALICE + 1, true);
     clients = Clients.create(world, cluster, history, ALICE + 1, 3, false);
     simulation = new Simulation(world, cluster, history, clients);
@@ -60,12 +61,12 @@ final class Story {
   }
 
   static void tell(Consumer<Story> plot) {
-    tell(Tuning.DEFAULT, plot);
+    tell(1, Tuning.DEFAULT, plot);
   }
 
-  static void tell(Tuning tuning, Consumer<Story> plot) {
+  static void tell(int nodesPerSite, Tuning tuning, Consumer<Story> plot) {
     for (int seed = 1; seed <= TELLINGS; seed++) {
-      Story story = new Story(seed, tuning);
+      Story story = new Story(seed, nodesPerSite, tuning);
       try {
         story.simulation.start(_ -> 0);
         story.simulation.require("site a owns", () -> story.replica(B).owner() == A);
@@ -79,8 +80,10 @@ final class Story {
     }
   }
 
+  /** The node on which the partition belongs. */
   NodeHost node(int site) {
-    return cluster.nodes(site).getFirst();
+    int id = cluster.topology().placement(site).getFirst().process();
+    return cluster.nodes(site).stream().filter(node -> node.id() == id).findFirst().orElseThrow();
   }
 
   AgentHost agent(int site) {
