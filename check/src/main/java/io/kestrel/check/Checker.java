@@ -21,7 +21,7 @@ public final class Checker implements Consumer<Event> {
   public Checker(Conditions conditions) {
     splits = new SplitCheck(conditions, findings);
     restarts = new Restarts(conditions);
-    vectors = new VectorCheck(conditions.subscribers(), restarts, findings);
+    vectors = new VectorCheck(conditions, restarts, findings);
     registrations = new RegistrationCheck(conditions, findings);
     numbers = new NumberCheck(conditions, findings);
   }
@@ -107,7 +107,7 @@ public final class Checker implements Consumer<Event> {
       case AUTHENTICATE, RESYNCHRONISE -> {
         vectors.onNoVectors(sent, ended.nanos());
         if (!registrations.isReprovisioned(sent.subject())) {
-          splits.onNoVectors(sent);
+          splits.onNoVectors(sent, ended);
         }
         registrations.onAuthenticated(sent, ended.outcome(), ended.nanos());
       }

@@ -8,7 +8,7 @@ package io.kestrel.check;
  * @param lastInstantsNanos a crash may lose the IND assignments of this long before it
  * @param faultsMarked every node restart is in the history; otherwise a jump of SEQ implies some
  * @param splitFailureShare the share of a site's AIRs that may fail in a split, for other reasons.
- *     Above 0, AIRs also do not count while their site is visibly overloaded
+ *     Above 0, a site that is visibly overloaded may also shed up to half
  */
 public record Conditions(
     Range subscribers,
@@ -26,6 +26,11 @@ public record Conditions(
     USED,
     /** Nothing is known: they may not even exist. */
     UNKNOWN
+  }
+
+  /** Whether AIRs may queue, so that a slow one need not be a sign of a fault. */
+  boolean mayQueue() {
+    return splitFailureShare > 0;
   }
 
   /** For a test that starts a new cluster, marks every fault and never overloads it. */

@@ -3,28 +3,25 @@ package io.kestrel.check;
 import io.kestrel.check.Event.Sent;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 
 /** Checks each subscriber's existence and serving MME, and the cancels that follow from them. */
 final class RegistrationCheck {
-  /** Longer than a ULR stays open. */
-  private static final long PURGE_MEMORY_NANOS = 30_000_000_000L;
-
   private final Conditions conditions;
   private final Findings findings;
   private final long[] settled;
   private final Int2ObjectHashMap<Registration> unsettled = new Int2ObjectHashMap<>();
   private final BitSet reprovisioned = new BitSet();
   private final LongHashSet existenceReads = new LongHashSet();
-  private final LinkedHashMap<Long, Sent> recentPurges = new LinkedHashMap<>();
+  private final RecentPurges purges;
   private long stalledNanos;
 
   RegistrationCheck(Conditions conditions, Findings findings) {
     this.conditions = conditions;
     this.findings = findings;
+    purges = new RecentPurges(conditions.stragglerNanos());
     settled = new long[conditions.subscribers().count()];
     int first =
         switch (conditions.start()) {
@@ -41,7 +38,7 @@ final class RegistrationCheck {
       case REGISTER -> state.register.beginWrite(sent, sent.party(), stalledNanos);
       case PURGE -> {
         state.forget(sent.party());
-        notePurge(sent);
+        purges.onSent(sent);
         state.register.beginWrite(sent, Event.ABSENT);
       }
       case CREATE, DELETE -> {
@@ -127,10 +124,14 @@ final class RegistrationCheck {
 
   private void onWritten(Registration state, Sent sent, Event.Ended ended) {
     boolean registers = sent.procedure() == Procedure.REGISTER;
-    if (registers) {
+    if (sent.procedure() == Procedure.PURGE) {
+      purges.onEnded(sent, ended);
+    }
+    // A refusal changes nothing, so it cannot excuse a cancel.
+    if (registers && ended.outcome() != Outcome.REFUSED) {
       state.onUpdateEnded(
           sent.party(), ended.outcome() == Outcome.SUCCESS, state.register.hasStraggler(sent));
-      if (followsOwnPurge(sent)) {
+      if (purges.mayUndo(sent)) {
         state.forget(sent.party());
       }
     }
@@ -147,23 +148,6 @@ final class RegistrationCheck {
         }
       }
     }
-  }
-
-  /** A PUR may straggle as a ULR may, and so undo the same MME's next registration. */
-  private boolean followsOwnPurge(Sent update) {
-    Sent purge = recentPurges.isEmpty() ? null : recentPurges.get(pair(update));
-    return purge != null && update.nanos() - purge.nanos() <= conditions.stragglerNanos();
-  }
-
-  private void notePurge(Sent purge) {
-    recentPurges.putLast(pair(purge), purge);
-    while (purge.nanos() - recentPurges.firstEntry().getValue().nanos() > PURGE_MEMORY_NANOS) {
-      recentPurges.pollFirstEntry();
-    }
-  }
-
-  private static long pair(Sent sent) {
-    return (long) sent.subject() << 32 | sent.party();
   }
 
   private void onAcknowledged(Registration state, Sent sent, long nanos) {

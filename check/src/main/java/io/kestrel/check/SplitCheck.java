@@ -13,17 +13,23 @@ final class SplitCheck {
 
   private static final long OVERLOAD_LASTS_NANOS = 1_000_000_000;
 
+  /** A site that sheds more of a split's AIRs than this does not authenticate, for any reason. */
+  private static final double SHED_SHARE = 0.5;
+
   private final double failureShare;
+  private final boolean mayQueue;
   private final Findings findings;
   private final long[] servingSince = new long[Slices.SITES];
   private final long[] isolatedSince = new long[Slices.SITES];
   private final long[] asked = new long[Slices.SITES];
   private final long[] failed = new long[Slices.SITES];
+  private final long[] shed = new long[Slices.SITES];
   private final long[] overloadedUntil = new long[Slices.SITES];
   private long splitSince = NEVER;
 
   SplitCheck(Conditions conditions, Findings findings) {
     this.failureShare = conditions.splitFailureShare();
+    this.mayQueue = conditions.mayQueue();
     this.findings = findings;
     Arrays.fill(servingSince, Long.MIN_VALUE);
     Arrays.fill(overloadedUntil, Long.MIN_VALUE);
@@ -49,7 +55,7 @@ final class SplitCheck {
 
   void onVectors(Sent sent, Event.Vectors answer) {
     count(sent);
-    if (failureShare > 0
+    if (mayQueue
         && sent.procedure() == Procedure.AUTHENTICATE
         && answer.nanos() - sent.nanos() > QUEUED_NANOS) {
       overloadedUntil[sent.site()] = answer.nanos() + OVERLOAD_LASTS_NANOS;
@@ -69,28 +75,32 @@ final class SplitCheck {
     }
   }
 
-  void onNoVectors(Sent sent) {
+  void onNoVectors(Sent sent, Event.Ended ended) {
     if (count(sent)) {
-      failed[sent.site()]++;
+      // Overload explains a busy answer or none, which carry no code. It never explains 4181.
+      boolean overload = ended.value() == 0 && sent.nanos() < overloadedUntil[sent.site()];
+      (overload ? shed : failed)[sent.site()]++;
     }
   }
 
   /** Judges the AIRs of the split so far. */
   void judge(long nanos) {
     for (int site = 0; site < Slices.SITES; site++) {
-      if (failed[site] > failureShare * asked[site]) {
-        String what = "site " + site + " failed " + failed[site] + " of " + asked[site] + " AIRs";
+      long lost = failed[site] + shed[site];
+      if (failed[site] > failureShare * asked[site]
+          || lost > Math.max(failureShare, SHED_SHARE) * asked[site]) {
+        String what = "site " + site + " failed " + lost + " of " + asked[site] + " AIRs";
         findings.violated(Promise.AUTHENTICATES_IN_SPLIT, nanos, () -> what);
       }
     }
     Arrays.fill(asked, 0);
     Arrays.fill(failed, 0);
+    Arrays.fill(shed, 0);
   }
 
   /** A resynchronisation does not count, since it may need the other sites. */
   private boolean count(Sent sent) {
     if (sent.procedure() != Procedure.AUTHENTICATE
-        || sent.nanos() < overloadedUntil[sent.site()]
         || sent.nanos() < Math.max(splitSince, servingSince[sent.site()])) {
       return false;
     }

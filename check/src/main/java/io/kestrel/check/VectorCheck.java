@@ -21,6 +21,9 @@ final class VectorCheck {
   /** An AIR that took this long may have been tried at two sites. */
   private static final long FAILOVER_NANOS = 5_000_000;
 
+  /** The same where AIRs queue. Were most of them suspect, any reuse of an IND would pass. */
+  private static final long QUEUED_FAILOVER_NANOS = 100_000_000;
+
   private static final int ISSUE = 0;
   private static final int ASKED_NANOS = 1;
 
@@ -34,6 +37,7 @@ final class VectorCheck {
   }
 
   private final Range subscribers;
+  private final long failoverNanos;
   private final Restarts restarts;
   private final Findings findings;
   private final SlotTable issued;
@@ -41,8 +45,9 @@ final class VectorCheck {
   private final BitSet moved = new BitSet();
   private final Int2ObjectHashMap<Overlap> overlaps = new Int2ObjectHashMap<>();
 
-  VectorCheck(Range subscribers, Restarts restarts, Findings findings) {
-    this.subscribers = subscribers;
+  VectorCheck(Conditions conditions, Restarts restarts, Findings findings) {
+    subscribers = conditions.subscribers();
+    failoverNanos = conditions.mayQueue() ? QUEUED_FAILOVER_NANOS : FAILOVER_NANOS;
     this.restarts = restarts;
     this.findings = findings;
     issued = new SlotTable(subscribers, 2);
@@ -74,7 +79,7 @@ final class VectorCheck {
     // An agent that fails over leaves an attempt behind, which its first site may still serve.
     if (previous != Sims.FORGED
         && (Slices.site(Sqn.ind(previous)) != sent.site()
-            || answer.nanos() - sent.nanos() > FAILOVER_NANOS)) {
+            || answer.nanos() - sent.nanos() > failoverNanos)) {
       unseen.add(sent.subject(), answer.nanos());
     }
     close(sent, overlap);

@@ -157,6 +157,18 @@ class RegistrationCheckTest {
   }
 
   @Test
+  void aPurgeThatWasAnsweredExcusesNoMissingCancel() {
+    story.register(1).call(PURGE, 1, SUCCESS).register(1).register(2);
+    assertThat(story.quiet().broken()).containsExactly(REPLACED_IS_CANCELLED);
+  }
+
+  @Test
+  void aBusyAnswerExcusesNoCancelOfTheRegisteredMme() {
+    story.register(1).call(REGISTER, 1, Outcome.REFUSED).cancel(1);
+    assertThat(story.quiet().broken()).containsExactly(Promise.REGISTERED_IS_NOT_CANCELLED);
+  }
+
+  @Test
   void findsALostPurge() {
     assertThat(story.register(1).call(PURGE, 1, SUCCESS).query(1).broken())
         .containsExactly(LATEST_REGISTRATION);

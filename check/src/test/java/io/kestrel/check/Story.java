@@ -8,6 +8,8 @@ import java.util.stream.LongStream;
 /** Writes a history of subscriber 0, a millisecond for each step. */
 final class Story {
   static final Conditions CONDITIONS = Conditions.strict(new Range(0, 4), 500_000_000);
+  static final Conditions UNDER_LOAD =
+      new Conditions(new Range(0, 1), Conditions.Start.NEW, 0, 0, true, 0.002);
 
   final List<Event> events = new ArrayList<>();
   private long nanos;
@@ -73,9 +75,13 @@ final class Story {
     return this;
   }
 
-  Story waitSeconds(int seconds) {
-    nanos += seconds * 1_000_000_000L;
+  Story waitMillis(int millis) {
+    nanos += millis * 1_000_000L;
     return this;
+  }
+
+  Story waitSeconds(int seconds) {
+    return waitMillis(seconds * 1000);
   }
 
   Story stallSeconds(int seconds) {

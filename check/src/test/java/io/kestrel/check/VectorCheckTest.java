@@ -107,12 +107,38 @@ class VectorCheckTest {
 
   @Test
   void anOverloadedSiteMayShedInASplitUntilItsQueueHasGone() {
-    var tolerant = new Conditions(new Range(0, 1), Conditions.Start.NEW, 0, 0, true, 0.002);
     long slow = story.mark(Fault.SPLIT, 0).send(AUTHENTICATE, 1);
     story.waitSeconds(1).vectors(slow, 0, 1).call(AUTHENTICATE, 1, Outcome.REFUSED);
-    assertThat(story.quiet().broken(tolerant)).isEmpty();
+    assertThat(story.quiet().broken(Story.UNDER_LOAD)).isEmpty();
     story.waitSeconds(2).call(AUTHENTICATE, 1, Outcome.REFUSED);
-    assertThat(story.quiet().broken(tolerant)).containsExactly(AUTHENTICATES_IN_SPLIT);
+    assertThat(story.quiet().broken(Story.UNDER_LOAD)).containsExactly(AUTHENTICATES_IN_SPLIT);
+  }
+
+  @Test
+  void overloadExcusesNoLackOfVectorsInASplit() {
+    long slow = story.mark(Fault.SPLIT, 0).send(AUTHENTICATE, 1);
+    story
+        .waitSeconds(1)
+        .vectors(slow, 0, 1)
+        .end(story.send(AUTHENTICATE, 1), Outcome.IN_DOUBT, 4181);
+    assertThat(story.quiet().broken(Story.UNDER_LOAD)).containsExactly(AUTHENTICATES_IN_SPLIT);
+  }
+
+  @Test
+  void oneSlowAnswerDoesNotExcuseRefusingMostOfASplit() {
+    long slow = story.mark(Fault.SPLIT, 0).send(AUTHENTICATE, 1);
+    story.waitSeconds(1).vectors(slow, 0, 1);
+    story.call(AUTHENTICATE, 1, Outcome.REFUSED).call(AUTHENTICATE, 1, Outcome.REFUSED);
+    assertThat(story.quiet().broken(Story.UNDER_LOAD)).containsExactly(AUTHENTICATES_IN_SPLIT);
+  }
+
+  @Test
+  void ordinaryWaitsUnderLoadExcuseNoSharedInd() {
+    for (int seq = 1; seq <= 5; seq++) {
+      long call = story.send(AUTHENTICATE, 1);
+      story.waitMillis(20).vectors(call, 0, seq);
+    }
+    assertThat(story.fetch(2, 0, 6).broken(Story.UNDER_LOAD)).containsExactly(HELD_VECTOR);
   }
 
   @Test
