@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -41,6 +42,12 @@ public final class StormCommand implements Callable<Integer> {
       description = "How long the storm holds (default: 10m). The other phases follow it.")
   Duration duration = Duration.ofMinutes(10);
 
+  @Option(
+      names = "--step",
+      paramLabel = "TIME",
+      description = "The ramp, and each calm phase (default: a quarter of the hold, 5s to 30s).")
+  @Nullable Duration stepOption;
+
   @Spec CommandSpec spec = CommandSpec.create();
   @Mixin TrialOptions options = new TrialOptions(SUBSCRIBERS);
   @Mixin LoadOptions traffic = new LoadOptions();
@@ -49,6 +56,9 @@ public final class StormCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     if (!(scale > 0 && scale <= 20)) {
       throw new LabException("--scale must be above 0, and 20 at most");
+    }
+    if (stepOption != null && stepOption.toSeconds() < 1) {
+      throw new LabException("--step must be 1s or more");
     }
     if (!spec.commandLine().getParseResult().hasMatchedOption("--subscribers")) {
       options.shape.scaleSubscribers(scale);
@@ -60,7 +70,10 @@ public final class StormCommand implements Callable<Integer> {
   }
 
   private void play(Trial trial) throws IOException, InterruptedException {
-    Duration step = Duration.ofSeconds(Math.clamp(duration.toSeconds() / 4, 5, 30));
+    Duration step =
+        stepOption == null
+            ? Duration.ofSeconds(Math.clamp(duration.toSeconds() / 4, 5, 30))
+            : stepOption;
     trial.phase("warm-up");
     trial.load().ramp(Rates.PEAK.times(scale), step);
     trial.watch(step.multipliedBy(2));
