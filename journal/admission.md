@@ -36,3 +36,11 @@ machine had twice as many runnable threads as cores, so it shows the order of sh
 
 A retransmitted AIR does not join its original. One answer for both would put an SQN on the wire twice, and an AIR is
 under way for a few milliseconds while an MME waits seconds to retry.
+
+## Shedding too eagerly
+
+Chaos runs failed "every site keeps authenticating in a split" a few times an hour, at a tenth of the machine's capacity.
+Where the cause was seen, a split had begun just after a restart. The new process was still compiling, AIRs waited over
+20 ms for 125 ms, and the agent took that for overload. A refusal can send a phone away for two hours, so a wait of 100 ms
+is much the lesser harm. A delay under five times the target must now last a second before anything is refused.
+At ten times, the backlog of a real overload grew so long before shedding began that ULRs were refused too.

@@ -184,7 +184,7 @@ class OverloadTest {
           mme(0).write(mme(0).air(imsi()).end().toBytes(), rig.nowNanos - 50 * MS);
           mme(0).write(mme(0).ulr(imsi()).end().toBytes(), rig.nowNanos - 50 * MS);
         };
-    run(80, late);
+    run(980, late);
     assertThat(total("3004")).isZero();
     run(500, late);
     assertThat(total("AIR 3004")).isGreaterThan(400);

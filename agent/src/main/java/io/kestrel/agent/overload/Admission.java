@@ -25,8 +25,8 @@ public final class Admission {
 
   private final Gate authentications = new Gate(8);
   private final Gate others = new Gate(256);
-  private final StandingDelay othersSlow = new StandingDelay();
-  private final StandingDelay intake = new StandingDelay();
+  private final StandingDelay othersSlow = StandingDelay.prompt();
+  private final StandingDelay intake = StandingDelay.patient();
   private final HotSubscribers hotSubscribers = new HotSubscribers();
   private final Timings timings;
   private final LongSupplier wallMillis;
@@ -87,7 +87,7 @@ public final class Admission {
     if (!(answer instanceof Answer.Refused(Refusal reason)) || (air && reason == Refusal.BUSY)) {
       gate.sample(delayNanos);
       if (!air) {
-        othersSlow.add(delayNanos > ownerNanos(2));
+        othersSlow.add(delayNanos, ownerNanos(2));
       }
     }
   }
@@ -125,7 +125,7 @@ public final class Admission {
 
   /** Judges the wait in our own sockets, which grows when this thread is the bottleneck. */
   private boolean isFresh(boolean air, int priority, long waitedNanos) {
-    intake.add(waitedNanos > queueNanos());
+    intake.add(waitedNanos, queueNanos());
     long allowedNanos =
         intake.isStanding()
             ? queueNanos() * (air ? 1 : 4) * (30 - priority) / 20

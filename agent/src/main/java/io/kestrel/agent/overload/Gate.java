@@ -9,7 +9,7 @@ final class Gate {
   private static final long CALM_NANOS = 500_000_000;
   private static final double SMOOTHING = 0.25;
 
-  private final StandingDelay delay = new StandingDelay();
+  private final StandingDelay delay = StandingDelay.patient();
   private final int leastLimit;
   private long targetNanos = Long.MAX_VALUE;
   private int inFlight;
@@ -48,7 +48,7 @@ final class Gate {
   }
 
   void sample(long delayNanos) {
-    delay.add(delayNanos > targetNanos);
+    delay.add(delayNanos, targetNanos);
   }
 
   boolean isLimiting() {
