@@ -58,8 +58,9 @@ class Vectors:
         """The limits that docs/promises.md states, and no others."""
         if sqn // sim.SLOTS <= self._advanced_seq.get(fetch.imsi, 0):
             return "a vector refused by a card that the audit had moved ahead"
-        behind = self._imported_sqn.get(fetch.imsi, 0) - self._cards[fetch.imsi].highest_sqn
-        if refusal == "delta" and behind >= sim.DELTA * sim.SLOTS:
+        imported = self._imported_sqn.get(fetch.imsi, 0)
+        # The walk ends once the card takes a vector above the import, which the HSS's own SEQ has left behind.
+        if refusal == "delta" and self._cards[fetch.imsi].highest_sqn < imported:
             return "a vector refused by a card that the audit had left over delta behind"
         if refusal != "slot":
             return ""
