@@ -10,7 +10,24 @@ from pathlib import Path
 from .record import SITES, Fault, Recorder
 
 HSS = Path(__file__).resolve().parent.parent / "bin" / "hss"
-KINDS = ["kill_site", "kill_node", "kill_agent", "pause_site", "pause_node", "pause_agent", "wipe_site", "reboot_site", "reboot_all", "old_disk", "isolate", "split_all", "cut", "restart_in_split", "wipe_and_crash", "resize"]
+KINDS = [
+    "kill_site",
+    "kill_node",
+    "kill_agent",
+    "pause_site",
+    "pause_node",
+    "pause_agent",
+    "wipe_site",
+    "reboot_site",
+    "reboot_all",
+    "old_disk",
+    "isolate",
+    "split_all",
+    "cut",
+    "restart_in_split",
+    "wipe_and_crash",
+    "resize",
+]
 
 
 class Campaign:

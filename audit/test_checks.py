@@ -2,12 +2,15 @@
 
 import itertools
 import json
+import math
+import random
 import unittest
 from dataclasses import asdict
 
 from . import diameter as d
 from . import sim
 from .checks.judge import judge
+from .checks.linear import Operation, first_misfit
 from .checks.verdicts import PROMISES, Verdicts
 from .history import History
 from .record import FORMAT, Event, Fault, Plan
@@ -165,7 +168,29 @@ def verdicts_on(*stories: Story) -> Verdicts:
     return judge((f"run {n}", History(story.events)) for n, story in enumerate(stories))
 
 
+def fits_some_order(left: list[Operation], value: str | None) -> bool:
+    if all(op.end == math.inf for op in left):
+        return True
+    return any(
+        fits_some_order([other for other in left if other is not op], op.value)
+        for op in left
+        if (op.writes or op.value == value) and all(op.start < other.end for other in left)
+    )
+
+
 class ChecksTest(unittest.TestCase):
+    def test_the_search_agrees_with_trying_every_order(self) -> None:
+        rng, outcomes = random.Random(1), set()
+        for _ in range(3000):
+            operations = [Operation(-2, -1, "A", True)]
+            for _ in range(7):
+                start, writes = rng.uniform(0, 4), rng.random() < 0.5
+                end = math.inf if writes and rng.random() < 0.4 else start + rng.uniform(0, 2)
+                operations.append(Operation(start, end, rng.choice("ABC"), writes))
+            outcomes.add(fits := fits_some_order(operations, None))
+            self.assertEqual(first_misfit(operations) is None, fits, operations)
+        self.assertEqual(outcomes, {True, False})
+
     def test_a_correct_record_passes_every_check(self) -> None:
         verdicts = verdicts_on(Story())
         self.assertEqual(verdicts.broken, {})
