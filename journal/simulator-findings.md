@@ -40,6 +40,11 @@ generation, and a peer with an old disk granted it. That peer then ignored the r
 finished its own recovery. A replica that is placed elsewhere now asks only once every other shard of
 its site has said that it lacks the partition. The price is that it waits for a node that is down.
 
+**An acknowledged PUR happened twice** (1 of 50,000). The agent repeated it through another site and
+answered, the MME registered again, and then the first copy came out of a healed link and purged that
+registration. Only ULRs have request ids, and provisioning has versions. For the other writes, such as
+a change of profile, success after an abandoned attempt is now held until that attempt has expired.
+
 ## False alarms in the checker
 
 - A held vector seemed to be spoiled too early, in 1 seed of 90. When an agent fails over, the first

@@ -37,6 +37,9 @@ final class Call {
   /** Whether an attempt was given up without an answer. */
   boolean abandoned;
 
+  /** It has succeeded, and the caller is told when its time is up. */
+  boolean doneAtDeadline;
+
   boolean answered;
 
   /** Neighbours in {@link CallList}. */
@@ -66,6 +69,17 @@ final class Call {
     // Not BUSY alone: a write that took effect can be just what makes its own repeat fail.
     boolean doubtful = abandoned && answer instanceof Answer.Refused && writes();
     return doubtful ? Refusal.FATE_UNKNOWN.answer() : answer;
+  }
+
+  /** Whether an attempt was abandoned, and nodes cannot tell that it is a copy of this one. */
+  boolean mayHappenTwice() {
+    return abandoned
+        && (request instanceof Request.Purge
+            || request instanceof Request.Notify
+            || request instanceof Request.ReportDelivery
+            || request instanceof Request.PutProfile
+            || request instanceof Request.DeleteProfile
+            || request instanceof Request.Drain);
   }
 
   private boolean writes() {

@@ -53,6 +53,9 @@ final class Dispatcher {
     if (reply.answer() instanceof Answer.Refused(Refusal reason) && reason == Refusal.NOT_HERE) {
       call.declinedSites |= 1 << from.link.peer().site();
       attempt(call, nowNanos);
+    } else if (reply.answer() instanceof Answer.Done && call.mayHappenTwice()) {
+      // By the deadline the abandoned copy has expired, and cannot undo the caller's next change.
+      call.doneAtDeadline = true;
     } else {
       finish(call, reply.answer());
     }
@@ -83,7 +86,7 @@ final class Dispatcher {
         endAttempt(late, late.shard);
         late.abandoned = true;
       }
-      finish(late, BUSY);
+      finish(late, late.doneAtDeadline ? Answer.DONE : BUSY);
     }
   }
 

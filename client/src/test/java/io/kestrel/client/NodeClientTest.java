@@ -25,7 +25,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class NodeClientTest {
-  private static final Request WRITE = new Request.Purge(11, 7);
+  private static final Request WRITE = new Request.Disown(11, 7);
   private static final Request LOCAL_READ = new Request.Get(11, false);
 
   private final Rig rig = new Rig();
@@ -50,6 +50,17 @@ class NodeClientTest {
     assertThat(answers).containsExactly(Answer.DONE);
     call(WRITE);
     assertThat(home.calls).as("heard again").hasSize(1);
+  }
+
+  @Test
+  void aRepeatedPurgeIsAcknowledgedOnlyOnceItsFirstCopyHasExpired() {
+    call(new Request.Purge(11, 7));
+    home.close();
+    away.answer(Answer.DONE);
+    rig.run(Timings.DEFAULT.callNanos() / 1_000_000);
+    assertThat(answers).isEmpty();
+    rig.run(130);
+    assertThat(answers).containsExactly(Answer.DONE);
   }
 
   @Test
