@@ -56,6 +56,9 @@ a change of profile, success after an abandoned attempt is now held until that a
 - The same holds for a PUR: one that was held for 190 ms undid its own MME's next registration. This
   is a real limit, and not only a false alarm. The owner's knowledge of arrival times is too coarse to
   tell that case from a PUR sent right after the ULA, which must succeed.
+- A node's clock jumped by 52 s, which ended its 30 s of refusing retransmissions that it does not
+  remember, and one took effect a second time. That rule trusts clocks by design. In runs with jumps,
+  each transmission now counts as a call of its own.
 
 ## Mistakes in the simulator
 

@@ -216,8 +216,8 @@ public final class Mme {
     private final Reply reply = new Reply();
     private final int subscriber;
     private final long timeoutNanos;
-    private final long call;
     private final MessageWriter request;
+    private long call;
     private boolean doubted;
 
     Update(int subscriber, int site, long timeoutNanos) {
@@ -247,6 +247,11 @@ public final class Mme {
           transientFailure && !laterSites.isEmpty() ? port.legTo(laterSites.getFirst()) : null;
       if (leg != null) {
         history.trace(call, () -> outcome + ", so is sent again to site " + laterSites.getFirst());
+        if (!history.hasSteadyClocks()) {
+          // A jump can end the time for which a node refuses a copy that it does not remember.
+          history.ended(call, outcome, 0);
+          call = history.sent(Procedure.REGISTER, subscriber, number, laterSites.getFirst());
+        }
         request.markRetransmitted();
         transmit(leg, laterSites.subList(1, laterSites.size()));
         return;
