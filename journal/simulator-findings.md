@@ -45,6 +45,11 @@ answered, the MME registered again, and then the first copy came out of a healed
 registration. Only ULRs have request ids, and provisioning has versions. For the other writes, such as
 a change of profile, success after an abandoned attempt is now held until that attempt has expired.
 
+**One crash spoiled a held vector** (1 of 55,000). A recovering lane repeats its command if the first
+one's fate is unknown, and each copy raises the count of restarts. Two copies bring back the half of
+the INDs whose last assignments the crash had lost. A lane whose own disk knows its last half now
+always takes the other.
+
 ## False alarms in the checker
 
 - A held vector seemed to be spoiled too early, in 1 seed of 90. When an agent fails over, the first

@@ -225,7 +225,7 @@ final class Partition implements Checkpoints.Subject {
     }
     if (replica.isRecovering()) {
       laneChore.submit(
-          new Command.RecoverLane(context.site(), lane.restarts(), replica.hasWaivedPeer()),
+          lane.recovery(state.epochs, replica.hasWaivedPeer()),
           () -> {
             lane.openRecovered(log.state().epochs);
             replica.finishRecovery();

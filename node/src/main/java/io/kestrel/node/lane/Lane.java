@@ -41,6 +41,7 @@ public final class Lane {
 
   private LaneRecord.Epoch durable = written;
   private boolean open;
+  private boolean knowsLastHalf;
 
   public Lane(Context context, Memory memory, LaneDisk disk) {
     this.context = context;
@@ -52,10 +53,6 @@ public final class Lane {
   /** Whether the lane has an epoch of this run on disk. */
   public boolean isOpen() {
     return open;
-  }
-
-  public int restarts() {
-    return written.restarts();
   }
 
   /** Whether the log has yet to hear of this lane's epoch or restarts. */
@@ -73,9 +70,19 @@ public final class Lane {
     return take(epoch(epochs) + 1, restarts, epochs.ceiling(), then);
   }
 
+  /** The command that recovers this lane. It may be submitted again until one is acknowledged. */
+  public Command recovery(Epochs epochs, boolean afterWaiver) {
+    knowsLastHalf |=
+        written.restarts() > 0 && written.restarts() >= epochs.restarts(context.site());
+    return new Command.RecoverLane(context.site(), written.restarts(), afterWaiver);
+  }
+
   /** Opens a lane whose own {@link Command.RecoverLane} has just been applied. */
   public void openRecovered(Epochs epochs) {
-    write(new LaneRecord.Epoch(epochs.epoch(), epochs.restarts(context.site())));
+    int restarts = epochs.restarts(context.site());
+    // A command that was applied twice would bring back the half whose tail the crash lost.
+    boolean sameHalf = knowsLastHalf && (restarts - written.restarts()) % 2 == 0;
+    write(new LaneRecord.Epoch(epochs.epoch(), sameHalf ? restarts + 1 : restarts));
   }
 
   /** Takes the epoch whose window has this SEQ, without the log. Returns false if it may not. */
