@@ -63,7 +63,7 @@ always takes the other.
   tell that case from a PUR sent right after the ULA, which must succeed.
 - A node's clock jumped by 52 s, which ended its 30 s of refusing retransmissions that it does not
   remember, and one took effect a second time. That rule trusts clocks by design. In runs with jumps,
-  each transmission now counts as a call of its own.
+  each retransmission now also counts as a change in doubt.
 
 ## Mistakes in the simulator
 

@@ -217,7 +217,7 @@ public final class Mme {
     private final int subscriber;
     private final long timeoutNanos;
     private final MessageWriter request;
-    private long call;
+    private final long call;
     private boolean doubted;
 
     Update(int subscriber, int site, long timeoutNanos) {
@@ -249,8 +249,8 @@ public final class Mme {
         history.trace(call, () -> outcome + ", so is sent again to site " + laterSites.getFirst());
         if (!history.hasSteadyClocks()) {
           // A jump can end the time for which a node refuses a copy that it does not remember.
-          history.ended(call, outcome, 0);
-          call = history.sent(Procedure.REGISTER, subscriber, number, laterSites.getFirst());
+          long copy = history.sent(Procedure.REGISTER, subscriber, number, laterSites.getFirst());
+          history.ended(copy, Outcome.IN_DOUBT, 0);
         }
         request.markRetransmitted();
         transmit(leg, laterSites.subList(1, laterSites.size()));
