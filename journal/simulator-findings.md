@@ -68,7 +68,7 @@ always takes the other.
 ## Mistakes in the simulator
 
 Stalls that outlived the repair, drains whose undoing was lost, and restarts of added nodes that the
-checker was not told of. A subscriber that an agent shed for flooding it counted against the promise
+checker was not told of. Service was demanded while a resumed agent still held a dead link. A subscriber that an agent shed for flooding it counted against the promise
 on splits. An MME whose ULR had failed was still expected to hold the newest profile.
 
 ## A weak spot that a planted bug showed

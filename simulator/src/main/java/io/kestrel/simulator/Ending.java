@@ -38,6 +38,7 @@ final class Ending {
   }
 
   void run() {
+    simulation.require("every dead link is closed", cluster.network()::hasNoDeadConnection);
     simulation.awaitServing();
     settle();
     checkBeliefs();

@@ -55,6 +55,11 @@ public final class Network {
     return List.copyOf(sockets);
   }
 
+  /** A power loss leaves its peers' ends open until they give up. */
+  public boolean hasNoDeadConnection() {
+    return sockets().stream().allMatch(end -> end.isClosed() || end.peer().owner().isAlive());
+  }
+
   /** Whether a connection can be opened now. */
   public boolean connects(SimProcess from, SimProcess to) {
     return from.isAlive() && to.isAlive() && carries(from, to) && carries(to, from);
