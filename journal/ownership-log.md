@@ -48,3 +48,10 @@ At its 4,371st seed the same test had a site's only process told that it was sup
 report had passed on a generation that was never granted. That can happen, and reports now carry granted generations
 alone, but the seed still failed. The trace showed the test at fault: it restarted a rolled-back disk as vouched for
 before the recovery note was flushed, which the witness never does. The test now models that. Read the trace first.
+
+## Lost forwards
+
+A forward was sent once in a term, which made "at most once" free. The independent audit showed the price: when one link
+between sites failed, the ULRs already in it waited 1.5 s and got 3002, although the third site could have carried them.
+An overdue forward is now sent again, and the owner remembers each follower's last 1,024 ids. A fence through the log,
+after which the follower could safely resend, was the alternative. It would have cost another round trip.

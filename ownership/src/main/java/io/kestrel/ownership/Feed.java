@@ -8,6 +8,7 @@ final class Feed {
   private static final int MAX_ENTRIES_PER_APPEND = 256;
 
   final int site;
+  final SeenForwards forwards = new SeenForwards();
   private final Ownership ownership;
   private final Environment env;
   private final Pace pace;

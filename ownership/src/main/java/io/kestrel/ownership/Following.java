@@ -83,6 +83,13 @@ final class Following {
     }
   }
 
+  void forward(Proposal<?> proposal) {
+    long bornNanos = ownerClock.toPeer(proposal.bornNanos);
+    peers.send(
+        ownerSite,
+        new Message.Forward(proposal.id, bornNanos, proposal.durableCommit, proposal.command));
+  }
+
   void onFlushed() {
     if (matchIndex() > acceptedIndex) {
       accept();

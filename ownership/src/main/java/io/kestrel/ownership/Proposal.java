@@ -14,6 +14,8 @@ public abstract class Proposal<R> {
   /** The only term in which it can be appended, once it has been sent. */
   long term;
 
+  long sentNanos;
+
   /**
    * Takes a command of at least one byte.
    *

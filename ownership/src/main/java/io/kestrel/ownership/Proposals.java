@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ final class Proposals<R> {
     Proposal<R> proposal = unsent.poll();
     if (proposal != null) {
       proposal.term = term;
+      proposal.sentNanos = env.nowNanos();
       sent.add(proposal);
     }
     return proposal;
@@ -57,6 +59,25 @@ final class Proposals<R> {
     if (proposal != null) {
       proposal.onApplied(result, index);
     }
+  }
+
+  /** Sends again what a link may have lost. The owner orders each once. */
+  void repeatOverdue(long term, Consumer<Proposal<R>> forward) {
+    if (!sent.isEmpty() && isOverdue(sent.getFirst())) {
+      for (Proposal<R> proposal : sent) {
+        if (isOverdue(proposal)) {
+          proposal.sentNanos = env.nowNanos();
+          if (proposal.term == term) {
+            env.count(Environment.Event.FORWARD_REPEATED);
+            forward.accept(proposal);
+          }
+        }
+      }
+    }
+  }
+
+  private boolean isOverdue(Proposal<R> proposal) {
+    return env.nowNanos() - proposal.sentNanos > pace.electionNanos() - pace.roundTripNanos();
   }
 
   void onDeclined(long id, long term) {

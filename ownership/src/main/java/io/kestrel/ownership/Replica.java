@@ -168,6 +168,9 @@ public final class Replica<R> {
     } else {
       if (following != null) {
         following.tick();
+        if (owner() != NO_OWNER) {
+          proposals.repeatOverdue(ledger.term(), following::forward);
+        }
       }
       if (!intake.isComplete()) {
         election.tick();
@@ -299,11 +302,12 @@ public final class Replica<R> {
       case Message.Rejected rejected -> owner.feed(site).onRejected(rejected);
       case Message.ChunkStored stored -> owner.feed(site).onChunkStored(stored);
       case Message.Forward forward -> {
-        if (!owner.order(
-            forward.proposalId(),
-            forward.bornNanos(),
-            forward.durableCommit(),
-            forward.command())) {
+        if (owner.feed(site).forwards.add(forward.proposalId())
+            && !owner.order(
+                forward.proposalId(),
+                forward.bornNanos(),
+                forward.durableCommit(),
+                forward.command())) {
           peers.send(site, new Message.Declined(forward.proposalId()));
         }
       }
@@ -386,10 +390,7 @@ public final class Replica<R> {
     long term = ledger.term();
     for (Proposal<R> next = proposals.takeFor(term); next != null; next = proposals.takeFor(term)) {
       if (following != null) {
-        long bornNanos = following.ownerClock.toPeer(next.bornNanos);
-        peers.send(
-            following.ownerSite,
-            new Message.Forward(next.id, bornNanos, next.durableCommit, next.command));
+        following.forward(next);
       } else if (ownership != null
           && !ownership.order(next.id, next.bornNanos, next.durableCommit, next.command)) {
         proposals.onDeclined(next.id, term);

@@ -2,7 +2,10 @@ package io.kestrel.ownership;
 
 /** Sends the whole state to a follower, a few chunks ahead of its disk. */
 final class Transfer {
-  private static final int WINDOW_CHUNKS = 4;
+  private static final int WINDOW_CHUNKS = 8;
+
+  /** Few at a time, so that no turn of the shard is long. */
+  private static final int CHUNKS_PER_TICK = 2;
 
   final Position position;
   private final int site;
@@ -32,11 +35,10 @@ final class Transfer {
     return 5 * pace.electionNanos();
   }
 
-  /**
-   * Sends one more chunk if there is room. Returns false once the follower has stopped answering.
-   */
+  /** Sends more chunks if there is room. Returns false once the follower has stopped answering. */
   boolean proceed() {
-    if (source.hasNext() && sent - stored < WINDOW_CHUNKS && env.canStreamTo(site)) {
+    int limit = Math.min(stored + WINDOW_CHUNKS, sent + CHUNKS_PER_TICK);
+    while (source.hasNext() && sent < limit && env.canStreamTo(site)) {
       byte[] bytes = source.next();
       peers.send(site, new Message.Chunk(id, sent++, !source.hasNext(), position, bytes));
     }

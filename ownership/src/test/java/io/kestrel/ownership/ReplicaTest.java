@@ -40,6 +40,17 @@ class ReplicaTest {
   }
 
   @Test
+  void aForwardThatALinkLostIsSentAgain() {
+    Trio trio = new Trio(1);
+    trio.cutOff[1] = true;
+    Trio.Fate fate = trio.propose(1);
+    trio.cutOff[1] = false;
+    trio.run(1000 * MS);
+    assertThat(fate.tookNanos).isBetween(ROUND_TRIP, 500 * MS);
+    assertThat(trio.sites[0].values).containsExactly(fate.value);
+  }
+
+  @Test
   void ownershipReturnsWithNoFailedChange() {
     Trio trio = new Trio(1);
     trio.cutOff[0] = true;
