@@ -6,26 +6,62 @@ import io.kestrel.config.Member;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Which of this machine's ports are free. */
 public final class Ports {
-  // Below the range from which Linux gives ports to outgoing connections.
-  private static final int SEARCH_FROM = 24_000;
-  private static final int SEARCH_TO = 28_000;
+  private static final Path EPHEMERAL = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+  private static final int USUAL_START = 24_000;
+  private static final int SEARCH_WIDTH = 4000;
+  private static final int FIRST_UNPRIVILEGED = 1024;
+  private static final int PORTS = 65_536;
+  private static final int MIN_WIDTH = 500;
   private static final int ATTEMPTS = 100;
+
+  record Range(int first, int last) {}
 
   private Ports() {}
 
   /** The first of {@code count} free ports in a row. */
   public static int findFree(int count) {
+    Range search = searchRange(ephemeral());
     return ThreadLocalRandom.current()
-        .ints(ATTEMPTS, SEARCH_FROM, SEARCH_TO)
+        .ints(ATTEMPTS, search.first, Math.max(search.first, search.last + 1 - count) + 1)
         .filter(base -> areFree(base, count))
         .findFirst()
         .orElseThrow(() -> new LabException("found no " + count + " free ports; use --base-port"));
+  }
+
+  /**
+   * Keeps clear of the ports that Linux gives to outgoing connections, any of which may take a port
+   * while its process is down. If those leave no room, no choice is better than another.
+   */
+  static Range searchRange(Range ephemeral) {
+    var usual = new Range(USUAL_START, USUAL_START + SEARCH_WIDTH - 1);
+    if (ephemeral.first > usual.last || ephemeral.last < usual.first) {
+      return usual;
+    }
+    return Stream.of(
+            new Range(
+                Math.max(FIRST_UNPRIVILEGED, ephemeral.first - SEARCH_WIDTH), ephemeral.first - 1),
+            new Range(ephemeral.last + 1, Math.min(PORTS - 1, ephemeral.last + SEARCH_WIDTH)))
+        .filter(range -> range.last - range.first + 1 >= MIN_WIDTH)
+        .findFirst()
+        .orElse(usual);
+  }
+
+  private static Range ephemeral() {
+    try {
+      String[] ends = Files.readAllLines(EPHEMERAL).getFirst().split("\\s+", -1);
+      return new Range(Integer.parseInt(ends[0]), Integer.parseInt(ends[1]));
+    } catch (IOException e) {
+      throw new LabException("cannot read " + EPHEMERAL + "; use --base-port");
+    }
   }
 
   static boolean areFree(int base, int count) {
