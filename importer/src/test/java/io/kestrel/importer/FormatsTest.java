@@ -34,6 +34,8 @@ class FormatsTest {
   private static final String IMSI = "001010000000001";
   private static final String TRANSPORT_KEY = "000102030405060708090a0b0c0d0e0f";
 
+  private static final String LONG_KEY = TRANSPORT_KEY + "101112131415161718191a1b1c1d1e1f";
+
   private OptionalInt radix = OptionalInt.empty();
   private Optional<TransportKey> transportKey = Optional.empty();
 
@@ -125,6 +127,25 @@ class FormatsTest {
     card(read(Format.VENDOR, text));
     assertThatThrownBy(() -> read(Format.VENDOR, text.replace(": 1", ": 2")))
         .hasMessageContaining("cut short");
+  }
+
+  /** The ciphertexts are from {@code openssl enc -nopad}. */
+  @ParameterizedTest
+  @CsvSource({
+    "AES_ECB, 16, c6a13b, e42c646c9acaacd57c8480a02a3dee8e",
+    "AES_ECB, 32, f29000, 5efd05a8869ad0c3054cb48ec65ede37",
+    "AES_CBC, 24, 916251, ee0f62498c975bf9fb2a75b5b89378b0",
+    "DES3_ECB, 16, ddada1, 796655d3d41a36d7e2dea5ecc18b8f87",
+    "DES3_ECB, 24, 894bc3, 75e3684ece890d7cfedce602c5b468f5",
+    "DES3_CBC, 16, ddada1, 796655d3d41a36d73540817170990646",
+    "DES3_CBC, 24, 894bc3, 75e3684ece890d7cf10aa92e10c43791",
+  })
+  void everyTransportCipherAgreesWithOpenssl(
+      TransportKey.Mode mode, int keyBytes, String check, String encrypted) throws IOException {
+    var key = new TransportKey(LONG_KEY.substring(0, 2 * keyBytes), mode, check);
+    assertThat(key.encrypt(K)).isEqualTo(encrypted);
+    transportKey = Optional.of(key);
+    card(read(Format.CSV, "imsi,eki,eopc\n$IMSI," + encrypted + "," + key.encrypt(OPC)));
   }
 
   @Test
