@@ -17,6 +17,11 @@ public record ClusterStatus(
     List<Integer> owners,
     List<Alarm> alarms) {
 
+  /** Those of all sites. */
+  public List<Shard> shards() {
+    return sites.stream().flatMap(site -> site.shards().stream()).toList();
+  }
+
   public enum State {
     SERVING,
     DEGRADED,
@@ -43,7 +48,12 @@ public record ClusterStatus(
       List<Shard> shards) {}
 
   public record Shard(
-      int node, int shard, boolean reachable, int replicas, Map<String, Long> counters) {}
+      int node, int shard, boolean reachable, int replicas, Map<String, Long> counters) {
+    /** Zero if the shard did not report it. */
+    public long counter(String name) {
+      return counters.getOrDefault(name, 0L);
+    }
+  }
 
   public record SiteLink(String from, String to, boolean up) {}
 

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.SubscriberWrite;
+import io.kestrel.config.Member;
+import io.kestrel.config.setup.Deployment;
 import io.kestrel.lab.Lab;
 import io.kestrel.lab.Manifest;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -64,6 +67,44 @@ class LabTest {
         .containsPattern("kept +no SQN is issued twice")
         .containsPattern("kept +a query returns the last acknowledged MME")
         .endsWith("verdict: passed");
+  }
+
+  @Test
+  void anOldMasterKeyCanGoOnceTheStatusSaysSo() throws Exception {
+    var deployment = new Deployment(dir.resolve("deployment"));
+    String before = awaitOneMasterKey("");
+    // This node misses the reload, and has to notice the new key when it starts.
+    succeed("lab kill c-node1");
+    deployment.addMasterKey();
+    assertThat(hss("status --dir", dir).output()).contains("so keep");
+    succeed("lab start c-node1");
+    awaitOneMasterKey(before);
+
+    succeed("lab down");
+    for (Member member : deployment.cluster().members()) {
+      Path file = deployment.processFile(member);
+      Files.writeString(file, Files.readString(file).replaceAll(" *- master-1.key\n", ""));
+      assertThat(file).content().doesNotContain("master-1");
+    }
+    succeed("lab up");
+    assertThat(succeed("audit")).contains(" 0 differ");
+  }
+
+  private static String awaitOneMasterKey(String other) throws Exception {
+    var line = new AtomicReference<String>("");
+    OperatedLab.await(
+        "every file has the same new master key",
+        () -> {
+          line.set(
+              hss("status --dir", dir)
+                  .output()
+                  .lines()
+                  .filter(each -> each.startsWith("Master key"))
+                  .findFirst()
+                  .orElse(""));
+          return line.get().endsWith("no file needs an older one") && !line.get().equals(other);
+        });
+    return line.get();
   }
 
   @Test

@@ -61,6 +61,7 @@ public final class StatusCommand extends ApiCommand {
             + status.links().stream()
                 .map(link -> link.from() + "-" + link.to() + (link.up() ? " up" : " DOWN"))
                 .collect(Collectors.joining(", ")));
+    say(describeMasterKey(status.shards()));
     if (status.alarms().isEmpty()) {
       say("No alarms.");
     }
@@ -73,5 +74,25 @@ public final class StatusCommand extends ApiCommand {
                     + (alarm.site().isEmpty() ? "" : " at " + alarm.site())
                     + ": "
                     + alarm.detail()));
+  }
+
+  private static String describeMasterKey(List<ClusterStatus.Shard> shards) {
+    if (!shards.stream().allMatch(shard -> shard.counters().containsKey("master_key_id"))) {
+      return "Master key: not every node has reported, so keep the older ones";
+    }
+    List<String> ids =
+        shards.stream()
+            .map(shard -> "%08x".formatted(shard.counter("master_key_id")))
+            .distinct()
+            .toList();
+    String verdict;
+    if (ids.size() > 1) {
+      verdict = "the nodes differ, so keep them all";
+    } else if (shards.stream().anyMatch(shard -> shard.counter("old_key_needed") > 0)) {
+      verdict = "files are being rewritten, so keep the older ones";
+    } else {
+      verdict = "no file needs an older one";
+    }
+    return "Master key " + String.join(", ", ids) + ": " + verdict;
   }
 }

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +32,7 @@ final class NodeProcess implements Service {
   /** The exit status on which a supervisor must not start the node again. */
   private static final int SUPERSEDED = 3;
 
+  private static final long MEASURE_SECONDS = 2;
   private static final int WARM_UP_ATTACHES = 100_000;
   private static final long WARM_UP_NANOS = Long.getLong("hss.warmUpMillis", 4000) * 1_000_000;
 
@@ -37,14 +40,20 @@ final class NodeProcess implements Service {
   private final DataFolder data;
   private final Keyring keys;
   private final List<Folder> folders = new ArrayList<>();
+  private final Vitals vitals;
+  private final ScheduledExecutorService measuring =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("vitals").daemon().factory());
   private final ClusterLinks links;
   private final Threads<Shard> shards = new Threads<>();
+  private volatile Keyring currentKey;
 
   NodeProcess(Configuration configuration, boolean founding) throws IOException {
     started = configuration;
     ClusterConfig.Node node = configuration.node();
     List<byte[]> masterKeys = configuration.masterKeys();
     keys = new Keyring(masterKeys.getFirst(), masterKeys);
+    currentKey = new Keyring(masterKeys.getFirst(), List.of());
     links = new ClusterLinks(configuration);
     data =
         new DataFolder(
@@ -53,8 +62,9 @@ final class NodeProcess implements Service {
             configuration.self(),
             node.shards(),
             configuration.cluster().partitions());
+    vitals = new Vitals(configuration.process().dataDir(), folders);
     List<Reactor> reactors = new ArrayList<>();
-    List<CompletableFuture<Shard>> replays = new ArrayList<>();
+    List<CompletableFuture<WithVitals>> replays = new ArrayList<>();
     for (int index = 0; index < node.shards(); index++) {
       reactors.add(new Reactor("shard-" + index, Reactor.DEFAULT_PACE, NodeProcess::onFailure));
       replays.add(replay(index, reactors.get(index), founding));
@@ -63,11 +73,15 @@ final class NodeProcess implements Service {
       warmUp();
     }
     for (int index = 0; index < node.shards(); index++) {
-      Shard shard = replays.get(index).join();
-      shards.add(reactors.get(index), shard);
-      links.start(reactors.get(index), shard, index).listen(node.address(index).resolve());
+      WithVitals core = replays.get(index).join();
+      shards.add(reactors.get(index), core.shard());
+      links.start(reactors.get(index), core, index).listen(node.address(index).resolve());
     }
     links.dial();
+    if (!vitals.opensAll(currentKey)) {
+      rewriteFiles();
+    }
+    var _ = measuring.scheduleWithFixedDelay(this::measure, 0, MEASURE_SECONDS, TimeUnit.SECONDS);
   }
 
   @Override
@@ -81,18 +95,15 @@ final class NodeProcess implements Service {
       throw new ConfigException(
           "masterKeys lacks the key in use; put a new key first, and keep the old one after it");
     }
-    Keyring offered = new Keyring(masterKeys.getFirst(), masterKeys);
-    for (Folder folder : folders) {
-      if (!offered.opensAll(folder)) {
-        throw new ConfigException(
-            "masterKeys lacks an old key that files still need; keep it until they are rewritten");
-      }
+    if (!vitals.opensAll(new Keyring(masterKeys.getFirst(), masterKeys))) {
+      throw new ConfigException(
+          "masterKeys lacks an old key that files still need; put it back before the next start, and keep it until 'hss status' says that none does");
     }
     links.reload(next);
     keys.replace(masterKeys.getFirst(), masterKeys);
     if (keys.currentId() != keyId) {
-      LOG.info("The master key has changed: writing every partition afresh");
-      shards.tell(Shard::rewriteFiles);
+      currentKey = new Keyring(masterKeys.getFirst(), List.of());
+      rewriteFiles();
     }
     Topology topology = next.cluster().topology();
     shards.tell(shard -> shard.reconfigure(topology));
@@ -100,6 +111,7 @@ final class NodeProcess implements Service {
 
   @Override
   public void stop() throws IOException {
+    measuring.close();
     shards.stop(Shard::stop);
     data.close();
   }
@@ -107,6 +119,19 @@ final class NodeProcess implements Service {
   @Override
   public List<Reactor> reactors() {
     return shards.reactors();
+  }
+
+  private void rewriteFiles() {
+    LOG.info("The master key has changed: writing every partition afresh");
+    shards.tell(Shard::rewriteFiles);
+  }
+
+  private void measure() {
+    try {
+      vitals.measure(currentKey);
+    } catch (IOException e) {
+      LOG.warn("Cannot measure the data folder: {}", e.toString());
+    }
   }
 
   /** Runs while the shards read their disks. */
@@ -121,7 +146,7 @@ final class NodeProcess implements Service {
     LOG.info("Warmed up on {} scratch attaches", attaches);
   }
 
-  private CompletableFuture<Shard> replay(int index, Reactor reactor, boolean founding)
+  private CompletableFuture<WithVitals> replay(int index, Reactor reactor, boolean founding)
       throws IOException {
     Folder folder = data.folder(index);
     folders.add(folder);
@@ -143,10 +168,11 @@ final class NodeProcess implements Service {
             Tuning.DEFAULT);
     return CompletableFuture.supplyAsync(
         () -> {
-          Shard shard = new Shard(settings, store, new BufferedDrbg(), LOG::info);
+          var core =
+              new WithVitals(new Shard(settings, store, new BufferedDrbg(), LOG::info), vitals);
           // At once: the store's callbacks may come before the links do.
-          reactor.drive(shard);
-          return shard;
+          reactor.drive(core);
+          return core;
         },
         reactor);
   }

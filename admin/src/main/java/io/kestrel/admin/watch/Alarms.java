@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** What an operator should look at. The runbook has an entry for each kind. */
 final class Alarms {
@@ -26,11 +27,14 @@ final class Alarms {
     NOTICE_BACKLOG,
     EPOCHS_LOW,
     DISK_STALLED,
+    DISK_FILLING,
     SITE_DRAINED
   }
 
   private static final long MAX_LAG_ENTRIES = 500_000;
   private static final long MAX_NOTICES_OWED = 200_000;
+  private static final long MIN_FREE_PERCENT = 15;
+  private static final long AMPLE_FREE_BYTES = 10L << 30;
 
   /** A lane keeps its last epochs for restarts. */
   private static final long RESERVED_EPOCHS = 3;
@@ -70,19 +74,15 @@ final class Alarms {
 
   private void checkSite(Site site, List<ReplicaStatus> replicas, List<Site> sites) {
     String name = site.name();
-    List<Integer> nodes =
-        site.shards().stream()
-            .filter(shard -> !shard.reachable())
-            .map(ClusterStatus.Shard::node)
-            .distinct()
-            .toList();
+    List<Integer> nodes = nodesWhere(site, shard -> !shard.reachable());
     raiseIf(!nodes.isEmpty(), Kind.SHARD_UNREACHABLE, name, "no answer from nodes " + nodes);
-    List<Integer> stalled =
-        site.shards().stream()
-            .filter(shard -> shard.counters().getOrDefault("disk_stalled", 0L) > 0)
-            .map(ClusterStatus.Shard::node)
-            .distinct()
-            .toList();
+    List<Integer> filling = nodesWhere(site, Alarms::isFilling);
+    raiseIf(
+        !filling.isEmpty(),
+        Kind.DISK_FILLING,
+        name,
+        "the disks of nodes " + filling + " are nearly full");
+    List<Integer> stalled = nodesWhere(site, shard -> shard.counter("disk_stalled") > 0);
     raiseIf(
         !stalled.isEmpty(),
         Kind.DISK_STALLED,
@@ -133,6 +133,20 @@ final class Alarms {
         Kind.SITE_DRAINED,
         name,
         "it owns nothing until `hss site undrain " + name + "`");
+  }
+
+  /** A large disk may be mostly full and yet have room for years. */
+  static boolean isFilling(ClusterStatus.Shard shard) {
+    return shard.counter("disk_free_bytes")
+        < Math.min(shard.counter("disk_size_bytes") * MIN_FREE_PERCENT / 100, AMPLE_FREE_BYTES);
+  }
+
+  private static List<Integer> nodesWhere(Site site, Predicate<ClusterStatus.Shard> condition) {
+    return site.shards().stream()
+        .filter(condition)
+        .map(ClusterStatus.Shard::node)
+        .distinct()
+        .toList();
   }
 
   private void raiseIf(boolean condition, Kind kind, String site, String detail) {
