@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -96,8 +97,14 @@ public final class ImportCommand extends ApiCommand {
       description = "Raise every SEQ by the jump that a restore printed.")
   long seqJump;
 
-  @Option(names = "--rate", paramLabel = "ROWS", description = "At most this many rows a second.")
-  long rate = Long.MAX_VALUE;
+  @Option(
+      names = "--rate",
+      paramLabel = "ROWS",
+      description =
+          "At most this many rows a second, or 0 for no limit (default: "
+              + Courtesy.LIVE_ROWS_PER_SECOND
+              + " while the cluster has live traffic, and else no limit).")
+  @Nullable Long rate;
 
   @Option(
       names = "--resume",
@@ -112,6 +119,9 @@ public final class ImportCommand extends ApiCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (Files.isDirectory(file)) {
+      throw new IOException(file + " is a folder: name one file");
+    }
     if (!dryRun && !show) {
       return super.call();
     }
@@ -154,7 +164,7 @@ public final class ImportCommand extends ApiCommand {
                   api,
                   rows,
                   update ? Existing.MERGE : Existing.KEEP,
-                  Fields.inRange("--rate", rate, 1, Long.MAX_VALUE),
+                  rowsPerSecond(api),
                   this::refuse)
               .run(checkpoint, resume);
     }
@@ -174,6 +184,14 @@ public final class ImportCommand extends ApiCommand {
     if (counts.failed() > 0) {
       fail();
     }
+  }
+
+  private LongSupplier rowsPerSecond(AdminClient api) {
+    if (rate == null) {
+      return new Courtesy(api::status, this::warn);
+    }
+    long limit = Fields.inRange("--rate", rate, 0, Long.MAX_VALUE);
+    return () -> limit == 0 ? Long.MAX_VALUE : limit;
   }
 
   private void requireRows(long rows) throws IOException {

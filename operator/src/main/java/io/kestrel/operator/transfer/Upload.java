@@ -17,6 +17,7 @@ import java.util.Iterator;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a file's rows as a series of bulk requests, with a checkpoint after each. */
@@ -29,7 +30,7 @@ final class Upload {
   private final AdminClient api;
   private final RowReader rows;
   private final Existing existing;
-  private final long rowsPerSecond;
+  private final LongSupplier rate;
   private final BiConsumer<Long, String> refusals;
   private final Set<String> profiles = new HashSet<>();
   private @Nullable Row next;
@@ -38,12 +39,12 @@ final class Upload {
       AdminClient api,
       RowReader rows,
       Existing existing,
-      long rowsPerSecond,
+      LongSupplier rate,
       BiConsumer<Long, String> refusals) {
     this.api = api;
     this.rows = rows;
     this.existing = existing;
-    this.rowsPerSecond = rowsPerSecond;
+    this.rate = rate;
     this.refusals = refusals;
   }
 
@@ -81,6 +82,7 @@ final class Upload {
 
   /** The rows of one request. It ends early at a row whose profile has yet to be made. */
   private final class Part implements Iterator<SubscriberWrite> {
+    private final long rowsPerSecond = rate.getAsLong();
     private final long beganNanos = System.nanoTime();
     private long elapsedNanos;
     private long sent;
