@@ -1,0 +1,100 @@
+package io.kestrel.cli;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.SubscriberView;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens the files that release 0.1.0 wrote. Their README says what is in them. */
+@Timeout(value = 4, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class EarlierReleaseTest {
+  private static final Path FILES = Path.of("src/test/fixtures/0.1.0");
+  private static final String ATTACHED = "001010000000000";
+  private static final String DELETED = "001010000000098";
+  private static final String CHANGED = "001010000000099";
+  private static final long HIGHEST_SEQ_ISSUED = 27;
+
+  @TempDir Path work;
+
+  @Test
+  void itsDataFoldersServe() throws Exception {
+    try (var lab = new OperatedLab(work.resolve("lab"), 0)) {
+      lab.ok("lab down");
+      for (String node : List.of("a-node1", "b-node1", "c-node1")) {
+        lab.ok("lab wipe", node);
+        lab.ok("lab reboot", node);
+      }
+      unzip(FILES.resolve("data.zip"), lab.dir.resolve("data"));
+      Files.write(
+          lab.dir.resolve("deployment/hosts/127.0.0.1/master-1.key"),
+          Files.readAllBytes(FILES.resolve("master.key")));
+      Run up = Run.hss("lab up --dir", lab.dir);
+      assertThat(up.exitCode()).as(up.output()).isZero();
+
+      try (AdminClient api = lab.api()) {
+        assertThat(api.get(ATTACHED).state().mme()).startsWith("mme-0.");
+        assertThat(api.get(ATTACHED).state().nextSeq()).isGreaterThan(HIGHEST_SEQ_ISSUED);
+        assertThat(api.get(CHANGED))
+            .extracting(SubscriberView::msisdn, SubscriberView::profile, SubscriberView::barred)
+            .containsExactly("4477", "gold", true);
+      }
+      assertThat(lab.ok("subscriber show +4477")).contains(CHANGED);
+      assertThat(lab.ok("profile list")).containsPattern("gold .* internet, ims");
+      assertThat(lab.ok("audit")).contains("Compared 99 ", " 0 differ");
+      Run load = lab.play(1, 90).get();
+      assertThat(load.exitCode()).as(load.output()).isZero();
+      assertThat(load.output()).containsPattern("kept +every answer is well formed");
+    }
+  }
+
+  /** An export reads what a restore does, and does not depend on today's date. */
+  @Test
+  void itsBackupGivesEveryCardBack() throws Exception {
+    Path cards = work.resolve("cards.csv");
+    Run export =
+        Run.hss(
+            "export --clear-keys --key",
+            FILES.resolve("backup.key"),
+            "--backup",
+            FILES.resolve("subscribers.backup"),
+            cards);
+    assertThat(export.output()).contains("99 subscribers");
+    byte[] keys = MessageDigest.getInstance("SHA-256").digest(("1:" + CHANGED).getBytes(US_ASCII));
+    assertThat(Files.readAllLines(cards))
+        .noneMatch(row -> row.contains(DELETED))
+        .filteredOn(row -> row.contains(CHANGED))
+        .singleElement()
+        .asString()
+        .contains(
+            "4477",
+            "gold",
+            "true",
+            HexFormat.of().formatHex(keys, 0, 16),
+            HexFormat.of().formatHex(keys, 16, 32));
+  }
+
+  private static void unzip(Path zip, Path into) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(zip);
+        Stream<Path> entries = Files.walk(archive.getPath(""))) {
+      for (Path entry : entries.filter(Files::isRegularFile).toList()) {
+        Path file = into.resolve(entry.toString());
+        Files.createDirectories(file.getParent());
+        Files.copy(entry, file);
+      }
+    }
+  }
+}
