@@ -68,7 +68,9 @@ public final class AdminServer implements AutoCloseable {
       close();
       throw new BindException(
           "the admin API cannot listen on "
-              + settings.listen()
+              + settings.listen().getHostString()
+              + ":"
+              + settings.listen().getPort()
               + ": free that port or choose another");
     }
   }

@@ -202,7 +202,13 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private ApiException unreachable(Exception cause) {
+    String reason = cause.getMessage() == null ? "cannot connect" : cause.getMessage();
     return new ApiException(
-        ApiException.UNAVAILABLE, "no answer from the admin API at " + base + " (" + cause + ")");
+        ApiException.UNAVAILABLE,
+        "no answer from the admin API at "
+            + base
+            + " ("
+            + reason
+            + "): check the agent, and its admin address");
   }
 }

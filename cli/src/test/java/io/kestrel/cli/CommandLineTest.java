@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import static io.kestrel.cli.Run.hss;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -68,6 +69,33 @@ class CommandLineTest {
     assertThat(dir.resolve("out/hosts/192.0.2.11/cluster.yaml"))
         .content()
         .contains("leaving: true");
+  }
+
+  @Test
+  void commonSlipsGetOneLineWithTheRemedy() throws Exception {
+    Path token = Files.writeString(dir.resolve("token"), "0123456789abcdef");
+    assertOneLine(hss("status --admin 127.0.0.1:8080 --token-file", token), 1, "https://host:8080");
+    assertOneLine(hss("import", dir), 1, "is a folder");
+    Path cluster =
+        Files.writeString(
+            dir.resolve("cluster.yaml"),
+            Files.readString(Path.of("../packaging/cluster.yaml")).replaceAll("'(\\*.*)'", "$1"));
+    assertOneLine(hss("init --cluster", cluster, "--out", dir.resolve("out")), 1, "in quotes");
+  }
+
+  @Test
+  void aProgressBarIsDrawnOnATerminalAndNowhereElse() throws Exception {
+    Path cards =
+        Files.writeString(
+            dir.resolve("cards.csv"),
+            "imsi,ki,opc\n001010000000001" + ("," + "1".repeat(32)).repeat(2));
+    String summary = "1 rows are fine and 0 would be refused. Nothing was stored.";
+    assertThat(hss("import --dry-run", cards).output()).isEqualTo(summary);
+    Path script = Path.of("/usr/bin/script");
+    assumeTrue(Files.isExecutable(script), "a pseudo-terminal needs " + script);
+    assertThat(Run.onTerminal(script, "import --dry-run '" + cards + "'").output())
+        .containsPattern("Check +\\d+% \\[")
+        .endsWith(summary);
   }
 
   private static void assertHelp(CommandLine command) {

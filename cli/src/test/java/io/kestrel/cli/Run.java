@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,7 +17,22 @@ record Run(int exitCode, String output) {
     for (Object argument : rest) {
       command.add(argument.toString());
     }
+    return of(command);
+  }
+
+  /** The same on a pseudo-terminal. */
+  static Run onTerminal(Path script, String words) throws IOException, InterruptedException {
+    return of(
+        List.of(
+            script.toString(),
+            "-qec",
+            "stty cols 100; '" + System.getProperty("hss.launcher") + "' " + words,
+            "/dev/null"));
+  }
+
+  private static Run of(List<String> command) throws IOException, InterruptedException {
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().keySet().removeAll(List.of("HSS_ADMIN", "HSS_TOKEN_FILE", "HSS_CA"));
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     builder.environment().put("HSS_CLASSPATH", System.getProperty("java.class.path"));
     builder.environment().remove("JAVA_TOOL_OPTIONS"); // The JVM would announce it.

@@ -220,7 +220,12 @@ public final class YamlFile {
   }
 
   private ConfigException notYaml(int line, String problem) {
-    return new ConfigException(file + ":" + line + ": correct the YAML here: " + problem);
+    // YAML takes an unquoted *.example.org for an alias.
+    String advice =
+        problem.startsWith("unexpected character found .")
+            ? "; put a host that begins with * in quotes"
+            : "";
+    return new ConfigException(file + ":" + line + ": correct the YAML here: " + problem + advice);
   }
 
   private static String firstLine(JsonProcessingException e) {

@@ -7,6 +7,7 @@ import io.kestrel.api.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -23,12 +24,14 @@ import picocli.CommandLine.Option;
 
 /** The options that say which admin API a command calls. */
 public final class Connection {
+  private static final String NOT_A_URL = "an admin API is a URL such as https://host:8080";
+
   @Option(
       names = "--admin",
       paramLabel = "URL",
       defaultValue = "${env:HSS_ADMIN}",
       description = "An agent's admin API (or HSS_ADMIN).")
-  @Nullable URI admin;
+  @Nullable String admin;
 
   @Option(
       names = "--token-file",
@@ -72,7 +75,7 @@ public final class Connection {
           .forEach(site -> agents.add(URI.create(site.path("admin").asText())));
       token = description.path("adminToken").asText();
     } else if (admin != null && tokenFile != null) {
-      agents.add(admin);
+      agents.add(urlOf(admin));
       token = Files.readString(tokenFile).strip();
     } else {
       throw ApiException.invalid(
@@ -85,10 +88,18 @@ public final class Connection {
     if (agents.stream()
         .anyMatch(agent ->
             agent.getHost() == null || !String.valueOf(agent.getScheme()).matches("https?"))) {
-      throw ApiException.invalid("an admin API is a URL such as https://host:8080");
+      throw ApiException.invalid(NOT_A_URL);
     }
     Optional<SSLContext> tls = ca == null ? Optional.empty() : Optional.of(trusting(ca));
     return agents.stream().map(agent -> new AdminClient(agent, token, tls)).toList();
+  }
+
+  private static URI urlOf(String text) {
+    try {
+      return new URI(text);
+    } catch (URISyntaxException e) {
+      throw ApiException.invalid(NOT_A_URL);
+    }
   }
 
   private static SSLContext trusting(Path file) throws IOException {

@@ -66,7 +66,9 @@ public final class SubscriberCommand {
               .orElseThrow(() ->
                   new ApiException(
                       ApiException.NOT_FOUND,
-                      "no site that answers has subscriber " + found.imsi()));
+                      "no site that answers has subscriber "
+                          + found.imsi()
+                          + " (a phone number needs a + before it)"));
       if (json) {
         sayJson(found);
         return;
