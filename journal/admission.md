@@ -42,5 +42,10 @@ under way for a few milliseconds while an MME waits seconds to retry.
 Chaos runs failed "every site keeps authenticating in a split" a few times an hour, at a tenth of the machine's capacity.
 Where the cause was seen, a split had begun just after a restart. The new process was still compiling, AIRs waited over
 20 ms for 125 ms, and the agent took that for overload. A refusal can send a phone away for two hours, so a wait of 100 ms
-is much the lesser harm. A delay under five times the target must now last a second before anything is refused.
+is much the lesser harm. The first fix let a delay under five times the target last a second before anything was refused.
 At ten times, the backlog of a real overload grew so long before shedding began that ULRs were refused too.
+
+That was not enough. In the next hour-long run, six cold JVMs on eight cores kept AIRs at 20 to 80 ms for longer than a
+second, and 9% were refused at 1,500 a second. Refusing cannot shorten a delay that load does not cause. Real overload
+lengthens its queue without end, so no timer is needed: shedding now starts only at a long delay, and then holds the
+short target. Raising the least number of AIRs in flight from 8 to 64 was tried too, and let AIRs crowd out ULRs.

@@ -184,8 +184,9 @@ class OverloadTest {
           mme(0).write(mme(0).air(imsi()).end().toBytes(), rig.nowNanos - 50 * MS);
           mme(0).write(mme(0).ulr(imsi()).end().toBytes(), rig.nowNanos - 50 * MS);
         };
-    run(980, late);
+    run(2000, late);
     assertThat(total("3004")).isZero();
+    run(200, () -> mme(0).write(mme(0).air(imsi()).end().toBytes(), rig.nowNanos - 250 * MS));
     run(500, late);
     assertThat(total("AIR 3004")).isGreaterThan(400);
     assertThat(total("ULR 3004")).isZero();

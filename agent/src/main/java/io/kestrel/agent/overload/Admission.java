@@ -23,10 +23,10 @@ public final class Admission {
   private static final long WINDOW_NANOS = 25_000_000;
   private static final double LEAST_AIR_TARGET_SHARE = 0.25;
 
-  private final Gate authentications = new Gate(8);
-  private final Gate others = new Gate(256);
-  private final StandingDelay othersSlow = StandingDelay.prompt();
-  private final StandingDelay intake = StandingDelay.patient();
+  private final Gate authentications = new Gate(8, 5);
+  private final Gate others = new Gate(256, 1);
+  private final StandingDelay othersSlow = new StandingDelay(1);
+  private final StandingDelay intake = new StandingDelay(10);
   private final HotSubscribers hotSubscribers = new HotSubscribers();
   private final Timings timings;
   private final LongSupplier wallMillis;

@@ -9,7 +9,7 @@ final class Gate {
   private static final long CALM_NANOS = 500_000_000;
   private static final double SMOOTHING = 0.25;
 
-  private final StandingDelay delay = StandingDelay.patient();
+  private final StandingDelay delay;
   private final int leastLimit;
   private long targetNanos = Long.MAX_VALUE;
   private int inFlight;
@@ -20,7 +20,8 @@ final class Gate {
   private boolean limiting;
   private long calmNanos;
 
-  Gate(int leastLimit) {
+  Gate(int leastLimit, int onsetFactor) {
+    delay = new StandingDelay(onsetFactor);
     this.leastLimit = leastLimit;
   }
 
