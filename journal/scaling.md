@@ -21,13 +21,13 @@ the peak within a round trip + 40 ms. The figures are in `docs/scaling.md`.
 - **Uneven MMEs.** A connection belongs to one agent thread, and the busiest MMEs fill theirs first. The refusals fell on
   some load machines and not at all on others.
 - **A dead node costs more than its share for a few seconds.** Its agent's ULRs and SRRs wait half a second for new owners,
-  and its AIRs go to one other site. At 80% of the highest rate tried, 1% of attaches failed over the 20 s of that run.
+  and its AIRs go to one other site. At 80% of the highest rate tried, 1.2% of attaches failed over the 20 s of that run.
 
 ## Wrong guesses, and what changed
 
 - We took the first run's waits for our own, and profiled before looking at `top`.
 - A bulk load through 24 agents at once pushed followers more than 4,096 entries behind. They were then sent their whole
-  state, which slowed them further: about 2,000 transfers were begun in a 110 s load. A follower that is in touch may now lag
+  state, which slowed them further: over a thousand transfers were begun in a 110 s load. A follower that is in touch may now lag
   eight times as far. The next load, five times larger but through 12 agents, began only a handful.
 - A node with 12.5 million subscribers on one shard took 24 s to read its disk, and about two minutes more to catch up,
   at 4 MB/s for each partition. The window of a transfer was doubled. That has not been timed at this size.

@@ -77,3 +77,10 @@ With 4 to 8 subscribers, a cancel without its deadline survived 1,500 seeds. Bel
 all is quiet, and by then a later attach had always repaired the damage. Half the runs now drift
 through 16 subscribers, so that each is left as it was at some moment of the faults, and a fault of
 its own stalls what an agent writes to an MME.
+
+## The first sweep of 100,000
+
+One seed failed, 31953. A partition moved while links were being cut, its recovery command was applied twice, and the
+new, empty lane came up on the half of the INDs that its predecessor had just used. The earlier fix for a doubled command
+had covered only lanes that still had their disk. A recovery now reads the site's count of restarts through the owner
+first, and ends on the other half however often its command is applied. Fix the kind, not the case.

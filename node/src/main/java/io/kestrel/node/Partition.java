@@ -224,12 +224,7 @@ final class Partition implements Checkpoints.Subject {
       return;
     }
     if (replica.isRecovering()) {
-      laneChore.submit(
-          lane.recovery(state.epochs, replica.hasWaivedPeer()),
-          () -> {
-            lane.openRecovered(log.state().epochs);
-            replica.finishRecovery();
-          });
+      recoverLane();
       return;
     }
     Command report = lane.report(state.epochs);
@@ -238,6 +233,20 @@ final class Partition implements Checkpoints.Subject {
     }
     if (state.isSweeping() && replica.owner() == context.site()) {
       sweepChore.submit(new Command.Sweep());
+    }
+  }
+
+  private void recoverLane() {
+    Command recovery = lane.recovery(replica.hasWaivedPeer());
+    if (recovery == null) {
+      laneChore.query(() -> lane.beginRecovery(log.state().epochs));
+    } else {
+      laneChore.submit(
+          recovery,
+          () -> {
+            lane.openRecovered(log.state().epochs);
+            replica.finishRecovery();
+          });
     }
   }
 

@@ -41,7 +41,11 @@ public final class Lane {
 
   private LaneRecord.Epoch durable = written;
   private boolean open;
-  private boolean knowsLastHalf;
+
+  /**
+   * The count of restarts under which this site last issued, or -1 until a recovery has read it.
+   */
+  private int formerRestarts = -1;
 
   public Lane(Context context, Memory memory, LaneDisk disk) {
     this.context = context;
@@ -70,18 +74,23 @@ public final class Lane {
     return take(epoch(epochs) + 1, restarts, epochs.ceiling(), then);
   }
 
-  /** The command that recovers this lane. It may be submitted again until one is acknowledged. */
-  public Command recovery(Epochs epochs, boolean afterWaiver) {
-    knowsLastHalf |=
-        written.restarts() > 0 && written.restarts() >= epochs.restarts(context.site());
-    return new Command.RecoverLane(context.site(), written.restarts(), afterWaiver);
+  /** Begins a recovery from a current read of the log. */
+  public void beginRecovery(Epochs epochs) {
+    formerRestarts = Math.max(written.restarts(), epochs.restarts(context.site()));
+  }
+
+  /** The command that ends a recovery which has begun. It may be submitted more than once. */
+  public @Nullable Command recovery(boolean afterWaiver) {
+    return formerRestarts < 0
+        ? null
+        : new Command.RecoverLane(context.site(), formerRestarts, afterWaiver);
   }
 
   /** Opens a lane whose own {@link Command.RecoverLane} has just been applied. */
   public void openRecovered(Epochs epochs) {
     int restarts = epochs.restarts(context.site());
     // A command that was applied twice would bring back the half whose tail the crash lost.
-    boolean sameHalf = knowsLastHalf && (restarts - written.restarts()) % 2 == 0;
+    boolean sameHalf = (restarts - formerRestarts) % 2 == 0;
     write(new LaneRecord.Epoch(epochs.epoch(), sameHalf ? restarts + 1 : restarts));
   }
 

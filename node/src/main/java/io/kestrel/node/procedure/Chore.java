@@ -20,6 +20,21 @@ public final class Chore {
     this.log = log;
   }
 
+  /** Reads the state once it is current, unless something is under way. */
+  public void query(Runnable read) {
+    if (!underWay) {
+      underWay = true;
+      log.query(
+          context.nowNanos(),
+          current -> {
+            underWay = false;
+            if (current) {
+              read.run();
+            }
+          });
+    }
+  }
+
   public void submit(Command command) {
     submit(command, () -> {});
   }
