@@ -84,3 +84,18 @@ One seed failed, 31953. A partition moved while links were being cut, its recove
 new, empty lane came up on the half of the INDs that its predecessor had just used. The earlier fix for a doubled command
 had covered only lanes that still had their disk. A recovery now reads the site's count of restarts through the owner
 first, and ends on the other half however often its command is applied. Fix the kind, not the case.
+
+## The second sweep, of 200,000
+
+With that fix, seeds 1 to 200,000 ran 614 simulated hours, and five failed. Each was traced. None repeated an SQN or lost
+an acknowledged change, and neither the checker nor the seeds were changed. The seeds hold for commit `5c952b2`.
+
+| Seed | What happened | Verdict |
+|---|---|---|
+| 75844, 92609 | A node lost power while its agent was paused. The agent kept the dead link for its full 2 s, and in a split had nowhere else to ask. | A real kernel would reset that link at once, which the simulator does not model. The check allows 0.6 s. |
+| 101253 | The owner's clock jumped 14 s. A ULR that the agent repeated after three later ones took effect a second time. | The rule on stragglers trusts the rate of clocks, as the promises say. |
+| 120125 | A PUR whose connection was reset took effect 0.35 s later, after its MME's next ULR. The MME then missed a profile change. | The stated limit on requests in doubt. It is a wrong state all the same, and worth closing. |
+| 186299 | A node was paused 0.4 ms after giving an IND, failed before it could flush, and was restarted twice. | The stated limit on held vectors. The checker measures the time to the crash, not to the pause. |
+
+The PUR could be closed by letting the replica that takes it fill in its own applied index as the arrival, and refusing any
+PUR that a registration has passed since. The owner's marks are too coarse for that.
