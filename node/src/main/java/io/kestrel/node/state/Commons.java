@@ -20,6 +20,9 @@ public final class Commons {
    * One copy of each MME stays in the processor's cache, where one for each partition would not.
    */
   ServingNode share(ServingNode mme) {
+    if (mmes.size() > PartitionState.MAX_MMES) {
+      mmes.clear();
+    }
     return mmes.computeIfAbsent(mme, first -> first);
   }
 }

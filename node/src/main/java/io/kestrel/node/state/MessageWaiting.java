@@ -12,7 +12,6 @@ import java.util.List;
 
 /** Where a text goes, and who is alerted when it could not (TS 29.338 5.2, TS 23.040 3.2.6). */
 public final class MessageWaiting {
-  private static final int MAX_CENTRES = 0xffff;
 
   private final PartitionState state;
 
@@ -78,7 +77,7 @@ public final class MessageWaiting {
     if (report.cause() == Request.DeliveryCause.DELIVERED) {
       int place = placeOf(row, report.centre());
       if (place >= 0) {
-        table.setWaiting(row, place, 0);
+        vacate(row, place);
       }
       onReachable(row, site, true);
     } else if (!report.singleAttempt()) {
@@ -112,7 +111,7 @@ public final class MessageWaiting {
     state.subscribers.set(row, Flag.NOT_REACHABLE, false);
     state.subscribers.set(row, Flag.MEMORY_FULL, false);
     for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
-      state.subscribers.setWaiting(row, place, 0);
+      vacate(row, place);
     }
   }
 
@@ -120,7 +119,7 @@ public final class MessageWaiting {
     List<ServiceCentre> centres = new ArrayList<>(0);
     for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
       int id = state.subscribers.waiting(row, place);
-      if (id != 0) {
+      if (id != Catalogue.NONE) {
         centres.add(state.centres.get(id));
       }
     }
@@ -158,19 +157,24 @@ public final class MessageWaiting {
       return true;
     }
     for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
-      if (state.subscribers.waiting(row, place) == 0
-          && (state.centres.size() < MAX_CENTRES || state.centres.find(centre) != 0)) {
-        state.subscribers.setWaiting(row, place, state.centres.findOrAdd(centre));
+      if (state.subscribers.waiting(row, place) == Catalogue.NONE
+          && state.centres.hasRoomFor(centre)) {
+        state.subscribers.setWaiting(row, place, state.centres.acquire(centre));
         return true;
       }
     }
     return false;
   }
 
+  private void vacate(int row, int place) {
+    state.centres.release(state.subscribers.waiting(row, place));
+    state.subscribers.setWaiting(row, place, Catalogue.NONE);
+  }
+
   private int placeOf(int row, ServiceCentre centre) {
     for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
       int id = state.subscribers.waiting(row, place);
-      if (id != 0 && state.centres.get(id).address() == centre.address()) {
+      if (id != Catalogue.NONE && state.centres.get(id).address() == centre.address()) {
         return place;
       }
     }

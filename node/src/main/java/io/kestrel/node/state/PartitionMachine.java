@@ -7,6 +7,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.wire.Decoder;
 import io.kestrel.wire.Encoder;
+import io.kestrel.wire.MalformedException;
 
 /** Applies the log's commands to a partition's state. */
 public final class PartitionMachine implements Machine<Answer> {
@@ -61,7 +62,7 @@ public final class PartitionMachine implements Machine<Answer> {
   public Answer apply(long index, byte[] bytes) {
     Decoder in = new Decoder(bytes);
     Horizons horizons = Horizons.decode(in);
-    switch (Command.decode(in)) {
+    switch (readCommand(index, in)) {
       case Command.Call call -> {
         return apply(index, horizons, call.site(), call.request());
       }
@@ -102,8 +103,7 @@ public final class PartitionMachine implements Machine<Answer> {
 
       @Override
       public void install() {
-        fresh.subscribers.index.rebuild();
-        fresh.numbers.index.rebuild();
+        fresh.onLoaded();
         state.close();
         state = fresh;
         listener.onReplaced();
@@ -114,6 +114,15 @@ public final class PartitionMachine implements Machine<Answer> {
         fresh.close();
       }
     };
+  }
+
+  /** A link survives a malformed message. A replica must not go on past an entry it cannot read. */
+  private static Command readCommand(long index, Decoder in) {
+    try {
+      return Command.decode(in);
+    } catch (MalformedException unreadable) {
+      throw new IllegalStateException("this version cannot read log entry " + index, unreadable);
+    }
   }
 
   private Answer apply(long index, Horizons horizons, int site, Request request) {

@@ -12,6 +12,10 @@ import java.util.Map;
 public final class PartitionState {
   public static final int NO_SITE = -1;
 
+  // With the longest names, both catalogues and the profiles still fit one message of a transfer.
+  static final int MAX_MMES = 8192;
+  static final int MAX_CENTRES = 8192;
+
   public final SubscriberTable subscribers;
   public final NumberDirectory numbers;
   public final Epochs epochs;
@@ -23,7 +27,8 @@ public final class PartitionState {
   final Profiles profiles = new Profiles();
   final Catalogue<ServingNode> mmes;
   final Catalogue<ServiceCentre> centres =
-      new Catalogue<>(centre -> centre.host().fingerprint() + centre.address(), centre -> centre);
+      new Catalogue<>(
+          MAX_CENTRES, centre -> centre.host().fingerprint() + centre.address(), centre -> centre);
   final Map<Long, List<StaticAddress>> staticAddresses = new HashMap<>();
   int provisioned;
   int drainedSites;
@@ -33,7 +38,9 @@ public final class PartitionState {
     subscribers = new SubscriberTable(commons.memory);
     numbers = new NumberDirectory(commons.memory);
     epochs = new Epochs(commons.rules);
-    mmes = new Catalogue<>(mme -> mme.host().fingerprint() + mme.smsNumber(), commons::share);
+    mmes =
+        new Catalogue<>(
+            MAX_MMES, mme -> mme.host().fingerprint() + mme.smsNumber(), commons::share);
     notices = new OwedNotices(listener);
   }
 
@@ -64,6 +71,18 @@ public final class PartitionState {
         + subscribers.index.bytes()
         + numbers.rows.bytes()
         + numbers.index.bytes();
+  }
+
+  /** Works out what a snapshot leaves out, once all its chunks are in. */
+  void onLoaded() {
+    subscribers.index.rebuild();
+    numbers.index.rebuild();
+    for (int row = 0; row < subscribers.size(); row++) {
+      mmes.hold(subscribers.mme(row));
+      for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
+        centres.hold(subscribers.waiting(row, place));
+      }
+    }
   }
 
   void close() {

@@ -8,14 +8,15 @@ import io.kestrel.wire.Encoder;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The shared profiles, and which of them have a change that MMEs have yet to hear of. */
 final class Profiles {
   static final int NONE = -1;
-  private static final int MAX_PROFILES = 10_000;
+
+  /** All of them travel in one message, and an operator's listing reads every partition's copy. */
+  private static final int MAX_BYTES = 200_000;
 
   /** A profile, under an id that its subscribers' rows hold. */
   static final class Slot {
@@ -56,16 +57,16 @@ final class Profiles {
 
   Answer put(Profile profile) {
     int id = find(profile.name());
+    int growth = Encoder.bytesOf(profile).length - (id == NONE ? 0 : get(id).encoded.length);
+    if (growth > 0 && bytes() + growth > MAX_BYTES) {
+      return Refusal.CONFLICT.answer();
+    }
     if (id == NONE) {
-      if (ids.size() == MAX_PROFILES) {
-        return Refusal.CONFLICT.answer();
+      int free = 0;
+      while (slots.containsKey(free)) {
+        free++;
       }
-      add(
-          IntStream.range(0, MAX_PROFILES)
-              .filter(free -> !slots.containsKey(free))
-              .findFirst()
-              .orElseThrow(),
-          new Slot(profile));
+      add(free, new Slot(profile));
     } else if (!get(id).profile.equals(profile)) {
       Slot slot = get(id);
       Withdrawn withdrawn = Withdrawn.between(slot.profile, profile);
@@ -119,6 +120,10 @@ final class Profiles {
       slot.change = in.getBoolean() ? Withdrawn.decode(in) : null;
       add(id, slot);
     }
+  }
+
+  private int bytes() {
+    return slots.values().stream().mapToInt(slot -> slot.encoded.length).sum();
   }
 
   private void add(int id, Slot slot) {

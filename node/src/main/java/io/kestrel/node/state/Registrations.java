@@ -53,7 +53,7 @@ public final class Registrations {
     if (table.requestAge(row, request.requestKey()) < 0) {
       table.rememberRequest(row, request.requestKey());
     }
-    table.setMme(row, state.mmes.findOrAdd(request.mme()));
+    setMme(row, state.mmes.acquire(request.mme()));
     table.setCarrier(row, otherCarrier ? Carrier.of(Carrier.SEVERAL, site) : carrier);
     table.setRegisteredIndex(row, index);
     table.set(row, Flag.PURGED, false);
@@ -82,8 +82,11 @@ public final class Registrations {
       return refusal.answer();
     }
     if (request.removeSmsRegistration()) {
-      Host host = Objects.requireNonNull(mme(row)).host();
-      state.subscribers.setMme(row, state.mmes.findOrAdd(new ServingNode(host, Digits.NONE)));
+      var withoutSms = new ServingNode(Objects.requireNonNull(mme(row)).host(), Digits.NONE);
+      if (!state.mmes.hasRoomFor(withoutSms)) {
+        return Refusal.BUSY.answer();
+      }
+      setMme(row, state.mmes.acquire(withoutSms));
     } else if (request.readyForSm()) {
       state.messageWaiting.onReachable(row, site, request.memoryAvailable());
     }
@@ -93,7 +96,7 @@ public final class Registrations {
   /** Ends the registration, because the subscription is gone. */
   void withdraw(int row, long index, Horizons horizons) {
     cancel(row, horizons, Owed.Kind.WITHDRAWAL);
-    state.subscribers.setMme(row, SubscriberTable.NO_MME);
+    setMme(row, Catalogue.NONE);
     state.subscribers.setRegisteredIndex(row, index);
     state.subscribers.set(row, Flag.PURGED, false);
   }
@@ -114,7 +117,7 @@ public final class Registrations {
 
   @Nullable ServingNode mme(int row) {
     int id = state.subscribers.mme(row);
-    return id == SubscriberTable.NO_MME ? null : state.mmes.get(id);
+    return id == Catalogue.NONE ? null : state.mmes.get(id);
   }
 
   private @Nullable Refusal refusal(int row, Horizons horizons, Request.UpdateLocation request) {
@@ -142,7 +145,15 @@ public final class Registrations {
     if ((profile.accessRestrictions() & request.ratRestriction()) != 0) {
       return Refusal.RAT_NOT_ALLOWED;
     }
-    return request.roaming() && !profile.roaming() ? Refusal.ROAMING_NOT_ALLOWED : null;
+    if (request.roaming() && !profile.roaming()) {
+      return Refusal.ROAMING_NOT_ALLOWED;
+    }
+    return state.mmes.hasRoomFor(request.mme()) ? null : Refusal.BUSY;
+  }
+
+  private void setMme(int row, int id) {
+    state.mmes.release(state.subscribers.mme(row));
+    state.subscribers.setMme(row, id);
   }
 
   private @Nullable Refusal refusalUnlessServing(int row, long hostKey, Horizons horizons) {

@@ -17,7 +17,6 @@ import io.kestrel.storage.Rows;
  */
 public final class SubscriberTable {
   public static final int NO_ROW = -1;
-  static final int NO_MME = 0;
   static final int MAX_WAITING = 4;
 
   /** The bits of a row's flags. */
