@@ -18,7 +18,6 @@ public final class AnswerEncoder {
   private static final int REGISTERED_FOR_SMS = 1 << 1;
   private static final int FREEZE_M_TMSI = 1;
   private static final int NO_GPRS_DATA = 1;
-  private static final int ODB_ALL_APN = 2;
   private static final int DEREGISTERED = 3;
   private static final int PURGED = 4;
 
@@ -78,8 +77,6 @@ public final class AnswerEncoder {
       out.putInt32(Avp.PUA_FLAGS, 0);
     } else if (reason == Refusal.NO_EPS_SUBSCRIPTION) {
       out.putInt32(Avp.ERROR_DIAGNOSTIC, NO_GPRS_DATA);
-    } else if (reason == Refusal.BARRED && command == Command.UPDATE_LOCATION) {
-      out.putInt32(Avp.ERROR_DIAGNOSTIC, ODB_ALL_APN);
     }
   }
 

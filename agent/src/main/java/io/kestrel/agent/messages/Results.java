@@ -1,6 +1,5 @@
 package io.kestrel.agent.messages;
 
-import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
@@ -32,18 +31,9 @@ public final class Results {
       case NOT_SERVING_NODE ->
           command == Command.PURGE_UE ? Result.SUCCESS : Result.UNKNOWN_SERVING_NODE;
       case SMS_NOT_SUBSCRIBED -> Result.SERVICE_NOT_SUBSCRIBED;
-      case BARRED -> barred(command);
+      case BARRED -> Result.SERVICE_BARRED;
       case WAITING_LIST_FULL -> Result.MWD_LIST_FULL;
       case CONFLICT, UNKNOWN_PROFILE, KEYS_MISSING -> Result.UNABLE_TO_COMPLY;
     };
-  }
-
-  private static Result barred(Command command) {
-    if (command.application() == Application.S6C) {
-      return Result.SERVICE_BARRED;
-    }
-    return command == Command.UPDATE_LOCATION
-        ? Result.ROAMING_NOT_ALLOWED
-        : Result.AUTHORIZATION_REJECTED;
   }
 }
