@@ -71,6 +71,11 @@ class ArchitectureTest {
   }
 
   @Test
+  void packagesDependOneWay() {
+    slices().matching("io.kestrel.(**)").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
   void coresKnowNothingOfWhatRunsThem() {
     noClasses()
         .that(resideInAnyPackage(CORES))
