@@ -61,6 +61,22 @@ class RoutingTest {
   }
 
   @Test
+  void aHostThatMustUseTlsIsServedOnlyThroughARelayThatDoes() {
+    TestPeer plain = rig.open("dra");
+    plain.originHost = "mme.secure.example";
+    plain.write(plain.air(IMSI));
+    assertThat(rig.calls).isEmpty();
+    assertThat(plain.result()).isEqualTo(Result.AUTHORIZATION_REJECTED);
+
+    TestPeer secure = rig.accept("dra");
+    secure.certified = List.of(secure.host);
+    secure.write(secure.cer().putApplication(Application.S6A));
+    secure.originHost = plain.originHost;
+    secure.write(secure.air(IMSI));
+    assertThat(rig.calls).hasSize(1);
+  }
+
+  @Test
   void anSmsCentreGetsNoCancelsEither() {
     TestPeer smsc = rig.open("smsc");
     rig.deliver(1, smsc, 400 * MS, new Notice.Cancel(false));

@@ -87,10 +87,13 @@ public final class PeerLink implements Peer.Handler {
       return origin;
     }
     Host host = new Host(fields.originHost(), fields.originRealm());
-    if (host.key() != opened().origin.hostKey() && !has(Role.RELAY)) {
+    PeerRule rule =
+        Objects.requireNonNullElse(peers.settings().ruleFor(host.name()), opened().origin.rule());
+    boolean impersonates = host.key() != opened().origin.hostKey() && !has(Role.RELAY);
+    if (impersonates || (rule.requireTls() && !opened().description.tls())) {
       throw new DiameterException(Result.AUTHORIZATION_REJECTED);
     }
-    lastOrigin = remember(host, opened().origin.rule());
+    lastOrigin = remember(host, rule);
     return lastOrigin;
   }
 
@@ -277,9 +280,8 @@ public final class PeerLink implements Peer.Handler {
     }
   }
 
-  private Origin remember(Host host, PeerRule relayRule) {
+  private Origin remember(Host host, PeerRule rule) {
     long key = host.key();
-    PeerRule rule = Objects.requireNonNullElse(peers.settings().ruleFor(host.name()), relayRule);
     Origin known = origins.get(key);
     if (known == null && origins.size() >= MAX_ORIGINS) {
       peers.client().reaches(id, ToNode.Reaches.ANY_HOST);
