@@ -84,15 +84,13 @@ public final class Authentication {
     int count = call.vectors();
     useKeysOf(row);
     long cardSeq = cardSeq(call);
-    if (cardSeq >= 0 && seq + count - 1 - cardSeq > Sqn.DELTA) {
-      walkUp(call, cardSeq);
-      return;
-    }
     // TS 33.102 6.3.5: a counter that the card would accept is left alone, which disarms replays.
     seq = Math.max(seq, cardSeq + 1);
     long room = lane.windowEnd(offset, state.epochs) - seq - count;
     if (seq + count > Sqn.MAX_SEQ) {
       refuse(call);
+    } else if (cardSeq >= 0 && seq + count - 1 - cardSeq > Sqn.DELTA) {
+      walkUp(call, cardSeq);
     } else if (room < 0) {
       makeRoom(call, seq);
     } else {

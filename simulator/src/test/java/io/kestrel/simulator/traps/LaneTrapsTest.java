@@ -10,8 +10,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.aka.Sqn;
 import io.kestrel.check.Outcome;
+import io.kestrel.check.Range;
+import io.kestrel.check.Sims;
+import io.kestrel.check.TestSubscribers;
 import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Counter;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Ways to repeat an SQN or spoil a held vector. */
@@ -34,6 +44,29 @@ class LaneTrapsTest {
       s.reboot(C);
       s.heal();
       assertThat(s.seqFrom(C)).isGreaterThan(afterKill);
+    });
+  }
+
+  @Test
+  void aCardIsNotWalkedPastTheHighestSeq() {
+    int spare = 50;
+    long imsi = TestSubscribers.packedImsi(spare);
+    Sims cards = new Sims(new Range(0, spare + 1), 1, Sims.NO_AGE_LIMIT);
+    cards.advance(spare, Sqn.MAX_SEQ - 1);
+    byte[] auts = cards.resynchronisation(spare, new byte[Answer.Vectors.VECTOR_BYTES], 0);
+    byte[] keys = new TestSubscribers(1).keys(spare);
+    var spent =
+        new Subscriber(
+            imsi, Digits.NONE, keys, 0, Sqn.MAX_SEQ + Sqn.DELTA, "default", false, List.of());
+    var air = new Request.Authenticate(imsi, 1, TestSubscribers.PLMN, 1, 0, auts);
+    tell(s -> {
+      s.succeed(s.operator.call(A, new Request.Put(spent, 0)));
+      List<Answer> answers = new ArrayList<>();
+      s.agent(A)
+          .administer((client, done) -> client.call(air, client.nowNanos(), done), answers::add);
+      s.run(500);
+      assertThat(answers).containsExactly(Refusal.VECTORS_UNAVAILABLE.answer());
+      s.succeed(s.operator.call(A, new Request.Delete(imsi, 1)));
     });
   }
 
