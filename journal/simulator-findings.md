@@ -97,5 +97,5 @@ an acknowledged change, and neither the checker nor the seeds were changed. The 
 | 120125 | A PUR whose connection was reset took effect 0.35 s later, after its MME's next ULR. The MME then missed a profile change. | The stated limit on requests in doubt. It is a wrong state all the same, and worth closing. |
 | 186299 | A node was paused 0.4 ms after giving an IND, failed before it could flush, and was restarted twice. | The stated limit on held vectors. The checker measures the time to the crash, not to the pause. |
 
-The PUR could be closed by letting the replica that takes it fill in its own applied index as the arrival, and refusing any
-PUR that a registration has passed since. The owner's marks are too coarse for that.
+The PUR was then closed. The owner's marks are too coarse to date it, so the replica that takes it fills in the end of its own
+log as the arrival, and a PUR that any registration has passed since is refused.

@@ -218,6 +218,11 @@ public final class Replica<R> {
     return ledger.term();
   }
 
+  /** The last entry that this replica has, which may not be committed. */
+  public long lastIndex() {
+    return ledger.log.lastIndex();
+  }
+
   public long appliedIndex() {
     return applier.appliedIndex();
   }

@@ -48,6 +48,7 @@ public final class Procedures {
     switch (request) {
       case Request.Authenticate air -> authentication.serve(air, arrivedNanos, reply);
       case Request.UpdateLocation ulr -> updateLocation(ulr, arrivedNanos, reply);
+      case Request.Purge pur -> purge(pur, arrivedNanos, reply);
       case Request.RouteSms srr -> routeSms(srr, arrivedNanos, reply);
       case Request.FindNumber find ->
           read(find.fresh(), arrivedNanos, reply, () -> log.state().numbers.find(find.msisdn()));
@@ -127,6 +128,15 @@ public final class Procedures {
     return row != SubscriberTable.NO_ROW && state.registrations.isLatest(row, request)
         ? new Answer.Registered(state.records.subscription(row))
         : Refusal.FATE_UNKNOWN.answer();
+  }
+
+  /** A PUR yields to any registration since its arrival, so that must be known closely. */
+  private void purge(Request.Purge request, long arrivedNanos, Consumer<Answer> reply) {
+    if (context.nanosSince(arrivedNanos) < context.timings.heartbeatNanos()) {
+      log.submitFresh(new Command.Call(context.site(), request), arrivedNanos, reply);
+    } else {
+      change(request, arrivedNanos, reply);
+    }
   }
 
   /** An SRR for an absent subscriber is a write. The local copy guesses which kind this one is. */

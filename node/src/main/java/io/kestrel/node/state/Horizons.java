@@ -26,11 +26,10 @@ record Horizons(long arrivalIndex, boolean stale, long retransmissionIndex, long
     return stale ? arrivalIndex : Long.MAX_VALUE;
   }
 
-  /** Fills the room at the head of a command. */
+  /** Fills the room at the head of a command. Its proposer may have known the arrival better. */
   void writeInto(byte[] command) {
-    ByteBuffer.wrap(command)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .putLong(arrivalIndex)
+    ByteBuffer head = ByteBuffer.wrap(command).order(ByteOrder.LITTLE_ENDIAN);
+    head.putLong(Math.max(arrivalIndex, head.getLong(0)))
         .put((byte) (stale ? 1 : 0))
         .putLong(retransmissionIndex)
         .putLong(quietIndex);

@@ -45,12 +45,24 @@ public final class PartitionLog {
    * it, or else BUSY or FATE_UNKNOWN.
    */
   public void submit(Command command, long bornNanos, Consumer<Answer> done) {
+    submit(command, bornNanos, 0, done);
+  }
+
+  /** The same for a request that has only just arrived, and so follows all that our log holds. */
+  public void submitFresh(Command command, long bornNanos, Consumer<Answer> done) {
+    submit(command, bornNanos, replica.lastIndex(), done);
+  }
+
+  private void submit(Command command, long bornNanos, long arrivalIndex, Consumer<Answer> done) {
     if (refusing) {
       done.accept(Refusal.BUSY.answer());
       return;
     }
     replica.propose(
-        new Proposal<>(PartitionMachine.encode(command), command.needsDurableCommit(), bornNanos) {
+        new Proposal<>(
+            PartitionMachine.encode(command, arrivalIndex),
+            command.needsDurableCommit(),
+            bornNanos) {
           @Override
           protected void onApplied(Answer result, long index) {
             done.accept(result);

@@ -33,9 +33,11 @@ public final class PartitionMachine implements Machine<Answer> {
   }
 
   /** A command as the log carries it, behind the room for the owner's {@link Horizons}. */
-  public static byte[] encode(Command command) {
+  static byte[] encode(Command command, long arrivalIndex) {
+    int rest = Horizons.BYTES - Long.BYTES;
     return new Encoder(192)
-        .putRaw(new byte[Horizons.BYTES], 0, Horizons.BYTES)
+        .putLong(arrivalIndex)
+        .putRaw(new byte[rest], 0, rest)
         .put(command)
         .toBytes();
   }

@@ -70,6 +70,12 @@ public final class Registrations {
     if (refusal != null) {
       return refusal.answer();
     }
+    if (table.has(row, Flag.PURGED)) {
+      return Answer.DONE;
+    }
+    if (table.registeredIndex(row) > horizons.arrivalIndex()) {
+      return Refusal.BUSY.answer(); // Its MME has given it up, and registered the phone again.
+    }
     table.set(row, Flag.PURGED, true);
     table.setRegisteredIndex(row, index);
     return Answer.DONE;

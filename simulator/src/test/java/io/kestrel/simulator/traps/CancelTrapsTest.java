@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.Outcome;
 import io.kestrel.simulator.traffic.Reply;
+import io.kestrel.simulator.world.Socket;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +65,22 @@ class CancelTrapsTest {
       s.succeed(s.second.register(ALICE, B));
       assertThat(s.await(retransmitted).outcome()).isEqualTo(Outcome.IN_DOUBT);
       s.assertServedOnlyBy(s.second);
+    });
+  }
+
+  @Test
+  void aPurgeThatWasDelayedDoesNotUndoItsMmesNextRegistration() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      s.run(200);
+      s.network.isolate(B);
+      Reply purge = s.first.purge(ALICE, B);
+      s.run(5);
+      s.first.port().sockets(B).forEach(Socket::reset);
+      s.await(purge);
+      s.succeed(s.first.register(ALICE, C));
+      s.heal();
+      s.assertRegisteredAt(s.first);
     });
   }
 
