@@ -76,6 +76,15 @@ public record ProfileSpec(
     if (name != null && !name.equals(profileName)) {
       throw ApiException.invalid("name differs from the one in the path");
     }
+    return checked(profileName, earlier);
+  }
+
+  /** The checked profile, under any name. */
+  public Profile toNamed(String other) {
+    return checked(other, List.of());
+  }
+
+  private Profile checked(String profileName, List<Apn> earlier) {
     Profile usual = Profile.DEFAULT;
     return new Profile(
         Fields.name("profile", profileName),
@@ -96,20 +105,6 @@ public record ProfileSpec(
             0,
             Integer.MAX_VALUE),
         apns == null ? usual.apns() : numbered(apns, earlier));
-  }
-
-  /** The checked profile, under any name. */
-  public Profile toNamed(String other) {
-    return new ProfileSpec(
-            other,
-            uplinkBitsPerSecond,
-            downlinkBitsPerSecond,
-            accessRestrictions,
-            roaming,
-            sms,
-            periodicUpdateSeconds,
-            apns)
-        .toProfile(other, List.of());
   }
 
   static long rate(String field, @Nullable Long value, long usual) {

@@ -137,7 +137,10 @@ public record SubscriberWrite(
     try {
       InetAddress parsed = InetAddress.ofLiteral(requireNonNullElse(address, ""));
       // The JDK also reads "10.1" as an IPv4 address, which here is a slip.
-      if (parsed.getAddress().length > Integer.BYTES || parsed.getHostAddress().equals(address)) {
+      // A zone, as in "fe80::1%eth0", would not parse on an agent whose host lacks the interface.
+      if (parsed.getAddress().length > Integer.BYTES
+          ? !parsed.getHostAddress().contains("%")
+          : parsed.getHostAddress().equals(address)) {
         return requireNonNull(address);
       }
     } catch (IllegalArgumentException _) {

@@ -62,6 +62,7 @@ class SubscriberWriteTest {
           {'sqn':281474976710656}             | sqn must be from
           {'imsi':'1010000000001'}            | differs
           {'staticAddresses':{'ims':'10.1'}}  | static address
+          {'staticAddresses':{'a':'::1%1'}}   | static address
           null                                | JSON object
           """)
   void badInputIsNamedAndNeverQuoted(String json, String message) {
