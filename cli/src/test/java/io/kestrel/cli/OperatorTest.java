@@ -100,6 +100,22 @@ class OperatorTest {
   }
 
   @Test
+  void aProfileBeyondTheirRoomIsRefusedWithTheRemedy() throws IOException {
+    String apns =
+        IntStream.range(0, 50)
+            .mapToObj("{\"name\": \"%063d\"}"::formatted)
+            .collect(Collectors.joining(",", "{\"apns\": [", "]}"));
+    Path large = Files.writeString(work.resolve("large.json"), apns);
+    int stored = 0;
+    while (stored < 50 && lab.run("profile put large" + stored, large).exitCode() == 0) {
+      stored++;
+    }
+    Run refused = lab.run("profile put another", large);
+    IntStream.range(0, stored).forEach(each -> lab.ok("profile delete large" + each));
+    assertThat(refused.output()).contains("delete unused ones");
+  }
+
+  @Test
   void anImportNamesBadLinesResumesAndUndoesNothing() throws IOException {
     String rows =
         IntStream.range(0, 300)

@@ -124,9 +124,13 @@ public final class ProfileRoutes {
   }
 
   private void writeEverywhere(Profile profile) {
-    cluster
-        .askEveryPartition(partition -> new Request.PutProfile(partition, profile))
-        .forEach(answer -> Refusals.expect(answer, Answer.Done.class));
+    List<Answer> answers =
+        cluster.askEveryPartition(partition -> new Request.PutProfile(partition, profile));
+    if (answers.stream().anyMatch(answer -> Refusals.is(answer, Refusal.CONFLICT))) {
+      throw new ApiException(
+          ApiException.CONFLICT, "the profiles would take too much room: delete unused ones");
+    }
+    answers.forEach(answer -> Refusals.expect(answer, Answer.Done.class));
   }
 
   private Profile existing(Context http) {
