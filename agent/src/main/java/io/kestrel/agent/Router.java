@@ -67,9 +67,17 @@ final class Router {
           .offer(fields.subscriber(), link.host(), true, request.bytes(), request.offset());
       List<String> hosts = nextHops(link, request.command(), fields);
       if (hosts.isEmpty()) {
-        transactions.serve(link, link.origin(), envelope, request, arrivedNanos);
+        transactions.serve(
+            link,
+            link.origin(),
+            envelope,
+            request,
+            arrivedNanos,
+            elsewhere(link, envelope, request));
+      } else if (request.isProxiable()) {
+        forward(link, envelope, request.command(), relayed(link, request), hosts);
       } else {
-        forward(link, envelope, request, hosts);
+        throw new DiameterException(Result.UNABLE_TO_DELIVER);
       }
     } catch (DiameterException fault) {
       transactions.reject(link, envelope, request.command(), fields.subscriber(), fault);
@@ -140,10 +148,22 @@ final class Router {
     return null;
   }
 
-  private void forward(PeerLink link, Envelope envelope, Message request, List<String> hosts) {
-    if (!request.isProxiable() || relayedBytes > MAX_RELAYED_BYTES) {
-      throw new DiameterException(Result.UNABLE_TO_DELIVER);
+  /** A number has no IMSI to route on. If it is not ours, it may be one that has yet to move. */
+  private @Nullable Runnable elsewhere(PeerLink link, Envelope envelope, Message request) {
+    if (link.fields().imsi() != Digits.NONE || !request.isProxiable()) {
+      return null;
     }
+    for (Route route : peers.settings().routes()) {
+      if (route.realm().isEmpty()) {
+        Command command = request.command();
+        byte[] bytes = relayed(link, request);
+        return () -> forward(link, envelope, command, bytes, route.via());
+      }
+    }
+    return null;
+  }
+
+  private byte[] relayed(PeerLink link, Message request) {
     boolean pinnedToUs = peers.settings().isOurHost(link.fields().destinationHost());
     out.beginLike(request, 0);
     for (AvpReader avps = request.avps(); avps.next(); ) {
@@ -151,8 +171,15 @@ final class Router {
         out.putEncoded(avps.encoded());
       }
     }
-    byte[] bytes = out.putText(Avp.ROUTE_RECORD, link.host()).end().toBytes();
-    Command command = request.command();
+    return out.putText(Avp.ROUTE_RECORD, link.host()).end().toBytes();
+  }
+
+  private void forward(
+      PeerLink link, Envelope envelope, Command command, byte[] bytes, List<String> hosts) {
+    if (relayedBytes > MAX_RELAYED_BYTES) {
+      rejectUndelivered(link, envelope, command);
+      return;
+    }
     relayedBytes += bytes.length;
     link.begin();
     peers.metrics().count(AgentMetrics.Event.FORWARDED);
@@ -163,17 +190,17 @@ final class Router {
           relayedBytes -= bytes.length;
           link.end();
           if (outcome.answer.length == 0) {
-            transactions.reject(
-                link,
-                envelope,
-                command,
-                Digits.NONE,
-                new DiameterException(Result.UNABLE_TO_DELIVER));
+            rejectUndelivered(link, envelope, command);
           } else {
             Message answer = new Message().wrap(outcome.answer, 0);
             out.beginLike(answer, envelope.hopByHopId()).putAvpsOf(answer).end();
             link.connection().send(out.array(), 0, out.length());
           }
         });
+  }
+
+  private void rejectUndelivered(PeerLink link, Envelope envelope, Command command) {
+    transactions.reject(
+        link, envelope, command, Digits.NONE, new DiameterException(Result.UNABLE_TO_DELIVER));
   }
 }

@@ -29,6 +29,9 @@ final class Transaction {
   /** The next retransmission that waits for the same answer. */
   @Nullable Transaction retry;
 
+  /** Relays it to another HSS, in place of the answer that its user is unknown. */
+  @Nullable Runnable elsewhere;
+
   Transaction(
       PeerLink link,
       Origin origin,

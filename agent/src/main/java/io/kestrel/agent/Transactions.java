@@ -53,8 +53,17 @@ final class Transactions {
     this.timings = timings;
   }
 
-  /** Serves the request whose fields the link holds. */
-  void serve(PeerLink link, Origin origin, Envelope envelope, Message request, long arrivedNanos) {
+  /**
+   * Serves the request whose fields the link holds. {@code elsewhere} takes over if its user is
+   * unknown.
+   */
+  void serve(
+      PeerLink link,
+      Origin origin,
+      Envelope envelope,
+      Message request,
+      long arrivedNanos,
+      @Nullable Runnable elsewhere) {
     Command command = request.command();
     RequestFields fields = link.fields();
     NodeRequests.validate(command, fields);
@@ -65,6 +74,7 @@ final class Transactions {
     long nowNanos = client.nowNanos();
     Transaction transaction =
         new Transaction(link, origin, envelope, request, arrivedNanos, nowNanos);
+    transaction.elsewhere = elsewhere;
     if (transaction.retransmitted && joinOriginal(transaction)) {
       peers.metrics().count(AgentMetrics.Event.RETRY_JOINED);
     } else if (admission.admit(
@@ -178,11 +188,17 @@ final class Transactions {
       answer = Refusal.FATE_UNKNOWN.answer();
     }
     for (Transaction next = original; next != null; next = next.retry) {
-      write(
-          next,
-          Results.of(next.asked, answer, next.busy(), next.fateUnknown()),
-          answer,
-          deadlineNanos);
+      if (next.elsewhere != null
+          && answer instanceof Answer.Refused(Refusal reason)
+          && reason == Refusal.USER_UNKNOWN) {
+        next.elsewhere.run();
+      } else {
+        write(
+            next,
+            Results.of(next.asked, answer, next.busy(), next.fateUnknown()),
+            answer,
+            deadlineNanos);
+      }
     }
   }
 

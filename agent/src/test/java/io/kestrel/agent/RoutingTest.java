@@ -16,6 +16,8 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Request;
@@ -138,6 +140,23 @@ class RoutingTest {
   void aLoopIsDetected() {
     mme.write(mme.air(IMSI).putText(Avp.ROUTE_RECORD, "agent1.epc.example"));
     assertThat(mme.result()).isEqualTo(Result.LOOP_DETECTED);
+  }
+
+  @Test
+  void aNumberThatIsNotOursGoesToTheOtherHss() {
+    rig.agent.join(
+        new Switchboard(List.of(new Switchboard.Line(rig.agent, Runnable::run))), (_, _, _) -> {});
+    TestPeer old = rig.open(OLD_HSS);
+    TestPeer smsc = rig.open("smsc");
+    smsc.write(smsc.request(Command.SEND_ROUTING_INFO_FOR_SM).putTbcd(Avp.MSISDN, "4477009"));
+    rig.reply(new Answer.Claim(Digits.NONE, 0));
+    rig.reply(new Answer.Claim(Digits.NONE, 0));
+
+    assertThat(smsc.inbox).isEmpty();
+    Message srr = old.read();
+    assertThat(at(srr, Avp.MSISDN).tbcd()).isEqualTo("4477009");
+    old.write(old.answer(srr, Result.tgpp(5550)));
+    assertThat(smsc.result()).isEqualTo(Result.tgpp(5550));
   }
 
   @Test
