@@ -90,7 +90,7 @@ class PartitionMachineTest {
 
   @Test
   void anUnreadableEntryIsNotTakenForTheFaultOfALink() {
-    byte[] entry = PartitionMachine.encode(new Command.Sweep());
+    byte[] entry = PartitionMachine.encode(new Command.Sweep(), 0);
     entry[Horizons.BYTES] = 99;
     assertThatIllegalStateException().isThrownBy(() -> machine.apply(1, entry));
   }
@@ -127,7 +127,7 @@ class PartitionMachineTest {
   }
 
   private Answer call(Request request) {
-    byte[] entry = PartitionMachine.encode(new Command.Call(0, request));
+    byte[] entry = PartitionMachine.encode(new Command.Call(0, request), 0);
     new Horizons(index, false, index, index).writeInto(entry);
     return machine.apply(++index, entry);
   }

@@ -30,6 +30,9 @@ public final class Mme {
   private static final int S6A_INITIAL_ATTACH = 0x22;
   private static final int SMS_REGISTRATION_REQUIRED = 0;
 
+  /** NOR-Flags (TS 29.272 7.3.49). */
+  private static final int READY_FOR_SM = 1 << 6;
+
   private record Held(byte[] vector, long sqn) {}
 
   private final World world;
@@ -123,6 +126,11 @@ public final class Mme {
     var update = new Update(subscriber, sites.getFirst(), timeoutNanos);
     update.transmit(leg, sites.subList(1, sites.size()));
     return update.reply;
+  }
+
+  /** A NOR that says that the phone can take texts again. */
+  public Reply notifyReadyForSm(int subscriber, int site) {
+    return port.send(site, begin(Command.NOTIFY, subscriber).putInt32(Avp.NOR_FLAGS, READY_FOR_SM));
   }
 
   public Reply purge(int subscriber, int site) {

@@ -4,6 +4,7 @@ import static io.kestrel.simulator.world.World.MS;
 
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.simulator.cluster.AgentHost;
 import io.kestrel.simulator.world.SimProcess;
@@ -71,6 +72,20 @@ public final class Port {
   /** The handler takes the requests that are addressed to this host. */
   void serve(String destination, Function<Message, Result> handler) {
     handlers.put(destination, handler);
+  }
+
+  /** Sends a request that the checker does not follow. */
+  Reply send(int site, MessageWriter request) {
+    Leg leg = legTo(site);
+    if (leg == null) {
+      return Reply.unsent();
+    }
+    Reply reply = new Reply();
+    leg.request(
+        request.end().toBytes(),
+        Mme.PATIENT_NANOS,
+        answer -> reply.end(Messages.outcome(answer), Messages.code(answer)));
+    return reply;
   }
 
   @Nullable Leg legTo(int site) {

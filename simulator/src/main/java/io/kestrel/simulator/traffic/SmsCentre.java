@@ -27,6 +27,9 @@ public final class SmsCentre {
   /** MWD-Status (TS 29.338 5.3.3.8). */
   private static final int SC_ADDRESS_NOT_INCLUDED = 1;
 
+  /** SM-Delivery-Cause (TS 29.338 5.3.3.19). */
+  private static final int ABSENT_USER = 1;
+
   private final History history;
   private final Port port;
   private final Set<String> awaited = new TreeSet<>();
@@ -74,6 +77,29 @@ public final class SmsCentre {
             awaited.add(msisdn);
           }
         });
+  }
+
+  /** Reports that a text found the subscriber absent, and asks to be alerted. */
+  public Reply reportAbsent(int subscriber, int site) {
+    String msisdn = TestSubscribers.msisdn(subscriber);
+    MessageWriter report =
+        Messages.begin(Command.REPORT_SM_DELIVERY_STATUS, HOST, ++lastEndToEndId)
+            .beginGroup(Avp.USER_IDENTIFIER)
+            .putTbcd(Avp.MSISDN, msisdn)
+            .endGroup()
+            .putTbcd(Avp.SC_ADDRESS, "99700")
+            .beginGroup(Avp.SM_DELIVERY_OUTCOME)
+            .beginGroup(Avp.MME_SM_DELIVERY_OUTCOME)
+            .putInt32(Avp.SM_DELIVERY_CAUSE, ABSENT_USER)
+            .endGroup()
+            .endGroup();
+    Reply reply = port.send(site, report);
+    reply.then(ended -> {
+      if (ended.succeeded()) {
+        awaited.add(msisdn);
+      }
+    });
+    return reply;
   }
 
   /** Asks whose a number is. */
