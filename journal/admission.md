@@ -49,3 +49,9 @@ That was not enough. In the next hour-long run, six cold JVMs on eight cores kep
 second, and 9% were refused at 1,500 a second. Refusing cannot shorten a delay that load does not cause. Real overload
 lengthens its queue without end, so no timer is needed: shedding now starts only at a long delay, and then holds the
 short target. Raising the least number of AIRs in flight from 8 to 64 was tried too, and let AIRs crowd out ULRs.
+
+Two of four runs on that build still failed the check, and the cause was at last read from an agent's counters instead of
+guessed. It had shed 180,000 requests while its gauge said that it was not overloaded, nearly all for the campaign's one hot
+subscriber. The limit on hot subscribers kept itself alive for as long as it refused anything, so one moment of "overload",
+such as ULRs waiting through a recovery, throttled that subscriber for good. The limit is now lifted 1.5 s after an overload,
+and a recovery no longer starts it. Read the counters first.

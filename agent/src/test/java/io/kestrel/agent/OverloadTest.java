@@ -117,6 +117,21 @@ class OverloadTest {
   }
 
   @Test
+  void aHotSubscriberIsServedAgainOnceAnOverloadThatItDidNotCauseIsOver() {
+    Runnable hot = () -> repeat(4, () -> mme(0).write(mme(0).air(Rig.IMSI)));
+    run(
+        1000,
+        () -> {
+          hot.run();
+          repeat(30, () -> mme(1).write(mme(1).air(imsi())));
+        });
+    assertThat(total("mme0.epc.example AIR 3004")).isPositive();
+    run(3000, hot);
+    run(1000, hot);
+    assertThat(total("3004")).isZero();
+  }
+
+  @Test
   void higherPriorityGetsThrough() {
     Runnable load =
         () -> {

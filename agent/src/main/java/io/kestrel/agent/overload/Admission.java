@@ -33,6 +33,7 @@ public final class Admission {
   private final BooleanSupplier servedLocally;
   private Limits limits;
   private long windowStartNanos;
+  private boolean wasServedLocally;
   private double airTargetShare = 1;
 
   /** {@code servedLocally} says whether this site's nodes take all AIRs. */
@@ -82,9 +83,10 @@ public final class Admission {
     Gate gate = air ? authentications : others;
     gate.leave();
     count(sender, air, -1);
-    // Most refusals are late for reasons other than load: a split, or the check for an unknown
-    // IMSI.
-    if (!(answer instanceof Answer.Refused(Refusal reason)) || (air && reason == Refusal.BUSY)) {
+    // Most refusals are late for reasons other than load: a split, a recovery, or the check for an
+    // unknown IMSI.
+    if (!(answer instanceof Answer.Refused(Refusal reason))
+        || (air && reason == Refusal.BUSY && wasServedLocally)) {
       gate.sample(delayNanos);
       if (!air) {
         othersSlow.add(delayNanos, ownerNanos(2));
@@ -110,7 +112,8 @@ public final class Admission {
     long windowNanos = Math.abs(nowNanos - windowStartNanos);
     if (windowNanos >= WINDOW_NANOS) {
       windowStartNanos = nowNanos;
-      long detourNanos = servedLocally.getAsBoolean() ? 0 : timings.roundTripNanos();
+      wasServedLocally = servedLocally.getAsBoolean();
+      long detourNanos = wasServedLocally ? 0 : timings.roundTripNanos();
       othersSlow.endWindow();
       boolean giveWay = authentications.isLimiting() && othersSlow.isStanding();
       airTargetShare =
@@ -119,7 +122,11 @@ public final class Admission {
       // A ULR passes through about five queues, and AIRs must give way well before it is refused.
       others.endWindow(windowNanos, ownerNanos(12) + detourNanos);
       intake.endWindow();
-      hotSubscribers.endWindow(isOverloaded());
+      // Changes that are slow while this site does not serve are waiting for an owner, not for us.
+      hotSubscribers.endWindow(
+          authentications.isLimiting()
+              || intake.isStanding()
+              || (others.isLimiting() && wasServedLocally));
     }
   }
 

@@ -12,15 +12,31 @@ final class HotSubscribers {
   /** Refusals in one window that show a flood is still going on. */
   private static final int FLOOD_REFUSALS = 25;
 
+  /** How long refusals may outlast an overload: from 1.5 s to about a minute. */
+  private static final long LEAST_HOLD_WINDOWS = 60;
+
+  private static final long MOST_HOLD_WINDOWS = 2400;
+
   private final long[] subscribers = new long[SLOTS];
   private final long[] paidUntilNanos = new long[SLOTS];
 
+  private long holdWindows = LEAST_HOLD_WINDOWS;
+  private long calmWindows = 2 * MOST_HOLD_WINDOWS;
   private boolean enforcing;
   private int refusals;
 
-  /** Refusals begin with an overload, and outlast it while they are what holds it off. */
+  /**
+   * Refusals begin with an overload, and outlast it in case they are what holds it off. Only
+   * lifting them can tell, so that is tried, less often each time that the overload returns at
+   * once.
+   */
   void endWindow(boolean overloaded) {
-    enforcing = overloaded || refusals >= FLOOD_REFUSALS;
+    if (overloaded && !enforcing) {
+      boolean relapse = calmWindows < holdWindows + LEAST_HOLD_WINDOWS;
+      holdWindows = relapse ? Math.min(2 * holdWindows, MOST_HOLD_WINDOWS) : LEAST_HOLD_WINDOWS;
+    }
+    calmWindows = overloaded ? 0 : calmWindows + 1;
+    enforcing = overloaded || (refusals >= FLOOD_REFUSALS && calmWindows < holdWindows);
     refusals = 0;
   }
 
