@@ -1,0 +1,36 @@
+# The baseline
+
+The tag `baseline` is commit `247c7d3322a9cc11d453ec54e8a1127ecf0844af`. Versions are compared with this command, which plays
+the peak load on 1 million subscribers for a minute and kills a site halfway:
+
+```sh
+bin/hss bench --kill-after 30s
+```
+
+The tag and `72d2a25` ran alternately, three times each, on a virtual machine with 32 AMD EPYC vCPUs that ran nothing
+else. Each cell lists the three runs. All six kept every promise, and no request failed outside the handover's 3 s.
+
+| | `baseline` | `72d2a25` |
+|---|---|---|
+| **Three sites** | | |
+| AIR p50, ms | 2.1, 2.1, 2.0 | 2.0, 1.9, 2.1 |
+| AIR p99 | 5.6, 4.8, 3.7 | 3.3, 3.1, 6.1 |
+| AIR p99.9 | 19.3, 14.7, 7.5 | 5.9, 5.0, 9.7 |
+| ULR p99 | 72.2, 71.7, 71.2 | 69.6, 70.1, 81.4 |
+| SRR p99 | 69.6, 69.1, 68.1 | 68.1, 68.1, 75.8 |
+| Nodes, µs of CPU a request | 71.1, 69.9, 68.4 | 57.0, 55.4, 57.3 |
+| Agents | 45.8, 45.1, 43.7 | 41.0, 40.2, 42.0 |
+| **Registration resumes, s** | 0.47, 0.52, 0.51 | 0.51, 0.49, 0.51 |
+| **Site a dead** | | |
+| AIR p99, ms | 3.6, 3.7, 3.9 | 3.4, 3.2, 3.4 |
+| ULR p99 | 68.1, 68.1, 68.6 | 68.6, 68.6, 69.1 |
+| SRR p99 | 67.6, 67.6, 67.6 | 67.6, 67.6, 67.6 |
+| Nodes, µs of CPU a request | 42.6, 42.9, 43.5 | 37.0, 36.4, 35.8 |
+| Agents | 34.0, 34.8, 35.3 | 33.2, 32.3, 32.2 |
+
+An AIR takes no wide-area trip, and a ULR or SRR takes one, from every site. In the baseline's first run the p99s at
+sites a, b and c were 5.7, 6.6 and 4.8 ms for AIR, 72.2, 72.7 and 71.2 for ULR, and 69.6, 70.7 and 69.1 for SRR.
+
+The clear gain is CPU: 15% less with three sites, and 11% with two. Each version ran with its own defaults, so that
+includes the lab's change to three shards. The waits overlap. In the later version's third run the vCPUs waited 34 s for
+the host, the most of the six. The storm and the other goals were not run on the baseline.

@@ -1,0 +1,40 @@
+# Tuning for the storm
+
+## Problem
+
+At the storm's rates with a site dead, 4 shards and 3 agent threads gave an AIR p99 of 9.3 ms and a ULR p99 of 86 ms, against
+goals of 5 and 70. We suspected the collector, first touches of the heap, and too many threads.
+
+## Options
+
+One run each of `hss bench --subscribers 4000000 --scale 3 --kill-after 0 --warm-up 22s --duration 18s`, on 32 AMD EPYC vCPUs.
+Flags applied to every process, the generator too. Shenandoah is generational, with huge pages and `-Xms1g`. "Touched"
+adds `-XX:+AlwaysPreTouch`. CPU is that of nodes and agents.
+
+| Collector | Shards, agent threads | Other | AIR p50 / p99 / p99.9, ms | ULR p99 | CPU, µs a request |
+|---|---|---|---|---|---|
+| ZGC | 3, 3 | | 2.4 / 5.9 / 24 | 73.2 | 33.3 |
+| ZGC, touched | 3, 3 | `-Xms1g`, no uncommit | 2.5 / 6.4 / 19 | 73.7 | 34.4 |
+| Shenandoah | 3, 3 | | 2.7 / 6.5 / 12 | 78.3 | 36.0 |
+| Shenandoah, touched | 3, 3 | 2 concurrent collector threads | 2.5 / 5.4 / 68 | 77.3 | 34.0 |
+| Shenandoah, touched | 3, 3 | pace 150 µs | 1.9 / 6.9 / 84 | 74.8 | 41.6 |
+| Shenandoah, touched | 3, 3 | pace 800 µs | 3.6 / 7.4 / 101 | 76.8 | 26.6 |
+| Shenandoah, touched | 2, 3 | 7 generator threads | 2.7 / 7.7 / 66 | 80.4 | 30.4 |
+| Shenandoah, touched | 3, 5 | | 2.4 / 6.6 / 85 | 79.9 | 42.6 |
+
+The guesses about the collector and the heap were wrong: neither moved p99 beyond the noise. Five of the six Shenandoah
+runs have a p99.9 above 60 ms. We did not find which process stalls; the generator's heap grew to 11 GB in them. A
+shorter pace buys half a millisecond at the median for a fifth more CPU, and nothing at p99.
+
+We did not build a hold on each Diameter connection's writes. Like a longer pace it would trade waits for CPU, and the
+waits already miss their goal.
+
+## Choice
+
+ZGC and the 400 µs pace stay. The lab gives a site 3 shards on 32 cores, down from 4.
+
+## Left open
+
+A node with 40 million subscribers that restarts in the storm listens after 14 s, and serves everything only after 99 s.
+The 4,096 entries that a partition keeps last 14 s at that rate. Keeping more should shorten it, at the price of heap while
+a site is dead. That was not tried.
