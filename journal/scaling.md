@@ -3,7 +3,7 @@
 ## Problem
 
 Sixteen nodes should carry at least 80% of sixteen times one node's rate, and two sites of 32 cores should carry ten times
-the peak within a round trip + 40 ms. The figures are in `docs/scaling.md`.
+the peak within a round trip + 40 ms. The figures are in `docs/performance.md`.
 
 ## What was tried
 
