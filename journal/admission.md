@@ -55,3 +55,13 @@ guessed. It had shed 180,000 requests while its gauge said that it was not overl
 subscriber. The limit on hot subscribers kept itself alive for as long as it refused anything, so one moment of "overload",
 such as ULRs waiting through a recovery, throttled that subscriber for good. The limit is now lifted 1.5 s after an overload,
 and a recovery no longer starts it. Read the counters first.
+
+## Still open
+
+Four chaos runs of 21 minutes on `260bc46` (seeds 20, 22, 25 and 26, on 8 cores each) met 424 faults. Three passed. Seed 26
+failed the split check in two splits. The first came just after all sites had rebooted, with AIRs waiting up to 570 ms, and two
+sites failed 8% of them. In the second, one site failed 5 of 714; that one was not traced. No other promise was broken, there
+or in two runs of 48 minutes on `a43b468` (seeds 23 and 24, 527 faults), which passed.
+
+Nodes warm up before they serve, and agents do not. An agent that warmed up before it listened is the next thing to try. The
+hold on hot subscribers also doubles after overloads in which it refused nobody, which it should not.
