@@ -25,9 +25,6 @@ import picocli.CommandLine.Option;
 public final class ChaosCommand implements Callable<Integer> {
   private static final Duration CALM = Duration.ofSeconds(4);
 
-  /** Cold servers shed AIRs, which in an early split would pass for a broken promise. */
-  private static final Duration WARM_UP = Duration.ofSeconds(12);
-
   /** The hot subscriber alone would keep a smaller machine busy. */
   private static final int CORES_FOR_HOT_SUBSCRIBER = 8;
 
@@ -59,8 +56,8 @@ public final class ChaosCommand implements Callable<Integer> {
   private void play(Trial trial)
       throws IOException, InterruptedException, GeneralSecurityException {
     trial.phase("warm-up");
-    trial.load().ramp(Trial.gentleRates(), WARM_UP.minus(CALM));
-    trial.watch(WARM_UP);
+    trial.load().ramp(Trial.gentleRates(), CALM);
+    trial.watch(CALM);
     trial.phase("chaos");
     var campaign =
         new Campaign(
