@@ -188,9 +188,7 @@ final class Transactions {
       answer = Refusal.FATE_UNKNOWN.answer();
     }
     for (Transaction next = original; next != null; next = next.retry) {
-      if (next.elsewhere != null
-          && answer instanceof Answer.Refused(Refusal reason)
-          && reason == Refusal.USER_UNKNOWN) {
+      if (next.elsewhere != null && answer.is(Refusal.USER_UNKNOWN)) {
         next.elsewhere.run();
       } else {
         write(

@@ -50,7 +50,7 @@ final class Dispatcher {
       return;
     }
     endAttempt(call, from);
-    if (reply.answer() instanceof Answer.Refused(Refusal reason) && reason == Refusal.NOT_HERE) {
+    if (reply.answer().is(Refusal.NOT_HERE)) {
       call.declinedSites |= 1 << from.link.peer().site();
       attempt(call, nowNanos);
     } else if (reply.answer() instanceof Answer.Done && call.mayHappenTwice()) {

@@ -56,10 +56,6 @@ public final class Provisioning {
     }.begin();
   }
 
-  private static boolean is(Answer answer, Refusal refusal) {
-    return answer instanceof Answer.Refused(Refusal reason) && reason == refusal;
-  }
-
   /** Reads a version and writes on it, again if another writer comes between. */
   private abstract class Write {
     private final long imsi;
@@ -91,7 +87,7 @@ public final class Provisioning {
       call(
           write,
           answer -> {
-            if (is(answer, Refusal.CONFLICT)) {
+            if (answer.is(Refusal.CONFLICT)) {
               afterRace(this::begin);
             } else {
               done.accept(answer);
@@ -109,7 +105,7 @@ public final class Provisioning {
 
     /** Ends before the record is written, so its fate is known whatever became of a claim. */
     final void giveUp(Answer answer) {
-      done.accept(is(answer, Refusal.FATE_UNKNOWN) ? Refusal.BUSY.answer() : answer);
+      done.accept(answer.is(Refusal.FATE_UNKNOWN) ? Refusal.BUSY.answer() : answer);
     }
 
     final void call(Request request, Consumer<Answer> next) {
@@ -163,7 +159,7 @@ public final class Provisioning {
             if (answer instanceof Answer.Done) {
               claim(rival.version(), version);
             } else {
-              giveUp(is(answer, Refusal.CONFLICT) ? rival : answer);
+              giveUp(answer.is(Refusal.CONFLICT) ? rival : answer);
             }
           });
     }

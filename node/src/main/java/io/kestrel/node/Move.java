@@ -1,7 +1,5 @@
 package io.kestrel.node;
 
-import static io.kestrel.wire.Endpoint.SITES;
-
 import io.kestrel.node.lane.Lane;
 import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
@@ -12,7 +10,6 @@ import io.kestrel.node.state.PartitionLog;
 import io.kestrel.node.state.PartitionState;
 import io.kestrel.ownership.Replica;
 import io.kestrel.protocol.Answer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives one replica up to another shard of its site. The new one starts empty and recovers, which
@@ -30,7 +27,7 @@ final class Move {
   private final Lane lane;
   private final Procedures procedures;
   private final Chore chore;
-  private @Nullable Neighbour wantedBy;
+  private boolean everWanted;
   private long wantedNanos;
   private long startedNanos;
   private boolean leaving;
@@ -66,7 +63,7 @@ final class Move {
     if (!sibling.endpoint().equals(shard.placement.shardOf(partition))) {
       return; // One of us has yet to read the new cluster file.
     }
-    wantedBy = sibling;
+    everWanted = true;
     wantedNanos = shard.context.nowNanos();
     int owner = replica.owner();
     if (leaving
@@ -88,7 +85,7 @@ final class Move {
     boolean wanted =
         !placedHere
             && !recovering
-            && wantedBy != null
+            && everWanted
             && shard.context.nanosSince(wantedNanos) < shard.context.timings.callNanos()
             && othersServe();
     if (!leaving) {
@@ -113,8 +110,6 @@ final class Move {
   }
 
   private boolean othersServe() {
-    int site = shard.context.site();
-    return shard.neighbours.servesAt((site + 1) % SITES, partition)
-        && shard.neighbours.servesAt((site + 2) % SITES, partition);
+    return shard.neighbours.otherSitesServe(partition);
   }
 }

@@ -1,7 +1,5 @@
 package io.kestrel.node;
 
-import static io.kestrel.wire.Endpoint.SITES;
-
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.disk.Checkpoints;
@@ -22,7 +20,6 @@ import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.ToAgent;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +56,7 @@ final class Partition implements Checkpoints.Subject {
         new Deliveries(context, shard.courier, site -> shard.neighbours.servesAt(site, id));
     machine = new PartitionMachine(context, shard.commons, deliveries);
     replica = new Replica<>(id, context.site(), shard.pace, env, machine);
-    log = new PartitionLog(replica, machine);
+    log = new PartitionLog(context, replica, machine);
     lane = new Lane(context, shard.memory, env);
     procedures =
         new Procedures(
@@ -93,6 +90,7 @@ final class Partition implements Checkpoints.Subject {
     machine.tick(replica.appliedIndex());
     watchOwner();
     procedures.tick();
+    deliveries.tick();
     doChores();
     move.tick(recovering);
     // No peer tells a replica that holds back its request for a generation that it has moved.
@@ -188,8 +186,7 @@ final class Partition implements Checkpoints.Subject {
     if (owned) {
       ownedNanos = context.nowNanos();
     }
-    if (shard.neighbours.reaches((context.site() + 1) % SITES, id)
-        || shard.neighbours.reaches((context.site() + 2) % SITES, id)) {
+    if (shard.neighbours.reachesAnotherSite(id)) {
       inTouchNanos = context.nowNanos();
     }
     log.setRefusing(!owned && isCutOff());
@@ -253,6 +250,6 @@ final class Partition implements Checkpoints.Subject {
   private void announce(ToShard.Hosting hosting) {
     announced = hosting;
     shard.neighbours.broadcast(hosting);
-    shard.agents.broadcast(new ToAgent.Hosting(id, hosting.generation(), hosting.readiness()));
+    shard.agents.broadcast(hosting.forAgents());
   }
 }

@@ -12,8 +12,10 @@ import io.kestrel.wire.Decoder;
 import io.kestrel.wire.Encodable;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,9 @@ final class Partitions implements Replay {
 
   /** Partitions that the replay found to be dropped, whose checkpoints may still be there. */
   private final BitSet leftovers = new BitSet();
+
+  /** During the replay: the partitions by the last batch that their checkpoints cover. */
+  private final Map<Long, List<Partition>> checkpointedAt = new HashMap<>();
 
   Partitions(Services shard, Store store) {
     this.shard = shard;
@@ -56,17 +61,16 @@ final class Partitions implements Replay {
   public void snapshot(int id, long position, Iterator<Decoder> chunks) {
     Partition partition = new Partition(id, shard, new Checkpoints.Mark(position, 0));
     PartitionImage.load(partition, chunks);
+    checkpointedAt.computeIfAbsent(position, _ -> new ArrayList<>()).add(partition);
     add(partition);
   }
 
   @Override
   public void batch(long number, Decoder records) {
-    for (Partition partition : hosted) {
-      if (partition.mark().batch() == number - 1) {
-        partition.setMark(new Checkpoints.Mark(number - 1, shard.log.totalBytes()));
-      }
-    }
     var before = new Checkpoints.Mark(number - 1, shard.log.totalBytes());
+    checkpointedAt
+        .getOrDefault(number - 1, List.of())
+        .forEach(partition -> partition.setMark(before));
     shard.log.onReplayed(records.remaining());
     while (records.remaining() > 0) {
       Decoder record = records.getSized();
@@ -79,6 +83,7 @@ final class Partitions implements Replay {
   }
 
   void start(boolean vouched) {
+    checkpointedAt.clear();
     hosted.forEach(partition -> partition.start(vouched));
     leftovers.stream().forEach(store::deleteSnapshot);
   }

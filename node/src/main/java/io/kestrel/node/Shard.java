@@ -20,6 +20,7 @@ import io.kestrel.wire.Link;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class Shard implements Core {
   private final Store store;
   private final Partitions partitions;
   private final Opened opened;
+  private Supplier<List<Counter>> processCounters = List::of;
   private boolean started;
 
   /** An unvouched disk gets its new witness between two batches. */
@@ -67,6 +69,11 @@ public final class Shard implements Core {
     services.placement.reconfigure(topology);
   }
 
+  /** Adds what the core cannot see, such as its disk's free space, to each {@link #status}. */
+  public void report(Supplier<List<Counter>> counters) {
+    processCounters = counters;
+  }
+
   /** Writes every partition afresh, as after a change of the master key. */
   public void rewriteFiles() {
     partitions.rewriteFiles();
@@ -85,6 +92,7 @@ public final class Shard implements Core {
     counters.add(
         new Counter("table_bytes", partitions.all().stream().mapToLong(Partition::bytes).sum()));
     counters.add(new Counter("disk_stalled", services.log.isStalled() ? 1 : 0));
+    counters.addAll(processCounters.get());
     return new Answer.Status(
         partitions.all().stream().map(Partition::status).toList(),
         counters,
@@ -103,13 +111,7 @@ public final class Shard implements Core {
   public void onOpen(Link link) {
     if (link.peer().role() == Endpoint.Role.AGENT) {
       services.agents.onOpen(link);
-      for (Partition partition : partitions.all()) {
-        link.send(
-            new ToAgent.Hosting(
-                partition.id(),
-                partition.announced().generation(),
-                partition.announced().readiness()));
-      }
+      partitions.all().forEach(partition -> link.send(partition.announced().forAgents()));
     } else {
       services.neighbours.onOpen(link);
       partitions.all().forEach(partition -> link.send(partition.announced()));
@@ -141,6 +143,7 @@ public final class Shard implements Core {
       tickNanos = context.nowNanos();
       tick();
     }
+    services.courier.endTurn();
     if (!vouching) {
       services.log.endTurn();
       partitions.checkpoints.endTurn();

@@ -21,5 +21,5 @@ public record Tuning(
     long maxLogBytes,
     long settleNanos) {
   public static final Tuning DEFAULT =
-      new Tuning(1 << 14, 16, 4096, 4096, 64L << 20, 16L << 30, 3_000_000_000L);
+      new Tuning(1 << 14, 16, 16_384, 4096, 64L << 20, 16L << 30, 3_000_000_000L);
 }

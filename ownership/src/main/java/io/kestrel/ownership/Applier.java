@@ -7,7 +7,7 @@ package io.kestrel.ownership;
  */
 final class Applier<R> {
   /** A follower that is only slow gets more slack: sending it the state would slow it further. */
-  private static final long LAG_FACTOR = 8;
+  private static final long LAG_FACTOR = 4;
 
   final Machine<R> machine;
   private final Environment env;
@@ -46,8 +46,7 @@ final class Applier<R> {
         proposals.onTermCommitted(appliedTerm);
       }
       if (entry.command().length > 0) {
-        proposals.onApplied(
-            entry.proposalId(), machine.apply(appliedIndex, entry.command()), appliedIndex);
+        proposals.onApplied(entry.proposalId(), machine.apply(appliedIndex, entry.command()));
       }
     }
   }

@@ -14,6 +14,10 @@ import io.kestrel.wire.Encoder;
 record Entry(long term, long proposalId, boolean durableCommit, byte[] command)
     implements Encodable {
 
+  static long termOf(Decoder encoded) {
+    return encoded.getLong();
+  }
+
   static Entry decode(Decoder in) {
     return new Entry(in.getLong(), in.getLong(), in.getBoolean(), in.getBytes());
   }

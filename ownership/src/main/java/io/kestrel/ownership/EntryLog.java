@@ -2,16 +2,28 @@ package io.kestrel.ownership;
 
 import static io.kestrel.wire.Invariant.check;
 
+import io.kestrel.wire.Decoder;
+import io.kestrel.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
-/** The entries that are still in memory, in a ring. */
+/**
+ * The entries that are still in memory. They are packed into pages, so that the millions which wait
+ * for an absent site cost the collector nothing.
+ */
 final class EntryLog {
-  private static final int MIN_CAPACITY = 64;
+  private static final int PAGE_SHIFT = 6;
+  private static final int PAGE_ENTRIES = 1 << PAGE_SHIFT;
+  private static final int USUAL_ENTRY_BYTES = 96;
 
-  private @Nullable Entry[] ring = new Entry[MIN_CAPACITY];
+  private static final class Page {
+    final Encoder bytes = new Encoder(PAGE_ENTRIES * USUAL_ENTRY_BYTES);
+    final int[] starts = new int[PAGE_ENTRIES];
+  }
+
+  /** The first holds the entry after the base. */
+  private final List<Page> pages = new ArrayList<>();
+
   private long baseIndex;
   private long baseTerm;
   private long lastIndex;
@@ -34,7 +46,7 @@ final class EntryLog {
   }
 
   long termAt(long index) {
-    return index == baseIndex ? baseTerm : get(index).term();
+    return index == baseIndex ? baseTerm : Entry.termOf(read(index));
   }
 
   boolean contains(Position position) {
@@ -44,8 +56,7 @@ final class EntryLog {
   }
 
   Entry get(long index) {
-    check(index > baseIndex && index <= lastIndex, "an entry is read only while it is kept");
-    return Objects.requireNonNull(ring[slot(index)]);
+    return Entry.decode(read(index));
   }
 
   /** The entries after one index, up to and including another. */
@@ -60,41 +71,47 @@ final class EntryLog {
   /** Puts an entry at an index, dropping those from there on. */
   void put(long index, Entry entry) {
     check(index > baseIndex && index <= lastIndex + 1, "a log has no gap");
-    while (lastIndex >= index) {
-      ring[slot(lastIndex--)] = null;
+    int place = placeOf(index);
+    if (place == pages.size()) {
+      pages.add(new Page());
     }
-    if (lastIndex - baseIndex == ring.length) {
-      resize(2 * ring.length);
+    Page page = pages.get(place);
+    if (index <= lastIndex) {
+      pages.subList(place + 1, pages.size()).clear();
+      page.bytes.truncate(page.starts[slotOf(index)]);
     }
-    ring[slot(++lastIndex)] = entry;
+    page.starts[slotOf(index)] = page.bytes.size();
+    page.bytes.put(entry);
+    lastIndex = index;
   }
 
   void trimTo(long index) {
-    while (baseIndex < index) {
-      baseTerm = termAt(baseIndex + 1);
-      ring[slot(++baseIndex)] = null;
-    }
-    if (ring.length > MIN_CAPACITY && lastIndex - baseIndex < ring.length / 16) {
-      resize(ring.length / 2);
+    if (index > baseIndex) {
+      baseTerm = termAt(index);
+      pages.subList(0, placeOf(index + 1)).clear();
+      baseIndex = index;
     }
   }
 
   void reset(Position base) {
-    ring = new Entry[MIN_CAPACITY];
+    pages.clear();
     baseIndex = base.index();
     baseTerm = base.term();
     lastIndex = baseIndex;
   }
 
-  private void resize(int capacity) {
-    @Nullable Entry[] resized = new Entry[capacity];
-    for (long index = baseIndex + 1; index <= lastIndex; index++) {
-      resized[(int) index & (capacity - 1)] = ring[slot(index)];
-    }
-    ring = resized;
+  private Decoder read(long index) {
+    check(index > baseIndex && index <= lastIndex, "an entry is read only while it is kept");
+    Page page = pages.get(placeOf(index));
+    int start = page.starts[slotOf(index)];
+    return new Decoder(page.bytes.array(), start, page.bytes.size() - start);
   }
 
-  private int slot(long index) {
-    return (int) index & (ring.length - 1);
+  private int placeOf(long index) {
+    return (int) ((index >> PAGE_SHIFT) - (baseIndex + 1 >> PAGE_SHIFT));
+  }
+
+  private static int slotOf(long index) {
+    return (int) index & PAGE_ENTRIES - 1;
   }
 }

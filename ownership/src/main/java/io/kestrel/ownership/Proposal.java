@@ -29,7 +29,7 @@ public abstract class Proposal<R> {
   }
 
   /** It is on disk at two sites, and is the last entry that this replica has applied. */
-  protected abstract void onApplied(R result, long index);
+  protected abstract void onApplied(R result);
 
   /** Unless {@code mayTakeEffect}, it has not taken effect and never will. */
   protected abstract void onFailed(boolean mayTakeEffect);

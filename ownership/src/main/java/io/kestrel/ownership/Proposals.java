@@ -54,10 +54,10 @@ final class Proposals<R> {
     return proposal;
   }
 
-  void onApplied(long id, R result, long index) {
+  void onApplied(long id, R result) {
     Proposal<R> proposal = id >= firstId && id < firstId + count ? remove(id, 0) : null;
     if (proposal != null) {
-      proposal.onApplied(result, index);
+      proposal.onApplied(result);
     }
   }
 

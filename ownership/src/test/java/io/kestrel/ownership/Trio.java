@@ -83,7 +83,7 @@ final class Trio {
     sites[site].replica.propose(
         new Proposal<>(new Encoder().putLong(fate.value).toBytes(), false, now) {
           @Override
-          protected void onApplied(Long result, long index) {
+          protected void onApplied(Long result) {
             fate.applied = true;
             fate.tookNanos = now - start;
           }
@@ -132,7 +132,7 @@ final class Trio {
         replica.propose(
             new Proposal<>(new Encoder().putLong(0).toBytes(), true, now) {
               @Override
-              protected void onApplied(Long result, long index) {
+              protected void onApplied(Long result) {
                 replica.finishRecovery();
               }
 

@@ -11,6 +11,10 @@ import java.util.List;
 public sealed interface Answer extends Encodable {
   Answer DONE = new Done();
 
+  default boolean is(Refusal refusal) {
+    return this instanceof Refused(Refusal reason) && reason == refusal;
+  }
+
   record Refused(Refusal reason) implements Answer {
 
     @Override

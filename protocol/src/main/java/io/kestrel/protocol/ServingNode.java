@@ -12,6 +12,11 @@ import io.kestrel.wire.Encoder;
  */
 public record ServingNode(Host host, long smsNumber) implements Encodable {
 
+  /** Stands for the host and the number. */
+  public long fingerprint() {
+    return host.fingerprint() + smsNumber;
+  }
+
   public static ServingNode decode(Decoder in) {
     return new ServingNode(Host.decode(in), in.getLong());
   }

@@ -64,7 +64,7 @@ final class NodeProcess implements Service {
             configuration.cluster().partitions());
     vitals = new Vitals(configuration.process().dataDir(), folders);
     List<Reactor> reactors = new ArrayList<>();
-    List<CompletableFuture<WithVitals>> replays = new ArrayList<>();
+    List<CompletableFuture<Shard>> replays = new ArrayList<>();
     for (int index = 0; index < node.shards(); index++) {
       reactors.add(new Reactor("shard-" + index, Reactor.DEFAULT_PACE, NodeProcess::onFailure));
       replays.add(replay(index, reactors.get(index), founding));
@@ -73,8 +73,8 @@ final class NodeProcess implements Service {
       warmUp();
     }
     for (int index = 0; index < node.shards(); index++) {
-      WithVitals core = replays.get(index).join();
-      shards.add(reactors.get(index), core.shard());
+      Shard core = replays.get(index).join();
+      shards.add(reactors.get(index), core);
       links.start(reactors.get(index), core, index).listen(node.address(index).resolve());
     }
     links.dial();
@@ -146,7 +146,7 @@ final class NodeProcess implements Service {
     LOG.info("Warmed up on {} scratch attaches", attaches);
   }
 
-  private CompletableFuture<WithVitals> replay(int index, Reactor reactor, boolean founding)
+  private CompletableFuture<Shard> replay(int index, Reactor reactor, boolean founding)
       throws IOException {
     Folder folder = data.folder(index);
     folders.add(folder);
@@ -168,8 +168,8 @@ final class NodeProcess implements Service {
             Tuning.DEFAULT);
     return CompletableFuture.supplyAsync(
         () -> {
-          var core =
-              new WithVitals(new Shard(settings, store, new BufferedDrbg(), LOG::info), vitals);
+          var core = new Shard(settings, store, new BufferedDrbg(), LOG::info);
+          core.report(vitals::latest);
           // At once: the store's callbacks may come before the links do.
           reactor.drive(core);
           return core;

@@ -110,6 +110,11 @@ public final class Encoder {
     size = 0;
   }
 
+  /** Keeps the first {@code keptBytes} alone. */
+  public void truncate(int keptBytes) {
+    size = Math.min(size, keptBytes);
+  }
+
   private int claim(int length) {
     int at = size;
     size += length;

@@ -97,9 +97,13 @@ public final class Neighbours {
     return way != null && way.link.isWritable();
   }
 
-  /** Whether messages pass both ways between us and a site's replica. */
-  public boolean reaches(int site, int partition) {
-    return isGood(host(site, partition));
+  /** Whether messages pass both ways between us and another site's replica. */
+  public boolean reachesAnotherSite(int partition) {
+    return isGood(host(otherSite(1), partition)) || isGood(host(otherSite(2), partition));
+  }
+
+  public boolean otherSitesServe(int partition) {
+    return servesAt(otherSite(1), partition) && servesAt(otherSite(2), partition);
   }
 
   /** Whether a site's replica is reached, and says that it serves. */
@@ -135,6 +139,10 @@ public final class Neighbours {
     }
     Neighbour third = host(SITES - site - context.site(), partition);
     return isGood(third) ? third : direct;
+  }
+
+  private int otherSite(int step) {
+    return (context.site() + step) % SITES;
   }
 
   private boolean isGood(@Nullable Neighbour neighbour) {

@@ -2,6 +2,7 @@ package io.kestrel.node.link;
 
 import io.kestrel.ownership.Envelope;
 import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.ToAgent;
 import io.kestrel.wire.Decoder;
 import io.kestrel.wire.Encodable;
 import io.kestrel.wire.Encoder;
@@ -29,6 +30,9 @@ public sealed interface ToShard extends Encodable {
 
   /** Sent for each replica on a new link, and on each change. */
   record Hosting(int partition, long generation, Readiness readiness) implements ToShard {
+    public ToAgent forAgents() {
+      return new ToAgent.Hosting(partition, generation, readiness);
+    }
 
     @Override
     public void encode(Encoder out) {

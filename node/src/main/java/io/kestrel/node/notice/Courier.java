@@ -3,6 +3,7 @@ package io.kestrel.node.notice;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.link.Agents;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -28,6 +29,7 @@ public final class Courier {
   private final List<List<@Nullable Delivery>> wheel = new ArrayList<>();
   private final Map<Long, LinkedHashSet<Delivery>> parked = new LinkedHashMap<>();
   private final Long2ObjectHashMap<Delivery> tickets = new Long2ObjectHashMap<>();
+  private final ArrayDeque<Delivery> dueNow = new ArrayDeque<>();
   private long turn;
   private long turnNanos;
 
@@ -76,6 +78,17 @@ public final class Courier {
     }
   }
 
+  public void endTurn() {
+    for (Delivery due = dueNow.poll(); due != null; due = dueNow.poll()) {
+      due.partition.attempt(due);
+    }
+  }
+
+  /** Has it attempted at the end of the turn, when the entry that owes it is wholly applied. */
+  void scheduleNow(Delivery delivery) {
+    dueNow.add(delivery);
+  }
+
   /** Sets the next attempt, in place of any other. A long delay is cut to the wheel's length. */
   void schedule(Delivery delivery, long delayNanos) {
     unschedule(delivery);
@@ -114,7 +127,7 @@ public final class Courier {
   }
 
   /** Most end long before they are due. Left in the wheel, they would burden the collector. */
-  private static void unschedule(Delivery delivery) {
+  static void unschedule(Delivery delivery) {
     if (delivery.turn != null) {
       delivery.turn.set(delivery.place, null);
       delivery.turn = null;

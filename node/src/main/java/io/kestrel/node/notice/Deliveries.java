@@ -11,6 +11,8 @@ import io.kestrel.node.state.Owed;
 import io.kestrel.node.state.PartitionLog;
 import io.kestrel.node.state.PartitionMachine;
 import io.kestrel.protocol.Timings;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -21,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Any replica may send a copy. This is the one place that trusts clocks, and only their rate:
  *
  * <ul>
- *   <li>a copy goes out only after a query has shown that it is still owed, and arrives within
- *       {@link Timings#noticeNanos} of that query's start or never;
+ *   <li>a copy arrives within {@link Timings#noticeNanos} of a moment at which the notice had not
+ *       ended anywhere, or never;
  *   <li>its answer settles the notice only if the copy cannot have overtaken a ULA: it took the
  *       ULA's own way, or {@link Timings#answerNanos} had passed.
  * </ul>
@@ -30,10 +32,16 @@ import org.jspecify.annotations.Nullable;
 public final class Deliveries implements PartitionMachine.Listener {
   private static final int MAX_DOUBLINGS = 2;
 
+  /** Answers gather for this long, and then share one entry of the log. */
+  private static final long SETTLE_NANOS = 50_000_000;
+
   private final Context context;
   private final Courier courier;
   private final IntPredicate servesAt;
   private final Long2ObjectHashMap<Delivery> deliveries = new Long2ObjectHashMap<>();
+
+  private final List<Delivery> answered = new ArrayList<>();
+  private long firstAnsweredNanos;
 
   /** Absent during the replay, when nothing is sent. */
   private @Nullable PartitionLog log;
@@ -56,6 +64,14 @@ public final class Deliveries implements PartitionMachine.Listener {
   public void close() {
     deliveries.values().forEach(courier::forget);
     deliveries.clear();
+    answered.clear();
+  }
+
+  public void tick() {
+    if (!answered.isEmpty() && context.nanosSince(firstAnsweredNanos) >= SETTLE_NANOS) {
+      settle(List.copyOf(answered));
+      answered.clear();
+    }
   }
 
   /** From when no copy of an ended notice can reach the MME. It may be in the past. */
@@ -78,7 +94,7 @@ public final class Deliveries implements PartitionMachine.Listener {
       ahead += servesAt.test(site) ? 1 : 0;
     }
     if (ahead == 0) {
-      attempt(delivery);
+      courier.scheduleNow(delivery);
     } else {
       courier.schedule(
           delivery, ahead * (context.timings.noticeNanos() + 2 * context.timings.roundTripNanos()));
@@ -111,24 +127,22 @@ public final class Deliveries implements PartitionMachine.Listener {
     }
     long waitNanos = waitNanos(delivery);
     if (delivery.answered) {
-      settle(delivery);
+      settleSoon(delivery);
     } else if (waitNanos > 0) {
       courier.schedule(delivery, waitNanos);
     } else if (routeFor(delivery) == null) {
       courier.park(delivery);
+    } else if (log().stalenessNanos() < context.timings.noticeNanos() / 4) {
+      send(delivery, true);
     } else {
-      long askedNanos = context.nowNanos();
-      log()
-          .query(
-              askedNanos,
-              current -> send(delivery, current, askedNanos + context.timings.noticeNanos()));
+      log().query(context.nowNanos(), current -> send(delivery, current));
     }
   }
 
   void onAnswered(Delivery delivery) {
     if (!delivery.answered) {
       delivery.answered = true;
-      settle(delivery);
+      settleSoon(delivery);
     }
   }
 
@@ -148,12 +162,13 @@ public final class Deliveries implements PartitionMachine.Listener {
         : 0;
   }
 
-  private void send(Delivery delivery, boolean stillOwed, long deadlineNanos) {
+  private void send(Delivery delivery, boolean current) {
     if (delivery.ended || delivery.answered) {
       return;
     }
     Agents.Route route = routeFor(delivery);
-    if (!stillOwed || route == null || context.nanosSince(deadlineNanos) >= 0) {
+    long leftNanos = context.timings.noticeNanos() - log().stalenessNanos();
+    if (!current || route == null || leftNanos <= 0) {
       courier.schedule(delivery, context.timings.callNanos());
       return;
     }
@@ -165,7 +180,7 @@ public final class Deliveries implements PartitionMachine.Listener {
     context.count(settles ? Stat.NOTICES_SENT : Stat.NOTICES_SENT_EARLY);
     route.deliver(
         settles ? courier.ticketFor(delivery) : 0,
-        deadlineNanos,
+        context.nowNanos() + leftNanos,
         owed.imsi(),
         owed.target(),
         log().state().records.notice(owed));
@@ -181,14 +196,26 @@ public final class Deliveries implements PartitionMachine.Listener {
     return carrier != null ? carrier : courier.agents.route(delivery.hostKey, delivery.copies);
   }
 
-  private void settle(Delivery delivery) {
+  private void settleSoon(Delivery delivery) {
+    if (answered.isEmpty()) {
+      firstAnsweredNanos = context.nowNanos();
+    }
+    Courier.unschedule(delivery);
+    answered.add(delivery);
+  }
+
+  private void settle(List<Delivery> batch) {
+    List<Command.Settle.Answered> notices = new ArrayList<>(batch.size());
+    batch.forEach(one -> notices.add(new Command.Settle.Answered(one.owed.imsi(), one.owed.id())));
     log()
         .submit(
-            new Command.Settle(delivery.owed.imsi(), delivery.owed.id()),
+            new Command.Settle(notices),
             context.nowNanos(),
             _ -> {
-              if (!delivery.ended) {
-                courier.schedule(delivery, context.timings.noticeNanos());
+              for (Delivery delivery : batch) {
+                if (!delivery.ended) {
+                  courier.schedule(delivery, context.timings.noticeNanos());
+                }
               }
             });
   }

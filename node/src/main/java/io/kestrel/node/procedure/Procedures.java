@@ -47,7 +47,9 @@ public final class Procedures {
   public void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
     switch (request) {
       case Request.Authenticate air -> authentication.serve(air, arrivedNanos, reply);
-      case Request.UpdateLocation ulr -> updateLocation(ulr, arrivedNanos, reply);
+      case Request.UpdateLocation ulr ->
+          updateLocation(
+              log.state().registrations.commandFor(context.site(), ulr), ulr, arrivedNanos, reply);
       case Request.Purge pur -> purge(pur, arrivedNanos, reply);
       case Request.RouteSms srr -> routeSms(srr, arrivedNanos, reply);
       case Request.FindNumber find ->
@@ -99,26 +101,34 @@ public final class Procedures {
   }
 
   private void updateLocation(
-      Request.UpdateLocation request, long arrivedNanos, Consumer<Answer> reply) {
-    change(
-        request,
+      Command command, Request.UpdateLocation request, long arrivedNanos, Consumer<Answer> reply) {
+    log.submit(
+        command,
         arrivedNanos,
         outcome -> {
-          if (!(outcome instanceof Answer.Done)) {
-            reply.accept(outcome);
-            return;
-          }
-          // A copy of an earlier cancel may still reach this MME. The ULA must come after it.
-          long quietNanos = deliveries.quietNanos(request.imsi(), request.mme().host().key());
-          if (context.nanosSince(quietNanos) >= 0) {
-            reply.accept(registered(request));
-          } else if (quietNanos - arrivedNanos > context.timings.callNanos()) {
-            reply.accept(Refusal.FATE_UNKNOWN.answer());
+          if (outcome instanceof Answer.Done) {
+            acknowledge(request, arrivedNanos, reply);
+          } else if (outcome.is(Refusal.CONFLICT)) {
+            context.count(Stat.MMES_NAMED_AGAIN);
+            updateLocation(new Command.Call(context.site(), request), request, arrivedNanos, reply);
           } else {
-            context.count(Stat.ANSWERS_HELD);
-            held.add(new Held(quietNanos, () -> false, () -> reply.accept(registered(request))));
+            reply.accept(outcome);
           }
         });
+  }
+
+  /** A copy of an earlier cancel may still reach this MME. The ULA must come after it. */
+  private void acknowledge(
+      Request.UpdateLocation request, long arrivedNanos, Consumer<Answer> reply) {
+    long quietNanos = deliveries.quietNanos(request.imsi(), request.mme().host().key());
+    if (context.nanosSince(quietNanos) >= 0) {
+      reply.accept(registered(request));
+    } else if (quietNanos - arrivedNanos > context.timings.callNanos()) {
+      reply.accept(Refusal.FATE_UNKNOWN.answer());
+    } else {
+      context.count(Stat.ANSWERS_HELD);
+      held.add(new Held(quietNanos, () -> false, () -> reply.accept(registered(request))));
+    }
   }
 
   /** Success, unless the registration was superseded while its answer was held. */

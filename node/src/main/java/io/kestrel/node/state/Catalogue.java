@@ -13,6 +13,7 @@ import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives small ids, from 1, to the few values that many rows share. Peers choose the values, so
@@ -40,6 +41,12 @@ final class Catalogue<T extends Encodable> {
 
   T get(int id) {
     return values.get(id - 1);
+  }
+
+  /** The value with this fingerprint, if any row holds it. */
+  @Nullable T held(long wanted) {
+    int id = (int) ids.get(wanted);
+    return id == NONE || unheld.get(id) ? null : get(id);
   }
 
   boolean hasRoomFor(T value) {

@@ -1,10 +1,12 @@
 package io.kestrel.node.state;
 
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingNode;
 import io.kestrel.wire.Decoder;
 import io.kestrel.wire.Encodable;
 import io.kestrel.wire.Encoder;
 import io.kestrel.wire.MalformedException;
+import java.util.List;
 
 /** What an entry of the ownership log does. */
 public sealed interface Command extends Encodable {
@@ -26,8 +28,37 @@ public sealed interface Command extends Encodable {
     }
   }
 
-  /** A notice was answered. */
-  record Settle(long imsi, long noticeId) implements Command {
+  /**
+   * A ULR from an MME that other subscribers of the partition have too, so that a fingerprint can
+   * stand for its names. It is refused as a conflict if none has that MME any more.
+   */
+  record Register(
+      int site,
+      long imsi,
+      long mmeFingerprint,
+      long requestKey,
+      long connection,
+      boolean retransmitted,
+      int ratRestriction,
+      boolean roaming)
+      implements Command {
+    Register(int site, Request.UpdateLocation ulr) {
+      this(
+          site,
+          ulr.imsi(),
+          ulr.mme().fingerprint(),
+          ulr.requestKey(),
+          ulr.connection(),
+          ulr.retransmitted(),
+          ulr.ratRestriction(),
+          ulr.roaming());
+    }
+
+    Request.UpdateLocation from(ServingNode mme) {
+      return new Request.UpdateLocation(
+          imsi, mme, requestKey, connection, retransmitted, ratRestriction, roaming);
+    }
+
     @Override
     public boolean needsDurableCommit() {
       return false;
@@ -35,7 +66,35 @@ public sealed interface Command extends Encodable {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(2).putLong(imsi).putLong(noticeId);
+      out.putByte(10)
+          .putByte(site)
+          .putLong(imsi)
+          .putLong(mmeFingerprint)
+          .putLong(requestKey)
+          .putLong(connection)
+          .putBoolean(retransmitted)
+          .putInt(ratRestriction)
+          .putBoolean(roaming);
+    }
+  }
+
+  /** These notices were answered. */
+  record Settle(List<Answered> notices) implements Command {
+    /** One subscriber's notice. */
+    public record Answered(long imsi, long id) {
+      static Answered decode(Decoder in) {
+        return new Answered(in.getLong(), in.getLong());
+      }
+    }
+
+    @Override
+    public boolean needsDurableCommit() {
+      return false;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(11).putAll(notices, one -> out.putLong(one.imsi).putLong(one.id));
     }
   }
 
@@ -110,7 +169,7 @@ public sealed interface Command extends Encodable {
     int tag = in.getByte();
     return switch (tag) {
       case 1 -> new Call(in.getByte(), Request.decode(in));
-      case 2 -> new Settle(in.getLong(), in.getLong());
+      case 2 -> new Settle(List.of(Settle.Answered.decode(in)));
       case 3 -> new RaiseOffset(in.getLong(), in.getLong());
       case 4 -> new Walk(in.getLong(), in.getByte());
       case 5 -> new ReportEpoch(in.getByte(), in.getLong(), in.getInt());
@@ -118,6 +177,17 @@ public sealed interface Command extends Encodable {
       case 7 -> new Sweep();
       case 8 -> new BeginMove(in.getByte());
       case 9 -> new EndMove(in.getByte());
+      case 10 ->
+          new Register(
+              in.getByte(),
+              in.getLong(),
+              in.getLong(),
+              in.getLong(),
+              in.getLong(),
+              in.getBoolean(),
+              in.getInt(),
+              in.getBoolean());
+      case 11 -> new Settle(in.getAll(Settle.Answered::decode));
       default -> throw MalformedException.unknown("Command", tag);
     };
   }

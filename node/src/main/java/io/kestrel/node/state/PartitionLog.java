@@ -1,5 +1,6 @@
 package io.kestrel.node.state;
 
+import io.kestrel.node.context.Context;
 import io.kestrel.ownership.Proposal;
 import io.kestrel.ownership.Query;
 import io.kestrel.ownership.Replica;
@@ -11,9 +12,13 @@ import java.util.function.Consumer;
 public final class PartitionLog {
   private final Replica<Answer> replica;
   private final PartitionMachine machine;
+  private final Context context;
   private boolean refusing = true;
+  private boolean everCurrent;
+  private long currentNanos;
 
-  public PartitionLog(Replica<Answer> replica, PartitionMachine machine) {
+  public PartitionLog(Context context, Replica<Answer> replica, PartitionMachine machine) {
+    this.context = context;
     this.replica = replica;
     this.machine = machine;
   }
@@ -21,6 +26,14 @@ public final class PartitionLog {
   /** The local copy, which may be stale. */
   public PartitionState state() {
     return machine.state();
+  }
+
+  /**
+   * How long ago the state last held every change that had been committed anywhere. Each query and
+   * each change of our own shows that for the moment at which it began.
+   */
+  public long stalenessNanos() {
+    return everCurrent ? context.nanosSince(currentNanos) : Long.MAX_VALUE;
   }
 
   public long appliedIndex() {
@@ -58,13 +71,15 @@ public final class PartitionLog {
       done.accept(Refusal.BUSY.answer());
       return;
     }
+    long askedNanos = context.nowNanos();
     replica.propose(
         new Proposal<>(
             PartitionMachine.encode(command, arrivalIndex),
             command.needsDurableCommit(),
             bornNanos) {
           @Override
-          protected void onApplied(Answer result, long index) {
+          protected void onApplied(Answer result) {
+            wasCurrentAt(askedNanos);
             done.accept(result);
           }
 
@@ -78,8 +93,23 @@ public final class PartitionLog {
   public void query(long bornNanos, Query query) {
     if (refusing) {
       query.onDone(false);
-    } else {
-      replica.query(query, bornNanos);
+      return;
+    }
+    long askedNanos = context.nowNanos();
+    replica.query(
+        current -> {
+          if (current) {
+            wasCurrentAt(askedNanos);
+          }
+          query.onDone(current);
+        },
+        bornNanos);
+  }
+
+  private void wasCurrentAt(long nanos) {
+    if (!everCurrent || nanos - currentNanos > 0) {
+      everCurrent = true;
+      currentNanos = nanos;
     }
   }
 }

@@ -35,7 +35,7 @@ public final class PartitionMachine implements Machine<Answer> {
   /** A command as the log carries it, behind the room for the owner's {@link Horizons}. */
   static byte[] encode(Command command, long arrivalIndex) {
     int rest = Horizons.BYTES - Long.BYTES;
-    return new Encoder(192)
+    return new Encoder(80)
         .putLong(arrivalIndex)
         .putRaw(new byte[rest], 0, rest)
         .put(command)
@@ -68,10 +68,14 @@ public final class PartitionMachine implements Machine<Answer> {
       case Command.Call call -> {
         return apply(index, horizons, call.site(), call.request());
       }
+      case Command.Register register -> {
+        return state.registrations.register(index, horizons, register);
+      }
       case Command.Walk walk -> {
         return walk(walk);
       }
-      case Command.Settle settle -> state.notices.remove(settle.imsi(), settle.noticeId());
+      case Command.Settle settle ->
+          settle.notices().forEach(one -> state.notices.remove(one.imsi(), one.id()));
       case Command.RaiseOffset raise ->
           state.subscribers.raiseOffset(
               state.subscribers.findOrAdd(raise.imsi()), state.epochs.offsetFor(raise.seq()));

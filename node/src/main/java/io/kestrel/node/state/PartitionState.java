@@ -38,9 +38,7 @@ public final class PartitionState {
     subscribers = new SubscriberTable(commons.memory);
     numbers = new NumberDirectory(commons.memory);
     epochs = new Epochs(commons.rules);
-    mmes =
-        new Catalogue<>(
-            MAX_MMES, mme -> mme.host().fingerprint() + mme.smsNumber(), commons::share);
+    mmes = new Catalogue<>(MAX_MMES, ServingNode::fingerprint, commons::share);
     notices = new OwedNotices(listener);
   }
 

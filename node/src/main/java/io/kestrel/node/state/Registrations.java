@@ -25,6 +25,20 @@ public final class Registrations {
         && isAttachedAt(row, request.mme().host());
   }
 
+  /** The shortest command for a ULR that this site has taken. */
+  public Command commandFor(int site, Request.UpdateLocation request) {
+    return state.mmes.held(request.mme().fingerprint()) == null
+        ? new Command.Call(site, request)
+        : new Command.Register(site, request);
+  }
+
+  Answer register(long index, Horizons horizons, Command.Register command) {
+    ServingNode mme = state.mmes.held(command.mmeFingerprint());
+    return mme == null
+        ? Refusal.CONFLICT.answer()
+        : updateLocation(index, horizons, command.site(), command.from(mme));
+  }
+
   Answer updateLocation(long index, Horizons horizons, int site, Request.UpdateLocation request) {
     SubscriberTable table = state.subscribers;
     int row = table.find(request.imsi());
