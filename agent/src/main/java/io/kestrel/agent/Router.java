@@ -168,7 +168,7 @@ final class Router {
     out.beginLike(request, 0);
     for (AvpReader avps = request.avps(); avps.next(); ) {
       if (avps.avp() != Avp.DESTINATION_HOST || !pinnedToUs) {
-        out.putEncoded(avps.encoded());
+        out.putAvp(avps);
       }
     }
     return out.putText(Avp.ROUTE_RECORD, link.host()).end().toBytes();

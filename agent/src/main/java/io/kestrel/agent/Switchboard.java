@@ -25,30 +25,41 @@ public final class Switchboard {
   }
 
   /**
-   * Sends a request to the first of the hosts that any thread can reach.
+   * Sends a request to the first of the hosts that any thread can reach, the caller's own first.
    *
    * @param done runs on the caller's thread
    */
   void relay(Agent from, List<String> hosts, byte[] request, Consumer<Router.Outcome> done) {
-    Executor home = lines.get(indexOf(from)).thread;
-    offer(0, hosts, request, outcome -> home.execute(() -> done.accept(outcome)));
+    if (!from.router().send(hosts.getFirst(), request, done)) {
+      int home = indexOf(from);
+      offer(
+          home,
+          1,
+          hosts,
+          request,
+          outcome -> lines.get(home).thread.execute(() -> done.accept(outcome)));
+    }
   }
 
   private void offer(
-      int attempt, List<String> hosts, byte[] request, Consumer<Router.Outcome> done) {
+      int home, int attempt, List<String> hosts, byte[] request, Consumer<Router.Outcome> done) {
     if (attempt == hosts.size() * lines.size()) {
       done.accept(Router.Outcome.UNDELIVERED);
       return;
     }
-    Line line = lines.get(attempt % lines.size());
+    Line line = lines.get((home + attempt) % lines.size());
     line.thread.execute(() -> {
       if (!line.agent.router().send(hosts.get(attempt / lines.size()), request, done)) {
-        offer(attempt + 1, hosts, request, done);
+        offer(home, attempt + 1, hosts, request, done);
       }
     });
   }
 
   private int indexOf(Agent agent) {
-    return lines.stream().map(Line::agent).toList().indexOf(agent);
+    int index = 0;
+    while (!lines.get(index).agent.equals(agent)) {
+      index++;
+    }
+    return index;
   }
 }

@@ -167,9 +167,18 @@ public final class AvpReader {
 
   /** The whole AVP with its padding, as a fragment for {@link MessageWriter#putEncoded}. */
   public byte[] encoded() {
-    byte[] copy = new byte[following - start];
-    System.arraycopy(bytes, start, copy, 0, end - start);
+    byte[] copy = new byte[paddedLength()];
+    copyTo(copy, 0);
     return copy;
+  }
+
+  int paddedLength() {
+    return following - start;
+  }
+
+  /** Copies the whole AVP, without its padding. */
+  void copyTo(byte[] target, int offset) {
+    System.arraycopy(bytes, start, target, offset, end - start);
   }
 
   /** An error that names this AVP in Failed-AVP. */

@@ -132,6 +132,14 @@ public final class MessageWriter {
     return append(fragment, 0, fragment.length);
   }
 
+  /** Adds the AVP at which a reader stands. */
+  public MessageWriter putAvp(AvpReader avps) {
+    int at = grow(avps.paddedLength());
+    BigEndian.putInt(bytes, length - 4, 0);
+    avps.copyTo(bytes, at);
+    return this;
+  }
+
   public MessageWriter beginGroup(Avp avp) {
     openGroups[depth++] = length;
     reserve(avp.code, avp.flags, avp.vendor, 0);

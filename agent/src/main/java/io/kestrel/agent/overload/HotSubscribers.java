@@ -23,6 +23,10 @@ final class HotSubscribers {
   private long holdWindows = LEAST_HOLD_WINDOWS;
   private long calmWindows = 2 * MOST_HOLD_WINDOWS;
   private boolean enforcing;
+
+  /** Whether a flood was still being refused when the limit last ended. */
+  private boolean liftedOnTrial;
+
   private int refusals;
 
   /**
@@ -32,11 +36,13 @@ final class HotSubscribers {
    */
   void endWindow(boolean overloaded) {
     if (overloaded && !enforcing) {
-      boolean relapse = calmWindows < holdWindows + LEAST_HOLD_WINDOWS;
+      boolean relapse = liftedOnTrial && calmWindows < holdWindows + LEAST_HOLD_WINDOWS;
       holdWindows = relapse ? Math.min(2 * holdWindows, MOST_HOLD_WINDOWS) : LEAST_HOLD_WINDOWS;
     }
     calmWindows = overloaded ? 0 : calmWindows + 1;
-    enforcing = overloaded || (refusals >= FLOOD_REFUSALS && calmWindows < holdWindows);
+    boolean flooded = refusals >= FLOOD_REFUSALS;
+    liftedOnTrial = enforcing ? flooded : liftedOnTrial;
+    enforcing = overloaded || (flooded && calmWindows < holdWindows);
     refusals = 0;
   }
 

@@ -42,6 +42,7 @@ public final class PeerLink implements Peer.Handler {
   private final Set<Long> mmes = new HashSet<>();
   private @Nullable Opened opened;
   private @Nullable Origin lastOrigin;
+  private long lastMmeKey;
   private int inFlight;
 
   private record Opened(
@@ -144,7 +145,8 @@ public final class PeerLink implements Peer.Handler {
   }
 
   public void noteMme(Origin origin) {
-    if (mmes.size() < MAX_ORIGINS) {
+    if (origin.hostKey() != lastMmeKey && mmes.size() < MAX_ORIGINS) {
+      lastMmeKey = origin.hostKey();
       mmes.add(origin.hostKey());
     }
   }

@@ -33,6 +33,8 @@ public final class Peers {
   private final Requests requests;
   private AgentSettings settings;
   private boolean stopping;
+  private @Nullable PeerLink lastWay;
+  private String lastWayHost = "";
 
   public Peers(
       AgentSettings settings,
@@ -66,9 +68,14 @@ public final class Peers {
 
   /** A connection that leads to a host and can take a request now. */
   public @Nullable PeerLink toward(String host, Application application) {
+    if (lastWay != null && host.equals(lastWayHost) && lastWay.takes(application)) {
+      return lastWay;
+    }
     long hostKey = Hashes.hostKey(host);
     for (PeerLink link : links.values()) {
       if (link.leadsTo(hostKey) && link.takes(application)) {
+        lastWay = link;
+        lastWayHost = host;
         return link;
       }
     }
