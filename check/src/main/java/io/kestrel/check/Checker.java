@@ -4,6 +4,7 @@ import io.kestrel.check.Event.Sent;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a history against every {@link Promise}, event by event. Its memory grows with the
@@ -19,9 +20,14 @@ public final class Checker implements Consumer<Event> {
   private final NumberCheck numbers;
 
   public Checker(Conditions conditions) {
+    this(conditions, null);
+  }
+
+  /** A test that sees inside the nodes knows the losses better than its marks can tell. */
+  public Checker(Conditions conditions, @Nullable SlotLosses losses) {
     splits = new SplitCheck(conditions, findings);
     restarts = new Restarts(conditions);
-    vectors = new VectorCheck(conditions, restarts, findings);
+    vectors = new VectorCheck(conditions, losses == null ? restarts : losses, findings);
     registrations = new RegistrationCheck(conditions, findings);
     numbers = new NumberCheck(conditions, findings);
   }
@@ -55,6 +61,11 @@ public final class Checker implements Consumer<Event> {
         registrations.onQuiet(quiet.nanos());
       }
     }
+  }
+
+  /** Lets an open ULR straggle for this much longer, since a server's clock has misdated it. */
+  public void allowDelay(Sent update, long nanos) {
+    registrations.allowDelay(update, nanos);
   }
 
   /** How many violations there are so far. It is cheap enough to ask after every event. */

@@ -60,6 +60,10 @@ final class Register {
     writes.getLast().runningNanos -= stalledNanos;
   }
 
+  void allowDelay(Sent sent, long nanos) {
+    writeOf(sent).allowedNanos += nanos;
+  }
+
   /** Whether another write of the same value is in doubt, and may yet come after this one. */
   boolean hasStraggler(Sent sent) {
     Write own = writeOf(sent);
@@ -234,7 +238,7 @@ final class Register {
   }
 
   private boolean isFarApart(Write first, Write second) {
-    return second.runningNanos - first.runningNanos > stragglerNanos;
+    return second.runningNanos - first.runningNanos - first.allowedNanos > stragglerNanos;
   }
 
   /** Overlapping reads say little more than one does, so a busy subscriber keeps few. */

@@ -86,6 +86,10 @@ final class RegistrationCheck {
     settle(sent.subject(), state, ended.nanos());
   }
 
+  void allowDelay(Sent sent, long nanos) {
+    state(sent.subject()).register.allowDelay(sent, nanos);
+  }
+
   void onStalled(long forNanos) {
     stalledNanos += forNanos;
   }

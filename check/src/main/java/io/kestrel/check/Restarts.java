@@ -3,8 +3,8 @@ package io.kestrel.check;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Knows when restarts may have made a site forget which MME has an IND. */
-final class Restarts {
+/** Infers the losses from the faults that a history marks. */
+final class Restarts implements SlotLosses {
   /** A restart skips the rest of a window of this many SEQs, so two skip a whole one. */
   private static final long WINDOW_SEQS = 1 << 14;
 
@@ -21,14 +21,8 @@ final class Restarts {
     }
   }
 
-  /**
-   * One restart never loses an assignment. More may, if it had not reached the disk before the
-   * first, or if a disk was lost.
-   *
-   * @param askedNanos when the MME asked for the vector that made the assignment
-   * @param seqsSince how far the site's SEQ has moved since
-   */
-  boolean mayHaveForgotten(int site, long askedNanos, long seqsSince) {
+  @Override
+  public boolean mayHaveForgotten(int subscriber, int site, long askedNanos, long seqsSince) {
     if (!conditions.faultsMarked()) {
       return seqsSince >= WINDOW_SEQS;
     }

@@ -38,17 +38,17 @@ final class VectorCheck {
 
   private final Range subscribers;
   private final long failoverNanos;
-  private final Restarts restarts;
+  private final SlotLosses losses;
   private final Findings findings;
   private final SlotTable issued;
   private final UnseenFetches unseen;
   private final BitSet moved = new BitSet();
   private final Int2ObjectHashMap<Overlap> overlaps = new Int2ObjectHashMap<>();
 
-  VectorCheck(Conditions conditions, Restarts restarts, Findings findings) {
+  VectorCheck(Conditions conditions, SlotLosses losses, Findings findings) {
     subscribers = conditions.subscribers();
     failoverNanos = conditions.mayQueue() ? QUEUED_FAILOVER_NANOS : FAILOVER_NANOS;
-    this.restarts = restarts;
+    this.losses = losses;
     this.findings = findings;
     issued = new SlotTable(subscribers, 2);
     unseen = new UnseenFetches(subscribers);
@@ -187,7 +187,7 @@ final class VectorCheck {
     boolean crossed = askedNanos == sent.nanos() && overlap.arrivals.size() > OTHER_MMES;
     if (others <= OTHER_MMES
         && !crossed
-        && !restarts.mayHaveForgotten(site, askedNanos, seq(later) - seq(earlier))) {
+        && !losses.mayHaveForgotten(subscriber, site, askedNanos, seq(later) - seq(earlier))) {
       int count = others;
       findings.violated(
           Promise.HELD_VECTOR,

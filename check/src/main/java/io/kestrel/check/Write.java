@@ -11,6 +11,9 @@ final class Write {
   /** When it was sent, by a clock that stops while the clients are stalled. */
   long runningNanos;
 
+  /** How much longer than others it may straggle. */
+  long allowedNanos;
+
   /** When its call ended, or NEVER while it is open. */
   long closedNanos = NEVER;
 

@@ -93,6 +93,12 @@ public final class Shard implements Core {
         new Counter("table_bytes", partitions.all().stream().mapToLong(Partition::bytes).sum()));
     counters.add(new Counter("disk_stalled", services.log.isStalled() ? 1 : 0));
     counters.addAll(processCounters.get());
+    counters.add(
+        new Counter(
+            "lanes_unreported",
+            partitions.all().stream()
+                .filter(p -> p.lane.report(p.log.state().epochs) != null)
+                .count()));
     return new Answer.Status(
         partitions.all().stream().map(Partition::status).toList(),
         counters,

@@ -38,7 +38,6 @@ final class Ending {
   }
 
   void run() {
-    simulation.require("every dead link is closed", cluster.network()::hasNoDeadConnection);
     simulation.awaitServing();
     settle();
     checkBeliefs();
@@ -69,7 +68,7 @@ final class Ending {
         ask(0, new Request.GetProfiles(partition), Answer.Profiles.class).profiles();
     long uplink = profiles.getFirst().uplinkBitsPerSecond();
     for (int each = 0;
-        each < clients.subscribers() && simulation.history().hasSteadyClocks();
+        each < clients.subscribers() && !simulation.history().jumps().areExpected();
         each++) {
       for (Mme mme : clients.mmes()) {
         if (cluster.topology().partitionOf(TestSubscribers.packedImsi(each)) == partition

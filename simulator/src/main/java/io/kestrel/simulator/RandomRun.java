@@ -35,7 +35,7 @@ public record RandomRun(
     World world = new World(seed, trace);
     Cluster cluster = new Cluster(world, shape(world));
     int subscribers = world.chance(0.5) ? world.between(4, 8) : 16;
-    History history = new History(world, subscribers, world.chance(0.9));
+    History history = new History(world, subscribers, cluster.shape().tuning());
     Clients clients =
         Clients.create(world, cluster, history, subscribers, world.between(2, 9), true);
     world.trace(() -> cluster.shape() + ", " + subscribers + " subscribers");
@@ -55,6 +55,9 @@ public record RandomRun(
   private static void play(Simulation simulation) {
     World world = simulation.world();
     Clients clients = simulation.clients();
+    if (world.chance(0.1)) {
+      simulation.history().jumps().expect();
+    }
     long farAhead = world.chance(0.2) ? world.roughly(Sqn.DELTA, 3 * Sqn.DELTA) : 0;
     simulation.start(subscriber -> subscriber == clients.subscribers() - 2 ? farAhead : 0);
     var workload = new Workload(world, clients, simulation.cluster().topology().partitions());

@@ -4,7 +4,6 @@ import static io.kestrel.simulator.world.World.MS;
 import static io.kestrel.simulator.world.World.SECOND;
 import static io.kestrel.wire.Endpoint.SITES;
 
-import io.kestrel.check.Fault;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.Clients;
@@ -35,7 +34,7 @@ public record Simulation(World world, Cluster cluster, History history, Clients 
             .toList();
     loads.forEach(load -> requireSuccess("loading a subscriber", load));
     world.run(100 * MS);
-    cluster.onNodeEnd(site -> history.mark(Fault.NODE_STOPPED, site));
+    cluster.onNodeEnd(history::onNodeEnd);
   }
 
   public void awaitServing() {

@@ -12,7 +12,7 @@ import io.kestrel.wire.Endpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,7 +25,7 @@ public final class Cluster {
   private final List<AgentHost> agents = new ArrayList<>();
   private Topology topology;
   private int lastNodeId;
-  private IntConsumer onNodeEnd = _ -> {};
+  private Consumer<NodeHost> onNodeEnd = _ -> {};
 
   /** Builds a new cluster, with nothing started. */
   public Cluster(World world, Shape shape) {
@@ -46,8 +46,8 @@ public final class Cluster {
     }
   }
 
-  /** The listener is told the site of each node process that ends from now on. */
-  public void onNodeEnd(IntConsumer listener) {
+  /** The listener is told of each node whose process ends from now on. */
+  public void onNodeEnd(Consumer<NodeHost> listener) {
     onNodeEnd = listener;
   }
 
@@ -175,9 +175,9 @@ public final class Cluster {
         id,
         topology,
         founding,
-        last -> {
-          last.forEach(shard -> tally.addAll(shard.counters()));
-          onNodeEnd.accept(site);
+        node -> {
+          node.lastStatus().forEach(shard -> tally.addAll(shard.counters()));
+          onNodeEnd.accept(node);
         });
   }
 

@@ -33,6 +33,9 @@ public abstract sealed class Host permits NodeHost, AgentHost {
     if (!isUp()) {
       trace("starts");
       stopping = false;
+      if (process != null) {
+        mesh.network().powerUp(process);
+      }
       process = new SimProcess(world, name, site, this::onFailure);
       try {
         boot();

@@ -26,9 +26,10 @@ public final class NodeHost extends Host {
           .thenComparingInt(Endpoint::process)
           .thenComparingInt(Endpoint::thread);
 
-  private record Running(Endpoint self, Shard shard, Loop loop, Station station) {}
+  private record Running(
+      Endpoint self, Shard shard, Loop loop, Station station, FlushWatch flushes) {}
 
-  private final Consumer<List<Answer.Status>> onEnd;
+  private final Consumer<NodeHost> onEnd;
   private final List<Disk> disks;
   private final List<Running> shards = new ArrayList<>();
   private final List<byte[]> keys = new ArrayList<>(List.of(new byte[Keyring.KEY_BYTES]));
@@ -39,12 +40,7 @@ public final class NodeHost extends Host {
   private boolean wasFull;
 
   NodeHost(
-      Mesh mesh,
-      int site,
-      int id,
-      Topology topology,
-      boolean founding,
-      Consumer<List<Answer.Status>> onEnd) {
+      Mesh mesh, int site, int id, Topology topology, boolean founding, Consumer<NodeHost> onEnd) {
     super(mesh, "node", site, id, topology);
     this.onEnd = onEnd;
     this.founding = founding;
@@ -59,6 +55,18 @@ public final class NodeHost extends Host {
   /** The status of each shard, or nothing while the node is down. */
   public List<Answer.Status> status() {
     return isUp() ? lastStatus() : List.of();
+  }
+
+  /** All that its latest process did before this time is on disk. */
+  public long flushedNanos() {
+    return shards.stream().mapToLong(s -> s.flushes.flushedNanos()).min().orElse(world.nowNanos());
+  }
+
+  /** Whether the log had heard of every lane's last restart, as far as its latest process knew. */
+  public boolean hasReportedLanes() {
+    return lastStatus().stream()
+        .flatMap(shard -> shard.counters().stream())
+        .noneMatch(counter -> counter.name().equals("lanes_unreported") && counter.value() > 0);
   }
 
   public List<Disk.Copy> copyDisks() {
@@ -118,24 +126,26 @@ public final class NodeHost extends Host {
   void boot() {
     shards.clear();
     wasFull = full;
-    process().onEnd(_ -> onEnd.accept(lastStatus()));
+    process().onEnd(_ -> onEnd.accept(this));
     for (Disk disk : disks) {
       Endpoint self = new Endpoint(Endpoint.Role.NODE, site(), id(), shards.size());
       Loop loop = process().newLoop();
+      IoThread log = new IoThread(world, process(), disk);
       Store store =
           new Store(
               disk,
               disk,
               keyring,
               world.random().split(),
-              new IoThread(world, process(), disk),
+              log,
               new IoThread(world, process(), disk),
               loop,
               mesh.shape().segmentBytes());
       var settings =
           new ShardSettings(self, topology(), Timings.DEFAULT, founding, mesh.shape().tuning());
       Shard shard = new Shard(settings, store, world.random().split(), this::trace);
-      Running running = new Running(self, shard, loop, new Station(mesh, self, loop, shard));
+      Station station = new Station(mesh, self, loop, shard);
+      Running running = new Running(self, shard, loop, station, new FlushWatch(world, loop, log));
       shards.add(running);
       dial(running, topology());
     }
@@ -169,7 +179,7 @@ public final class NodeHost extends Host {
     replaced = true;
   }
 
-  private List<Answer.Status> lastStatus() {
+  List<Answer.Status> lastStatus() {
     return shards.stream().map(running -> running.shard.status()).toList();
   }
 

@@ -28,7 +28,6 @@ final class DataFaults {
   private final List<Backup> backups = new ArrayList<>();
   private int unaware;
   private boolean waiving;
-  private boolean waived;
 
   DataFaults(World world, Cluster cluster, Operator operator, Outages outages, HostFaults hosts) {
     this.world = world;
@@ -70,9 +69,7 @@ final class DataFaults {
     }
     world.trace(() -> "site " + lost + " is given up");
     waiving = true;
-    outages.riskData(lost, () -> !waiving && cluster.isServing(), () -> waived = false);
-    waived = true;
-    markWhileWaived(lost);
+    outages.dropData(lost, true, () -> !waiving && cluster.isServing(), () -> {});
     cluster.nodes(lost).forEach(Host::kill);
     hosts.reboot(rebooted);
     world.after(world.roughly(100 * MS, 4000 * MS), () -> waive(rebooted, lost));
@@ -87,12 +84,12 @@ final class DataFaults {
     int site = node.site();
     int count = cluster.nodes(site).size();
     if (count == 1 || (count < MAX_NODES_PER_SITE && world.chance(0.5))) {
-      outages.riskData(site, () -> unaware == 0, () -> outages.markDataDropped(site));
+      outages.dropData(site, false, () -> unaware == 0, () -> {});
       NodeHost added = cluster.addNode(site);
       world.trace(() -> added + " is added");
       outages.repairAfter(world.roughly(MS, 500 * MS), added::start);
     } else {
-      outages.riskData(site, () -> unaware == 0, () -> retire(node));
+      outages.dropData(site, false, () -> unaware == 0, () -> retire(node));
       world.trace(() -> node + " is to leave");
       cluster.markLeaving(node);
     }
@@ -101,14 +98,6 @@ final class DataFaults {
 
   boolean isPublishing() {
     return unaware > 0;
-  }
-
-  /** The site drops its data whenever it learns that it was given up. */
-  private void markWhileWaived(int lost) {
-    if (waived) {
-      outages.markDataDropped(lost);
-      world.after(200 * MS, () -> markWhileWaived(lost));
-    }
   }
 
   private void waive(NodeHost through, int lost) {
@@ -124,7 +113,6 @@ final class DataFaults {
   }
 
   private void retire(NodeHost node) {
-    outages.markDataDropped(node.site());
     cluster.remove(node);
     node.kill();
     publish();
@@ -147,10 +135,10 @@ final class DataFaults {
     Backup backup = world.pick(backups);
     NodeHost node = backup.node;
     if (outages.mayRiskData() && cluster.nodes().contains(node)) {
-      outages.riskData(node.site(), () -> true, () -> {});
+      outages.spoilData(node.site());
       outages.disturb(node.site(), outages.drawNanos(), () -> hosts.bringUp(node));
       if (world.chance(0.3)) {
-        hosts.cutPower(node);
+        node.losePower();
       }
       how.accept(backup);
     }

@@ -8,6 +8,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.simulator.traffic.ClockJumps;
 import io.kestrel.simulator.traffic.Operator;
 import io.kestrel.simulator.world.World;
 import java.util.List;
@@ -15,18 +16,18 @@ import java.util.function.Consumer;
 
 /** Faults of processes and machines that destroy nothing that was synced. */
 final class HostFaults {
-  private static final long IDLE_LINK_NANOS = 2200 * MS;
-
   private final World world;
   private final Cluster cluster;
   private final Operator operator;
   private final Outages outages;
+  private final ClockJumps jumps;
 
-  HostFaults(World world, Cluster cluster, Operator operator, Outages outages) {
+  HostFaults(World world, Cluster cluster, Operator operator, Outages outages, ClockJumps jumps) {
     this.world = world;
     this.cluster = cluster;
     this.operator = operator;
     this.outages = outages;
+    this.jumps = jumps;
   }
 
   void killNode() {
@@ -71,7 +72,9 @@ final class HostFaults {
   void jumpClock() {
     Host host = host();
     outages.disturb(host.site(), 0, () -> {});
-    host.jumpClock(world.roughly(10 * MS, 100 * SECOND));
+    long nanos = world.roughly(10 * MS, 100 * SECOND);
+    host.jumpClock(nanos);
+    reportJump(host, nanos);
   }
 
   void slowDisk() {
@@ -118,14 +121,16 @@ final class HostFaults {
     }
   }
 
-  /** Its peers are not told, and dial again only when their links have been idle for long. */
-  void cutPower(Host host) {
-    outages.disturb(host.site(), IDLE_LINK_NANOS, () -> {});
-    host.losePower();
+  void reboot(Host host) {
+    takeDown(List.of(host), Host::losePower);
   }
 
-  void reboot(Host host) {
-    takeDown(List.of(host), this::cutPower);
+  /** A paused process meets the jump when it resumes. */
+  private void reportJump(Host host, long nanos) {
+    jumps.onJump(nanos);
+    if (host.isUp() && host.process().isPaused()) {
+      world.after(200 * MS, () -> reportJump(host, nanos));
+    }
   }
 
   private void takeDown(List<Host> hosts, Consumer<Host> how) {

@@ -28,7 +28,7 @@ public final class Nemesis {
     this.cluster = cluster;
     outages = new Outages(world, cluster, history);
     var network = new NetworkFaults(world, cluster, clients, history, outages);
-    var hosts = new HostFaults(world, cluster, clients.operator(), outages);
+    var hosts = new HostFaults(world, cluster, clients.operator(), outages, history.jumps());
     data = new DataFaults(world, cluster, clients.operator(), outages, hosts);
     share = world.pick(List.of(0.15, 0.3, 0.7));
     meanGapNanos = world.roughly(150 * MS, 1500 * MS);
@@ -58,7 +58,7 @@ public final class Nemesis {
       include(1, "waived site", data::waiveSite);
       include(2, "node added or removed", data::addOrRemoveNode);
     }
-    if (!history.hasSteadyClocks()) {
+    if (history.jumps().areExpected()) {
       mix.addAll(Collections.nCopies(1 + mix.size() / 4, new Kind("clock jump", hosts::jumpClock)));
     }
     next();

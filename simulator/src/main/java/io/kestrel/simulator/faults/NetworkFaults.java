@@ -3,7 +3,6 @@ package io.kestrel.simulator.faults;
 import static io.kestrel.wire.Endpoint.SITES;
 
 import io.kestrel.check.Fault;
-import io.kestrel.node.Tuning;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.traffic.Clients;
 import io.kestrel.simulator.traffic.History;
@@ -16,6 +15,8 @@ import java.util.function.Consumer;
 
 /** Splits, and connections that stall or break. */
 final class NetworkFaults {
+  private static final long MAX_DELAY_TO_AGENT_NANOS = 100 * World.MS;
+
   private final World world;
   private final Cluster cluster;
   private final Clients clients;
@@ -36,7 +37,7 @@ final class NetworkFaults {
     if (beginSplit("site " + site + " is cut off")) {
       cluster.network().isolate(site);
       // What the other sites sent before the cut has been stopped by it too.
-      mark(Fault.ISOLATED, site);
+      history.mark(Fault.ISOLATED, site);
     }
   }
 
@@ -78,12 +79,18 @@ final class NetworkFaults {
 
   private void stall(Socket socket) {
     boolean fromClient = clients.ports().stream().anyMatch(port -> port.owns(socket));
-    long nanos =
-        fromClient ? world.roughly(1, History.MAX_DELAY_TO_AGENT_NANOS) : outages.drawNanos();
+    long nanos = fromClient ? world.roughly(1, MAX_DELAY_TO_AGENT_NANOS) : outages.drawNanos();
     disturbIfLocal(socket, nanos);
     world.trace(() -> socket + " stalls for " + nanos + " ns");
     socket.setStalled(true);
-    outages.repairAfter(nanos, () -> socket.setStalled(false));
+    outages.repairAfter(
+        nanos,
+        () -> {
+          socket.setStalled(false);
+          if (fromClient) {
+            history.onRequestsDelayed(nanos);
+          }
+        });
   }
 
   private void reset(Socket socket) {
@@ -105,7 +112,7 @@ final class NetworkFaults {
     }
     split = true;
     world.trace(() -> what);
-    mark(Fault.SPLIT, 0);
+    history.mark(Fault.SPLIT, 0);
     Network network = cluster.network();
     outages.repairAfter(
         outages.drawNanos(),
@@ -115,13 +122,6 @@ final class NetworkFaults {
           network.heal();
         });
     return true;
-  }
-
-  /** A shrunken window may rightly run out in a split, so only the real one must last. */
-  private void mark(Fault fault, int site) {
-    if (cluster.shape().tuning().windowSeqs() == Tuning.DEFAULT.windowSeqs()) {
-      history.mark(fault, site);
-    }
   }
 
   private void disturbIfLocal(Socket socket, long nanos) {

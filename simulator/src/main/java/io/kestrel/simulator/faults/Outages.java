@@ -74,10 +74,33 @@ final class Outages {
     return !dataAtRisk;
   }
 
-  /** Lets the site lose data, and no other until {@code safe} holds and it has recovered. */
-  void riskData(int site, BooleanSupplier safe, Runnable afterwards) {
+  /** Lets a stopped node lose data, and no other site until this one has recovered. */
+  void spoilData(int site) {
+    history.slots().onDiskLost(site);
+    riskData(site, () -> true, () -> {});
+  }
+
+  /** Lets a running site drop replicas and copy them afresh, at any time until it is safe. */
+  void dropData(int site, boolean waived, BooleanSupplier safe, Runnable afterwards) {
+    Runnable end = history.slots().beginRebuild(site, waived);
+    riskData(
+        site,
+        safe,
+        () -> {
+          end.run();
+          afterwards.run();
+        });
+  }
+
+  void repairAll() {
+    while (!repairs.isEmpty()) {
+      repairs.removeFirst().run();
+    }
+  }
+
+  private void riskData(int site, BooleanSupplier safe, Runnable afterwards) {
     dataAtRisk = true;
-    history.mark(Fault.DISK_LOST, site);
+    history.mark(Fault.DISTURBED, site);
     serving[site] = false;
     disturbances[site]++;
     when(
@@ -87,17 +110,6 @@ final class Outages {
           disturbances[site]--;
           dataAtRisk = false;
         });
-  }
-
-  /** A replica may have been dropped lately, and its table of INDs with it. */
-  void markDataDropped(int site) {
-    history.mark(Fault.DISK_LOST, site);
-  }
-
-  void repairAll() {
-    while (!repairs.isEmpty()) {
-      repairs.removeFirst().run();
-    }
   }
 
   private void when(BooleanSupplier condition, Runnable action) {

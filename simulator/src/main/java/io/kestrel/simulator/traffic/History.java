@@ -9,9 +9,12 @@ import io.kestrel.check.Procedure;
 import io.kestrel.check.Promise;
 import io.kestrel.check.Range;
 import io.kestrel.check.Verdict;
+import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Timings;
+import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.world.World;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,32 +24,57 @@ import java.util.function.Supplier;
 
 /** Gives each event to the checker as it happens, and throws at the first violation. */
 public final class History {
-  /** No fault delays a request for longer on its way to an agent. */
-  public static final long MAX_DELAY_TO_AGENT_NANOS = 100 * World.MS;
-
-  /** The order of ULAs and cancels trusts the rate of clocks. Nothing else may. */
+  /** The order of ULAs and cancels trusts the rate of clocks. */
   private static final Set<Promise> NEED_STEADY_CLOCKS =
       Set.of(Promise.REPLACED_IS_CANCELLED, Promise.REGISTERED_IS_NOT_CANCELLED);
 
   private final World world;
+  private final int subscribers;
   private final Checker checker;
-  private final boolean steadyClocks;
+  private final LostSlots slots;
+  private final ClockJumps jumps;
+  private final SplitLimits limits;
   private final Map<Long, Event.Sent> open = new HashMap<>();
+  private final BitSet disturbedSites = new BitSet();
   private long lastCall;
   private long violations;
 
-  public History(World world, int subscribers, boolean steadyClocks) {
+  public History(World world, int subscribers, Tuning tuning) {
     this.world = world;
-    this.steadyClocks = steadyClocks;
-    long stragglerNanos =
-        steadyClocks
-            ? Timings.DEFAULT.stragglerNanos() + MAX_DELAY_TO_AGENT_NANOS + World.MS
-            : 3600 * World.SECOND;
-    checker = new Checker(Conditions.strict(new Range(0, subscribers), stragglerNanos));
+    this.subscribers = subscribers;
+    slots = new LostSlots(world);
+    limits = new SplitLimits(subscribers, tuning);
+    long stragglerNanos = Timings.DEFAULT.stragglerNanos() + World.MS;
+    checker = new Checker(Conditions.strict(new Range(0, subscribers), stragglerNanos), slots);
+    jumps = new ClockJumps(world, checker);
+  }
+
+  public LostSlots slots() {
+    return slots;
+  }
+
+  public ClockJumps jumps() {
+    return jumps;
   }
 
   public void mark(Fault fault, int site) {
+    switch (fault) {
+      case NODE_STOPPED, DISK_LOST, DISTURBED -> disturbedSites.set(site);
+      case SERVING -> disturbedSites.clear(site);
+      case SPLIT, ISOLATED, HEALED -> {}
+    }
     add(new Event.Marked(world.nowNanos(), fault, site));
+  }
+
+  public void onNodeEnd(NodeHost node) {
+    slots.onNodeEnd(node);
+    limits.onRestart(node.site());
+    mark(Fault.NODE_STOPPED, node.site());
+  }
+
+  /** Requests were held for this long on their way to an agent, which takes them as new. */
+  public void onRequestsDelayed(long nanos) {
+    add(new Event.Stalled(world.nowNanos(), nanos));
   }
 
   public void quiet() {
@@ -57,12 +85,12 @@ public final class History {
     return open.isEmpty();
   }
 
-  public boolean hasSteadyClocks() {
-    return steadyClocks;
-  }
-
   public List<Verdict> verdicts() {
     return checker.verdicts();
+  }
+
+  SplitLimits limits() {
+    return limits;
   }
 
   long sent(Procedure procedure, int subject, int party, int site) {
@@ -70,18 +98,34 @@ public final class History {
     open.put(sent.call(), sent);
     trace(sent.call(), () -> "is sent");
     check(sent);
+    jumps.onSent(sent);
+    if (subject < subscribers) {
+      limits.onRequest(subject, sent.nanos());
+    }
     return sent.call();
   }
 
   void ended(long call, Outcome outcome, int value) {
     trace(call, () -> outcome + " " + value);
-    open.remove(call);
+    Event.Sent sent = close(call);
+    // The checker demands nothing of a disturbed site, which is the way to excuse one call.
+    boolean excused =
+        sent.procedure() == Procedure.AUTHENTICATE
+            && !disturbedSites.get(sent.site())
+            && limits.excuse(sent, value);
+    if (excused) {
+      mark(Fault.DISTURBED, sent.site());
+    }
     check(new Event.Ended(world.nowNanos(), call, outcome, value));
+    jumps.onEnded(sent, outcome);
+    if (excused) {
+      mark(Fault.SERVING, sent.site());
+    }
   }
 
   void vectors(long call, long[] sqns) {
     trace(call, () -> "gets " + Arrays.stream(sqns).mapToObj(Phones::name).toList());
-    open.remove(call);
+    slots.onVectors(close(call));
     check(new Event.Vectors(world.nowNanos(), call, sqns));
   }
 
@@ -99,12 +143,16 @@ public final class History {
     });
   }
 
+  private Event.Sent close(long call) {
+    return Objects.requireNonNull(open.remove(call));
+  }
+
   private void check(Event event) {
     checker.accept(event);
     if (checker.violations() > violations) {
       violations = checker.violations();
       for (Verdict verdict : checker.verdicts()) {
-        boolean excused = !steadyClocks && NEED_STEADY_CLOCKS.contains(verdict.promise());
+        boolean excused = jumps.areExpected() && NEED_STEADY_CLOCKS.contains(verdict.promise());
         if (verdict.violations() > 0 && !excused) {
           throw new Violation(verdict.promise() + " " + verdict.evidence().getFirst());
         }

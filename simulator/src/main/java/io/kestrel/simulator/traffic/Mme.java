@@ -3,7 +3,6 @@ package io.kestrel.simulator.traffic;
 import static io.kestrel.simulator.cluster.AgentHost.REALM;
 
 import io.kestrel.check.Event;
-import io.kestrel.check.Fault;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
 import io.kestrel.check.TestSubscribers;
@@ -161,6 +160,7 @@ public final class Mme {
       out.putOctets(Avp.RE_SYNCHRONIZATION_INFO, refusal);
     }
     out.endGroup().putInt24(Avp.VISITED_PLMN_ID, TestSubscribers.PLMN);
+    history.limits().onSeqsSpent(subscriber, count);
     Procedure procedure = refusal == null ? Procedure.AUTHENTICATE : Procedure.RESYNCHRONISE;
     long call = history.sent(procedure, subscriber, number, site);
     Reply reply = new Reply();
@@ -172,9 +172,6 @@ public final class Mme {
           if (answer != null && outcome == Outcome.SUCCESS) {
             reply.end(outcome, hold(subscriber, call, Messages.vectors(answer)));
           } else {
-            if (Messages.code(answer) == Result.TOO_BUSY.code()) {
-              history.mark(Fault.DISTURBED, site); // The agent sheds a subscriber that floods it.
-            }
             history.ended(call, outcome, Messages.code(answer));
             reply.end(outcome, 0);
           }
@@ -255,11 +252,6 @@ public final class Mme {
           transientFailure && !laterSites.isEmpty() ? port.legTo(laterSites.getFirst()) : null;
       if (leg != null) {
         history.trace(call, () -> outcome + ", so is sent again to site " + laterSites.getFirst());
-        if (!history.hasSteadyClocks()) {
-          // A jump can end the time for which a node refuses a copy that it does not remember.
-          long copy = history.sent(Procedure.REGISTER, subscriber, number, laterSites.getFirst());
-          history.ended(copy, Outcome.IN_DOUBT, 0);
-        }
         request.markRetransmitted();
         transmit(leg, laterSites.subList(1, laterSites.size()));
         return;

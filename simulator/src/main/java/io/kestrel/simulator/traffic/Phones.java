@@ -29,6 +29,7 @@ public final class Phones {
   public void advance(int subscriber, long seqs) {
     if (!isResynchronising(subscriber)) {
       markOutOfStep(subscriber);
+      history.limits().onSeqsSpent(subscriber, seqs);
       sims.advance(subscriber, seqs);
     }
   }

@@ -10,6 +10,7 @@ public final class IoThread implements Executor {
   private final SimProcess process;
   private final Disk disk;
   private final ArrayDeque<Runnable> jobs = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> watchers = new ArrayDeque<>();
 
   public IoThread(World world, SimProcess process, Disk disk) {
     this.process = process;
@@ -29,8 +30,20 @@ public final class IoThread implements Executor {
     }
   }
 
+  /** Runs the action as soon as no job is left. */
+  public void whenIdle(Runnable action) {
+    if (jobs.isEmpty()) {
+      action.run();
+    } else {
+      watchers.add(action);
+    }
+  }
+
   private void finishJob() {
     jobs.remove().run();
+    for (int left = jobs.isEmpty() ? watchers.size() : 0; left > 0; left--) {
+      watchers.remove().run();
+    }
     if (!jobs.isEmpty()) {
       process.after(disk.jobNanos(), this::finishJob);
     }

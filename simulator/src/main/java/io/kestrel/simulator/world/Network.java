@@ -55,9 +55,14 @@ public final class Network {
     return List.copyOf(sockets);
   }
 
-  /** A power loss leaves its peers' ends open until they give up. */
-  public boolean hasNoDeadConnection() {
-    return sockets().stream().allMatch(end -> end.isClosed() || end.peer().owner().isAlive());
+  /** The machine on which this process ended is back, and its kernel answers again. */
+  public void powerUp(SimProcess ended) {
+    if (ended.isDark()) {
+      ended.powerUp();
+      sockets().stream()
+          .filter(end -> end.peer().owner().equals(ended))
+          .forEach(Socket::retransmit);
+    }
   }
 
   /** Whether a connection can be opened now. */
@@ -74,7 +79,7 @@ public final class Network {
   }
 
   boolean carries(SimProcess from, SimProcess to) {
-    return !cut[from.site()][to.site()];
+    return !cut[from.site()][to.site()] && !to.isDark();
   }
 
   long delayNanos(SimProcess from, SimProcess to) {

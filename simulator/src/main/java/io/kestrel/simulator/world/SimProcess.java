@@ -17,6 +17,7 @@ public final class SimProcess {
   private long clockOffsetNanos;
   private boolean alive = true;
   private boolean paused;
+  private boolean dark;
 
   /** {@code onFailure} gets whatever escapes one of the process's loops. */
   public SimProcess(World world, String name, int site, Consumer<RuntimeException> onFailure) {
@@ -67,6 +68,7 @@ public final class SimProcess {
   public void end(boolean powerLost) {
     if (alive) {
       alive = false;
+      dark = powerLost;
       onEnd.forEach(listener -> listener.accept(powerLost));
     }
   }
@@ -96,6 +98,15 @@ public final class SimProcess {
   @Override
   public String toString() {
     return name;
+  }
+
+  /** Whether its machine has lost power, and is not yet back. */
+  boolean isDark() {
+    return dark;
+  }
+
+  void powerUp() {
+    dark = false;
   }
 
   void fail(RuntimeException failure) {

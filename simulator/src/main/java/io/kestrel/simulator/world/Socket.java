@@ -28,6 +28,7 @@ public final class Socket {
   private boolean stalled;
   private boolean moving;
   private boolean closed;
+  private boolean forgotten;
 
   Socket(World world, Network network, SimProcess owner, SimProcess other) {
     this.world = world;
@@ -135,6 +136,7 @@ public final class Socket {
     if (powerLost) {
       dropOutgoing();
       closed = true;
+      forgotten = true;
     } else if (!closed && world.chance(0.5)) {
       reset();
     } else {
@@ -181,6 +183,8 @@ public final class Socket {
     } else if (!peer.closed) {
       deliveredCount++;
       peer.onMessage.accept(bytes);
+    } else if (peer.forgotten && !peer.moving) {
+      peer.reset(); // RFC 9293 3.5.2: a kernel resets a connection that it does not know.
     }
   }
 

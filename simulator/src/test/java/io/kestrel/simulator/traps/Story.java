@@ -4,7 +4,6 @@ import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.aka.Sqn;
-import io.kestrel.check.Fault;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.simulator.Simulation;
@@ -51,7 +50,7 @@ final class Story {
     world = new World(seed, null);
     cluster =
         new Cluster(world, new Shape(1, nodesPerSite, 1, 1, 28 * MS, MS, tuning, 1 << 16, 1 << 20));
-    History history = new History(world, ALICE + 1, true);
+    History history = new History(world, ALICE + 1, tuning);
     clients = Clients.create(world, cluster, history, ALICE + 1, 3, false);
     simulation = new Simulation(world, cluster, history, clients);
     network = cluster.network();
@@ -133,7 +132,7 @@ final class Story {
   }
 
   void restore(int site, List<Disk.Copy> copies) {
-    simulation.history().mark(Fault.DISK_LOST, site);
+    simulation.history().slots().onDiskLost(site);
     node(site).restoreDisks(copies);
     node(site).start();
   }
