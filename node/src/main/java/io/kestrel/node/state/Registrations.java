@@ -64,12 +64,13 @@ public final class Registrations {
         }
       }
     }
-    if (table.requestAge(row, request.requestKey()) < 0) {
-      table.rememberRequest(row, request.requestKey());
-    }
-    setMme(row, state.mmes.acquire(request.mme()));
     table.setCarrier(row, otherCarrier ? Carrier.of(Carrier.SEVERAL, site) : carrier);
     table.setRegisteredIndex(row, index);
+    if (table.requestAge(row, request.requestKey()) >= 0) {
+      return Answer.DONE; // RFC 6733 3: a copy must not undo a NOR or an RDR that came between.
+    }
+    table.rememberRequest(row, request.requestKey());
+    setMme(row, state.mmes.acquire(request.mme()));
     table.set(row, Flag.PURGED, false);
     if (request.mme().smsNumber() != Digits.NONE) {
       state.messageWaiting.onReachable(row, site, false);

@@ -89,6 +89,21 @@ class PartitionMachineTest {
   }
 
   @Test
+  void aCopyOfAUlrUndoesNeitherAReportNorANotification() {
+    provision(ALICE);
+    var update =
+        new Request.UpdateLocation(
+            ALICE, new ServingNode(host(1), BOB), Hashes.mix(1), 1, false, 0, false);
+    var centre = new ServiceCentre(host(2), BOB);
+    call(update);
+    report(ALICE, centre, Request.DeliveryCause.ABSENT);
+    call(new Request.Notify(ALICE, host(1).key(), false, false, true));
+    assertThat(call(update)).isEqualTo(Answer.DONE);
+    assertThat(servingNode(ALICE)).isEqualTo(mme(1));
+    assertThat(machine.state().messageWaiting.waiting(row(ALICE))).containsExactly(centre);
+  }
+
+  @Test
   void anUnreadableEntryIsNotTakenForTheFaultOfALink() {
     byte[] entry = PartitionMachine.encode(new Command.Sweep(), 0);
     entry[Horizons.BYTES] = 99;
