@@ -40,15 +40,26 @@ public final class Sims {
    * @return its SQN, or {@link #FORGED}
    */
   public long verify(int subscriber, int visitedPlmn, byte[] vector, int offset) {
+    return verify(subscriber, true, visitedPlmn, vector, offset);
+  }
+
+  /** The same for a UTRAN vector, which has CK and IK in place of KASME. */
+  public long verifyUtran(int subscriber, byte[] vector, int offset) {
+    return verify(subscriber, false, 0, vector, offset);
+  }
+
+  private long verify(int subscriber, boolean eutran, int visitedPlmn, byte[] vector, int offset) {
     long autn = getLong(vector, offset + Vector.AUTN);
     int amf = (int) autn & 0xffff;
     compute(subscriber, vector, offset);
     long sqn = autn >>> 16 ^ milenage.ak();
     milenage.recomputeMacs(sqn, amf);
     milenage.ckThenIk(keys, 0);
-    kasme.derive(visitedPlmn, autn >>> 16, keys, 0);
+    if (eutran) {
+      kasme.derive(visitedPlmn, autn >>> 16, keys, 0);
+    }
     boolean right =
-        (amf & Vector.SEPARATION_BIT) != 0
+        ((amf & Vector.SEPARATION_BIT) != 0) == eutran
             && milenage.macA() == getLong(vector, offset + Vector.MAC_A)
             && milenage.res() == getLong(vector, offset + Vector.XRES)
             && Arrays.equals(

@@ -4,21 +4,23 @@ import static io.kestrel.simulator.world.World.MS;
 import static io.kestrel.wire.Endpoint.SITES;
 
 import io.kestrel.check.TestSubscribers;
-import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
-import io.kestrel.protocol.Request;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.model.Attachment;
+import io.kestrel.simulator.model.Line;
+import io.kestrel.simulator.model.Step;
+import io.kestrel.simulator.model.Visit;
+import io.kestrel.simulator.traffic.Belief;
 import io.kestrel.simulator.traffic.Clients;
+import io.kestrel.simulator.traffic.Customers;
 import io.kestrel.simulator.traffic.Mme;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.Violation;
 import io.kestrel.simulator.traffic.Workload;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -27,88 +29,84 @@ final class Ending {
   /** Longer than a request that was given up can still take effect. */
   private static final long LINGER_NANOS = 700 * MS;
 
+  /** Longer than the gap between two steps of a profile's sweep, and the commit of one. */
+  private static final long SWEEP_STEP_NANOS = 200 * MS;
+
+  private static final int MAX_SWEEP_STEPS = 30;
+
   private final Simulation simulation;
   private final Cluster cluster;
   private final Clients clients;
+  private final Customers customers;
 
   Ending(Simulation simulation) {
     this.simulation = simulation;
     cluster = simulation.cluster();
     clients = simulation.clients();
+    customers = simulation.customers();
   }
 
   void run() {
     simulation.awaitServing();
-    settle();
-    checkBeliefs();
-    for (int partition = 0; partition < cluster.topology().partitions(); partition++) {
-      checkSubscriptions(partition);
-    }
-    checkRecords();
+    checkQuiet();
     attachEveryone();
-    settle();
-    checkBeliefs();
+    attachCustomers();
+    checkQuiet();
     checkAlerts();
   }
 
-  private void settle() {
-    simulation.require("every call ends", simulation.history()::isIdle);
-    simulation.world().run(LINGER_NANOS);
-    simulation.require("every notice is delivered", cluster::isSettled);
-  }
-
-  private void checkBeliefs() {
+  private void checkQuiet() {
+    settle();
     forEachSubscriber(subscriber -> clients.centre().query(subscriber, subscriber % SITES));
     simulation.history().quiet();
+    Stored stored = new Stored(simulation);
+    List<Reply> probes = new ArrayList<>();
+    for (int each : customers.followed()) {
+      customers.requireStored(
+          each, stored.record(each), stored.attachment(each), stored.profiles(each));
+      checkBeliefs(stored, each);
+      probes.add(customers.requireAuthentication(each, each % SITES, stored.profile(each)));
+    }
+    IntStream.range(0, clients.subscribers()).forEach(each -> checkBeliefs(stored, each));
+    probes.forEach(simulation::await);
   }
 
-  /** An MME that serves a subscriber has been told of the last change to its profile. */
-  private void checkSubscriptions(int partition) {
-    List<Profile> profiles =
-        ask(0, new Request.GetProfiles(partition), Answer.Profiles.class).profiles();
-    long uplink = profiles.getFirst().uplinkBitsPerSecond();
-    for (int each = 0;
-        each < clients.subscribers() && !simulation.history().jumps().areExpected();
-        each++) {
-      for (Mme mme : clients.mmes()) {
-        if (cluster.topology().partitionOf(TestSubscribers.packedImsi(each)) == partition
-            && mme.servedUplink(each).orElse((int) uplink) != uplink) {
-          throw new Violation(
-              "SUBSCRIPTION MME %d has an old profile of subscriber %d"
-                  .formatted(mme.number(), each));
-        }
+  private void settle() {
+    simulation.require(
+        "every call ends", () -> simulation.history().isIdle() && customers.isIdle());
+    simulation.world().run(LINGER_NANOS);
+    // A changed profile owes its notices a few at a time.
+    long applied = -1;
+    for (int step = 0; cluster.appliedEntries() != applied; step++) {
+      if (step == MAX_SWEEP_STEPS) {
+        throw new Violation("PROGRESS the log never rests" + cluster.describe());
+      }
+      simulation.require("every notice is delivered", cluster::isSettled);
+      applied = cluster.appliedEntries();
+      simulation.world().run(SWEEP_STEP_NANOS);
+    }
+  }
+
+  /** No MME but the registered one serves the subscriber, and that one has its last change. */
+  private void checkBeliefs(Stored stored, int subscriber) {
+    boolean anyOrder = simulation.history().jumps().areExpected();
+    Attachment truth = stored.attachment(subscriber);
+    SubscriberState state = stored.record(subscriber);
+    Profile profile = stored.profile(subscriber);
+    for (Mme mme : clients.mmes()) {
+      Belief belief = mme.belief(subscriber);
+      String who = " of subscriber %d: MME %d ".formatted(subscriber, mme.number());
+      require("BELIEF" + who, belief.fault(mme.number(), truth, anyOrder));
+      if (state != null && profile != null && truth.isServedBy(mme.number())) {
+        Line line = Line.of(state.subscriber());
+        require("SUBSCRIPTION" + who, belief.fault(line, profile, truth.sms(), anyOrder));
       }
     }
   }
 
-  /** The three sites hold the same records, and no number twice. */
-  private void checkRecords() {
-    List<List<String>> sites = new ArrayList<>();
-    for (int site = 0; site < SITES; site++) {
-      List<String> records = new ArrayList<>();
-      Set<Long> numbers = new HashSet<>();
-      for (int partition = 0; partition < cluster.topology().partitions(); partition++) {
-        var scan = new Request.Scan(partition, 0, Request.Scan.MAX_ROWS, false, false);
-        for (SubscriberState state : ask(site, scan, Answer.Page.class).subscribers()) {
-          long msisdn = state.subscriber().msisdn();
-          if (msisdn != Digits.NONE && !numbers.add(msisdn)) {
-            throw new Violation("AGREEMENT two subscribers have " + Digits.unpack(msisdn));
-          }
-          records.add(
-              List.of(
-                      state.subscriber(),
-                      msisdn,
-                      state.version(),
-                      state.servingNode(),
-                      state.purged(),
-                      state.waitingCentres())
-                  .toString());
-        }
-      }
-      sites.add(records);
-    }
-    if (sites.stream().distinct().count() > 1) {
-      throw new Violation("AGREEMENT the sites differ: " + sites);
+  private static void require(String subject, Optional<String> fault) {
+    if (fault.isPresent()) {
+      throw new Violation(subject + fault.get());
     }
   }
 
@@ -121,6 +119,18 @@ final class Ending {
       requireForAll("an authentication", each -> mme.authenticate(each, (each + shift) % SITES, 1));
     }
     requireForAll("a registration", each -> mme.register(each, each % SITES));
+  }
+
+  /** Each customer can take texts again, which makes every alert due. */
+  private void attachCustomers() {
+    simulation.restoreCustomers(customers.restoreProfiles());
+    for (Step step : List.of(new Step.Register(0, Visit.USUAL), new Step.Ready(0, true))) {
+      List<Reply> replies =
+          customers.followed().stream()
+              .map(each -> customers.send(each, step, List.of(each % SITES), Mme.PATIENT_NANOS))
+              .toList();
+      replies.forEach(reply -> simulation.requireSuccess(step.toString(), reply));
+    }
   }
 
   /** A deletion drops the list of waiting centres. */
@@ -143,17 +153,5 @@ final class Ending {
     List<Reply> replies = IntStream.range(0, clients.subscribers()).mapToObj(call).toList();
     replies.forEach(simulation::await);
     return replies;
-  }
-
-  private <A extends Answer> A ask(int site, Request request, Class<A> kind) {
-    List<Answer> answers = new ArrayList<>();
-    cluster
-        .firstAgent(site)
-        .administer((client, done) -> client.callSite(site, request, done), answers::add);
-    if (!simulation.world().runUntil(() -> !answers.isEmpty(), Mme.PATIENT_NANOS)
-        || !kind.isInstance(answers.getFirst())) {
-      throw new Violation("PROGRESS site " + site + " answered " + request + " with " + answers);
-    }
-    return kind.cast(answers.getFirst());
   }
 }

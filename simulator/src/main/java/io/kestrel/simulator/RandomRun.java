@@ -10,9 +10,12 @@ import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.Shape;
 import io.kestrel.simulator.faults.Nemesis;
 import io.kestrel.simulator.traffic.Clients;
+import io.kestrel.simulator.traffic.CustomerWorkload;
 import io.kestrel.simulator.traffic.History;
+import io.kestrel.simulator.traffic.Mix;
 import io.kestrel.simulator.traffic.Workload;
 import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,23 +58,28 @@ public record RandomRun(
   private static void play(Simulation simulation) {
     World world = simulation.world();
     Clients clients = simulation.clients();
-    if (world.chance(0.1)) {
-      simulation.history().jumps().expect();
-    }
     long farAhead = world.chance(0.2) ? world.roughly(Sqn.DELTA, 3 * Sqn.DELTA) : 0;
     simulation.start(subscriber -> subscriber == clients.subscribers() - 2 ? farAhead : 0);
-    var workload = new Workload(world, clients, simulation.cluster().topology().partitions());
+    List<Mix> traffic = new ArrayList<>();
+    // The model lets a change in doubt expire, which takes steady clocks.
+    if (world.chance(0.1)) {
+      simulation.history().jumps().expect();
+    } else if (world.chance(0.5)) {
+      simulation.restoreCustomers(simulation.customers().open());
+      traffic.add(new CustomerWorkload(world, clients, simulation.customers()));
+    }
+    traffic.add(new Workload(world, clients, simulation.cluster().topology().partitions()));
     var nemesis = new Nemesis(world, simulation.cluster(), clients, simulation.history());
     // A few runs outlast the protocol's longest memory, that of retransmissions.
     world.run(world.chance(0.02) ? 45 * SECOND : world.roughly(2 * SECOND, 12 * SECOND));
     // Traffic that stops first leaves its cancels to be settled through the faults.
     if (world.chance(0.5)) {
-      workload.stop();
+      traffic.forEach(Mix::stop);
       world.run(world.roughly(MS, SECOND));
     }
     nemesis.heal();
     world.run(world.roughly(MS, SECOND));
-    workload.stop();
+    traffic.forEach(Mix::stop);
     simulation.require("every site has its data back", nemesis::isOver);
     simulation.finish();
     simulation.cluster().nodes().forEach(Host::kill); // Its counters are added up as it ends.

@@ -7,6 +7,7 @@ import static io.kestrel.wire.Endpoint.SITES;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.Clients;
+import io.kestrel.simulator.traffic.Customers;
 import io.kestrel.simulator.traffic.History;
 import io.kestrel.simulator.traffic.Port;
 import io.kestrel.simulator.traffic.Reply;
@@ -18,9 +19,14 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /** A cluster with its clients and their history. Random runs and scripted ones both start here. */
-public record Simulation(World world, Cluster cluster, History history, Clients clients) {
+public record Simulation(
+    World world, Cluster cluster, History history, Clients clients, Customers customers) {
   /** With nothing wrong, whatever is awaited must have happened after this long. */
   private static final long PATIENCE_NANOS = 30 * SECOND;
+
+  public Simulation(World world, Cluster cluster, History history, Clients clients) {
+    this(world, cluster, history, clients, new Customers(world, cluster, clients));
+  }
 
   /** Founds the cluster, loads each subscriber at the SEQ given, and waits until all is calm. */
   public void start(IntToLongFunction seq) {
@@ -35,6 +41,13 @@ public record Simulation(World world, Cluster cluster, History history, Clients 
     loads.forEach(load -> requireSuccess("loading a subscriber", load));
     world.run(100 * MS);
     cluster.onNodeEnd(history::onNodeEnd);
+  }
+
+  /** Gives each customer a plain line, once these profiles are stored. */
+  void restoreCustomers(List<Reply> profiles) {
+    profiles.forEach(reply -> requireSuccess("storing a profile", reply));
+    List<Reply> lines = customers.followed().stream().map(customers::restoreLine).toList();
+    lines.forEach(reply -> requireSuccess("storing a customer", reply));
   }
 
   public void awaitServing() {

@@ -27,6 +27,11 @@ class RandomRunTest {
     assertThat(counts.remove("bad_auts_total")).isZero();
     assertThat(counts)
         .containsKeys("state_installed_total", "fault: old disk", "checked: UNIQUE_SQN");
+    assertThat(counts.keySet())
+        .map(name -> name.replace("answer: ", ""))
+        .contains("AIR e5420", "ALR", "Register e5004", "Register e5420", "Register e5421")
+        .contains("Query e5556", "Query e5557", "Query e5550 stored full", "Report 2001")
+        .contains("Ready 2001", "Ready e5423", "RemoveSms 2001");
     assertThat(counts).allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
   }
 

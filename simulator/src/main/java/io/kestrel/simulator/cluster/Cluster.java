@@ -159,6 +159,13 @@ public final class Cluster {
     return true;
   }
 
+  /** How many entries the first site has applied, in all partitions. */
+  public long appliedEntries() {
+    return IntStream.range(0, topology.partitions())
+        .mapToLong(p -> replica(0, p).map(ReplicaStatus::appliedIndex).orElse(0L))
+        .sum();
+  }
+
   /** One line for each shard, to explain why something did not happen. */
   public String describe() {
     StringBuilder text = new StringBuilder();

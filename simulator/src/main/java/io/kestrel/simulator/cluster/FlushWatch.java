@@ -32,7 +32,8 @@ final class FlushWatch {
   private void follow(long flushedUntilNanos) {
     flushedNanos = flushedUntilNanos;
     long writtenNanos = world.nowNanos();
-    Runnable flush = () -> log.whenIdle(() -> follow(writtenNanos));
+    // A flush that failed ends the process in its next turn.
+    Runnable flush = () -> log.whenIdle(() -> loop.execute(() -> follow(writtenNanos)));
     Runnable turn = () -> loop.execute(() -> loop.write(flush));
     log.whenIdle(() -> loop.process().after(WRITE_BEHIND_NANOS, turn));
   }

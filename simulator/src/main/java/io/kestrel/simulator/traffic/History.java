@@ -97,8 +97,10 @@ public final class History {
     var sent = new Event.Sent(world.nowNanos(), ++lastCall, procedure, subject, party, site);
     open.put(sent.call(), sent);
     trace(sent.call(), () -> "is sent");
-    check(sent);
-    jumps.onSent(sent);
+    if (!isForModel(sent)) {
+      check(sent);
+      jumps.onSent(sent);
+    }
     if (subject < subscribers) {
       limits.onRequest(subject, sent.nanos());
     }
@@ -108,6 +110,9 @@ public final class History {
   void ended(long call, Outcome outcome, int value) {
     trace(call, () -> outcome + " " + value);
     Event.Sent sent = close(call);
+    if (isForModel(sent)) {
+      return;
+    }
     // The checker demands nothing of a disturbed site, which is the way to excuse one call.
     boolean excused =
         sent.procedure() == Procedure.AUTHENTICATE
@@ -129,6 +134,12 @@ public final class History {
     check(new Event.Vectors(world.nowNanos(), call, sqns));
   }
 
+  void cancelled(int subscriber, int mme) {
+    if (!Customers.includes(subscriber)) {
+      add(new Event.Cancelled(world.nowNanos(), subscriber, mme));
+    }
+  }
+
   void add(Event event) {
     world.trace(() -> event.toString().replaceFirst("nanos=\\d+(, )?", ""));
     check(event);
@@ -141,6 +152,10 @@ public final class History {
           .formatted(
               call, sent.procedure(), sent.subject(), sent.party(), 'a' + sent.site(), what.get());
     });
+  }
+
+  private static boolean isForModel(Event.Sent sent) {
+    return Customers.includes(sent.subject());
   }
 
   private Event.Sent close(long call) {

@@ -3,6 +3,7 @@ package io.kestrel.simulator.traffic;
 import static io.kestrel.simulator.cluster.AgentHost.REALM;
 
 import io.kestrel.aka.Vector;
+import io.kestrel.check.Event;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.diameter.Avp;
@@ -12,6 +13,7 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
+import io.kestrel.simulator.model.Step;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +21,18 @@ import org.jspecify.annotations.Nullable;
 
 /** What the clients' messages have in common (TS 29.272 section 7.2, TS 29.338 section 5.3). */
 final class Messages {
+  private static final List<Avp> EUTRAN_PARTS = List.of(Avp.RAND, Avp.XRES, Avp.AUTN, Avp.KASME);
+  private static final List<Avp> UTRAN_PARTS =
+      List.of(Avp.RAND, Avp.XRES, Avp.AUTN, Avp.CONFIDENTIALITY_KEY, Avp.INTEGRITY_KEY);
+
+  /** MWD-Status (TS 29.338 5.3.3.8). */
+  private static final int SC_ADDRESS_NOT_INCLUDED = 1;
+
+  private static final int MEMORY_FULL = 1 << 2;
+
+  /** A reason for absence (TS 23.040 3.3.2). */
+  private static final int PURGED = 4;
+
   private Messages() {}
 
   static MessageWriter begin(Command command, String host, int endToEndId) {
@@ -37,13 +51,13 @@ final class Messages {
     return TestSubscribers.ofPackedImsi(Digits.pack(message.avps().require(Avp.USER_NAME).text()));
   }
 
-  /** The vectors of an AIA, each laid out as a {@link Vector}. */
-  static List<byte[]> vectors(Message answer) {
+  /** An AIA's vectors of one kind, each laid out as a {@link Vector}. */
+  static List<byte[]> vectors(Message answer, boolean utran) {
     List<byte[]> vectors = new ArrayList<>();
     AvpReader all = answer.avps().require(Avp.AUTHENTICATION_INFO).group();
-    while (all.find(Avp.E_UTRAN_VECTOR)) {
+    while (all.find(utran ? Avp.UTRAN_VECTOR : Avp.E_UTRAN_VECTOR)) {
       var vector = new ByteArrayOutputStream(Vector.BYTES);
-      for (Avp part : List.of(Avp.RAND, Avp.XRES, Avp.AUTN, Avp.KASME)) {
+      for (Avp part : utran ? UTRAN_PARTS : EUTRAN_PARTS) {
         vector.writeBytes(all.group().require(part).octets());
       }
       vectors.add(vector.toByteArray());
@@ -51,10 +65,37 @@ final class Messages {
     return vectors;
   }
 
-  /** The subscriber's uplink rate in a ULA or IDR, by which the profiles are told apart. */
-  static int uplink(Message message) {
-    AvpReader data = message.avps().require(Avp.SUBSCRIPTION_DATA).group();
-    return data.require(Avp.AMBR).group().require(Avp.MAX_REQUESTED_BANDWIDTH_UL).int32();
+  /** The MME that an SRA names, or {@link Event#ABSENT}. */
+  static int servingMme(Message answer) {
+    AvpReader avps = answer.avps();
+    return avps.find(Avp.SERVING_NODE)
+        ? Mme.numberOf(avps.group().require(Avp.MME_NAME).identity())
+        : Event.ABSENT;
+  }
+
+  /** An answer in the words of a {@link Step.Effect}. */
+  static String summary(@Nullable Message answer) {
+    if (answer == null) {
+      return "none";
+    }
+    Result result = Result.of(answer);
+    if (result.equals(Result.ABSENT_USER)) {
+      int status = answer.avps().require(Avp.MWD_STATUS).int32();
+      int reason = answer.avps().require(Avp.MME_ABSENT_USER_DIAGNOSTIC_SM).int32();
+      return Step.absent(isCentreStored(answer), (status & MEMORY_FULL) != 0, reason == PURGED);
+    }
+    if (result.isSuccess() && answer.command() == Command.SEND_ROUTING_INFO_FOR_SM) {
+      return result + " at " + servingMme(answer);
+    }
+    if (result.isSuccess() && answer.command() == Command.PURGE_UE) {
+      return result + (answer.avps().require(Avp.PUA_FLAGS).int32() == 0 ? " unfrozen" : "");
+    }
+    return result.toString();
+  }
+
+  static boolean isCentreStored(Message answer) {
+    AvpReader avps = answer.avps();
+    return avps.find(Avp.MWD_STATUS) && (avps.int32() & SC_ADDRESS_NOT_INCLUDED) == 0;
   }
 
   /** What an answer, or the lack of one, says of a request's fate. */

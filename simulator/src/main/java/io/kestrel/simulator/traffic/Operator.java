@@ -12,9 +12,12 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.model.Line;
+import io.kestrel.simulator.model.Step;
 import io.kestrel.wire.Endpoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -27,6 +30,9 @@ import java.util.function.Function;
 public final class Operator {
   public static final List<Integer> CONTENDERS = List.of(100, 101, 102);
   public static final List<Integer> CONTESTED_NUMBERS = List.of(200, 201);
+
+  private static final Map<Outcome, String> SUMMARIES =
+      Map.of(Outcome.SUCCESS, Step.DONE, Outcome.USER_UNKNOWN, Step.UNKNOWN);
 
   private final Cluster cluster;
   private final History history;
@@ -110,17 +116,29 @@ public final class Operator {
         site, (client, done) -> client.call(request, client.nowNanos(), done), Operator::outcome);
   }
 
+  Reply putCustomer(int customer, Line line, int site) {
+    return run(site, put(customer, line, 0), Operator::outcome);
+  }
+
+  Reply deleteCustomer(int customer, int site) {
+    return run(site, remove(customer), Operator::outcome);
+  }
+
   private BiConsumer<NodeClient, Consumer<Answer>> put(int subscriber, long msisdn, long seq) {
+    return put(subscriber, new Line(msisdn, Profile.DEFAULT.name(), false, List.of()), seq);
+  }
+
+  private BiConsumer<NodeClient, Consumer<Answer>> put(int subscriber, Line line, long seq) {
     Subscriber record =
         new Subscriber(
             TestSubscribers.packedImsi(subscriber),
-            msisdn,
+            line.msisdn(),
             rule.keys(subscriber),
             TestSubscribers.AMF,
             seq,
-            Profile.DEFAULT.name(),
-            false,
-            List.of());
+            line.profile(),
+            line.barred(),
+            line.addresses());
     return (client, done) -> new Provisioning(client).put(record, OptionalInt.empty(), done);
   }
 
@@ -136,7 +154,14 @@ public final class Operator {
   private Reply run(
       int site, BiConsumer<NodeClient, Consumer<Answer>> call, Function<Answer, Outcome> judge) {
     Reply reply = new Reply();
-    cluster.firstAgent(site).administer(call, answer -> reply.end(judge.apply(answer), 0));
+    cluster
+        .firstAgent(site)
+        .administer(
+            call,
+            answer -> {
+              Outcome outcome = judge.apply(answer);
+              reply.end(outcome, SUMMARIES.getOrDefault(outcome, outcome.name()));
+            });
     return reply;
   }
 

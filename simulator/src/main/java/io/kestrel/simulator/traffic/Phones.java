@@ -42,8 +42,10 @@ public final class Phones {
     history.add(new Event.SimMoved(world.nowNanos(), subscriber));
   }
 
-  long verify(int subscriber, byte[] vector) {
-    return sims.verify(subscriber, TestSubscribers.PLMN, vector, 0);
+  long verify(int subscriber, byte[] vector, boolean utran) {
+    return utran
+        ? sims.verifyUtran(subscriber, vector, 0)
+        : sims.verify(subscriber, TestSubscribers.PLMN, vector, 0);
   }
 
   boolean accepts(int subscriber, long sqn, boolean afterResynchronisation) {

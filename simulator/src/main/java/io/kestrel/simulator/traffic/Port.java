@@ -84,7 +84,7 @@ public final class Port {
     leg.request(
         request.end().toBytes(),
         Mme.PATIENT_NANOS,
-        answer -> reply.end(Messages.outcome(answer), Messages.code(answer)));
+        answer -> reply.end(Messages.outcome(answer), Messages.summary(answer)));
     return reply;
   }
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class Reply {
   private @Nullable Outcome outcome;
   private long value;
+  private String summary = "";
   private Consumer<Reply> next = _ -> {};
 
   /** For a call that could not even be sent. */
@@ -47,6 +48,16 @@ public final class Reply {
     outcome = how;
     value = result;
     next.accept(this);
+  }
+
+  /** The answer as {@link Messages#summary} gives it, where the model follows the call. */
+  String summary() {
+    return summary;
+  }
+
+  void end(Outcome how, String answer) {
+    summary = answer;
+    end(how, 0);
   }
 
   void endLike(Reply other) {

@@ -2,7 +2,6 @@ package io.kestrel.simulator.traffic;
 
 import static io.kestrel.simulator.cluster.AgentHost.REALM;
 
-import io.kestrel.check.Event;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
 import io.kestrel.check.TestSubscribers;
@@ -12,11 +11,15 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Request.DeliveryCause;
+import io.kestrel.simulator.model.Step;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 
@@ -24,16 +27,17 @@ import java.util.function.ToIntFunction;
 public final class SmsCentre {
   static final String HOST = "smsc." + REALM;
 
-  /** MWD-Status (TS 29.338 5.3.3.8). */
-  private static final int SC_ADDRESS_NOT_INCLUDED = 1;
+  /** It speaks for several centres, whose addresses end in their numbers. */
+  private static final String ADDRESS_PREFIX = "9970";
 
-  /** SM-Delivery-Cause (TS 29.338 5.3.3.19). */
-  private static final int ABSENT_USER = 1;
+  /** SRR-Flags (TS 29.338 5.3.3.4). */
+  private static final int PRIORITY = 1 << 1;
 
   private final History history;
   private final Port port;
   private final Set<String> awaited = new TreeSet<>();
   private final Map<String, Integer> alerts = new HashMap<>();
+  private BiConsumer<Integer, Integer> onCustomerAlert = (_, _) -> {};
   private int lastEndToEndId;
 
   SmsCentre(History history, Port port) {
@@ -54,26 +58,24 @@ public final class SmsCentre {
   /** Asks by IMSI where a subscriber is. */
   public Reply query(int subscriber, int site) {
     MessageWriter out = begin().putText(Avp.USER_NAME, TestSubscribers.imsi(subscriber));
-    return ask(out, Procedure.QUERY, subscriber, site, SmsCentre::servingMme, _ -> {});
+    return ask(out, Procedure.QUERY, subscriber, site, Messages::servingMme, _ -> {});
   }
 
   /** Asks by the subscriber's own MSISDN, and to be alerted if it is absent. */
   public Reply queryAndWait(int subscriber, int site) {
     String msisdn = TestSubscribers.msisdn(subscriber);
     int alertsBefore = alerts.getOrDefault(msisdn, 0);
-    MessageWriter out = begin().putTbcd(Avp.MSISDN, msisdn).putTbcd(Avp.SC_ADDRESS, "99700");
+    MessageWriter out =
+        begin().putTbcd(Avp.MSISDN, msisdn).putTbcd(Avp.SC_ADDRESS, ADDRESS_PREFIX + 0);
     return ask(
         out,
         Procedure.QUERY,
         subscriber,
         site,
-        SmsCentre::servingMme,
+        Messages::servingMme,
         answer -> {
-          AvpReader avps = answer.avps();
-          boolean stored =
-              avps.find(Avp.MWD_STATUS) && (avps.int32() & SC_ADDRESS_NOT_INCLUDED) == 0;
           // An alert may overtake the answer through another site.
-          if (stored && alerts.getOrDefault(msisdn, 0) == alertsBefore) {
+          if (Messages.isCentreStored(answer) && alerts.getOrDefault(msisdn, 0) == alertsBefore) {
             awaited.add(msisdn);
           }
         });
@@ -82,18 +84,8 @@ public final class SmsCentre {
   /** Reports that a text found the subscriber absent, and asks to be alerted. */
   public Reply reportAbsent(int subscriber, int site) {
     String msisdn = TestSubscribers.msisdn(subscriber);
-    MessageWriter report =
-        Messages.begin(Command.REPORT_SM_DELIVERY_STATUS, HOST, ++lastEndToEndId)
-            .beginGroup(Avp.USER_IDENTIFIER)
-            .putTbcd(Avp.MSISDN, msisdn)
-            .endGroup()
-            .putTbcd(Avp.SC_ADDRESS, "99700")
-            .beginGroup(Avp.SM_DELIVERY_OUTCOME)
-            .beginGroup(Avp.MME_SM_DELIVERY_OUTCOME)
-            .putInt32(Avp.SM_DELIVERY_CAUSE, ABSENT_USER)
-            .endGroup()
-            .endGroup();
-    Reply reply = port.send(site, report);
+    long packed = TestSubscribers.packedMsisdn(subscriber);
+    Reply reply = send(new Step.Report(packed, 0, DeliveryCause.ABSENT, false), site);
     reply.then(ended -> {
       if (ended.succeeded()) {
         awaited.add(msisdn);
@@ -106,6 +98,42 @@ public final class SmsCentre {
   public Reply queryNumber(int number, int site) {
     MessageWriter out = begin().putTbcd(Avp.MSISDN, TestSubscribers.msisdn(number));
     return ask(out, Procedure.QUERY_NUMBER, number, site, Messages::subscriber, _ -> {});
+  }
+
+  static int numberOf(String address) {
+    return Integer.parseInt(address.substring(ADDRESS_PREFIX.length()));
+  }
+
+  /** The listener is told the customer and the centre of each alert. */
+  void onCustomerAlert(BiConsumer<Integer, Integer> listener) {
+    onCustomerAlert = listener;
+  }
+
+  Reply send(int subscriber, Step.Query query, int site) {
+    MessageWriter out =
+        query.msisdn() == Digits.NONE
+            ? begin().putText(Avp.USER_NAME, TestSubscribers.imsi(subscriber))
+            : begin().putTbcd(Avp.MSISDN, Digits.unpack(query.msisdn()));
+    if (query.centre() != Step.NO_CENTRE) {
+      out.putTbcd(Avp.SC_ADDRESS, ADDRESS_PREFIX + query.centre());
+    }
+    return port.send(site, out.putInt32(Avp.SRR_FLAGS, query.priority() ? PRIORITY : 0));
+  }
+
+  Reply send(Step.Report report, int site) {
+    return port.send(
+        site,
+        Messages.begin(Command.REPORT_SM_DELIVERY_STATUS, HOST, ++lastEndToEndId)
+            .beginGroup(Avp.USER_IDENTIFIER)
+            .putTbcd(Avp.MSISDN, Digits.unpack(report.msisdn()))
+            .endGroup()
+            .putTbcd(Avp.SC_ADDRESS, ADDRESS_PREFIX + report.centre())
+            .beginGroup(Avp.SM_DELIVERY_OUTCOME)
+            .beginGroup(Avp.MME_SM_DELIVERY_OUTCOME)
+            .putInt32(Avp.SM_DELIVERY_CAUSE, report.cause().ordinal())
+            .endGroup()
+            .endGroup()
+            .putInt32(Avp.RDR_FLAGS, report.singleAttempt() ? 1 : 0));
   }
 
   private Reply ask(
@@ -138,20 +166,20 @@ public final class SmsCentre {
   }
 
   private Result onAlert(Message request) {
-    String msisdn = request.avps().require(Avp.USER_IDENTIFIER).group().require(Avp.MSISDN).tbcd();
-    awaited.remove(msisdn);
-    alerts.merge(msisdn, 1, Integer::sum);
+    AvpReader user = request.avps().require(Avp.USER_IDENTIFIER).group();
+    user.next();
+    String name = user.avp() == Avp.MSISDN ? user.tbcd() : user.text();
+    int customer = Customers.named(name);
+    if (Customers.includes(customer)) {
+      onCustomerAlert.accept(customer, numberOf(request.avps().require(Avp.SC_ADDRESS).tbcd()));
+    } else {
+      awaited.remove(name);
+      alerts.merge(name, 1, Integer::sum);
+    }
     return Result.SUCCESS;
   }
 
   private MessageWriter begin() {
     return Messages.begin(Command.SEND_ROUTING_INFO_FOR_SM, HOST, ++lastEndToEndId);
-  }
-
-  private static int servingMme(Message answer) {
-    AvpReader avps = answer.avps();
-    return avps.find(Avp.SERVING_NODE)
-        ? Mme.numberOf(avps.group().require(Avp.MME_NAME).identity())
-        : Event.ABSENT;
   }
 }

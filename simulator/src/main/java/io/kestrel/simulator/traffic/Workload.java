@@ -5,33 +5,21 @@ import static io.kestrel.simulator.world.World.SECOND;
 
 import io.kestrel.aka.Sqn;
 import io.kestrel.simulator.world.World;
-import io.kestrel.wire.Endpoint;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
-import java.util.stream.Stream;
 
-/** Random traffic. Each run draws its own mix, and leaves some kinds out altogether. */
-public final class Workload {
+/** The traffic of the ordinary subscribers, which the checker follows. */
+public final class Workload extends Mix {
   /** Only the subscribers below this are deleted and created again. */
   public static final int DELETABLE = 2;
 
-  private final World world;
-  private final Clients clients;
   private final int partitions;
-  private final List<Runnable> mix = new ArrayList<>();
-  private final long meanGapNanos;
   private final long driftNanos;
-  private boolean stopped;
 
   public Workload(World world, Clients clients, int partitions) {
-    this.world = world;
-    this.clients = clients;
+    super(world, clients, world.roughly(8 * MS, 150 * MS));
     this.partitions = partitions;
-    meanGapNanos = world.roughly(8 * MS, 150 * MS);
     driftNanos = clients.subscribers() > 8 ? world.roughly(100 * MS, 700 * MS) : 0;
-    mix.add(this::attach);
-    mix.add(() -> query(subscriber()));
+    always(this::attach);
+    always(() -> query(subscriber()));
     include(6, this::attach);
     include(6, () -> query(subscriber()));
     include(4, this::useHeldVector);
@@ -43,32 +31,13 @@ public final class Workload {
     include(2, this::deleteOrCreate);
     include(3, this::contestNumber);
     include(1, this::changeProfile);
-    next();
-  }
-
-  public void stop() {
-    stopped = true;
-  }
-
-  private void include(int maxWeight, Runnable action) {
-    if (world.chance(0.6)) {
-      mix.addAll(Collections.nCopies(world.between(1, maxWeight), action));
-    }
-  }
-
-  private void next() {
-    later(
-        world.random().nextLong(2 * meanGapNanos),
-        () -> {
-          world.pick(mix).run();
-          next();
-        });
   }
 
   private void attach() {
     Mme mme = mme();
     int subscriber = subscriber();
-    mme.authenticate(subscriber, site(mme), world.between(1, 5))
+    int utran = world.chance(0.2) ? world.between(1, 5) : 0;
+    mme.authenticate(subscriber, site(mme), world.between(utran == 0 ? 1 : 0, 5), utran)
         .then(reply -> {
           if (reply.succeeded()) {
             later(world.roughly(MS / 10, 50 * MS), () -> register(mme, subscriber));
@@ -76,13 +45,9 @@ public final class Workload {
         });
   }
 
-  /**
-   * Some MMEs give up early and retransmit. An acknowledgement is often put to the test at once.
-   */
+  /** An acknowledgement is often put to the test at once. */
   private Reply register(Mme mme, int subscriber) {
-    List<Integer> sites = Stream.generate(() -> site(mme)).limit(world.between(1, 3)).toList();
-    long timeoutNanos = world.chance(0.3) ? world.roughly(10 * MS, SECOND) : Mme.PATIENT_NANOS;
-    Reply reply = mme.register(subscriber, sites, timeoutNanos);
+    Reply reply = mme.register(subscriber, sites(mme), timeoutNanos());
     if (world.chance(0.5)) {
       reply.then(_ -> later(1, () -> query(subscriber)));
     }
@@ -135,7 +100,7 @@ public final class Workload {
   private void purge() {
     int subscriber = subscriber();
     for (Mme mme : clients.mmes()) {
-      if (mme.servedUplink(subscriber).isPresent() || world.chance(0.05)) {
+      if (mme.belief(subscriber).serves() || world.chance(0.05)) {
         mme.purge(subscriber, site(mme));
       }
     }
@@ -176,36 +141,8 @@ public final class Workload {
         .setUplink(world.between(0, partitions - 1), site(), world.between(1, 1000) * 1000L);
   }
 
-  private void later(long delayNanos, Runnable action) {
-    world.after(
-        delayNanos,
-        () -> {
-          if (!stopped) {
-            action.run();
-          }
-        });
-  }
-
-  /**
-   * Beliefs are judged at the end, so a later attach hides a wrong one. Traffic therefore drifts
-   * through the subscribers, and leaves each as it was at some moment of the faults.
-   */
   private int subscriber() {
-    if (driftNanos == 0) {
-      return world.between(0, clients.subscribers() - 1);
-    }
-    return (int) ((world.nowNanos() / driftNanos + world.between(0, 1)) % clients.subscribers());
-  }
-
-  private Mme mme() {
-    return world.pick(clients.mmes());
-  }
-
-  private int site() {
-    return world.between(0, Endpoint.SITES - 1);
-  }
-
-  private int site(Mme mme) {
-    return world.pick(mme.port().sites());
+    int count = clients.subscribers();
+    return driftNanos == 0 ? world.between(0, count - 1) : drifting(count, driftNanos);
   }
 }

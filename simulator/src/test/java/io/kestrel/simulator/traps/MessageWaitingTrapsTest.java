@@ -26,7 +26,7 @@ class MessageWaitingTrapsTest {
       assertThat(centre.awaited()).isNotEmpty();
 
       centre.port().setAway(true);
-      s.succeed(s.first.notifyReadyForSm(ALICE, C));
+      s.succeed(s.first.notifyReadyForSm(ALICE, C, false));
       List.of(A, B, C).forEach(s::reboot);
       s.run(3000);
       assertThat(centre.awaited()).isNotEmpty();

@@ -198,6 +198,6 @@ final class Story {
   }
 
   private boolean serves(Mme mme) {
-    return mme.servedUplink(ALICE).isPresent();
+    return mme.belief(ALICE).serves();
   }
 }

@@ -1,0 +1,42 @@
+package io.kestrel.simulator.model;
+
+import io.kestrel.protocol.Profile;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the HSS knows of one subscriber.
+ *
+ * @param profiles those that it may be given
+ * @param line null while it is not provisioned
+ */
+public record Account(
+    List<Profile> profiles, @Nullable Line line, Attachment attachment, Waiting waiting) {
+
+  public static Account unprovisioned(List<Profile> profiles) {
+    return new Account(profiles, null, Attachment.NONE, Waiting.NONE);
+  }
+
+  Line provisioned() {
+    return Objects.requireNonNull(line);
+  }
+
+  Profile profile() {
+    String name = provisioned().profile();
+    return profiles.stream().filter(each -> each.name().equals(name)).findFirst().orElseThrow();
+  }
+
+  Account with(Attachment next) {
+    return new Account(profiles, line, next, waiting);
+  }
+
+  Account with(Waiting next) {
+    return new Account(profiles, line, attachment, next);
+  }
+
+  @Override
+  public String toString() {
+    return line == null ? "unknown" : List.of(line, profile(), attachment, waiting).toString();
+  }
+}

@@ -1,0 +1,194 @@
+package io.kestrel.simulator.model;
+
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Request.DeliveryCause;
+import java.util.List;
+
+/** A request, as one change to an {@link Account}. */
+public sealed interface Step {
+  /** In place of an SMS centre: the request leaves no address. */
+  int NO_CENTRE = -1;
+
+  String DONE = "2001";
+  String UNKNOWN = "e5001";
+
+  /** The answer is a result code, and then whatever else in it depends on the account. */
+  record Effect(Account account, String answer) {}
+
+  default Effect apply(Account account) {
+    return account.line() == null ? new Effect(account, UNKNOWN) : applyToKnown(account);
+  }
+
+  Effect applyToKnown(Account account);
+
+  /** Whether it has neither an id nor a version, so that an agent's repeat is applied anew. */
+  default boolean mayHappenTwice() {
+    return this instanceof Purge
+        || this instanceof Ready
+        || this instanceof RemoveSms
+        || this instanceof Report
+        || this instanceof PutProfile;
+  }
+
+  /** The operator's PUT. */
+  record Put(Line line) implements Step {
+    @Override
+    public Effect apply(Account account) {
+      return applyToKnown(account);
+    }
+
+    @Override
+    public Effect applyToKnown(Account old) {
+      return done(new Account(old.profiles(), line, old.attachment(), old.waiting()));
+    }
+  }
+
+  /** The operator's DELETE. */
+  record Delete() implements Step {
+    @Override
+    public Effect applyToKnown(Account old) {
+      return done(new Account(old.profiles(), null, Attachment.NONE, old.waiting().deleted()));
+    }
+  }
+
+  /** A change to a shared profile. */
+  record PutProfile(Profile profile) implements Step {
+    @Override
+    public Effect apply(Account account) {
+      return applyToKnown(account);
+    }
+
+    @Override
+    public Effect applyToKnown(Account old) {
+      List<Profile> profiles =
+          old.profiles().stream().map(p -> p.name().equals(profile.name()) ? profile : p).toList();
+      return done(new Account(profiles, old.line(), old.attachment(), old.waiting()));
+    }
+  }
+
+  /** In its own time, the HSS cancels a subscriber that has no APN left (TS 29.272 5.2.1.2). */
+  record Withdraw() implements Step {
+    @Override
+    public Effect applyToKnown(Account account) {
+      boolean due = account.profile().apns().isEmpty() && !account.attachment().purged();
+      return done(due ? account.with(Attachment.NONE) : account);
+    }
+  }
+
+  /** ULR (TS 29.272 5.2.1.1.3). A bar refuses nothing: the MME enforces it. */
+  record Register(int mme, Visit visit) implements Step {
+    @Override
+    public Effect applyToKnown(Account account) {
+      Profile profile = account.profile();
+      int radio = visit.narrowband() ? Visit.NARROWBAND_BARRED : Visit.WIDEBAND_BARRED;
+      if (profile.apns().isEmpty()) {
+        return new Effect(account, "e5420");
+      }
+      if ((profile.accessRestrictions() & radio) != 0) {
+        return new Effect(account, "e5421");
+      }
+      if (visit.abroad() && !profile.roaming()) {
+        return new Effect(account, "e5004");
+      }
+      Waiting waiting = visit.sms() ? account.waiting().reachable(false) : account.waiting();
+      return done(account.with(new Attachment(mme, visit.sms(), false)).with(waiting));
+    }
+  }
+
+  /** PUR (TS 29.272 5.2.1.3.3). */
+  record Purge(int mme) implements Step {
+    @Override
+    public Effect applyToKnown(Account account) {
+      Attachment old = account.attachment();
+      return old.mme() == mme
+          ? done(account.with(new Attachment(mme, old.sms(), true)))
+          : new Effect(account, DONE + " unfrozen");
+    }
+  }
+
+  /** NOR with ready-for-SM (TS 29.272 5.2.5.1.3). */
+  record Ready(int mme, boolean memoryAvailable) implements Step {
+    @Override
+    public Effect applyToKnown(Account account) {
+      return notified(account, mme, account.with(account.waiting().reachable(memoryAvailable)));
+    }
+  }
+
+  /** NOR that removes the MME's registration for SMS. */
+  record RemoveSms(int mme) implements Step {
+    @Override
+    public Effect applyToKnown(Account account) {
+      var withoutSms = new Attachment(mme, false, account.attachment().purged());
+      return notified(account, mme, account.with(withoutSms));
+    }
+  }
+
+  /**
+   * SRR (TS 29.338 5.2.1.3). It does not set MNRF here: whatever else ends such an absence also
+   * clears that flag.
+   *
+   * @param msisdn none for a query by IMSI
+   */
+  record Query(long msisdn, int centre, boolean priority) implements Step {
+    @Override
+    public Effect applyToKnown(Account account) {
+      Attachment at = account.attachment();
+      Waiting waiting = account.waiting();
+      if (msisdn != Digits.NONE && msisdn != account.provisioned().msisdn()) {
+        return new Effect(account, UNKNOWN);
+      }
+      if (!account.profile().sms()) {
+        return new Effect(account, "e5556");
+      }
+      if (account.provisioned().barred()) {
+        return new Effect(account, "e5557");
+      }
+      if (at.sms() && !at.purged() && (priority || !waiting.notReachable())) {
+        return new Effect(account, DONE + " at " + at.mme());
+      }
+      waiting = centre == NO_CENTRE ? waiting : waiting.with(centre);
+      boolean stored = centre != NO_CENTRE && waiting.has(centre);
+      return new Effect(account.with(waiting), absent(stored, waiting.memoryFull(), at.purged()));
+    }
+  }
+
+  /** RDR (TS 29.338 5.2.3.3). */
+  record Report(long msisdn, int centre, DeliveryCause cause, boolean singleAttempt)
+      implements Step {
+    @Override
+    public Effect applyToKnown(Account account) {
+      if (msisdn != account.provisioned().msisdn()) {
+        return new Effect(account, UNKNOWN);
+      }
+      if (cause == DeliveryCause.DELIVERED) {
+        return done(account.with(account.waiting().without(centre).reachable(true)));
+      }
+      if (singleAttempt) {
+        return done(account);
+      }
+      Waiting waiting = account.waiting().with(centre);
+      if (!waiting.has(centre)) {
+        return new Effect(account, "e5558");
+      }
+      // A phone that reports a full memory has been reached.
+      boolean full = cause == DeliveryCause.MEMORY_FULL;
+      return done(account.with(waiting.withFlags(!full, full || waiting.memoryFull())));
+    }
+  }
+
+  static String absent(boolean stored, boolean memoryFull, boolean purged) {
+    return "e5550"
+        + (stored ? " stored" : "")
+        + (memoryFull ? " full" : "")
+        + (purged ? " purged" : "");
+  }
+
+  private static Effect done(Account account) {
+    return new Effect(account, DONE);
+  }
+
+  private static Effect notified(Account account, int mme, Account next) {
+    return account.attachment().mme() == mme ? done(next) : new Effect(account, "e5423");
+  }
+}

@@ -1,0 +1,11 @@
+package io.kestrel.simulator.model;
+
+/** Where and how a phone attaches, and whether its MME offers to take texts. */
+public record Visit(boolean abroad, boolean narrowband, boolean sms) {
+  public static final Visit USUAL = new Visit(false, false, true);
+
+  /** The bits of Access-Restriction-Data (TS 29.272 7.3.31) for wideband E-UTRAN and NB-IoT. */
+  public static final int WIDEBAND_BARRED = 1 << 4;
+
+  public static final int NARROWBAND_BARRED = 1 << 6;
+}

@@ -1,0 +1,49 @@
+package io.kestrel.simulator.model;
+
+/**
+ * Message-waiting data (TS 23.040 3.2.6). Each set has a bit for each SMS centre.
+ *
+ * @param due the centres that are owed an alert, and have not had it
+ * @param released the centres that were ever owed one, and so may get a copy
+ */
+public record Waiting(
+    int centres, boolean notReachable, boolean memoryFull, int due, int released) {
+  private static final int MAX_CENTRES = 4;
+  static final Waiting NONE = new Waiting(0, false, false, 0, 0);
+
+  boolean has(int centre) {
+    return (centres & 1 << centre) != 0;
+  }
+
+  /** Changes nothing if the list is full. */
+  Waiting with(int centre) {
+    return Integer.bitCount(centres) == MAX_CENTRES ? this : withCentres(centres | 1 << centre);
+  }
+
+  Waiting without(int centre) {
+    return withCentres(centres & ~(1 << centre));
+  }
+
+  Waiting withFlags(boolean absent, boolean full) {
+    return new Waiting(centres, absent, full, due, released);
+  }
+
+  /** The phone is back. Nobody is alerted while its memory stays full. */
+  Waiting reachable(boolean memoryAvailable) {
+    return memoryFull && !memoryAvailable
+        ? withFlags(false, true)
+        : new Waiting(0, false, false, due | centres, released | centres);
+  }
+
+  Waiting alerted(int centre) {
+    return new Waiting(centres, notReachable, memoryFull, due & ~(1 << centre), released);
+  }
+
+  Waiting deleted() {
+    return new Waiting(0, false, false, 0, released);
+  }
+
+  private Waiting withCentres(int next) {
+    return new Waiting(next, notReachable, memoryFull, due, released);
+  }
+}

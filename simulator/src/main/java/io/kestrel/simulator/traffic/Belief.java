@@ -1,0 +1,94 @@
+package io.kestrel.simulator.traffic;
+
+import io.kestrel.diameter.Message;
+import io.kestrel.protocol.Profile;
+import io.kestrel.simulator.model.Attachment;
+import io.kestrel.simulator.model.Line;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What one MME believes of one subscriber: the last thing that it heard. */
+public final class Belief {
+  /** Null unless it believes that it serves the subscriber. */
+  private @Nullable View view;
+
+  private boolean cancelled;
+  private boolean doubted;
+  private boolean cancelledSinceAsking;
+  private boolean changedSinceAsking;
+
+  public boolean serves() {
+    return view != null;
+  }
+
+  /**
+   * What is wrong with it, once all is quiet.
+   *
+   * @param anyOrder a clock has jumped, so a notice need only have come, and not in its turn
+   */
+  public Optional<String> fault(int mme, Attachment truth, boolean anyOrder) {
+    if (view == null) {
+      boolean wrong = truth.isServedBy(mme) && cancelled && !doubted && !anyOrder;
+      return wrong ? Optional.of("is registered, and was cancelled") : Optional.empty();
+    }
+    boolean excused = anyOrder && (cancelledSinceAsking || truth.mme() == mme);
+    return truth.isServedBy(mme) || excused
+        ? Optional.empty()
+        : Optional.of("believes that it serves, against " + truth);
+  }
+
+  /** The same for the subscription that the serving MME holds. */
+  public Optional<String> fault(Line line, Profile profile, boolean sms, boolean anyOrder) {
+    if (view == null || (anyOrder && changedSinceAsking)) {
+      return Optional.empty();
+    }
+    Map<String, Object> held = view.items();
+    Map<String, Object> expected = View.expected(line, profile);
+    // An MME that has given up texts is not told so.
+    if (!sms && expected.remove(View.TEXTS) != null) {
+      held.remove(View.TEXTS);
+    }
+    return held.equals(expected) && !profile.apns().isEmpty()
+        ? Optional.empty()
+        : Optional.of("holds " + held + " in place of " + expected);
+  }
+
+  void onUpdateSent() {
+    cancelledSinceAsking = false;
+    changedSinceAsking = false;
+  }
+
+  /** A ULR that may yet take effect can leave its MME registered and cancelled. */
+  void onUpdateInDoubt() {
+    doubted = true;
+  }
+
+  void onRegistered(Message answer) {
+    view = new View().insert(answer);
+    cancelled = false;
+  }
+
+  /** The attach has failed, or the phone is purged. */
+  void forget() {
+    view = null;
+    cancelled = false;
+  }
+
+  void onRequest(Message request) {
+    switch (request.command()) {
+      case CANCEL_LOCATION -> {
+        cancelled |= view != null;
+        cancelledSinceAsking = true;
+        view = null;
+      }
+      case INSERT_SUBSCRIBER_DATA -> {
+        changedSinceAsking = true;
+        Optional.ofNullable(view).ifPresent(held -> held.insert(request));
+      }
+      case DELETE_SUBSCRIBER_DATA ->
+          Optional.ofNullable(view).ifPresent(held -> held.delete(request));
+      default -> throw new Violation("an MME got " + Messages.describe(request));
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package io.kestrel.simulator.traffic;
+
+import static io.kestrel.simulator.world.World.MS;
+
+import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Request.DeliveryCause;
+import io.kestrel.protocol.StaticAddress;
+import io.kestrel.simulator.model.Line;
+import io.kestrel.simulator.model.Step;
+import io.kestrel.simulator.model.Visit;
+import io.kestrel.simulator.world.World;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The traffic of the {@link Customers}: texts, restrictions, and changes of subscription. */
+public final class CustomerWorkload extends Mix {
+  private static final int MAX_UNDECIDED = 4;
+
+  /** One more than a waiting list holds. */
+  private static final int CENTRES = 5;
+
+  private static final Apn INTERNET = Profile.DEFAULT.apns().getFirst();
+  private static final Apn IMS = new Apn(2, "ims", 1, 5, 2, true, false, 1000, 1000);
+
+  private final Customers customers;
+  private final long driftNanos;
+  private final Map<Integer, Line> lines = new HashMap<>();
+
+  public CustomerWorkload(World world, Clients clients, Customers customers) {
+    super(world, clients, world.roughly(20 * MS, 150 * MS));
+    this.customers = customers;
+    driftNanos = world.roughly(300 * MS, 2000 * MS);
+    always(this::attach);
+    always(() -> query(customer()));
+    include(3, this::attach);
+    include(3, () -> query(customer()));
+    include(1, this::purge);
+    include(3, this::notifyReady);
+    include(1, this::removeSms);
+    include(5, this::report);
+    include(4, this::changeLine);
+    include(2, this::changeProfile);
+    include(1, this::deleteAndCreate);
+  }
+
+  private void attach() {
+    Mme mme = mme();
+    var visit = new Visit(world.chance(0.2), world.chance(0.2), mme.number() % 4 != 3);
+    change(customer(), new Step.Register(mme.number(), visit), sites(mme));
+  }
+
+  private void query(int customer) {
+    long msisdn = world.chance(0.5) ? number(customer) : Digits.NONE;
+    int centre = world.chance(0.4) ? centre() : Step.NO_CENTRE;
+    send(customer, new Step.Query(msisdn, centre, world.chance(0.3)), List.of(site()));
+  }
+
+  private void purge() {
+    int customer = customer();
+    Mme mme = likelyServing(customer);
+    change(customer, new Step.Purge(mme.number()), sites(mme));
+  }
+
+  private void notifyReady() {
+    int customer = customer();
+    Mme mme = likelyServing(customer);
+    change(customer, new Step.Ready(mme.number(), world.chance(0.5)), sites(mme));
+  }
+
+  private void removeSms() {
+    int customer = customer();
+    Mme mme = likelyServing(customer);
+    change(customer, new Step.RemoveSms(mme.number()), sites(mme));
+  }
+
+  private void report() {
+    int customer = customer();
+    DeliveryCause cause = world.pick(List.of(DeliveryCause.values()));
+    var report = new Step.Report(number(customer), centre(), cause, world.chance(0.1));
+    change(customer, report, List.of(site()));
+  }
+
+  /** Most lines are left usable, so that the other traffic has something to do. */
+  private void changeLine() {
+    int customer = customer();
+    long msisdn = world.chance(0.15) ? Digits.NONE : number(customer);
+    String address = world.pick(List.of("10.0.0.7", "10.0.0.8", "2001:db8::7"));
+    List<StaticAddress> addresses =
+        world.chance(0.5)
+            ? List.of()
+            : List.of(new StaticAddress(world.pick(List.of(INTERNET, IMS)).name(), address));
+    Line old = line(customer);
+    Line line =
+        switch (world.between(1, 4)) {
+          case 1 -> new Line(msisdn, old.profile(), false, old.addresses());
+          case 2 -> new Line(old.msisdn(), world.pick(Customers.PROFILES), false, old.addresses());
+          case 3 -> new Line(old.msisdn(), old.profile(), !old.barred(), old.addresses());
+          default -> new Line(old.msisdn(), old.profile(), old.barred(), addresses);
+        };
+    lines.put(customer, line);
+    change(customer, new Step.Put(line), List.of(site()));
+  }
+
+  private void changeProfile() {
+    int partition = customers.partitionOf(customer());
+    int barred = world.pick(List.of(Visit.NARROWBAND_BARRED, Visit.WIDEBAND_BARRED));
+    List<Apn> apns = world.pick(List.of(List.of(INTERNET), List.of(IMS), List.of(IMS, INTERNET)));
+    Profile profile =
+        new Profile(
+            world.pick(Customers.PROFILES),
+            world.between(1, 1000) * 1000L,
+            1000,
+            world.chance(0.2) ? barred : 0,
+            world.chance(0.6),
+            world.chance(0.8),
+            world.pick(List.of(0, 600, 3240)),
+            world.chance(0.15) ? List.of() : apns);
+    if (customers.in(partition).stream().allMatch(this::hasRoom)) {
+      customers.putProfile(partition, profile, site());
+    }
+  }
+
+  private void deleteAndCreate() {
+    int customer = customer();
+    Runnable create = () -> change(customer, new Step.Put(line(customer)), List.of(site()));
+    change(customer, new Step.Delete(), List.of(site()))
+        .then(_ -> later(world.roughly(MS, 300 * MS), create));
+  }
+
+  private Reply change(int customer, Step step, List<Integer> sites) {
+    Reply reply = send(customer, step, sites);
+    if (world.chance(0.5)) {
+      reply.then(_ -> later(1, () -> query(customer)));
+    }
+    return reply;
+  }
+
+  private Reply send(int customer, Step step, List<Integer> sites) {
+    return hasRoom(customer)
+        ? customers.send(customer, step, sites, timeoutNanos())
+        : Reply.unsent();
+  }
+
+  private boolean hasRoom(int customer) {
+    return customers.undecided(customer) < MAX_UNDECIDED;
+  }
+
+  private int customer() {
+    return Customers.ALL.get(drifting(Customers.ALL.size(), driftNanos));
+  }
+
+  /** As it was last sent. */
+  private Line line(int customer) {
+    return lines.computeIfAbsent(customer, Customers::plainLine);
+  }
+
+  private long number(int customer) {
+    long current = line(customer).msisdn();
+    return current != Digits.NONE && world.chance(0.6)
+        ? current
+        : world.pick(Customers.numbers(customer));
+  }
+
+  private int centre() {
+    return world.between(0, CENTRES - 1);
+  }
+
+  private Mme likelyServing(int customer) {
+    Mme any = mme();
+    return world.chance(0.1)
+        ? any
+        : clients.mmes().stream()
+            .filter(mme -> mme.belief(customer).serves())
+            .findFirst()
+            .orElse(any);
+  }
+}

@@ -1,0 +1,238 @@
+package io.kestrel.simulator.traffic;
+
+import io.kestrel.check.Outcome;
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.SubscriberState;
+import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.model.Account;
+import io.kestrel.simulator.model.Attachment;
+import io.kestrel.simulator.model.Explanations;
+import io.kestrel.simulator.model.Line;
+import io.kestrel.simulator.model.Step;
+import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The subscribers that use every service. The checker knows only of registrations, so their calls
+ * are held against the model instead. Each has two numbers of its own to move between.
+ */
+public final class Customers {
+  public static final List<Integer> ALL = IntStream.range(300, 306).boxed().toList();
+  static final List<String> PROFILES = List.of("gold", "silver");
+
+  private static final int SECOND_NUMBER = 100;
+
+  private final World world;
+  private final Cluster cluster;
+  private final Clients clients;
+  private final Map<Integer, Explanations> explanations = new LinkedHashMap<>();
+
+  public Customers(World world, Cluster cluster, Clients clients) {
+    this.world = world;
+    this.cluster = cluster;
+    this.clients = clients;
+    clients.centre().onCustomerAlert(this::onAlert);
+  }
+
+  static boolean includes(int subscriber) {
+    return ALL.contains(subscriber);
+  }
+
+  static List<Long> numbers(int customer) {
+    return List.of(
+        TestSubscribers.packedMsisdn(customer),
+        TestSubscribers.packedMsisdn(customer + SECOND_NUMBER));
+  }
+
+  /** The customer with this IMSI or MSISDN, or -1. */
+  static int named(String digits) {
+    long packed = Digits.pack(digits);
+    return ALL.stream()
+        .filter(
+            each -> packed == TestSubscribers.packedImsi(each) || numbers(each).contains(packed))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  static Profile plainProfile(String name) {
+    Profile usual = Profile.DEFAULT;
+    return new Profile(
+        name, 1000, 1000, 0, true, true, usual.periodicUpdateSeconds(), usual.apns());
+  }
+
+  static Line plainLine(int customer) {
+    return new Line(numbers(customer).getFirst(), PROFILES.getFirst(), false, List.of());
+  }
+
+  /** Begins to follow them. Their profiles must be stored before anything else is sent. */
+  public List<Reply> open() {
+    List<Profile> profiles = PROFILES.stream().map(Customers::plainProfile).toList();
+    ALL.forEach(each -> explanations.put(each, new Explanations(Account.unprovisioned(profiles))));
+    return restoreProfiles();
+  }
+
+  /** Those that are followed: all or none. */
+  public List<Integer> followed() {
+    return List.copyOf(explanations.keySet());
+  }
+
+  public boolean isIdle() {
+    return explanations.values().stream().allMatch(Explanations::isIdle);
+  }
+
+  public List<Reply> restoreProfiles() {
+    List<Reply> replies = new ArrayList<>();
+    for (int partition : followed().stream().map(this::partitionOf).distinct().toList()) {
+      PROFILES.forEach(name -> replies.add(putProfile(partition, plainProfile(name), 0)));
+    }
+    return replies;
+  }
+
+  public Reply restoreLine(int customer) {
+    return send(customer, new Step.Put(plainLine(customer)), List.of(0), Mme.PATIENT_NANOS);
+  }
+
+  /** Sends a step's request. Only a ULR has use for more sites than one, or for the timeout. */
+  public Reply send(int customer, Step step, List<Integer> sites, long timeoutNanos) {
+    int site = sites.getFirst();
+    Reply reply =
+        switch (step) {
+          case Step.Put put -> clients.operator().putCustomer(customer, put.line(), site);
+          case Step.Delete _ -> clients.operator().deleteCustomer(customer, site);
+          case Step.Register ulr ->
+              mme(ulr.mme()).register(customer, ulr.visit(), sites, timeoutNanos);
+          case Step.Purge pur -> mme(pur.mme()).purge(customer, site);
+          case Step.Ready nor ->
+              mme(nor.mme()).notifyReadyForSm(customer, site, nor.memoryAvailable());
+          case Step.RemoveSms nor -> mme(nor.mme()).removeSmsRegistration(customer, site);
+          case Step.Query srr -> clients.centre().send(customer, srr, site);
+          case Step.Report rdr -> clients.centre().send(rdr, site);
+          case Step.PutProfile _, Step.Withdraw _ ->
+              throw new IllegalArgumentException(step + " is no one customer's request");
+        };
+    follow(customer, step, reply);
+    return reply;
+  }
+
+  /** Each site authenticates from its own copy, so this holds only once all is quiet. */
+  public Reply requireAuthentication(int customer, int site, @Nullable Profile profile) {
+    String expected =
+        profile == null ? Step.UNKNOWN : profile.apns().isEmpty() ? "e5420" : Step.DONE;
+    Reply reply = mme(0).probe(customer, site);
+    reply.then(_ -> {
+      cluster.tally().add("answer: AIR " + expected, 1);
+      if (!reply.summary().equals(expected)) {
+        throw violation("SERVICE", customer, "got " + reply.summary() + " for an AIR");
+      }
+    });
+    return reply;
+  }
+
+  /** Once all is quiet, the stored record is one that the calls explain, and no alert is due. */
+  public void requireStored(
+      int customer,
+      @Nullable SubscriberState stored,
+      Attachment attachment,
+      List<Profile> profiles) {
+    Line line = stored == null ? null : Line.of(stored.subscriber());
+    int centres =
+        stored == null
+            ? 0
+            : stored.waitingCentres().stream()
+                .mapToInt(centre -> 1 << SmsCentre.numberOf(Digits.unpack(centre.address())))
+                .sum();
+    List<Account> fitting =
+        of(customer).accounts(world.nowNanos()).stream()
+            .filter(a -> Objects.equals(a.line(), line) && a.attachment().equals(attachment))
+            .filter(a -> profiles.containsAll(a.profiles()) && a.waiting().centres() == centres)
+            .toList();
+    if (fitting.isEmpty()) {
+      throw violation(
+          "RECORD",
+          customer,
+          "is stored as %s, %s, centres=%d".formatted(line, attachment, centres));
+    }
+    if (fitting.stream().allMatch(account -> account.waiting().due() != 0)) {
+      throw violation("ALERT", customer, "is back, and a waiting centre was not told");
+    }
+  }
+
+  Reply putProfile(int partition, Profile profile, int site) {
+    Reply reply = clients.operator().call(site, new Request.PutProfile(partition, profile));
+    in(partition).forEach(customer -> follow(customer, new Step.PutProfile(profile), reply));
+    return reply;
+  }
+
+  long undecided(int customer) {
+    return of(customer).undecided(world.nowNanos());
+  }
+
+  int partitionOf(int customer) {
+    return cluster.topology().partitionOf(TestSubscribers.packedImsi(customer));
+  }
+
+  List<Integer> in(int partition) {
+    return ALL.stream().filter(customer -> partitionOf(customer) == partition).toList();
+  }
+
+  private void follow(int customer, Step step, Reply reply) {
+    if (reply.hasEnded()) {
+      return; // It could not be sent.
+    }
+    long call = of(customer).begin(step, world.nowNanos());
+    world.trace(() -> "@%d subscriber=%d %s is sent".formatted(call, customer, step));
+    reply.then(_ -> {
+      world.trace(() ->
+          "@%d subscriber=%d %s %s".formatted(call, customer, reply.outcome(), reply.summary()));
+      if (!explains(of(customer), call, step, reply)) {
+        throw violation("SERVICE", customer, "got " + reply.summary() + " for " + step);
+      }
+    });
+  }
+
+  private boolean explains(Explanations model, long call, Step step, Reply reply) {
+    if (reply.outcome() == Outcome.IN_DOUBT) {
+      model.inDoubt(call, world.nowNanos());
+      return true;
+    }
+    if (reply.outcome() == Outcome.REFUSED) {
+      return model.refused(call, world.nowNanos());
+    }
+    String kind =
+        step.getClass().getSimpleName() + " " + reply.summary().replaceFirst(" at .*", "");
+    cluster.tally().add("answer: " + kind, 1);
+    return model.answered(call, reply.summary(), world.nowNanos());
+  }
+
+  private void onAlert(int customer, int centre) {
+    world.trace(() -> "ALR for subscriber=" + customer + " at centre " + centre);
+    cluster.tally().add("answer: ALR", 1);
+    if (!of(customer).alerted(centre, world.nowNanos())) {
+      throw violation("ALERT", customer, "is not back, yet centre " + centre + " was told so");
+    }
+  }
+
+  private Violation violation(String kind, int customer, String what) {
+    List<Account> possible = of(customer).accounts(world.nowNanos());
+    return new Violation(
+        "%s subscriber %d %s\nIt may be: %s"
+            .formatted(kind, customer, what, possible.subList(0, Math.min(8, possible.size()))));
+  }
+
+  private Explanations of(int customer) {
+    return Objects.requireNonNull(explanations.get(customer));
+  }
+
+  private Mme mme(int number) {
+    return clients.mmes().get(number);
+  }
+}
