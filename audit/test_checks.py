@@ -205,6 +205,15 @@ class ChecksTest(unittest.TestCase):
     def test_an_sqn_from_an_earlier_run_is_caught(self) -> None:
         self.assertIn("unique_sqn", verdicts_on(Story(), Story()).broken)
 
+    def test_only_the_import_excuses_a_card_that_is_out_of_range(self) -> None:
+        for imported, seq, excused in ((3, 3.1, True), (0.9, 1.1, True), (3, 3.6, False), (0.1, 1.1, False)):
+            story = Story()
+            body = {"msisdn": sim.msisdn_of(PHONE), "sqn": int(imported * sim.DELTA) * sim.SLOTS, "version": 1}
+            story.note("http", story.time + 0.001, 0, "PUT", sim.imsi_of(PHONE), body, 200, json.dumps(body))
+            story.use(A, story.fetch(A, 0, int(seq * sim.DELTA), 0))
+            with self.subTest(imported=imported, seq=seq):
+                self.assertEqual("fresh" not in verdicts_on(story).broken, excused)
+
     def test_milenage_matches_ts_35_208_set_1(self) -> None:
         k, opc = bytes.fromhex("465b5ce8b199b49faa5f0a2ee238a6bc"), bytes.fromhex("cd63cb71954a9f4e48a5994e37a02baf")
         vector = sim.Milenage(k, opc).vector(

@@ -10,6 +10,7 @@ from .verdicts import Verdicts
 
 INDS_PER_SITE = 10
 OTHER_MMES = 4
+WALK_STEP = sim.DELTA // 2 * sim.SLOTS
 
 
 class Vectors:
@@ -59,8 +60,9 @@ class Vectors:
         if sqn // sim.SLOTS <= self._advanced_seq.get(fetch.imsi, 0):
             return "a vector refused by a card that the audit had moved ahead"
         imported = self._imported_sqn.get(fetch.imsi, 0)
-        # The walk ends once the card takes a vector above the import, which the HSS's own SEQ has left behind.
-        if refusal == "delta" and self._cards[fetch.imsi].highest_sqn < imported:
+        # Restarts move the HSS's SEQ on from the import. That may cost one more step of the walk, and no second.
+        behind = imported - self._cards[fetch.imsi].highest_sqn
+        if refusal == "delta" and behind > WALK_STEP and sqn - imported < WALK_STEP:
             return "a vector refused by a card that the audit had left over delta behind"
         if refusal != "slot":
             return ""
