@@ -153,7 +153,9 @@ class RecoveryTrapsTest {
       s.runUpTo(30);
       s.reboot(B);
       s.heal();
-      assertThat(s.replica(C).epoch()).isGreaterThan(ceiling + 1 + headroom);
+      // Whichever recovered last has applied both commands.
+      long epoch = Math.max(s.replica(A).epoch(), s.replica(B).epoch());
+      assertThat(epoch).isGreaterThan(ceiling + 1 + headroom);
       long before = s.seqFrom(B);
       s.wipe(B);
       s.heal();
