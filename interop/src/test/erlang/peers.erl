@@ -14,8 +14,9 @@
 -type peer() :: integer().
 -type remote() :: {diameter_app:peer_ref(), #diameter_caps{}}.
 -type command() :: {start, peer(), Host :: binary(), Realm :: binary()}
-                 | {connect | listen, peer(), inet:port_number()}
-                 | {await_up | stop, peer()}
+                 | {connect, peer(), inet:port_number()}
+                 | {listen, peer(), inet:port_number(), Options :: [{atom(), term()}]}
+                 | {connections | stop, peer()}
                  | {call, peer(), Request :: atom(), Avps :: map()}.
 
 -define(TGPP, 10415).
@@ -25,6 +26,7 @@
 -spec main([Folder :: string()]) -> no_return().
 main([Folder]) ->
     [load(filename:join(Folder, Name)) || Name <- ["ietf.dia", "tgpp.dia", "s6a.dia", "s6c.dia"]],
+    ok = ssl:start(),
     ok = diameter:start(),
     serve().
 
@@ -56,8 +58,9 @@ attempt(Command) ->
 run({start, Peer, Host, Realm}) ->
     ok = diameter:start_service(Peer, service(Host, Realm)),
     #{};
-run({await_up, Peer}) ->
-    await(fun() -> diameter:service_info(Peer, connections) /= [] end, ?PATIENCE_MILLIS);
+run({connections, Peer}) ->
+    #{count => length([C || C <- diameter:service_info(Peer, connections),
+                            {watchdog, {_, _, okay}} <- C])};
 run({connect, Peer, Port}) ->
     true = diameter:subscribe(Peer),
     {ok, _} = diameter:add_transport(Peer, {connect, transport([{raddr, ?LOOPBACK}, {rport, Port}])}),
@@ -66,14 +69,15 @@ run({connect, Peer, Port}) ->
         #diameter_event{info = {closed, _, Reason, _}} -> error(Reason)
     after ?PATIENCE_MILLIS -> error(no_connection)
     end;
-run({listen, Peer, Port}) ->
-    {ok, Ref} = diameter:add_transport(Peer, {listen, transport([{port, Port}, {reuseaddr, true}])}),
+run({listen, Peer, Port, Options}) ->
+    Transport = transport([{port, Port}, {reuseaddr, true} | Options]),
+    {ok, Ref} = diameter:add_transport(Peer, {listen, Transport}),
     await(fun() -> diameter_tcp:ports(Ref) /= [] end, ?PATIENCE_MILLIS);
 run({stop, Peer}) ->
     _ = diameter:stop_service(Peer),
     #{};
 run({call, Peer, Request, Avps}) ->
-    Application = if Request == 'SRR'; Request == 'RDR' -> s6c; true -> s6a end,
+    Application = if Request == 'SRR'; Request == 'RDR'; Request == 'ALR' -> s6c; true -> s6a end,
     #{} = diameter:call(Peer, Application, [Request | Avps], [{timeout, ?PATIENCE_MILLIS}]).
 
 -spec await(fun(() -> boolean()), integer()) -> map().

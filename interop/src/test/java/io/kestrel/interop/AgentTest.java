@@ -5,23 +5,25 @@ import static io.kestrel.interop.rig.Request.air;
 import static io.kestrel.interop.rig.Request.srr;
 import static io.kestrel.interop.rig.Request.ulr;
 import static io.kestrel.interop.rig.TestLab.HSS;
-import static io.kestrel.interop.rig.TestLab.REALM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Result;
 import io.kestrel.interop.rig.Avps;
 import io.kestrel.interop.rig.LabTest;
 import io.kestrel.interop.rig.Needs;
 import io.kestrel.interop.rig.OtpPeer;
 import io.kestrel.interop.rig.Phone;
+import io.kestrel.interop.rig.RawPeer;
 import io.kestrel.interop.rig.Request;
 import io.kestrel.interop.rig.TestLab;
-import io.kestrel.lab.Ports;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The agent's own rules: errors, roles, overload, and routing to another HSS. */
+/** The agent's own rules: errors, roles, overload, and their settings. */
 @Needs(ERLANG)
 class AgentTest extends LabTest {
   private static final List<Map<String, String>> PROXIES =
@@ -85,22 +87,44 @@ class AgentTest extends LabTest {
   }
 
   @Test
-  void aRangeOfImsisIsRoutedToAnotherHssWithoutARestart() throws Exception {
-    int port = Ports.findFree(1);
-    OtpPeer old = closedLater(new OtpPeer("old-hss", REALM)).listen(port);
-    OtpPeer mme = peer("migrating", "c");
-    Request elsewhere = air(new Phone("001019000000001", "", "", ""), 1);
-    assertThat(mme.ask(elsewhere).result()).isEqualTo("E5001");
-    closedLater(() -> lab.configure("{dial: [], routes: []}"));
-    lab.configure(
-        """
-        dial: [{host: %s, address: '127.0.0.1:%d'}]
-        routes: [{firstImsi: '001019', lastImsi: '001019', via: [%1$s]}]
-        """
-            .formatted(old.host(), port));
-    TestLab.await("the route", () -> mme.askOnce(elsewhere).text("Origin-Host").equals(old.host()));
-    assertThat(old.awaitRelayed("AIR").texts("Route-Record")).containsExactly(mme.host());
-    assertThat(mme.get(air(lab.provision(), 1)).text("Origin-Host")).isEqualTo(HSS);
+  void theAllowListAndBusyCodesReloadOnOpenConnections() throws Exception {
+    Request attach = ulr(lab.provision());
+    String rule =
+        "- {host: mme.newcomer.example, roles: [mme], maxRequestsPerSecond: 1, busyCode: %d}";
+    closedLater(() -> lab.allow(""));
+    assertThat(greeting("mme.newcomer.example")).isEqualTo(Result.UNKNOWN_PEER);
+    lab.allow(rule.formatted(3004));
+    TestLab.await("the new peer", () -> greeting("mme.newcomer.example").isSuccess());
+    OtpPeer mme = closedLater(new OtpPeer("mme", "newcomer.example")).connect(lab.port("a"));
+    assertThat(refusal(mme, attach).result()).isEqualTo("3004");
+    lab.allow(rule.formatted(5012));
+    TestLab.await("the new code", () -> refusal(mme, attach).result().equals("5012"));
+    lab.allow("");
+    mme.awaitConnections(0);
+    assertThat(greeting("mme.newcomer.example")).isEqualTo(Result.UNKNOWN_PEER);
+  }
+
+  @Test
+  void moreRealmsAndHomeNetworksCanBeNamed() throws Exception {
+    lab.admin("a", "PUT", "/v1/profiles/stay-at-home", "roaming: false");
+    Request attach =
+        ulr(lab.provision("profile: stay-at-home"))
+            .with("Destination-Realm", "merged.example")
+            .with("Visited-PLMN-Id", Request.hex("130014"));
+    OtpPeer mme = peer("merged", "b");
+    assertThat(mme.ask(attach).result()).isEqualTo("3003");
+    closedLater(() -> lab.configure("{otherRealms: [], homePlmns: []}"));
+    lab.configure("{otherRealms: [merged.example], homePlmns: ['310410']}");
+    TestLab.await("the new realm", () -> !mme.askOnce(attach).result().equals("3003"));
+    mme.get(attach);
+    assertThat(mme.ask(attach.with("Visited-PLMN-Id", Request.hex("130024"))).result())
+        .isEqualTo("E5004");
+  }
+
+  private static Result greeting(String host) throws IOException {
+    try (RawPeer peer = new RawPeer(host, lab.port("a"))) {
+      return peer.ask(peer.cer().putApplication(Application.S6A));
+    }
   }
 
   /** Asks until the peer's limit is exceeded. */

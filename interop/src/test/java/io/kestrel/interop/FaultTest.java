@@ -137,6 +137,19 @@ class FaultTest extends LabTest {
   }
 
   @Test
+  void aSiteThatIsAloneGivesEachPeerItsOwnBusyCode() throws Exception {
+    Phone phone = lab.provision();
+    OtpPeer usual = peer("alone", "c");
+    OtpPeer gentle = peer("gentle", "c");
+    gentle.get(ulr(phone));
+    lab.lab().network().split(List.of(List.of("c"), List.of("a", "b")));
+    assertThat(gentle.askOnce(ulr(phone)).result()).as("in doubt").isEqualTo("5012");
+    TestLab.await("the site to notice", () -> usual.askOnce(ulr(phone)).result().equals("3004"));
+    assertThat(gentle.askOnce(ulr(phone)).result()).as("busy").isEqualTo("5012");
+    gentle.get(air(phone, 1));
+  }
+
+  @Test
   void trafficGoesRoundAFrozenNode() throws Exception {
     List<Phone> phones = phones();
     OtpPeer mme = peer("frozen-node", "b");

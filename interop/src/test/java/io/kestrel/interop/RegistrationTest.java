@@ -62,6 +62,20 @@ class RegistrationTest extends LabTest {
   }
 
   @Test
+  void onlyAnSgsnsUpdateIsRefusedForItsFlags() throws Exception {
+    Phone phone = lab.provision();
+    OtpPeer mme = peer("flags", "a");
+    // TS 29.272 7.3.7: Single-Registration, Skip-Subscriber-Data, GPRS data, a combined node.
+    for (int bit : List.of(0, 2, 3, 4)) {
+      assertThat(mme.get(ulr(phone).with("ULR-Flags", 0b10 | 1 << bit)).has("Subscription-Data"))
+          .isTrue();
+    }
+    Request overS6d = ulr(phone).with("ULR-Flags", 0x20).with("RAT-Type", 1000);
+    assertThat(peer("sgsn", "b").ask(overS6d).result()).isEqualTo("5012");
+    assertThat(mme.get(srr(phone)).text("Serving-Node/MME-Name")).isEqualTo(mme.host());
+  }
+
+  @Test
   void deletionWithdrawsTheSubscriberEverywhere() throws Exception {
     Phone phone = lab.provision();
     OtpPeer mme = peer("withdraw", "a");

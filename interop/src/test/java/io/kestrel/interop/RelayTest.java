@@ -20,7 +20,6 @@ import io.kestrel.interop.rig.OtpPeer;
 import io.kestrel.interop.rig.Phone;
 import io.kestrel.interop.rig.RawPeer;
 import io.kestrel.interop.rig.Relay;
-import io.kestrel.lab.Ports;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,12 +32,12 @@ class RelayTest extends LabTest {
   @ParameterizedTest
   @CsvSource({"dra, false", "dra-tls, true"})
   void requestsPassBothWays(String name, boolean tls) throws Exception {
-    int port = Ports.findFree(1);
+    int port = lab.sparePort();
     OtpPeer mme = closedLater(new OtpPeer("behind-" + name, VISITED_REALM)).listen(port);
     Relay relay = closedLater(new Relay(lab, name, tls, mme, port));
     relay.awaitOpen(HSS);
     relay.awaitOpen(mme.host());
-    mme.awaitConnection();
+    mme.awaitConnections(1);
     assertThat(relay.log()).contains("Connected to '" + HSS + (tls ? "' (TCP,TLS" : "' (TCP,soc"));
 
     Phone phone = lab.provision();

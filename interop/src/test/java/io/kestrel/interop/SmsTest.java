@@ -71,6 +71,8 @@ class SmsTest extends LabTest {
     OtpPeer peer = peer("no-sms", "a");
     Request plain = ulr(phone).without("MME-Number-for-MT-SMS").without("SMS-Register-Request");
     assertThat(peer.get(plain).number("ULA-Flags")).isEqualTo(1);
+    Request notPreferred = ulr(phone).with("SMS-Register-Request", 1);
+    assertThat(peer.get(notPreferred).number("ULA-Flags")).isEqualTo(1);
     assertThat(peer.ask(srr(phone)).result()).isEqualTo("E5550");
     peer.get(ulr(phone));
     peer.get(srr(phone));

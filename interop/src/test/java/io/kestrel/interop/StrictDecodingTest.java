@@ -28,7 +28,7 @@ class StrictDecodingTest {
     int port = Ports.findFree(1);
     OtpPeer mme = new OtpPeer("strict", REALM).listen(port);
     try (RawPeer hss = RawPeer.open("planter", port)) {
-      mme.awaitConnection();
+      mme.awaitConnections(1);
       hss.ask(
           hss.begin(Command.CANCEL_LOCATION)
               .putNoStateMaintained()

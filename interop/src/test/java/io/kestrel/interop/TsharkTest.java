@@ -28,7 +28,7 @@ import io.kestrel.interop.rig.Request;
 import io.kestrel.interop.rig.TestLab;
 import io.kestrel.interop.rig.Tshark;
 import io.kestrel.interop.rig.Tshark.Dissection;
-import io.kestrel.lab.Ports;
+import io.kestrel.lab.LabShape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -128,10 +128,10 @@ class TsharkTest extends LabTest {
   }
 
   private void provokeDialling() throws Exception {
-    int port = Ports.findFree(1);
+    int port = lab.sparePort();
     OtpPeer dialled = closedLater(new OtpPeer("tour-dialled", REALM)).listen(port);
     lab.configure("dial: [{host: %s, address: '127.0.0.1:%d'}]".formatted(dialled.host(), port));
-    dialled.awaitConnection();
+    dialled.awaitConnections(LabShape.SITES.size());
     lab.configure("dial: []");
   }
 

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** An MME and SMS centre in OTP, with one connection. What it cannot decode fails the test. */
+/** An MME and SMS centre in OTP. What it cannot decode fails the test. */
 public final class OtpPeer implements AutoCloseable {
   private final Queue<JsonNode> inbox = new ConcurrentLinkedQueue<>();
   private final Erlang erlang = Erlang.get();
@@ -32,12 +32,26 @@ public final class OtpPeer implements AutoCloseable {
   }
 
   public OtpPeer listen(int port) {
-    erlang.run("listen", peer, "" + port);
+    erlang.run("listen", peer, "" + port, "[]");
     return this;
   }
 
-  public void awaitConnection() {
-    erlang.run("await_up", peer);
+  /** Listens for mutual TLS. */
+  public OtpPeer listen(int port, Credentials files) {
+    String options =
+        "[{ssl_options,true},{verify,verify_peer},{fail_if_no_peer_cert,true},"
+            + "{certfile,\"%s\"},{keyfile,\"%s\"},{cacertfile,\"%s\"}]"
+                .formatted(files.certificate(), files.key(), files.authority());
+    erlang.run("listen", peer, "" + port, options);
+    return this;
+  }
+
+  public int connections() {
+    return erlang.run("connections", peer).get("count").intValue();
+  }
+
+  public void awaitConnections(int count) throws Exception {
+    TestLab.await(count + " connections at " + host, () -> connections() == count);
   }
 
   /** The answer to one attempt. */

@@ -16,19 +16,7 @@ public final class Relay implements AutoCloseable {
   public Relay(TestLab lab, String name, boolean tls, OtpPeer peer, int peerPort) throws Exception {
     host = name + "." + TestLab.REALM;
     Path folder = Files.createDirectories(TestLab.FOLDER.resolve(name));
-    Path authority = lab.lab().folder().root().resolve("deployment/authority/ca.pem");
-    Program.run(
-        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2"
-            + " -addext basicConstraints=CA:false -addext subjectAltName=DNS:%s -subj /CN=%s"
-                .formatted(host, host),
-        "-keyout",
-        folder.resolve("relay-key.pem"),
-        "-out",
-        folder.resolve("relay.pem"),
-        "-CA",
-        authority,
-        "-CAkey",
-        authority.resolveSibling("ca-key.pem"));
+    Credentials files = Credentials.issue(lab, host);
     Files.writeString(
         folder.resolve("relay.conf"),
         """
@@ -38,7 +26,7 @@ public final class Relay implements AutoCloseable {
         SecPort = 0;
         No_SCTP;
         TcTimer = 1;
-        TLS_Cred = "relay.pem", "relay-key.pem";
+        TLS_Cred = "%s", "%s";
         TLS_CA = "%s";
         ConnectPeer = "%s" { ConnectTo = "127.0.0.1"; Port = %d; %s };
         ConnectPeer = "%s" { ConnectTo = "127.0.0.1"; Port = %d; No_TLS; };
@@ -46,7 +34,9 @@ public final class Relay implements AutoCloseable {
             .formatted(
                 host,
                 TestLab.REALM,
-                authority,
+                files.certificate(),
+                files.key(),
+                files.authority(),
                 TestLab.HSS,
                 tls ? lab.tlsPort() : lab.port("a"),
                 tls ? "" : "No_TLS;",

@@ -62,6 +62,17 @@ public record Request(String name, Map<String, Object> avps) {
             Map.of("MME-SM-Delivery-Outcome", Map.of("SM-Delivery-Cause", cause)));
   }
 
+  /** What another HSS sends when the phone has moved. */
+  public static Request clr(Phone phone, OtpPeer mme) {
+    return about("CLR", phone).with("Destination-Host", mme.host()).with("Cancellation-Type", 0);
+  }
+
+  public static Request alr(Phone phone, OtpPeer centre) {
+    return fromCentre("ALR")
+        .with("Destination-Host", centre.host())
+        .with("User-Identifier", Map.of("MSISDN", tbcd(phone.msisdn())));
+  }
+
   public Request with(String avp, Object value) {
     Map<String, Object> more = new LinkedHashMap<>(avps);
     more.put(avp, value);

@@ -1,5 +1,7 @@
 package io.kestrel.interop.rig;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
@@ -36,9 +38,13 @@ public final class TestLab {
       - {host: limited-5012.REALM, roles: [mme], maxRequestsPerSecond: 1, busyCode: 5012}
       - {host: sms-only.REALM, roles: [sms-centre]}
       - {host: dra-tls.REALM, roles: [relay, mme, sms-centre], requireTls: true}
+      - {host: gentle.REALM, roles: [mme], busyCode: 5012, fateUnknownCode: 5012}
       - {host: old-hss.REALM, roles: [hss]}
+      - {host: spare-hss.REALM, roles: [hss]}
+      - {host: hss.partner.example, roles: [hss]}
       - {host: '*.REALM', roles: [relay, mme, sms-centre]}
       """;
+  private static final int SPARE_PORTS = 16;
   private static @Nullable TestLab shared;
 
   private final Lab lab = new Lab(FOLDER.resolve("lab"));
@@ -46,6 +52,7 @@ public final class TestLab {
   private final List<AdminClient> admins = new ArrayList<>();
   private int subscribers;
   private int tlsPort;
+  private int sparePorts;
 
   private TestLab() throws IOException {}
 
@@ -80,6 +87,12 @@ public final class TestLab {
     return tlsPort;
   }
 
+  /** A port for a peer to listen on, which no other test has had. */
+  public int sparePort() {
+    assertThat(sparePorts).isLessThan(SPARE_PORTS);
+    return tlsPort + ++sparePorts;
+  }
+
   /** Stores a new subscriber. The fields are YAML, and go on top of the usual ones. */
   public Phone provision(String fields) throws Exception {
     Phone phone = Phone.numbered(++subscribers, random);
@@ -106,6 +119,18 @@ public final class TestLab {
     PrivateFiles.write(clusterFile(), YAML.writeValueAsString(cluster));
   }
 
+  /** Sets the allow list to the usual one, behind these lines. */
+  public void allow(String morePeers) throws IOException {
+    configure("peers:\n" + morePeers + "\n" + PEERS.replace("REALM", REALM));
+  }
+
+  /** How often an agent has logged this text. */
+  public long logged(String site, String text) throws IOException {
+    return Files.readAllLines(lab.folder().daemon(site + "-agent1").log()).stream()
+        .filter(line -> line.contains(text))
+        .count();
+  }
+
   /** Undoes every fault. */
   public void repair() throws Exception {
     List<Member> members = lab.folder().cluster().members();
@@ -123,11 +148,13 @@ public final class TestLab {
     lab.destroy();
     Runtime.getRuntime().addShutdownHook(new Thread(this::destroy));
     int ports = shapeAt(0).ports();
-    int basePort = Ports.findFree(ports + 1);
+    Integer wanted = Integer.getInteger("hss.basePort");
+    int basePort = wanted == null ? Ports.findFree(ports + 1 + SPARE_PORTS) : wanted;
     tlsPort = basePort + ports;
     lab.up(shapeAt(basePort), _ -> {});
     lab.agents().forEach(agent -> admins.add(lab.admin(agent)));
-    configure("peers:\n" + PEERS.replace("REALM", REALM) + "limits: {watchdogSeconds: 6}");
+    allow("");
+    configure("limits: {watchdogSeconds: 6}");
     listenForTls();
   }
 
