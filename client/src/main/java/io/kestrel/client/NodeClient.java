@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
@@ -184,11 +185,16 @@ public final class NodeClient implements Core {
       if (shard.usable && listenedNanos - shard.heardNanos > timings.suspectNanos()) {
         avoid(shard);
       }
+      if (shard.demoted) {
+        shard.demoted = false;
+        dispatcher.abandon(shard, call -> isBetterElsewhere(call, shard), nowNanos);
+      }
     }
     dispatcher.endTurn(nowNanos);
   }
 
   private void onHosting(ShardLink shard, ToAgent.Hosting hosting) {
+    shard.demoted |= hosting.readiness() == Readiness.ISOLATED;
     ShardLink superseded = replicas.learn(shard, hosting);
     if (superseded != null) {
       dispatcher.abandon(superseded, call -> call.partition == hosting.partition(), nowNanos);
@@ -206,6 +212,16 @@ public final class NodeClient implements Core {
             deliver.imsi(),
             deliver.target(),
             deliver.notice()));
+  }
+
+  /** A replica behind a stalled disk may sit on a ULR or SRR that another site can finish now. */
+  private boolean isBetterElsewhere(Call call, ShardLink shard) {
+    if (!(call.request instanceof Request.UpdateLocation
+        || call.request instanceof Request.RouteSms)) {
+      return false;
+    }
+    ShardLink best = route(call);
+    return best != null && best != shard;
   }
 
   private void avoid(ShardLink shard) {

@@ -17,6 +17,9 @@ final class ShardLink {
   /** When the last message came, on the clock of time spent listening. */
   long heardNanos;
 
+  /** Whether one of its replicas has stopped serving changes since the end of the last turn. */
+  boolean demoted;
+
   int attempts;
 
   ShardLink(Link link) {

@@ -16,6 +16,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
@@ -61,6 +62,24 @@ class NodeClientTest {
     assertThat(answers).isEmpty();
     rig.run(130);
     assertThat(answers).containsExactly(Answer.DONE);
+  }
+
+  @Test
+  void aQueryLeavesAHomeThatStopsServingOnlyIfAnotherSiteServes() {
+    var query = new Request.RouteSms(11, 7, List.of(), false);
+    call(query);
+    home.host(1, Readiness.ISOLATED);
+    rig.run(5);
+    away.answer(Answer.DONE);
+    assertThat(answers).containsExactly(Answer.DONE);
+
+    home.host(1, Readiness.SERVING);
+    call(query);
+    away.host(1, Readiness.ISOLATED);
+    home.host(1, Readiness.ISOLATED);
+    rig.run(5);
+    assertThat(away.calls).isEmpty();
+    assertThat(home.calls).hasSize(2);
   }
 
   @Test
