@@ -7,6 +7,7 @@ import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ConfigException;
 import io.kestrel.config.Configuration;
 import io.kestrel.protocol.Topology;
+import io.kestrel.server.warmup.WarmUp;
 import io.kestrel.transport.Reactor;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,9 +27,13 @@ final class AgentProcess implements Service {
     started = configuration;
     ClusterConfig cluster = configuration.cluster();
     links = new ClusterLinks(configuration);
+    WarmUp.run(configuration.process().dataDir().resolve("warm-up"), BufferedDrbg::new);
     List<Switchboard.Line> lines = new ArrayList<>();
     for (int thread = 0; thread < configuration.agent().threads(); thread++) {
-      Reactor reactor = new Reactor("agent-" + thread);
+      Reactor reactor =
+          new Reactor(
+              "agent-" + thread,
+              java.time.Duration.ofNanos(1000 * Long.getLong("hss.agentPace", 400)));
       Agent agent =
           new Agent(
               configuration.self().endpoint(thread),

@@ -33,8 +33,6 @@ final class NodeProcess implements Service {
   private static final int SUPERSEDED = 3;
 
   private static final long MEASURE_SECONDS = 2;
-  private static final int WARM_UP_ATTACHES = 100_000;
-  private static final long WARM_UP_NANOS = Long.getLong("hss.warmUpMillis", 4000) * 1_000_000;
 
   private final Configuration started;
   private final DataFolder data;
@@ -69,9 +67,8 @@ final class NodeProcess implements Service {
       reactors.add(new Reactor("shard-" + index, Reactor.DEFAULT_PACE, NodeProcess::onFailure));
       replays.add(replay(index, reactors.get(index), founding));
     }
-    if (!founding) {
-      warmUp();
-    }
+    // Meanwhile the shards read their disks.
+    WarmUp.run(configuration.witnessDir().resolve("warm-up"), BufferedDrbg::new);
     for (int index = 0; index < node.shards(); index++) {
       Shard core = replays.get(index).join();
       shards.add(reactors.get(index), core);
@@ -132,18 +129,6 @@ final class NodeProcess implements Service {
     } catch (IOException e) {
       LOG.warn("Cannot measure the data folder: {}", e.toString());
     }
-  }
-
-  /** Runs while the shards read their disks. */
-  private void warmUp() throws IOException {
-    long startNanos = System.nanoTime();
-    int attaches =
-        WarmUp.run(
-            started.witnessDir().resolve("warm-up"),
-            new BufferedDrbg(),
-            WARM_UP_ATTACHES,
-            () -> System.nanoTime() - startNanos >= WARM_UP_NANOS);
-    LOG.info("Warmed up on {} scratch attaches", attaches);
   }
 
   private CompletableFuture<Shard> replay(int index, Reactor reactor, boolean founding)

@@ -39,7 +39,7 @@ public final class Reactor implements Executor, AutoCloseable {
   }
 
   private final ManualIoEventLoop loop;
-  private final long paceNanos;
+  private final Cadence cadence;
   private final Consumer<Throwable> onFailure;
   private final List<Runnable> flushHooks = new ArrayList<>();
   private @Nullable Core core;
@@ -58,7 +58,7 @@ public final class Reactor implements Executor, AutoCloseable {
   }
 
   public Reactor(String name, Duration pace, Consumer<Throwable> onFailure) {
-    this.paceNanos = pace.toNanos();
+    this.cadence = new Cadence(pace);
     this.onFailure = onFailure;
     Thread thread = new FastThreadLocalThread(this::run, name);
     this.loop = new ManualIoEventLoop(thread, EpollIoHandler.newFactory());
@@ -177,7 +177,7 @@ public final class Reactor implements Executor, AutoCloseable {
       flushHooks.get(i).run();
     }
     if (busy) {
-      LockSupport.parkNanos(turnStartNanos + paceNanos - System.nanoTime());
+      LockSupport.parkNanos(cadence.napNanos(System.nanoTime() - turnStartNanos));
     }
   }
 }

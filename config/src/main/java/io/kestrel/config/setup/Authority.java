@@ -38,7 +38,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
 /** The cluster's certificate authority. Keys are on P-256. */
-final class Authority {
+public final class Authority {
   private static final Duration AUTHORITY_LIFE = Duration.ofDays(20 * 365);
   private static final Duration PROCESS_LIFE = Duration.ofDays(2 * 365);
   private static final Duration CLOCK_SLACK = Duration.ofDays(1);
@@ -46,7 +46,7 @@ final class Authority {
   private final X509CertificateHolder certificate;
   private final PrivateKey key;
 
-  Authority(Path certificateFile, Path keyFile) throws IOException {
+  public Authority(Path certificateFile, Path keyFile) throws IOException {
     try (var certificates = new PEMParser(new StringReader(YamlFile.textOf(certificateFile)));
         var keys = new PEMParser(new StringReader(Secrets.read(keyFile)))) {
       certificate = (X509CertificateHolder) certificates.readObject();
@@ -54,7 +54,7 @@ final class Authority {
     }
   }
 
-  static void create(Path certificateFile, Path keyFile)
+  public static void create(Path certificateFile, Path keyFile)
       throws IOException, GeneralSecurityException {
     KeyPair keys = newKeys();
     var name = new X500Name("CN=Kestrel HSS cluster authority");
@@ -66,7 +66,7 @@ final class Authority {
   }
 
   /** Makes a new key and certificate, good for both ends of a link and for the admin API. */
-  void issue(Member member, String hssHost, Path certificateFile, Path keyFile)
+  public void issue(Member member, String hssHost, Path certificateFile, Path keyFile)
       throws IOException, GeneralSecurityException {
     KeyPair keys = newKeys();
     GeneralName[] names =

@@ -1,126 +1,145 @@
 package io.kestrel.server.warmup;
 
-import io.kestrel.client.Directory;
-import io.kestrel.client.NodeClient;
 import io.kestrel.client.Provisioning;
-import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Profile;
-import io.kestrel.protocol.Request;
-import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.transport.Reactor;
+import io.kestrel.transport.diameter.DiameterSockets;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Plays attaches against a scratch cluster. Agents send a node its whole share the moment that it
- * serves, and the interpreter cannot carry that.
+ * Plays attaches against a scratch cluster, through the loss and the rebuild of a site. A process
+ * gets its whole share the moment that it serves, which the interpreter cannot carry. And code that
+ * was compiled without having seen a failover is thrown away at the first one.
  */
 public final class WarmUp {
-  private static final int SUBSCRIBERS = 2000;
-  private static final int ATTACHES_A_TURN = 10;
-  private static final long FIRST_IMSI = 1_001_010_000_000_000L;
-  private static final long FIRST_MSISDN = 1_999_000_000_000L;
-  private static final List<ServingNode> MMES =
-      IntStream.range(0, 20)
-          .mapToObj(i -> new ServingNode(new Host("mme" + i + ".invalid", "invalid"), FIRST_MSISDN))
-          .toList();
+  static final int SUBSCRIBERS = 4000;
+  static final long FIRST_IMSI = 1_001_010_000_000_000L;
+  static final long FIRST_MSISDN = 1_999_000_000_000L;
 
-  private final NodeClient client;
-  private final Directory directory;
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+  private static final Duration LIMIT = Duration.ofMillis(Long.getLong("hss.warmUpMillis", 5000));
+  private static final int MMES = 32;
+  private static final int ATTACHES_BEFORE_LOSS = 500;
+  private static final int ATTACHES_WITHOUT_SITE = 1500;
+  private static final int ATTACHES = 60_000;
+  private static final long POLL_NANOS = 10_000_000;
+
+  private final ScratchCluster cluster;
   private final RandomGenerator random;
-  private int provisioned;
-  private int completed;
+  private final long endNanos;
+  private final AtomicInteger provisioned = new AtomicInteger();
+  private final AtomicInteger attaches = new AtomicInteger();
 
-  private WarmUp(NodeClient client, RandomGenerator random) {
-    this.client = client;
-    this.directory = new Directory(client);
+  private WarmUp(ScratchCluster cluster, RandomGenerator random, Duration limit) {
+    this.cluster = cluster;
     this.random = random;
+    endNanos = System.nanoTime() + limit.toNanos();
   }
 
   /**
-   * Returns how many subscribers were authenticated, registered and then found by number.
+   * Blocks for a few seconds. A failure costs only speed, so it is logged and no more.
    *
-   * @param scratch a folder in memory, which is deleted before and after
+   * @param scratch a folder, which is deleted before and after
    */
-  public static int run(Path scratch, RandomGenerator random, int attaches, BooleanSupplier timeUp)
-      throws IOException {
+  public static void run(Path scratch, Supplier<RandomGenerator> randoms) {
+    try {
+      if (LIMIT.isPositive()) {
+        LOG.info("Warmed up on {} scratch attaches", play(scratch, randoms, LIMIT));
+      }
+    } catch (IOException | GeneralSecurityException e) {
+      LOG.warn("Starting without a warm-up: {}", e.toString());
+    }
+  }
+
+  /** Returns how many subscribers were authenticated, registered and then found by number. */
+  static int play(Path scratch, Supplier<RandomGenerator> randoms, Duration limit)
+      throws IOException, GeneralSecurityException {
     delete(scratch);
-    try (var cluster = new ScratchCluster(scratch, random)) {
-      WarmUp traffic = new WarmUp(cluster.client, random);
-      for (int mme = 0; mme < MMES.size(); mme++) {
-        cluster.client.reaches(mme + 1, MMES.get(mme).host().key());
-      }
-      while (traffic.completed < attaches && !timeUp.getAsBoolean()) {
-        cluster.turn();
-        for (int i = 0; i < ATTACHES_A_TURN && cluster.client.isReady(); i++) {
-          traffic.step();
-        }
-      }
-      return traffic.completed;
+    try (var cluster = new ScratchCluster(Files.createDirectories(scratch), randoms)) {
+      return new WarmUp(cluster, randoms.get(), limit).play();
     } finally {
       delete(scratch);
     }
   }
 
-  private void step() {
-    if (provisioned < SUBSCRIBERS) {
-      provision(provisioned++);
-    } else {
-      attach(random.nextInt(SUBSCRIBERS), random.nextInt(MMES.size()));
+  private int play() throws IOException, GeneralSecurityException {
+    InetSocketAddress agent = cluster.start();
+    Reactor thread = cluster.startOperator();
+    var sockets = new DiameterSockets(thread);
+    thread.beforeSleep(this::provisionOnceServing);
+    if (await(() -> provisioned.get() == SUBSCRIBERS)) {
+      for (int i = 0; i < MMES; i++) {
+        String host = "mme" + i + "." + ScratchCluster.REALM;
+        sockets.dial(
+            agent,
+            connection -> new ScratchMme(connection, host, random, attaches::incrementAndGet).peer,
+            cluster.failure::complete);
+      }
+    }
+    if (awaitAttaches(ATTACHES_BEFORE_LOSS)) {
+      cluster.loseSite();
+    }
+    if (awaitAttaches(ATTACHES_WITHOUT_SITE)) {
+      cluster.rebuildSite();
+    }
+    awaitAttaches(ATTACHES);
+    if (cluster.failure.isDone()) {
+      throw new IOException(cluster.failure.join());
+    }
+    return attaches.get();
+  }
+
+  private void provisionOnceServing() {
+    if (cluster.operator.isReady() && cluster.operator.inFlight() == 0) {
+      for (int index = provisioned.get(); index < SUBSCRIBERS; index++) {
+        byte[] keys = new byte[Subscriber.KEYS_BYTES];
+        random.nextBytes(keys);
+        var subscriber =
+            new Subscriber(
+                FIRST_IMSI + index,
+                FIRST_MSISDN + index,
+                keys,
+                0x8000,
+                0,
+                Profile.DEFAULT.name(),
+                false,
+                List.of());
+        new Provisioning(cluster.operator)
+            .putLikelyNew(subscriber, _ -> provisioned.incrementAndGet());
+      }
     }
   }
 
-  private void provision(int index) {
-    byte[] keys = new byte[Subscriber.KEYS_BYTES];
-    random.nextBytes(keys);
-    var subscriber =
-        new Subscriber(
-            FIRST_IMSI + index,
-            FIRST_MSISDN + index,
-            keys,
-            0x8000,
-            0,
-            Profile.DEFAULT.name(),
-            false,
-            List.of());
-    new Provisioning(client).putLikelyNew(subscriber, _ -> {});
+  private boolean awaitAttaches(int more) {
+    int wanted = attaches.get() + more;
+    return await(() -> attaches.get() >= wanted);
   }
 
-  private void attach(int index, int mmeIndex) {
-    long imsi = FIRST_IMSI + index;
-    ServingNode mme = MMES.get(mmeIndex);
-    int vectors = 1 + random.nextInt(Request.Authenticate.MAX_VECTORS);
-    var air = new Request.Authenticate(imsi, mme.host().key(), 0, vectors, 0, new byte[0]);
-    var ulr =
-        new Request.UpdateLocation(imsi, mme, random.nextLong(), mmeIndex + 1, false, 0, false);
-    call(air, () -> call(ulr, () -> route(FIRST_MSISDN + index)));
-  }
-
-  private void route(long msisdn) {
-    directory.withImsi(
-        msisdn,
-        client.nowNanos(),
-        imsi -> new Request.RouteSms(imsi, msisdn, List.of(), false),
-        answer -> completed += answer instanceof Answer.SmsRoute ? 1 : 0);
-  }
-
-  private void call(Request request, Runnable served) {
-    client.call(
-        request,
-        client.nowNanos(),
-        answer -> {
-          if (!(answer instanceof Answer.Refused)) {
-            served.run();
-          }
-        });
+  /** False once the time is up. */
+  private boolean await(BooleanSupplier condition) {
+    while (System.nanoTime() - endNanos < 0 && !cluster.failure.isDone()) {
+      if (condition.getAsBoolean()) {
+        return true;
+      }
+      LockSupport.parkNanos(POLL_NANOS);
+    }
+    return false;
   }
 
   private static void delete(Path folder) throws IOException {

@@ -2,21 +2,29 @@ package io.kestrel.server.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 class WarmUpTest {
   @Test
-  @Timeout(60)
-  void attachesCompleteAndLeaveNothingBehind() throws IOException {
+  void attachesCompleteAndLeaveNothingBehind() throws Exception {
     Path scratch = Files.createTempDirectory(Path.of("/dev/shm"), "kestrel-test");
-    int completed =
-        WarmUp.run(scratch, new SplittableRandom(1), 5000, Thread.currentThread()::isInterrupted);
-    assertThat(completed).isGreaterThanOrEqualTo(5000);
+    assertThat(WarmUp.play(scratch, SplittableRandom::new, Duration.ofMinutes(2)))
+        .isGreaterThanOrEqualTo(60_000);
     assertThat(scratch).doesNotExist();
+    assertThat(Thread.getAllStackTraces().keySet())
+        .noneMatch(thread ->
+            thread.getName().equals("warm-up") && thread.getState() == Thread.State.TIMED_WAITING);
+  }
+
+  @Test
+  void aFolderThatCannotBeWrittenDoesNotStopTheStart(@TempDir Path folder) throws Exception {
+    Path file = Files.writeString(folder.resolve("file"), "kept");
+    WarmUp.run(file.resolve("warm-up"), SplittableRandom::new);
+    assertThat(file).hasContent("kept");
   }
 }
