@@ -3,7 +3,6 @@ package io.kestrel.check;
 import io.kestrel.check.Event.Sent;
 import java.util.List;
 import java.util.function.Consumer;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Checker implements Consumer<Event> {
   private final Findings findings = new Findings();
-  private final Long2ObjectHashMap<Sent> open = new Long2ObjectHashMap<>();
+  private final SerialMap<Sent> open = new SerialMap<>(14);
   private final SplitCheck splits;
   private final Restarts restarts;
   private final VectorCheck vectors;
@@ -68,6 +67,11 @@ public final class Checker implements Consumer<Event> {
     registrations.allowDelay(update, nanos);
   }
 
+  /** Takes now the memory that a site's vectors will need once it has restarted. */
+  public void expectRestart(int site) {
+    vectors.expectRestart(site);
+  }
+
   /** How many violations there are so far. It is cheap enough to ask after every event. */
   public long violations() {
     return findings.violations();
@@ -92,7 +96,7 @@ public final class Checker implements Consumer<Event> {
   }
 
   private void onSent(Sent sent) {
-    if (open.put(sent.call(), sent) != null) {
+    if (!open.add(sent.call(), sent)) {
       throw new IllegalArgumentException("call " + sent.call() + " is already open");
     }
     switch (sent.procedure()) {

@@ -17,13 +17,13 @@ final class Registration {
   final Register register;
 
   /** The MMEs whose last news was a successful ULA. */
-  final IntArrayList believers = new IntArrayList();
+  final IntArrayList believers = fewMmes();
 
   /** The MMEs whose last ULR succeeded, and that have been cancelled since. */
-  final IntArrayList cancelled = new IntArrayList();
+  final IntArrayList cancelled = fewMmes();
 
   /** The believers with a failed ULR that may take effect last, and so leave them cancelled. */
-  private final IntArrayList doubters = new IntArrayList();
+  private final IntArrayList doubters = fewMmes();
 
   /** The last MME whose ULR may no longer take effect, or ABSENT. It only explains violations. */
   int failedMme;
@@ -115,5 +115,10 @@ final class Registration {
     believers.fastUnorderedRemoveInt(mme);
     cancelled.fastUnorderedRemoveInt(mme);
     doubters.fastUnorderedRemoveInt(mme);
+  }
+
+  /** The other constructors make room for ten. */
+  private static IntArrayList fewMmes() {
+    return new IntArrayList(new int[2], 0, IntArrayList.DEFAULT_NULL_VALUE);
   }
 }

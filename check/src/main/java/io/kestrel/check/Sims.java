@@ -34,6 +34,10 @@ public final class Sims {
     this.acceptedSeqs = new SlotTable(subscribers, 1);
   }
 
+  public TestSubscribers rule() {
+    return rule;
+  }
+
   /**
    * Checks all the cryptography of an E-UTRAN {@link Vector} and changes no card.
    *
@@ -101,6 +105,11 @@ public final class Sims {
     for (int ind = 0; ind < Sqn.IND_COUNT; ind++) {
       acceptedSeqs.put(subscriber, ind, 0, seq);
     }
+  }
+
+  /** Takes now the memory that a site's vectors will need once it has restarted. */
+  public void expectRestart(int site) {
+    acceptedSeqs.prepare(Slices.mask(site));
   }
 
   /** SQN_MS. */

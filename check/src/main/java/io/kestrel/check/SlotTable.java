@@ -1,99 +1,103 @@
 package io.kestrel.check;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import io.kestrel.aka.Sqn;
-import java.util.ArrayList;
-import java.util.List;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A few words for each subscriber and IND. Most subscribers use few of their 32 slots, so only the
- * used ones take room, and there is no object per subscriber for the collector to trace.
+ * A few words for each subscriber and IND, at fixed places off the heap, so that nothing grows or
+ * moves. A site uses five of its INDs at a time, and each five have a plane with a row for every
+ * subscriber. Only the planes in use take memory.
  */
 final class SlotTable {
-  private static final int PAGE_BITS = 14;
-  private static final int PAGE_WORDS = 1 << PAGE_BITS;
+  private static final int ROW_SLOTS = 5;
+  private static final long PAGE_BYTES = 4096;
+  private static final long SMALL_PLANE_BYTES = 1 << 20;
+  private static final VarHandle WORDS = JAVA_LONG.varHandle();
 
   private final Range subscribers;
   private final int words;
 
-  /** The address of a block in the high half; in the low half, a bit for each IND in that block. */
-  private final long[] headers;
+  /** For each subscriber, a bit for each IND that was ever put. Other slots hold rubbish. */
+  private final int[] used;
 
-  private final List<long[]> pages = new ArrayList<>();
-
-  /** The first free block of each power-of-two capacity, or 0. Its first word links to the next. */
-  private final int[] free = new int[Sqn.IND_BITS + 1];
-
-  private int top = 1;
+  private final @Nullable MemorySegment[] planes =
+      new MemorySegment[Math.ceilDiv(Sqn.IND_COUNT, ROW_SLOTS)];
 
   SlotTable(Range subscribers, int words) {
     this.subscribers = subscribers;
     this.words = words;
-    headers = new long[subscribers.count()];
-    pages.add(new long[PAGE_WORDS]);
+    used = new int[subscribers.count()];
   }
 
   /** A bit for each IND that was ever put. */
   int used(int subscriber) {
-    return (int) headers[subscriber - subscribers.first()];
+    return used[subscriber - subscribers.first()];
   }
 
-  /** The word, or 0 if its slot was never put. */
+  /** The word, or 0 if it was never put. */
   long get(int subscriber, int ind, int word) {
-    long header = headers[subscriber - subscribers.first()];
-    return ((int) header >>> ind & 1) == 0 ? 0 : read(address(header, ind) + word);
+    return (used(subscriber) >>> ind & 1) == 0
+        ? 0
+        : plane(ind).getAtIndex(JAVA_LONG, slot(subscriber, ind) + word);
   }
 
   void put(int subscriber, int ind, int word, long value) {
-    int index = subscriber - subscribers.first();
-    if (((int) headers[index] >>> ind & 1) == 0) {
-      headers[index] = insert(headers[index], ind);
+    MemorySegment plane = plane(ind);
+    long slot = slot(subscriber, ind);
+    if ((used(subscriber) >>> ind & 1) == 0) {
+      used[subscriber - subscribers.first()] |= 1 << ind;
+      for (int i = 0; i < words; i++) {
+        plane.setAtIndex(JAVA_LONG, slot + i, 0);
+      }
     }
-    write(address(headers[index], ind) + word, value);
+    plane.setAtIndex(JAVA_LONG, slot + word, value);
   }
 
-  private long insert(long header, int ind) {
-    int count = Integer.bitCount((int) header);
-    int from = (int) (header >>> 32);
-    boolean full = Integer.bitCount(count) <= 1;
-    int to = full ? allocate(32 - Integer.numberOfLeadingZeros(count)) : from;
-    int gap = address(header, ind) - from;
-    for (int i = count * words - 1; i >= 0; i--) {
-      write(to + (i < gap ? i : i + words), read(from + i));
+  /** Begins to take the memory for these INDs, a bit for each. */
+  void prepare(int inds) {
+    for (; inds != 0; inds &= inds - 1) {
+      plane(Integer.numberOfTrailingZeros(inds));
     }
-    for (int i = 0; i < words; i++) {
-      write(to + gap + i, 0);
-    }
-    if (full && count > 0) {
-      int sizeClass = Integer.numberOfTrailingZeros(count);
-      write(from, free[sizeClass]);
-      free[sizeClass] = from;
-    }
-    return (long) to << 32 | Integer.toUnsignedLong((int) header | 1 << ind);
   }
 
-  private int allocate(int sizeClass) {
-    int block = free[sizeClass];
-    if (block != 0) {
-      free[sizeClass] = (int) read(block);
-      return block;
+  private long slot(int subscriber, int ind) {
+    return ((long) (subscriber - subscribers.first()) * ROW_SLOTS + ind % ROW_SLOTS) * words;
+  }
+
+  private MemorySegment plane(int ind) {
+    MemorySegment plane = planes[ind / ROW_SLOTS];
+    if (plane == null) {
+      plane = untouched((long) subscribers.count() * ROW_SLOTS * words * Long.BYTES);
+      planes[ind / ROW_SLOTS] = plane;
+      touchInBackground(plane);
     }
-    block = top;
-    top = Math.addExact(top, words << sizeClass);
-    if (top >>> PAGE_BITS == pages.size()) {
-      pages.add(new long[PAGE_WORDS]);
+    return plane;
+  }
+
+  /** The first touch of a page takes as long as a whole request, and longer on a busy host. */
+  private static void touchInBackground(MemorySegment plane) {
+    if (plane.byteSize() > SMALL_PLANE_BYTES) {
+      Thread.ofPlatform()
+          .name("touch")
+          .daemon()
+          .start(() -> {
+            for (long at = 0; at < plane.byteSize(); at += PAGE_BYTES) {
+              var _ = (long) WORDS.getAndAdd(plane, at, 0L);
+            }
+          });
     }
-    return block;
   }
 
-  private int address(long header, int ind) {
-    return (int) (header >>> 32) + words * Integer.bitCount((int) header & (1 << ind) - 1);
-  }
-
-  private long read(int address) {
-    return pages.get(address >>> PAGE_BITS)[address & PAGE_WORDS - 1];
-  }
-
-  private void write(int address, long value) {
-    pages.get(address >>> PAGE_BITS)[address & PAGE_WORDS - 1] = value;
+  /** An arena's own memory is cleared at once, which would stall the traffic for a second. */
+  @SuppressWarnings("restricted")
+  private static MemorySegment untouched(long bytes) {
+    return MemorySegment.ofAddress(UnsafeApi.allocateMemory(bytes))
+        .reinterpret(bytes, Arena.ofAuto(), memory -> UnsafeApi.freeMemory(memory.address()));
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The rule that gives each test subscriber its identities and keys. One thread uses an instance.
@@ -20,7 +21,12 @@ public final class TestSubscribers {
   private static final long FIRST_PACKED_IMSI = 1_00101_0000000000L;
   private static final long FIRST_PACKED_MSISDN = 1_999_000000000L;
 
+  /** An IMSI has this many digits. */
+  public static final int IMSI_DIGITS = 15;
+
   private final byte[] prefix;
+  private final byte[] digits = new byte[1 + IMSI_DIGITS];
+  private final UnsafeBuffer digitWriter = new UnsafeBuffer(digits);
   private final MessageDigest sha256;
 
   public TestSubscribers(long seed) {
@@ -35,7 +41,14 @@ public final class TestSubscribers {
   /** K and then OPc: the SHA-256 of "seed:imsi". */
   public byte[] keys(int subscriber) {
     sha256.update(prefix);
-    return sha256.digest(imsi(subscriber).getBytes(US_ASCII));
+    sha256.update(packedImsiText(subscriber), 1, IMSI_DIGITS);
+    return sha256.digest();
+  }
+
+  /** {@link #packedImsi} in ASCII, so that the IMSI begins at 1. The next call overwrites it. */
+  public byte[] packedImsiText(int subscriber) {
+    digitWriter.putNaturalLongAscii(0, packedImsi(subscriber));
+    return digits;
   }
 
   public static String imsi(int subscriber) {

@@ -54,6 +54,10 @@ final class VectorCheck {
     unseen = new UnseenFetches(subscribers);
   }
 
+  void expectRestart(int site) {
+    issued.prepare(Slices.mask(site));
+  }
+
   void onSent(Sent sent) {
     overlaps.computeIfAbsent(sent.subject(), _ -> new Overlap()).open.add(sent);
   }
