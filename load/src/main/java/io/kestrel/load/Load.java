@@ -99,6 +99,14 @@ public final class Load implements AutoCloseable {
     tell(worker -> worker.active = worker.share.adversary() == adversary ? active : worker.active);
   }
 
+  /** Call it before the warm-up: a restart brings new INDs, whose memory is slow to touch. */
+  public void expectRestart(int site) {
+    tell(worker -> {
+      worker.checker.expectRestart(site);
+      worker.pool.sims().expectRestart(site);
+    });
+  }
+
   /** Tells the checkers and the report of a fault or a repair, and returns once they know. */
   public synchronized void mark(Fault fault, int site) {
     logbook.mark(new Event.Marked(nowNanos(), fault, site));

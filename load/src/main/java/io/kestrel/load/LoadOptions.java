@@ -14,7 +14,7 @@ public final class LoadOptions {
 
   @Option(
       names = "--threads",
-      description = "Threads; allow one for 30,000 requests a second (default: cores / 3).")
+      description = "Threads; allow one for 100,000 requests a second (default: cores / 3).")
   public int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 32);
 
   @Option(
@@ -37,7 +37,7 @@ public final class LoadOptions {
 
   @Option(
       names = "--pace-us",
-      description = "The gap between a thread's batches (default: ${DEFAULT-VALUE}).")
+      description = "The longest gap between a thread's turns (default: ${DEFAULT-VALUE}).")
   public int paceMicros = 500;
 
   @Option(names = "--age-limit", description = "The SIMs' L, in SEQs (default: 2^28).")

@@ -50,6 +50,8 @@ final class Worker implements AutoCloseable {
   boolean active;
 
   private final Reactor reactor;
+  private final Pace pace;
+  private final long originNanos;
   private final @Nullable HistoryWriter history;
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private boolean running;
@@ -70,12 +72,13 @@ final class Worker implements AutoCloseable {
             : new HistoryWriter(
                 Files.createDirectories(options.history).resolve(name + HistoryWriter.SUFFIX),
                 conditions);
-    reactor =
-        new Reactor(
-            name, Duration.ofNanos(1000L * options.paceMicros), failure::completeExceptionally);
+    this.originNanos = originNanos;
+    pace = new Pace(1000L * options.paceMicros);
+    reactor = new Reactor(name, Duration.ZERO, failure::completeExceptionally);
     // Before the sockets' own hook, so that a turn's requests leave in that turn.
     reactor.beforeSleep(this::turn);
     Dialler sockets = new DiameterSockets(reactor)::dial;
+    reactor.beforeSleep(this::endTurn);
     Dialler deaf =
         (address, opened, failed) -> DeafConnection.dial(reactor, address, opened, failed);
     var network =
@@ -170,8 +173,16 @@ final class Worker implements AutoCloseable {
     }
     workload.turn(active);
     sweep.turn();
-    // A reactor with a task turns at its pace. An idle one would sleep past the next request.
+    // An idle reactor would sleep past the next request.
     reactor.execute(() -> {});
+  }
+
+  private void endTurn() {
+    if (running) {
+      long nowNanos = System.nanoTime();
+      pool.meter().endTurn(pace.startNanos() - originNanos, nowNanos - originNanos);
+      pace.nap(nowNanos);
+    }
   }
 
   private void onEvent(Event event) {

@@ -74,6 +74,7 @@ public final class StormCommand implements Callable<Integer> {
         stepOption == null
             ? Duration.ofSeconds(Math.clamp(duration.toSeconds() / 4, 5, 30))
             : stepOption;
+    trial.load().expectRestart(0);
     trial.phase("warm-up");
     trial.load().ramp(Rates.PEAK.times(scale), step);
     trial.watch(step.multipliedBy(2));

@@ -14,6 +14,7 @@ public final class Ledger {
   private final Map<Kind, Map<String, MutableLong>> results = new EnumMap<>(Kind.class);
   private final Map<String, MutableLong> counters = new HashMap<>();
   private final Tally lateness = new Tally();
+  private final Tally unread = new Tally();
 
   public Ledger(int sites) {
     this.sites = sites;
@@ -36,9 +37,14 @@ public final class Ledger {
     return total;
   }
 
-  /** How long after it was due the generator began each request. */
+  /** How long after it was due the generator had written each request, at most. */
   public Tally lateness() {
     return lateness;
+  }
+
+  /** How long each answer lay in its socket, at most. */
+  public Tally unread() {
+    return unread;
   }
 
   /** Counts how one transmission ended. */
@@ -67,6 +73,7 @@ public final class Ledger {
     }
     other.counters().forEach((name, count) -> add(counters, name, count));
     lateness.add(other.lateness);
+    unread.add(other.unread);
   }
 
   private Map<String, MutableLong> resultsOf(Kind kind) {

@@ -3,6 +3,7 @@ package io.kestrel.load.measure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.agrona.collections.LongArrayList;
 
 /** One thread's measurements. Times count from the start of the run. */
 public final class Meter {
@@ -16,6 +17,8 @@ public final class Meter {
   private final Timeline timeline;
   private final List<Ledger> ledgers = new ArrayList<>();
   private final Resumption resumption = new Resumption();
+  private final LongArrayList unwrittenDueNanos = new LongArrayList();
+  private long polledNanos;
   private Tally[] thisSecond = emptySecond();
   private int second;
 
@@ -41,6 +44,25 @@ public final class Meter {
 
   public Resumption resumption() {
     return resumption;
+  }
+
+  /** Notes a request that will be written at the end of this turn. */
+  public void begun(long dueNanos) {
+    unwrittenDueNanos.addLong(dueNanos);
+  }
+
+  /** Notes an answer that was read now. */
+  public void read(long nowNanos) {
+    ledger().unread().add(nowNanos - polledNanos, true, true);
+  }
+
+  /** A turn, which polled the sockets when it started, has written its requests. */
+  public void endTurn(long startNanos, long nowNanos) {
+    polledNanos = startNanos;
+    for (int i = 0; i < unwrittenDueNanos.size(); i++) {
+      ledger().lateness().add(nowNanos - unwrittenDueNanos.getLong(i), true, true);
+    }
+    unwrittenDueNanos.clear();
   }
 
   /** Records the end of a request. One that was refused on the way is never on time. */

@@ -6,13 +6,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ForkJoinPool;
 
 /** Adds up what several threads finished in each second. Any thread may use it. */
 public final class Timeline {
   /** The requests that ended in one second of the run. */
   public record Second(int second, Map<Kind, Tally.Summary> ended) {}
 
+  private record Part(int second, Tally[] tallies) {}
+
   private final int threads;
+  private final Queue<Part> handedIn = new ConcurrentLinkedQueue<>();
   private final Map<Integer, List<Tally[]>> partial = new HashMap<>();
   private final List<Second> seconds = new ArrayList<>();
 
@@ -21,7 +27,19 @@ public final class Timeline {
   }
 
   /** Takes one thread's tallies, by kind. Each thread gives every second once, in order. */
-  synchronized void add(int second, Tally[] tallies) {
+  void add(int second, Tally[] tallies) {
+    handedIn.add(new Part(second, tallies));
+    // Adding up takes long enough to show in the caller's waits.
+    ForkJoinPool.commonPool().execute(this::addUp);
+  }
+
+  private synchronized void addUp() {
+    for (Part part = handedIn.poll(); part != null; part = handedIn.poll()) {
+      addUp(part.second(), part.tallies());
+    }
+  }
+
+  private void addUp(int second, Tally[] tallies) {
     List<Tally[]> parts = partial.computeIfAbsent(second, _ -> new ArrayList<>());
     parts.add(tallies);
     if (parts.size() == threads) {
@@ -40,6 +58,7 @@ public final class Timeline {
   }
 
   public synchronized List<Second> seconds() {
+    addUp();
     return List.copyOf(seconds);
   }
 

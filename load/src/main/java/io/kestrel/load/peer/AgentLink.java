@@ -1,5 +1,6 @@
 package io.kestrel.load.peer;
 
+import io.kestrel.check.SerialMap;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
@@ -10,9 +11,7 @@ import io.kestrel.diameter.peer.LocalNode;
 import io.kestrel.diameter.peer.Peer;
 import io.kestrel.diameter.peer.RemoteNode;
 import java.net.InetSocketAddress;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A client's connection to one site. It dials again when it closes, trying each agent in turn. */
@@ -25,7 +24,11 @@ final class AgentLink implements Peer.Handler {
   private final Dialler dialler;
   private final LocalNode local;
   private final List<InetSocketAddress> agents;
-  private final LinkedHashMap<Integer, Transaction> pending = new LinkedHashMap<>();
+  private final SerialMap<Transaction> pending = new SerialMap<>(10);
+
+  /** Hop-by-Hop ids rise by one, and none before this is pending. */
+  private int oldestId;
+
   private @Nullable Connection connection;
   private @Nullable Peer peer;
   private int nextAgent;
@@ -68,7 +71,10 @@ final class AgentLink implements Peer.Handler {
   /** Takes a transaction whose request is sent next, and returns its Hop-by-Hop id. */
   int expect(Transaction transaction) {
     int hopByHopId = peer == null ? 0 : peer.nextHopByHopId();
-    pending.put(hopByHopId, transaction);
+    if (pending.isEmpty()) {
+      oldestId = hopByHopId;
+    }
+    pending.add(hopByHopId, transaction);
     return hopByHopId;
   }
 
@@ -88,15 +94,13 @@ final class AgentLink implements Peer.Handler {
     if (peer != null) {
       peer.poll();
     }
-    for (Map.Entry<Integer, Transaction> oldest = pending.firstEntry();
-        oldest != null && nowNanos - oldest.getValue().sentNanos >= network.timeoutNanos();
-        oldest = pending.firstEntry()) {
-      pending.remove(oldest.getKey());
+    while (!pending.isEmpty() && nowNanos - oldest().sentNanos >= network.timeoutNanos()) {
+      Transaction oldest = removeOldest();
       // Nothing at all has come for a whole timeout, so the agent is frozen or cut off.
-      if (heardNanos < oldest.getValue().sentNanos && connection != null) {
+      if (heardNanos < oldest.sentNanos && connection != null) {
         connection.reset();
       }
-      client.onFailed(oldest.getValue(), Transaction.TIMED_OUT);
+      client.onFailed(oldest, Transaction.TIMED_OUT);
     }
   }
 
@@ -141,9 +145,24 @@ final class AgentLink implements Peer.Handler {
     peer = null;
     connection = null;
     redial();
-    List<Transaction> lost = List.copyOf(pending.values());
-    pending.clear();
-    lost.forEach(transaction -> client.onFailed(transaction, Transaction.CONNECTION_LOST));
+    while (!pending.isEmpty()) {
+      client.onFailed(removeOldest(), Transaction.CONNECTION_LOST);
+    }
+  }
+
+  /** Something must be pending. */
+  private Transaction oldest() {
+    Transaction oldest = pending.get(oldestId);
+    while (oldest == null) {
+      oldest = pending.get(++oldestId);
+    }
+    return oldest;
+  }
+
+  private Transaction removeOldest() {
+    Transaction oldest = oldest();
+    pending.remove(oldestId);
+    return oldest;
   }
 
   private static Result resultOf(Message answer, Transaction transaction) {

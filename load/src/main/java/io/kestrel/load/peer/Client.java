@@ -1,5 +1,7 @@
 package io.kestrel.load.peer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Envelope;
@@ -8,9 +10,12 @@ import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.diameter.peer.LocalNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.agrona.AsciiEncoding;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * An MME or SMS centre, connected to every site. It sends to its home site while it can, and
@@ -26,7 +31,8 @@ public final class Client {
   private final Consumer<Message> requests;
   private final List<AgentLink> links = new ArrayList<>();
   private final MessageWriter out = new MessageWriter();
-  private final String sessionPrefix;
+  private final byte[] sessionId;
+  private final UnsafeBuffer sessionNumber;
   private final byte[] origin;
   private final byte[] common;
   private final long returnNanos;
@@ -58,7 +64,9 @@ public final class Client {
     for (int site = 0; site < network.sites(); site++) {
       links.add(new AgentLink(this, network, dialler, local, site, number / network.sites()));
     }
-    sessionPrefix = host + ";" + network.startSeconds() + ";";
+    byte[] prefix = (host + ";" + network.startSeconds() + ";").getBytes(UTF_8);
+    sessionId = Arrays.copyOf(prefix, prefix.length + AsciiEncoding.INT_MAX_DIGITS);
+    sessionNumber = new UnsafeBuffer(sessionId, prefix.length, AsciiEncoding.INT_MAX_DIGITS);
     origin = local.origin();
     common =
         new MessageWriter()
@@ -157,8 +165,10 @@ public final class Client {
     transaction.sentNanos = network.nowNanos();
     transaction.transmitting(site);
     AgentLink link = links.get(site);
+    int digits =
+        sessionNumber.putNaturalLongAscii(0, Integer.toUnsignedLong(transaction.endToEndId));
     out.beginRequest(transaction.command(), link.expect(transaction), transaction.endToEndId)
-        .putText(Avp.SESSION_ID, sessionPrefix + Integer.toUnsignedLong(transaction.endToEndId))
+        .putOctets(Avp.SESSION_ID, sessionId, 0, sessionNumber.wrapAdjustment() + digits)
         .putEncoded(common);
     if (transaction.inDoubt) {
       out.markRetransmitted();

@@ -90,7 +90,7 @@ public final class Authentication {
     pool.add(new Event.Challenged(pool.nowNanos(), subscriber, sqn, verdict, resynchronised));
     if (verdict != Freshness.FRESH && !resynchronised) {
       pool.meter().ledger().count("resynchronisations");
-      fetch(pool.nowNanos(), pool.sims().resynchronisation(subscriber, request.vectors(), 0));
+      fetch(pool.nowNanos(), pool.sims().resynchronisation(subscriber, pool.vectors(), 0));
       return;
     }
     if (holds && verdict == Freshness.FRESH) {

@@ -2,8 +2,11 @@ package io.kestrel.load.procedure;
 
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.load.measure.Kind;
 import io.kestrel.load.measure.Ledger;
@@ -59,6 +62,11 @@ public abstract class Exchange extends Transaction {
     client.sendOnce(this, firstSite);
   }
 
+  final MessageWriter putUserName(MessageWriter out) {
+    byte[] text = pool.sims().rule().packedImsiText(subscriber);
+    return out.putOctets(Avp.USER_NAME, text, 1, TestSubscribers.IMSI_DIGITS);
+  }
+
   /** Whether this result carries what was asked for. */
   boolean isSuccess(Result result) {
     return result.equals(Result.SUCCESS);
@@ -99,6 +107,7 @@ public abstract class Exchange extends Transaction {
 
   @Override
   protected final void onAnswer(Message answer, Result result) {
+    pool.meter().read(pool.nowNanos());
     Result found = isSuccess(result) ? checked(answer, result) : result;
     ledger.result(kind, found.equals(Result.SUCCESS) ? "2001" : name(found));
     if (!isSuccess(found)) {

@@ -3,19 +3,25 @@ package io.kestrel.load.procedure;
 import io.kestrel.check.Event;
 import io.kestrel.check.Freshness;
 import java.util.ArrayDeque;
+import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** The unused vectors that MMEs keep for some subscribers, to use after other MMEs have fetched. */
 public final class HeldVectors {
+  /** Ordinary MMEs keep spare vectors for one subscriber in so many, which bounds their memory. */
+  public static final int HOLDING = 64;
+
   private static final int MAX_HOLDERS = 6;
 
   private record Batch(int mme, long[] sqns, int next) {}
 
   private final Pool pool;
-  private final Int2ObjectHashMap<ArrayDeque<Batch>> batches = new Int2ObjectHashMap<>();
+  private final Int2ObjectHashMap<ArrayDeque<Batch>> batches;
 
-  HeldVectors(Pool pool) {
+  HeldVectors(Pool pool, int subscribers) {
     this.pool = pool;
+    // Growing would stall the thread.
+    batches = new Int2ObjectHashMap<>(2 * subscribers / HOLDING, Hashing.DEFAULT_LOAD_FACTOR);
   }
 
   /** Keeps all but the first vector, in place of those that this MME had. */

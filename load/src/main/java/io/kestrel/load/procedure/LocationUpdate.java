@@ -31,7 +31,7 @@ public final class LocationUpdate extends Exchange {
 
   @Override
   protected void write(MessageWriter out) {
-    out.putText(Avp.USER_NAME, TestSubscribers.imsi(subscriber))
+    putUserName(out)
         .putInt32(Avp.RAT_TYPE, RAT_EUTRAN)
         .putInt32(Avp.ULR_FLAGS, S6A_INDICATOR | INITIAL_ATTACH)
         .putInt24(Avp.VISITED_PLMN_ID, TestSubscribers.PLMN)

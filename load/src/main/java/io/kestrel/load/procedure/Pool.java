@@ -1,5 +1,6 @@
 package io.kestrel.load.procedure;
 
+import io.kestrel.aka.Vector;
 import io.kestrel.check.Event;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
@@ -27,6 +28,7 @@ import java.util.random.RandomGenerator;
  */
 public final class Pool {
   private static final String MME_PREFIX = "mme-";
+  private static final int MOST_VECTORS = 5;
 
   private final Network network;
   private final Range subscribers;
@@ -36,7 +38,8 @@ public final class Pool {
   private final List<Client> mmes = new ArrayList<>();
   private final List<Client> centres = new ArrayList<>();
   private final List<Client> clients = new ArrayList<>();
-  private final HeldVectors held = new HeldVectors(this);
+  private final HeldVectors held;
+  private final byte[] vectors = new byte[MOST_VECTORS * Vector.BYTES];
   private long calls;
 
   /** The MME at each index has the site of that index, modulo their count, as its home. */
@@ -53,6 +56,7 @@ public final class Pool {
     this.sims = sims;
     this.meter = meter;
     this.history = history;
+    held = new HeldVectors(this, subscribers.count());
     for (int i = 0; i < mmeNumbers.count(); i++) {
       int number = mmeNumbers.first() + i;
       mmes.add(
@@ -134,6 +138,11 @@ public final class Pool {
 
   public void add(Event event) {
     history.accept(event);
+  }
+
+  /** The vectors of the last AIA. */
+  byte[] vectors() {
+    return vectors;
   }
 
   /** The number of a simulated MME. All other hosts share one number that none of ours has. */

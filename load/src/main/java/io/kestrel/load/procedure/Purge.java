@@ -2,8 +2,6 @@ package io.kestrel.load.procedure;
 
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
-import io.kestrel.check.TestSubscribers;
-import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
@@ -24,7 +22,7 @@ public final class Purge extends Exchange {
 
   @Override
   protected void write(MessageWriter out) {
-    out.putText(Avp.USER_NAME, TestSubscribers.imsi(subscriber));
+    putUserName(out);
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.diameter.Tbcd;
 import io.kestrel.load.measure.Kind;
 
 /** An SRR (TS 29.338 clause 5.2.1). To hear that the user is absent is a success. */
@@ -17,7 +18,7 @@ public final class RoutingQuery extends Exchange {
   /** The test subscribers from here on are made by the load itself, and their numbers move. */
   public static final int FIRST_MOVING = 900_000_000;
 
-  private static final String CENTRE_ADDRESS = "997000000001";
+  private static final byte[] CENTRE_ADDRESS = Tbcd.encode("997000000001");
 
   private final boolean ofNumber;
 
@@ -55,9 +56,9 @@ public final class RoutingQuery extends Exchange {
     if (ofNumber || hasFixedNumber(subscriber)) {
       out.putTbcd(Avp.MSISDN, TestSubscribers.msisdn(subscriber));
     } else {
-      out.putText(Avp.USER_NAME, TestSubscribers.imsi(subscriber));
+      putUserName(out);
     }
-    out.putTbcd(Avp.SC_ADDRESS, CENTRE_ADDRESS);
+    out.putOctets(Avp.SC_ADDRESS, CENTRE_ADDRESS);
   }
 
   @Override

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class VectorRequest extends Exchange {
   private final byte @Nullable [] resynchronisation;
   private final long[] sqns;
-  private final byte[] vectors;
 
   public VectorRequest(
       Pool pool, Client mme, int subscriber, int count, byte @Nullable [] resynchronisation) {
@@ -32,7 +31,6 @@ public final class VectorRequest extends Exchange {
         resynchronisation == null ? Procedure.AUTHENTICATE : Procedure.RESYNCHRONISE);
     this.resynchronisation = resynchronisation;
     sqns = new long[count];
-    vectors = new byte[count * Vector.BYTES];
   }
 
   /** After a success, what {@link Sims#verify} made of each vector. */
@@ -49,10 +47,6 @@ public final class VectorRequest extends Exchange {
     return true;
   }
 
-  byte[] vectors() {
-    return vectors;
-  }
-
   @Override
   protected Command command() {
     return Command.AUTHENTICATION_INFORMATION;
@@ -60,7 +54,7 @@ public final class VectorRequest extends Exchange {
 
   @Override
   protected void write(MessageWriter out) {
-    out.putText(Avp.USER_NAME, TestSubscribers.imsi(subscriber))
+    putUserName(out)
         .beginGroup(Avp.REQUESTED_EUTRAN_AUTHENTICATION_INFO)
         .putInt32(Avp.NUMBER_OF_REQUESTED_VECTORS, sqns.length);
     if (resynchronisation != null) {
@@ -79,7 +73,7 @@ public final class VectorRequest extends Exchange {
       copy(vector.require(Avp.XRES), at + Vector.XRES, at + Vector.AUTN);
       copy(vector.require(Avp.AUTN), at + Vector.AUTN, at + Vector.KEYS);
       copy(vector.require(Avp.KASME), at + Vector.KEYS, at + Vector.BYTES);
-      sqns[i] = pool.sims().verify(subscriber, TestSubscribers.PLMN, vectors, at);
+      sqns[i] = pool.sims().verify(subscriber, TestSubscribers.PLMN, pool.vectors(), at);
     }
     if (info.find(Avp.E_UTRAN_VECTOR)) {
       throw new DiameterException(Result.AVP_OCCURS_TOO_MANY_TIMES);
@@ -89,6 +83,6 @@ public final class VectorRequest extends Exchange {
 
   private void copy(AvpReader avp, int from, int to) {
     avp.requireLength(to - from);
-    System.arraycopy(avp.array(), avp.dataOffset(), vectors, from, to - from);
+    System.arraycopy(avp.array(), avp.dataOffset(), pool.vectors(), from, to - from);
   }
 }

@@ -49,10 +49,14 @@ public record LoadReport(
   /**
    * The requests of the ordinary traffic, or of one adversary.
    *
-   * @param lateness how long after they were due the generator began them
+   * @param lateness how long after they were due the generator had written them, at most
+   * @param unread how long their answers lay in the generator's sockets, at most
    */
   public record Group(
-      Map<Kind, Requests> requests, Map<String, Long> counters, Tally.Summary lateness) {
+      Map<Kind, Requests> requests,
+      Map<String, Long> counters,
+      Tally.Summary lateness,
+      Tally.Summary unread) {
 
     public static Group of(Ledger ledger, List<String> sites) {
       Map<Kind, Requests> requests = new EnumMap<>(Kind.class);
@@ -66,7 +70,8 @@ public record LoadReport(
           requests.put(kind, new Requests(all, bySite, ledger.results(kind)));
         }
       }
-      return new Group(requests, ledger.counters(), ledger.lateness().summary());
+      return new Group(
+          requests, ledger.counters(), ledger.lateness().summary(), ledger.unread().summary());
     }
   }
 

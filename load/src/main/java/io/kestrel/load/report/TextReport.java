@@ -56,11 +56,13 @@ public final class TextReport {
     for (LoadReport.Phase phase : report.phases()) {
       out.printf(
           Locale.ROOT,
-          "%n%s: %.1f s; the generator used %.2f cores and began 99%% of requests within %.1f ms%n",
+          "%n%s: %.1f s; the generator used %.2f cores, and at p99 wrote %.2f ms late"
+              + " and read %.2f ms late%n",
           phase.name(),
           phase.seconds(),
           phase.cpuCores(),
-          phase.traffic().lateness().p99Millis());
+          phase.traffic().lateness().p99Millis(),
+          phase.traffic().unread().p99Millis());
       out.printf(
           Locale.ROOT,
           "  %-11s %9s %9s %9s %8s %8s %8s %8s%n",

@@ -35,7 +35,7 @@ final class Arrivals {
       }
       timeNanos += gap / perNano;
       gap = pool.random().nextExponential();
-      pool.meter().ledger().lateness().add((long) (nowNanos - timeNanos), true, true);
+      pool.meter().begun((long) timeNanos);
       action.accept((long) timeNanos);
     }
   }

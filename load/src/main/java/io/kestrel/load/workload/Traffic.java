@@ -1,5 +1,7 @@
 package io.kestrel.load.workload;
 
+import static io.kestrel.load.procedure.HeldVectors.HOLDING;
+
 import io.kestrel.load.measure.Kind;
 import io.kestrel.load.peer.Client;
 import io.kestrel.load.procedure.Authentication;
@@ -10,9 +12,6 @@ import io.kestrel.load.procedure.RoutingQuery;
 
 /** Ordinary traffic: attaches, further authentications or location updates, and SMS queries. */
 public final class Traffic implements Workload {
-  /** The MMEs keep spare vectors for one subscriber in so many, which bounds their memory. */
-  private static final int HOLDING = 64;
-
   /** Phones attach a second time only once this many seconds' worth have attached. */
   private static final int SPREAD_SECONDS = 4;
 
