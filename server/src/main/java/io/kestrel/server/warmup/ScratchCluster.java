@@ -14,8 +14,8 @@ import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
 import io.kestrel.storage.Keyring;
 import io.kestrel.storage.Store;
+import io.kestrel.storage.Witness;
 import io.kestrel.storage.file.DiskFolder;
-import io.kestrel.storage.file.MappedWitness;
 import io.kestrel.transport.Reactor;
 import io.kestrel.transport.diameter.DiameterListener;
 import io.kestrel.transport.diameter.DiameterSockets;
@@ -153,10 +153,17 @@ final class ScratchCluster implements Closeable {
     ExecutorService disk = Executors.newSingleThreadExecutor();
     opened.push(disk::close);
     Reactor reactor = newReactor();
-    var witness = new MappedWitness(folder.resolve("witness-" + disks));
+
     var store =
         new Store(
-            data, witness, new Keyring(key, List.of()), random, disk, disk, reactor, SEGMENT_BYTES);
+            data,
+            new Forgetful(),
+            new Keyring(key, List.of()),
+            random,
+            disk,
+            disk,
+            reactor,
+            SEGMENT_BYTES);
     var settings = new ShardSettings(self, TOPOLOGY, Timings.DEFAULT, founding, TUNING);
     Links links = link(reactor, new Shard(settings, store, random, _ -> {}), self);
     addresses.remove(self);
@@ -189,6 +196,17 @@ final class ScratchCluster implements Closeable {
             () -> tls,
             new Complaints(_ -> {}));
     return Links.start(reactor, core, self, settings);
+  }
+
+  /** No scratch disk is ever opened twice, so none is vouched for. */
+  private static final class Forgetful implements Witness {
+    @Override
+    public long get(Slot slot) {
+      return 0;
+    }
+
+    @Override
+    public void set(Slot slot, long value) {}
   }
 
   private Reactor newReactor() {

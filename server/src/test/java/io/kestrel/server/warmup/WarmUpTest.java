@@ -11,8 +11,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class WarmUpTest {
   @Test
-  void attachesCompleteAndLeaveNothingBehind() throws Exception {
-    Path scratch = Files.createTempDirectory(Path.of("/dev/shm"), "kestrel-test");
+  void attachesCompleteAndLeaveNothingBehind(@TempDir Path folder) throws Exception {
+    Path scratch = folder.resolve("warm-up");
     assertThat(WarmUp.play(scratch, SplittableRandom::new, Duration.ofMinutes(2)))
         .isGreaterThanOrEqualTo(60_000);
     assertThat(scratch).doesNotExist();
