@@ -14,7 +14,7 @@ import java.util.List;
 final class EntryLog {
   private static final int PAGE_SHIFT = 6;
   private static final int PAGE_ENTRIES = 1 << PAGE_SHIFT;
-  private static final int USUAL_ENTRY_BYTES = 96;
+  private static final int USUAL_ENTRY_BYTES = 112;
 
   private static final class Page {
     final Encoder bytes = new Encoder(PAGE_ENTRIES * USUAL_ENTRY_BYTES);
@@ -82,6 +82,9 @@ final class EntryLog {
     }
     page.starts[slotOf(index)] = page.bytes.size();
     page.bytes.put(entry);
+    if (slotOf(index) == PAGE_ENTRIES - 1) {
+      page.bytes.shrink();
+    }
     lastIndex = index;
   }
 

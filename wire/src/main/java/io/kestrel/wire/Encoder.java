@@ -110,6 +110,11 @@ public final class Encoder {
     size = 0;
   }
 
+  /** Gives up the room that is not used. */
+  public void shrink() {
+    bytes = toBytes();
+  }
+
   /** Keeps the first {@code keptBytes} alone. */
   public void truncate(int keptBytes) {
     size = Math.min(size, keptBytes);
