@@ -99,3 +99,47 @@ an acknowledged change, and neither the checker nor the seeds were changed. The 
 
 The PUR was then closed. The owner's marks are too coarse to date it, so the replica that takes it fills in the end of its own
 log as the arrival, and a PUR that any registration has passed since is refused.
+
+## A review of the excuses
+
+Several checks had been relaxed after failures. Each was held against the design, and most excused more than it does.
+
+| Excuse | What it let through | Now |
+|---|---|---|
+| Clock jumps | For the whole run: stragglers of an hour, every retransmission as a new ULR, and any wrong belief, even with no cancel sent. | Only the ULRs around a jump, by its length. A cancel must still arrive. |
+| Waiting for dead links before demanding service, and 2.2 s of grace after a power loss | Any delay in noticing a reboot. It stood in for a kernel's reset (seeds 75844 and 92609). | A machine that is back resets what it does not know. Both are gone. |
+| A held vector, within 2 s of a restart | 2 s in place of the promised 20 ms, and too little under a pause (186299). A lost disk was marked twice, so one alone counted as two restarts. | Each shard's flushes are followed, and restarts are counted once. |
+| A shrunken window | Every split of half the runs went unchecked, the INDs of a lone site included. | One AIR at a time, of a subscriber that can have run out. |
+| A shed AIR | The site was marked as disturbed, and stayed so until its next fault had ended. | That AIR alone, and only after a burst. |
+| 100 ms on the way to an agent | Every ULR might straggle for 601 ms. | 501 ms, plus the stalls that were injected. |
+| A late PUR | The checker still forgot the MME's belief, after the product had closed the case. | The ending compares each belief with the record. |
+| The audit's card out of range | Any vector, however far ahead, while the card was below the import. | A card over Δ/2 behind the import, and a vector under Δ/2 above it. |
+
+Two wrong guesses on the way. Telling the checker that the clients had stalled for the length of a jump made its clock run
+backwards, and 40 of 600 seeds failed: the allowance belongs to the ULR, not to the history. And a flush that failed on a
+full disk was at first counted as done (1 of 20,000).
+
+Seed 101253 is now inside the excuse for jumps, and is not fixed. The owner dates a ULR by its own clock, so a jump can
+make it forget that it has seen one.
+
+**One lost disk spoiled a held vector** (20 of 3,800 seeds, once restarts were counted properly). A lane restarts, issues
+on the other half of its INDs, and loses its disk before the log has heard of that restart. The recovery takes what it
+believes is the other half. No fix keeps both promises, since a lane must issue in a split, so the promise now names the
+case. The gauge `lanes_unreported` shows it, and the simulator excuses nothing else. Lesson: a count that is kept in the
+log outlives a disk only once it is there.
+
+## All of S6a and S6c
+
+The checker's register knows one value, the MME. Bars, restrictions and message waiting interact, so they got a
+sequential model, and a check that keeps every state that some order of the calls can reach.
+
+| Option | Verdict |
+|---|---|
+| Compare only the final state | It misses a wrong SRR, and an alert that comes too early. |
+| The model for every subscriber | Faults leave dozens of calls open on one subscriber, and the orders grow with their factorial. Not tried. |
+| **Six subscribers of their own, with four calls undecided at most** | Chosen. On 6 cores, 20,000 seeds took 112 s before, and 8,000 took 67 s after. |
+
+**A copy of a ULR was applied again** (4 of the first 8,000 seeds). A retransmission, or an agent's repeat, was recognised
+as the latest ULR and then handled like a new one. It brought back an SMS registration that a NOR had removed, even after
+the ULA, and alerted a centre that an RDR had just set waiting. A copy now only notes its connection. Lesson: a request is
+idempotent only against the state that the checker can see.
