@@ -143,3 +143,18 @@ sequential model, and a check that keeps every state that some order of the call
 as the latest ULR and then handled like a new one. It brought back an SMS registration that a NOR had removed, even after
 the ULA, and alerted a centre that an RDR had just set waiting. A copy now only notes its connection. Lesson: a request is
 idempotent only against the state that the checker can see.
+
+## A sweep of 100,000 with the model
+
+Two seeds failed, at commit `f13ec7a`. Both were bugs in the product, and each now has a test.
+
+**A released replica served again** (47777). Its node stopped before it had heard of its successor, and the move was then
+called off. Being in its proper place again, it skipped the silence that a replica keeps after a restart in mid-move. An
+agent that had restarted too took its vectors, which were unique but far below those of the successor. It now keeps that
+silence wherever it is placed. The silence ends after 1.5 s, so a site that stays cut off, with the successor down and its
+agents restarted, can still issue stale vectors. Only a release that is written to disk would close that.
+
+**A straggler undid a NOR** (99593). The rule on stragglers spared a ULR from the MME that was already registered, since
+it takes nothing back. Held for over half a second, one restored an SMS registration that its MME had since removed. It is
+now refused like any other. Within the half second that can still happen, as with any ULR in doubt, and the check on what
+such an MME holds allows for it.

@@ -52,7 +52,7 @@ final class Move {
   /** A replica that restarts in mid-move may have been released already, and must not serve. */
   void start() {
     startedNanos = shard.context.nowNanos();
-    leaving = mayHaveLeft();
+    leaving = mayHaveLeft(replica.isRecovering());
   }
 
   boolean isLeaving() {
@@ -93,8 +93,8 @@ final class Move {
     }
     boolean justStarted =
         shard.context.nanosSince(startedNanos) < shard.context.timings.callNanos();
-    leaving =
-        mayHaveLeft() && (wanted || justStarted || shard.placement.siblingWith(partition) != null);
+    boolean takenOver = !placedHere && shard.placement.siblingWith(partition) != null;
+    leaving = mayHaveLeft(recovering) && (wanted || justStarted || takenOver);
     if (wanted && movingSite == PartitionState.NO_SITE) {
       chore.submit(new Command.BeginMove(site));
     } else if (movingSite == site
@@ -105,8 +105,10 @@ final class Move {
     }
   }
 
-  private boolean mayHaveLeft() {
-    return log.state().movingSite() == shard.context.site() && !shard.placement.isHere(partition);
+  /** A move may be called off after the release. The replica that is moving in is recovering. */
+  private boolean mayHaveLeft(boolean recovering) {
+    return log.state().movingSite() == shard.context.site()
+        && !(recovering && shard.placement.isHere(partition));
   }
 
   private boolean othersServe() {

@@ -147,15 +147,14 @@ public final class Registrations {
       if (!isLatest(row, request)) {
         return Refusal.FATE_UNKNOWN; // It took effect once, and has been superseded.
       }
+    } else if (table.registeredIndex(row) > horizons.stragglerIndex()) {
+      return Refusal.BUSY;
     } else {
-      long horizon =
-          request.retransmitted()
-              ? Math.min(horizons.retransmissionIndex(), horizons.stragglerIndex())
-              : horizons.stragglerIndex();
+      boolean overtaken =
+          request.retransmitted() && table.registeredIndex(row) > horizons.retransmissionIndex();
       // An agent repeats a call whose link fails, and the other copy may have been forgotten.
       boolean uncheckable = table.forgottenIndex(row) > horizons.arrivalIndex();
-      if ((uncheckable || table.registeredIndex(row) > horizon)
-          && !isAttachedAt(row, request.mme().host())) {
+      if ((uncheckable || overtaken) && !isAttachedAt(row, request.mme().host())) {
         return Refusal.BUSY;
       }
     }

@@ -104,6 +104,20 @@ class PartitionMachineTest {
   }
 
   @Test
+  void aStragglerYieldsToALaterUlrOfItsOwnMme() {
+    provision(ALICE);
+    long arrival = index;
+    register(ALICE, mme(1));
+    var late =
+        new Request.UpdateLocation(
+            ALICE, new ServingNode(host(1), BOB), Hashes.mix(-1), 1, false, 0, false);
+    byte[] entry = PartitionMachine.encode(new Command.Call(0, late), 0);
+    new Horizons(arrival, true, arrival, arrival).writeInto(entry);
+    assertThat(machine.apply(++index, entry)).isEqualTo(BUSY);
+    assertThat(servingNode(ALICE)).isEqualTo(mme(1));
+  }
+
+  @Test
   void anUnreadableEntryIsNotTakenForTheFaultOfALink() {
     byte[] entry = PartitionMachine.encode(new Command.Sweep(), 0);
     entry[Horizons.BYTES] = 99;

@@ -15,6 +15,7 @@ public final class Belief {
 
   private boolean cancelled;
   private boolean doubted;
+  private boolean gaveUpTexts;
   private boolean cancelledSinceAsking;
   private boolean changedSinceAsking;
 
@@ -45,8 +46,8 @@ public final class Belief {
     }
     Map<String, Object> held = view.items();
     Map<String, Object> expected = View.expected(line, profile);
-    // An MME that has given up texts is not told so.
-    if (!sms && expected.remove(View.TEXTS) != null) {
+    // An MME that has given up texts is not told so, nor if a ULR in doubt brings them back.
+    if ((!sms || (gaveUpTexts && doubted)) && expected.remove(View.TEXTS) != null) {
       held.remove(View.TEXTS);
     }
     return held.equals(expected) && !profile.apns().isEmpty()
@@ -62,6 +63,10 @@ public final class Belief {
   /** A ULR that may yet take effect can leave its MME registered and cancelled. */
   void onUpdateInDoubt() {
     doubted = true;
+  }
+
+  void onSmsRemoved() {
+    gaveUpTexts = true;
   }
 
   void onRegistered(Message answer) {

@@ -141,6 +141,7 @@ public final class Mme {
   }
 
   Reply removeSmsRegistration(int subscriber, int site) {
+    belief(subscriber).onSmsRemoved();
     return port.send(
         site, begin(Command.NOTIFY, subscriber).putInt32(Avp.NOR_FLAGS, REMOVE_SMS_REGISTRATION));
   }

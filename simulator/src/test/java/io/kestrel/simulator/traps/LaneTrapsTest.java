@@ -6,6 +6,7 @@ import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
 import static io.kestrel.simulator.world.World.MS;
+import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.aka.Sqn;
@@ -20,12 +21,41 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Topology;
+import io.kestrel.simulator.cluster.NodeHost;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Ways to repeat an SQN or spoil a held vector. */
 class LaneTrapsTest {
+  @Test
+  void aReplicaThatWasReleasedStaysSilentWhenItsMoveIsCalledOff() {
+    tell(s -> {
+      NodeHost old = s.node(A);
+      Topology before = s.cluster.topology();
+      s.cluster.markLeaving(old);
+      NodeHost fresh = s.cluster.addNode(A);
+      fresh.start();
+      s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+      s.world.runUntil(() -> s.cluster.replica(A, 0).isPresent(), 20 * SECOND);
+      old.kill();
+      s.world.poll(() -> s.cluster.hasRecovered(A), 20 * SECOND);
+      s.run(300);
+      s.seqFrom(A);
+
+      // Nobody is left at the site who knows of the newer generation.
+      s.network.isolate(A);
+      fresh.kill();
+      old.reconfigure(before);
+      old.start();
+      s.agent(A).restart();
+      s.run(500);
+      s.assertFails(s.first.fetch(ALICE, A, 1));
+      old.reconfigure(s.cluster.topology());
+    });
+  }
+
   private static final long WINDOW = Tuning.DEFAULT.windowSeqs();
 
   @Test
