@@ -30,6 +30,7 @@ final class Move {
   private boolean everWanted;
   private long wantedNanos;
   private long startedNanos;
+  private boolean mayBeReleased;
   private boolean leaving;
   private long leavingIndex;
 
@@ -53,6 +54,7 @@ final class Move {
   void start() {
     startedNanos = shard.context.nowNanos();
     leaving = mayHaveLeft(replica.isRecovering());
+    mayBeReleased = leaving;
   }
 
   boolean isLeaving() {
@@ -74,6 +76,7 @@ final class Move {
         && !replica.hasProposals()
         && lane.report(log.state().epochs) == null
         && log.everywhereIndex() >= leavingIndex) {
+      mayBeReleased = true;
       sibling.send(new ToShard.Release(partition));
     }
   }
@@ -94,7 +97,10 @@ final class Move {
     boolean justStarted =
         shard.context.nanosSince(startedNanos) < shard.context.timings.callNanos();
     boolean takenOver = !placedHere && shard.placement.siblingWith(partition) != null;
-    leaving = mayHaveLeft(recovering) && (wanted || justStarted || takenOver);
+    mayBeReleased &= mayHaveLeft(recovering);
+    // Only an owner that still speaks to us shows that no successor has issued higher SEQs.
+    boolean mayBeFenced = mayBeReleased && replica.owner() == Replica.NO_OWNER;
+    leaving = mayHaveLeft(recovering) && (wanted || justStarted || takenOver || mayBeFenced);
     if (wanted && movingSite == PartitionState.NO_SITE) {
       chore.submit(new Command.BeginMove(site));
     } else if (movingSite == site

@@ -52,6 +52,8 @@ class LaneTrapsTest {
       s.agent(A).restart();
       s.run(500);
       s.assertFails(s.first.fetch(ALICE, A, 1));
+      s.run(3000);
+      s.assertFails(s.first.fetch(ALICE, A, 1));
       old.reconfigure(s.cluster.topology());
     });
   }
