@@ -188,7 +188,7 @@ final class Transactions {
       answer = Refusal.FATE_UNKNOWN.answer();
     }
     for (Transaction next = original; next != null; next = next.retry) {
-      if (next.elsewhere != null && answer.is(Refusal.USER_UNKNOWN)) {
+      if (next.elsewhere != null && Refusal.USER_UNKNOWN.matches(answer)) {
         next.elsewhere.run();
       } else {
         write(

@@ -50,7 +50,7 @@ final class Dispatcher {
       return;
     }
     endAttempt(call, from);
-    if (reply.answer().is(Refusal.NOT_HERE)) {
+    if (Refusal.NOT_HERE.matches(reply.answer())) {
       call.declinedSites |= 1 << from.link.peer().site();
       attempt(call, nowNanos);
     } else if (reply.answer() instanceof Answer.Done && call.mayHappenTwice()) {

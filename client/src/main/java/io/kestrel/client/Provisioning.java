@@ -87,7 +87,7 @@ public final class Provisioning {
       call(
           write,
           answer -> {
-            if (answer.is(Refusal.CONFLICT)) {
+            if (Refusal.CONFLICT.matches(answer)) {
               afterRace(this::begin);
             } else {
               done.accept(answer);
@@ -105,7 +105,7 @@ public final class Provisioning {
 
     /** Ends before the record is written, so its fate is known whatever became of a claim. */
     final void giveUp(Answer answer) {
-      done.accept(answer.is(Refusal.FATE_UNKNOWN) ? Refusal.BUSY.answer() : answer);
+      done.accept(Refusal.FATE_UNKNOWN.matches(answer) ? Refusal.BUSY.answer() : answer);
     }
 
     final void call(Request request, Consumer<Answer> next) {
@@ -159,7 +159,7 @@ public final class Provisioning {
             if (answer instanceof Answer.Done) {
               claim(rival.version(), version);
             } else {
-              giveUp(answer.is(Refusal.CONFLICT) ? rival : answer);
+              giveUp(Refusal.CONFLICT.matches(answer) ? rival : answer);
             }
           });
     }

@@ -11,10 +11,6 @@ import java.util.List;
 public sealed interface Answer extends Encodable {
   Answer DONE = new Done();
 
-  default boolean is(Refusal refusal) {
-    return this instanceof Refused(Refusal reason) && reason == refusal;
-  }
-
   record Refused(Refusal reason) implements Answer {
 
     @Override

@@ -27,6 +27,10 @@ public enum Refusal {
   /** A new subscriber came without keys. */
   KEYS_MISSING;
 
+  public boolean matches(Answer answer) {
+    return answer instanceof Answer.Refused(Refusal reason) && reason == this;
+  }
+
   public Answer answer() {
     return new Answer.Refused(this);
   }

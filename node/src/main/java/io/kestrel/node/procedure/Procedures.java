@@ -108,7 +108,7 @@ public final class Procedures {
         outcome -> {
           if (outcome instanceof Answer.Done) {
             acknowledge(request, arrivedNanos, reply);
-          } else if (outcome.is(Refusal.CONFLICT)) {
+          } else if (Refusal.CONFLICT.matches(outcome)) {
             context.count(Stat.MMES_NAMED_AGAIN);
             updateLocation(new Command.Call(context.site(), request), request, arrivedNanos, reply);
           } else {

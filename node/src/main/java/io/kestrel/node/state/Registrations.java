@@ -64,12 +64,15 @@ public final class Registrations {
         }
       }
     }
+    boolean copy = table.requestAge(row, request.requestKey()) >= 0;
+    if (!copy) {
+      table.rememberRequest(row, request.requestKey());
+    }
     table.setCarrier(row, otherCarrier ? Carrier.of(Carrier.SEVERAL, site) : carrier);
     table.setRegisteredIndex(row, index);
-    if (table.requestAge(row, request.requestKey()) >= 0) {
+    if (copy) {
       return Answer.DONE; // RFC 6733 3: a copy must not undo a NOR or an RDR that came between.
     }
-    table.rememberRequest(row, request.requestKey());
     setMme(row, state.mmes.acquire(request.mme()));
     table.set(row, Flag.PURGED, false);
     if (request.mme().smsNumber() != Digits.NONE) {

@@ -118,6 +118,39 @@ class PartitionMachineTest {
   }
 
   @Test
+  void aUlrMayBeOvertakenByThreeOthersButNotByFour() {
+    provision(ALICE);
+    for (int others = 3; others <= 4; others++) {
+      long arrivalIndex = index;
+      for (int i = 1; i <= others; i++) {
+        register(ALICE, mme(i));
+      }
+      var late = new Request.UpdateLocation(ALICE, mme(9), Hashes.mix(index), 1, false, 0, false);
+      assertThat(
+              machine.apply(
+                  ++index, PartitionMachine.encode(new Command.Call(0, late), arrivalIndex)))
+          .isEqualTo(others == 3 ? Answer.DONE : BUSY);
+    }
+  }
+
+  @Test
+  void aFingerprintStandsForAnMmeOnlyWhileASubscriberHasIt() {
+    provision(ALICE);
+    provision(BOB);
+    register(ALICE, mme(1));
+    var update = new Request.UpdateLocation(BOB, mme(1), Hashes.mix(index), 1, false, 0, false);
+    Command command = machine.state().registrations.commandFor(0, update);
+    assertThat(command).isInstanceOf(Command.Register.class);
+
+    register(ALICE, mme(2));
+    byte[] entry = PartitionMachine.encode(command, index);
+    assertThat(machine.apply(++index, entry)).isEqualTo(Refusal.CONFLICT.answer());
+    register(ALICE, mme(1));
+    assertThat(machine.apply(++index, entry)).isEqualTo(Answer.DONE);
+    assertThat(servingNode(BOB)).isEqualTo(mme(1));
+  }
+
+  @Test
   void anUnreadableEntryIsNotTakenForTheFaultOfALink() {
     byte[] entry = PartitionMachine.encode(new Command.Sweep(), 0);
     entry[Horizons.BYTES] = 99;
