@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.HdrHistogram.Recorder;
 
 /** Carries TCP streams between sites, late by a fixed time in each direction. */
 public final class Wan implements AutoCloseable {
@@ -29,11 +30,17 @@ public final class Wan implements AutoCloseable {
   private final Map<EventLoop, DelayLine> lines = new ConcurrentHashMap<>();
   private final Map<Route, Channel> entrances = new HashMap<>();
   private final Set<Crossing> crossings = ConcurrentHashMap.newKeySet();
+  private final Recorder lateMicros = new Recorder(2);
   private volatile Set<Link> cuts = Set.of();
 
   public Wan(Duration oneWay, int threads) {
     delayNanos = oneWay.toNanos();
     loops = new MultiThreadIoEventLoopGroup(threads, EpollIoHandler.newFactory());
+  }
+
+  /** The 99th percentile of how long after they were due chunks left, since the last call. */
+  public long takeLateMicros() {
+    return lateMicros.getIntervalHistogram().getValueAtPercentile(99);
   }
 
   /** Listens on exactly these routes, with exactly these links cut. */
@@ -73,7 +80,9 @@ public final class Wan implements AutoCloseable {
   }
 
   private void accept(Channel caller, Link link, InetSocketAddress target) {
-    var line = lines.computeIfAbsent(caller.eventLoop(), loop -> new DelayLine(loop, delayNanos));
+    var line =
+        lines.computeIfAbsent(
+            caller.eventLoop(), loop -> new DelayLine(loop, delayNanos, lateMicros));
     var crossing = new Crossing(caller, target, line, () -> cuts.contains(link), crossings::remove);
     crossings.add(crossing);
     crossing.proceed();
