@@ -20,12 +20,12 @@ public final class Faults {
   }
 
   public void kill(List<Member> members) throws IOException, InterruptedException {
-    markStopped(members);
+    markStopped(members, Fault.NODE_STOPPED);
     lab.processes().kill(members);
   }
 
   public void stop(Member member) throws IOException, InterruptedException {
-    markStopped(List.of(member));
+    markStopped(List.of(member), Fault.NODE_STOPPED);
     lab.processes().stop(List.of(member));
   }
 
@@ -34,11 +34,14 @@ public final class Faults {
     lab.processes().pause(members);
   }
 
-  /** Kills a node whose data is about to be harmed. That is one loss of its state, not two. */
   public void killToHarm(Member node) throws IOException, InterruptedException {
-    noteStopped(List.of(node));
-    markDiskLost(node.site());
-    lab.processes().kill(List.of(node));
+    killToHarm(List.of(node));
+  }
+
+  /** Kills processes whose data is about to be harmed. That is one loss of state, not two. */
+  public void killToHarm(List<Member> members) throws IOException, InterruptedException {
+    markStopped(members, Fault.DISK_LOST);
+    lab.processes().kill(members);
   }
 
   /** A replica that moves to another node starts there from an empty disk. */
@@ -83,15 +86,11 @@ public final class Faults {
     lab.processes().requireRunning(members.stream().filter(m -> !stopped.contains(m)).toList());
   }
 
-  private void noteStopped(List<Member> members) throws IOException {
+  private void markStopped(List<Member> members, Fault ofNode) throws IOException {
     lab.processes().requireRunning(members);
     stopped.addAll(members);
-  }
-
-  private void markStopped(List<Member> members) throws IOException {
-    noteStopped(members);
     for (Member member : members) {
-      checker.accept(member.isNode() ? Fault.NODE_STOPPED : Fault.DISTURBED, member.site());
+      checker.accept(member.isNode() ? ofNode : Fault.DISTURBED, member.site());
     }
   }
 }

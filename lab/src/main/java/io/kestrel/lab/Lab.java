@@ -146,7 +146,7 @@ public final class Lab {
     ClusterConfig cluster = shape.cluster();
     destroy();
     cluster.members().forEach(member -> Ports.requireFree(Ports.of(cluster, member)));
-    folder.create(shape);
+    folder.create(shape, cluster);
   }
 
   private static boolean allServe(ClusterStatus status) {

@@ -124,10 +124,10 @@ public final class LabFolder {
   }
 
   /** Lays out a new lab, in place of any that never came up. */
-  void create(LabShape shape) throws IOException, GeneralSecurityException {
+  void create(LabShape shape, ClusterConfig cluster) throws IOException, GeneralSecurityException {
     erase();
     write(shapeFile(), shape);
-    PrivateFiles.write(clusterFile(), YamlFile.format(shape.cluster()));
+    PrivateFiles.write(clusterFile(), YamlFile.format(cluster));
     deploy();
   }
 

@@ -1,5 +1,7 @@
 package io.kestrel.lab;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.kestrel.protocol.Topology;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,12 @@ public final class ShapeOptions {
 
   public void scaleSubscribers(double scale) {
     subscribers = (int) (subscribers * scale);
+  }
+
+  /** For a lab that one machine can overload. */
+  public void defaultToOneThread() {
+    shards = requireNonNullElse(shards, 1);
+    agentThreads = requireNonNullElse(agentThreads, 1);
   }
 
   public long seed() {

@@ -118,6 +118,16 @@ public final class Load implements AutoCloseable {
     return timeline.last().map(TextReport::line).orElse("starting");
   }
 
+  /** The whole seconds so far. */
+  public List<Timeline.Second> seconds() {
+    return timeline.seconds();
+  }
+
+  /** The time on the report's clock. */
+  public long nowNanos() {
+    return System.nanoTime() - originNanos;
+  }
+
   public long violations() {
     return ask(worker -> worker.checker.violations()).stream().mapToLong(Long::longValue).sum();
   }
@@ -209,9 +219,5 @@ public final class Load implements AutoCloseable {
   private synchronized <T> List<T> ask(Function<Worker, T> task) {
     List<CompletableFuture<T>> answers = workers.stream().map(worker -> worker.ask(task)).toList();
     return answers.stream().map(CompletableFuture::join).toList();
-  }
-
-  private long nowNanos() {
-    return System.nanoTime() - originNanos;
   }
 }

@@ -14,7 +14,7 @@ public final class LoadOptions {
 
   @Option(
       names = "--threads",
-      description = "Threads; allow one for 100,000 requests a second (default: cores / 3).")
+      description = "Threads; allow one for 100,000 requests a second (default: ${DEFAULT-VALUE}).")
   public int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 32);
 
   @Option(

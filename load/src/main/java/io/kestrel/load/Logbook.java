@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Notes when phases begin and faults are marked, and makes the report from that and the meters. */
@@ -46,13 +47,11 @@ final class Logbook {
 
   /** The workers must have stopped, and the last two phases be the sweep and the end. */
   LoadReport report(List<Worker> workers, Timeline timeline) {
-    var resumption = new Resumption();
-    workers.stream()
-        .filter(worker -> worker.share.adversary() == null)
-        .forEach(worker -> resumption.add(worker.pool.meter().resumption()));
+    Resumption resumption = sum(workers, Meter::registrations);
+    Resumption attaches = sum(workers, Meter::attaches);
     List<LoadReport.Phase> phases = new ArrayList<>();
     for (int i = 0; i + 1 < starts.size(); i++) {
-      LoadReport.Phase phase = phase(workers, i);
+      LoadReport.Phase phase = phase(workers, i, attaches);
       if (!phase.traffic().requests().isEmpty() || i > 0 && !phase.adversaries().isEmpty()) {
         phases.add(phase);
       }
@@ -65,10 +64,19 @@ final class Logbook {
         phases,
         marks.stream().map(mark -> fault(mark, resumption)).toList(),
         timeline.seconds().stream().limit(sweepSecond).toList(),
-        new LoadReport.Steps(Resumption.STEP_NANOS / 1e6, resumption.due(), resumption.missed()));
+        new LoadReport.Steps(Resumption.STEP_NANOS / 1e6, resumption.due(), resumption.missed()),
+        List.of());
   }
 
-  private LoadReport.Phase phase(List<Worker> workers, int index) {
+  private static Resumption sum(List<Worker> workers, Function<Meter, Resumption> steps) {
+    var sum = new Resumption();
+    workers.stream()
+        .filter(worker -> worker.share.adversary() == null)
+        .forEach(worker -> sum.add(steps.apply(worker.pool.meter())));
+    return sum;
+  }
+
+  private LoadReport.Phase phase(List<Worker> workers, int index, Resumption attaches) {
     Map<String, LoadReport.Group> adversaries = new LinkedHashMap<>();
     for (Adversary adversary : Adversary.values()) {
       LoadReport.Group group = group(workers, adversary, index);
@@ -84,6 +92,7 @@ final class Logbook {
         start.nanos() / 1e9,
         nanos / 1e9,
         (end.cpuNanos() - start.cpuNanos()) / nanos,
+        attaches.settledNanos(start.nanos(), end.nanos()) / 1e9,
         group(workers, null, index),
         adversaries);
   }

@@ -56,6 +56,12 @@ public record Target(
         Duration.ofNanos(2000 * lab.path("wanDelayMicros").asLong()));
   }
 
+  /** The same HSS, reached at other addresses. */
+  public Target through(List<Site> others) {
+    List<URI> theirAdmins = admins.stream().limit(others.size()).toList();
+    return new Target(realm, others, theirAdmins, adminToken, subscribers, seed, roundTrip);
+  }
+
   /** Reads HOST:PORT. */
   static InetSocketAddress address(String text) {
     URI uri = URI.create("tcp://" + text.strip());

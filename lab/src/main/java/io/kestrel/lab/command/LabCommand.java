@@ -6,6 +6,9 @@ import io.kestrel.lab.LabShape;
 import io.kestrel.lab.Maintenance;
 import io.kestrel.lab.Processes;
 import io.kestrel.lab.chaos.ChaosCommand;
+import io.kestrel.lab.trial.NeighboursCommand;
+import io.kestrel.lab.trial.OverloadCommand;
+import io.kestrel.lab.trial.RelayCommand;
 import io.kestrel.lab.trial.StormCommand;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,6 +27,9 @@ import picocli.CommandLine.Parameters;
       StatusCommand.class,
       ChaosCommand.class,
       StormCommand.class,
+      OverloadCommand.class,
+      NeighboursCommand.class,
+      RelayCommand.class,
       WanCommand.class,
     })
 public final class LabCommand {

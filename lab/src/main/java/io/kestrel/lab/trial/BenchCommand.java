@@ -2,11 +2,11 @@ package io.kestrel.lab.trial;
 
 import io.kestrel.lab.LabException;
 import io.kestrel.load.LoadOptions;
+import io.kestrel.load.report.LoadReport;
 import io.kestrel.load.workload.Rates;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,20 +22,7 @@ public final class BenchCommand implements Callable<Integer> {
   /** After a kill, so much time is reported apart. */
   private static final Duration HANDOVER = Duration.ofSeconds(3);
 
-  @Option(names = "--air", paramLabel = "N", description = "AIRs a second (default: 60000).")
-  double air = Rates.PEAK.air();
-
-  @Option(names = "--ulr", paramLabel = "N", description = "ULRs a second (default: 25000).")
-  double ulr = Rates.PEAK.ulr();
-
-  @Option(names = "--srr", paramLabel = "N", description = "SRRs a second (default: 10000).")
-  double srr = Rates.PEAK.srr();
-
-  @Option(names = "--scale", paramLabel = "X", description = "Multiplies the three rates.")
-  double scale = 1;
-
-  @Option(names = "--warm-up", paramLabel = "TIME", description = "Not measured (default: 30s).")
-  Duration warmUp = Duration.ofSeconds(30);
+  @Mixin RateOptions load = new RateOptions();
 
   @Option(names = "--duration", paramLabel = "TIME", description = "Measured (default: 60s).")
   Duration duration = Duration.ofSeconds(60);
@@ -46,44 +33,53 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Kill site a so far into the measured time. 0 kills it before the warm-up.")
   @Nullable Duration killAfter;
 
+  @Option(names = "--return", description = "Then start site a again, under the same load.")
+  boolean returns;
+
+  @Mixin Outage outage = new Outage();
   @Mixin TrialOptions options = new TrialOptions(1_000_000);
   @Mixin LoadOptions traffic = new LoadOptions();
 
-  private final Map<String, Usage> usage = new LinkedHashMap<>();
+  private final BenchSummary summary = new BenchSummary();
 
   @Override
   public Integer call() throws Exception {
-    Rates rates = new Rates(air, ulr, srr).times(scale);
+    Rates rates = load.rates();
     Duration least = killAfter == null ? Duration.ZERO : killAfter.plus(HANDOVER);
     if (duration.compareTo(least) <= 0) {
       throw new LabException("--duration must be over " + least.toSeconds() + "s");
     }
-    return Trial.run(options, traffic, trial -> play(trial, rates), new BenchSummary(usage)::print);
+    if (returns ? killAfter == null : outage.emptyDisk) {
+      throw new LabException("--return needs --kill-after, and --empty-disk needs both");
+    }
+    return Trial.run(options, traffic, trial -> play(trial, rates), this::print);
   }
 
   private void play(Trial trial, Rates rates) throws IOException, InterruptedException {
     boolean deadThroughout = Duration.ZERO.equals(killAfter);
-    if (deadThroughout) {
-      trial.killSite("kill");
+    if (returns) {
+      trial.load().expectRestart(0);
     }
-    trial.phase("warm-up");
-    trial.load().ramp(rates, warmUp.dividedBy(2));
-    trial.watch(warmUp);
+    if (deadThroughout) {
+      outage.begin(trial, "kill");
+    }
+    trial.warmUp(rates, load.warmUp);
     if (killAfter == null || deadThroughout) {
-      measure(trial, deadThroughout ? "dead" : "steady", duration);
+      summary.measure(trial, deadThroughout ? "dead" : "steady", duration);
     } else {
-      measure(trial, "steady", killAfter);
-      trial.killSite("handover");
+      summary.measure(trial, "steady", killAfter);
+      outage.begin(trial, "handover");
       trial.watch(HANDOVER);
-      measure(trial, "dead", duration.minus(killAfter).minus(HANDOVER));
+      summary.measure(trial, "dead", duration.minus(killAfter).minus(HANDOVER));
+    }
+    if (returns) {
+      outage.end(trial);
     }
   }
 
-  private void measure(Trial trial, String phase, Duration time) throws InterruptedException {
-    var used = new Usage(trial.lab());
-    trial.phase(phase);
-    trial.watch(time);
-    used.sample();
-    usage.put(phase, used);
+  private void print(LoadReport report, PrintWriter out) {
+    report.print(out);
+    summary.print(report, out);
+    outage.print(report, out);
   }
 }

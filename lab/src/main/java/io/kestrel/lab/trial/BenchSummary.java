@@ -6,19 +6,31 @@ import io.kestrel.load.measure.Kind;
 import io.kestrel.load.measure.Tally;
 import io.kestrel.load.report.LoadReport;
 import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 
-/**
- * The benchmark's full report, and then its stable lines of {@code phase subject name=value ...}.
- *
- * @param usage of each measured phase
- */
-record BenchSummary(Map<String, Usage> usage) {
+/** Measures phases, and prints their stable lines of {@code phase subject name=value ...}. */
+final class BenchSummary {
+  private static final double MIB = 1 << 20;
+
+  private final Map<String, Usage> usage = new HashMap<>();
+  private int subscribers;
+
+  /** Plays a phase, and notes what the processes used in it. */
+  void measure(Trial trial, String phase, Duration time) throws InterruptedException {
+    subscribers = trial.lab().folder().shape().subscribers();
+    var used = new Usage(trial.lab());
+    trial.phase(phase);
+    trial.watch(time);
+    used.sample();
+    usage.put(phase, used);
+  }
 
   void print(LoadReport report, PrintWriter out) {
-    report.print(out);
     out.println();
     for (LoadReport.Phase phase : report.phases()) {
       Usage used = usage.get(phase.name());
@@ -37,24 +49,40 @@ record BenchSummary(Map<String, Usage> usage) {
             user -> 1e6 * used.cpuSeconds(user) / figures.served(),
             out);
         printUse(phase.name() + " largest_rss_mib", user -> used.largestBytes(user) >> 20, out);
+        report.gauges().forEach(gauge -> printGauge(phase, gauge, out));
+        out.printf(
+            Locale.ROOT,
+            "%s late_p99_ms load_writes=%.2f load_reads=%.2f wan_writes=%.2f%n",
+            phase.name(),
+            phase.traffic().lateness().p99Millis(),
+            phase.traffic().unread().p99Millis(),
+            used.wanLateMillis());
       }
     }
     Figures.resumedSeconds(report)
         .ifPresent(seconds -> out.printf(Locale.ROOT, "handover resumed_s=%.2f%n", seconds));
   }
 
-  private static void printWaits(Figures figures, Kind kind, PrintWriter out) {
-    Tally.Summary all = figures.of(kind);
-    out.printf(
+  /** The start of a line about some requests of a phase. */
+  static String waits(Figures phase, String subject, Tally.Summary requests) {
+    return String.format(
         Locale.ROOT,
         "%s %s per_s=%.0f failed=%d p50_ms=%.1f p99_ms=%.1f p999_ms=%.1f",
-        figures.name(),
-        lowerCase(kind),
-        figures.servedPerSecond(kind),
-        all.failed(),
-        all.p50Millis(),
-        all.p99Millis(),
-        all.p999Millis());
+        phase.name(),
+        subject,
+        phase.servedPerSecond(requests),
+        requests.failed(),
+        requests.p50Millis(),
+        requests.p99Millis(),
+        requests.p999Millis());
+  }
+
+  static String lowerCase(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static void printWaits(Figures figures, Kind kind, PrintWriter out) {
+    out.print(waits(figures, lowerCase(kind), figures.of(kind)));
     for (String site : LabShape.SITES) {
       out.printf(Locale.ROOT, " %s_p99_ms=%.1f", site, figures.at(site, kind).p99Millis());
     }
@@ -69,7 +97,29 @@ record BenchSummary(Map<String, Usage> usage) {
     out.println();
   }
 
-  private static String lowerCase(Enum<?> value) {
-    return value.name().toLowerCase(Locale.ROOT);
+  /** The peaks of the first and the last quarter, since a folder's size is a sawtooth. */
+  private void printGauge(LoadReport.Phase phase, LoadReport.Gauge gauge, PrintWriter out) {
+    long most = peak(phase, gauge, 0, 1);
+    out.printf(
+        Locale.ROOT,
+        "%s %s_mib first=%d last=%d most=%d",
+        phase.name(),
+        gauge.name(),
+        peak(phase, gauge, 0, 0.25),
+        peak(phase, gauge, 0.75, 1),
+        most);
+    if (List.of(Footprint.NODES, Footprint.DISK).contains(gauge.name())) {
+      out.printf(Locale.ROOT, " bytes_per_subscriber=%.0f", most * MIB / subscribers);
+    }
+    out.println();
+  }
+
+  /** Of any site, between two shares of the phase. */
+  private static long peak(LoadReport.Phase phase, LoadReport.Gauge gauge, double from, double to) {
+    int first = (int) (phase.startSeconds() + from * phase.seconds());
+    int last = (int) (phase.startSeconds() + to * phase.seconds());
+    return gauge.mebibytes().values().stream()
+        .flatMap(line -> line.stream().limit(last + 1L).skip(first))
+        .reduce(0L, Math::max);
   }
 }

@@ -28,12 +28,10 @@ public final class DemoCommand implements Callable<Integer> {
   }
 
   private static void play(Trial trial) throws IOException, InterruptedException {
-    trial.phase("warm-up");
-    trial.load().ramp(Trial.gentleRates(), SCENE);
-    trial.watch(SCENE.multipliedBy(2));
+    trial.warmUp(Trial.gentleRates(), SCENE.multipliedBy(2));
     trial.phase("three sites");
     trial.watch(SCENE);
-    trial.killSite("site a killed");
+    trial.killSite("site a killed", false);
     trial.watch(SCENE);
     trial.phase("site a returns");
     trial.faults().repair();

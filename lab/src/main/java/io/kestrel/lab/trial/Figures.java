@@ -4,16 +4,28 @@ import io.kestrel.check.Fault;
 import io.kestrel.load.measure.Kind;
 import io.kestrel.load.measure.Tally;
 import io.kestrel.load.report.LoadReport;
+import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.Set;
 
 /** What the summaries say about one phase's ordinary traffic. */
 record Figures(LoadReport.Phase phase) {
   private static final Tally.Summary NONE = new Tally.Summary(0, 0, 0, 0, 0, 0, 0);
+  private static final Set<Fault> KILLS =
+      Set.of(Fault.NODE_STOPPED, Fault.DISK_LOST, Fault.DISTURBED);
+
+  /** A phase in which nothing was sent is not in a report. */
+  static Optional<Figures> named(LoadReport report, String name) {
+    return report.phases().stream()
+        .filter(p -> p.name().equals(name))
+        .findFirst()
+        .map(Figures::new);
+  }
 
   /** How long the first kill held registrations up, if there was one. */
   static OptionalDouble resumedSeconds(LoadReport report) {
     return report.faults().stream()
-        .takeWhile(mark -> mark.fault() == Fault.NODE_STOPPED || mark.fault() == Fault.DISTURBED)
+        .takeWhile(mark -> KILLS.contains(mark.fault()))
         .mapToDouble(LoadReport.MarkedFault::resumedSeconds)
         .max();
   }
@@ -33,7 +45,11 @@ record Figures(LoadReport.Phase phase) {
   }
 
   double servedPerSecond(Kind kind) {
-    return (of(kind).count() - of(kind).failed()) / phase.seconds();
+    return servedPerSecond(of(kind));
+  }
+
+  double servedPerSecond(Tally.Summary requests) {
+    return (requests.count() - requests.failed()) / phase.seconds();
   }
 
   long served() {

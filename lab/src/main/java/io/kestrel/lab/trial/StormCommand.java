@@ -2,8 +2,10 @@ package io.kestrel.lab.trial;
 
 import io.kestrel.lab.LabException;
 import io.kestrel.load.LoadOptions;
+import io.kestrel.load.report.LoadReport;
 import io.kestrel.load.workload.Rates;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -48,9 +50,12 @@ public final class StormCommand implements Callable<Integer> {
       description = "The ramp, and each calm phase (default: a quarter of the hold, 5s to 30s).")
   @Nullable Duration stepOption;
 
+  @Mixin Outage outage = new Outage();
   @Spec CommandSpec spec = CommandSpec.create();
   @Mixin TrialOptions options = new TrialOptions(SUBSCRIBERS);
   @Mixin LoadOptions traffic = new LoadOptions();
+
+  private final BenchSummary summary = new BenchSummary();
 
   @Override
   public Integer call() throws Exception {
@@ -66,7 +71,7 @@ public final class StormCommand implements Callable<Integer> {
     if (options.report == null) {
       options.report = Path.of("storm-report");
     }
-    return Trial.run(options, traffic, this::play, Digest::print);
+    return Trial.run(options, traffic, this::play, this::print);
   }
 
   private void play(Trial trial) throws IOException, InterruptedException {
@@ -75,25 +80,26 @@ public final class StormCommand implements Callable<Integer> {
             ? Duration.ofSeconds(Math.clamp(duration.toSeconds() / 4, 5, 30))
             : stepOption;
     trial.load().expectRestart(0);
-    trial.phase("warm-up");
-    trial.load().ramp(Rates.PEAK.times(scale), step);
-    trial.watch(step.multipliedBy(2));
+    trial.warmUp(Rates.PEAK.times(scale), step.multipliedBy(2));
     trial.phase("peak");
     trial.watch(step);
-    trial.killSite("handover");
+    outage.begin(trial, "handover");
     trial.watch(HANDOVER);
     trial.phase("re-attach");
     reattach(trial);
     trial.phase("ramp");
     trial.load().ramp(Rates.STORM.times(scale), step);
     trial.watch(step);
-    trial.phase("storm");
-    trial.watch(duration);
-    trial.phase("site a returns");
-    trial.faults().repair();
-    trial.watch(step);
+    summary.measure(trial, "storm", duration);
+    outage.end(trial);
     trial.phase("three sites");
     trial.watch(step);
+  }
+
+  private void print(LoadReport report, PrintWriter out) {
+    Digest.print(report, out);
+    summary.print(report, out);
+    outage.print(report, out);
   }
 
   /** On top of the peak, and as fast as brings the ULRs to the storm's rate. */

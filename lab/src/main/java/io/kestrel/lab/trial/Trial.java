@@ -2,6 +2,7 @@ package io.kestrel.lab.trial;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kestrel.config.Member;
 import io.kestrel.lab.Faults;
 import io.kestrel.lab.Lab;
 import io.kestrel.lab.LabShape;
@@ -37,6 +38,11 @@ public final class Trial {
     void play(Trial trial) throws IOException, InterruptedException, GeneralSecurityException;
   }
 
+  /** Where the load connects, once the lab is up. */
+  interface Approach {
+    Target to(Lab lab) throws IOException, InterruptedException, GeneralSecurityException;
+  }
+
   private final Lab lab;
   private final Load load;
   private final Faults faults;
@@ -58,6 +64,16 @@ public final class Trial {
       Script script,
       BiConsumer<LoadReport, PrintWriter> summary)
       throws IOException, InterruptedException, GeneralSecurityException {
+    return run(options, traffic, lab -> Target.ofLab(lab.folder().root()), script, summary);
+  }
+
+  static int run(
+      TrialOptions options,
+      LoadOptions traffic,
+      Approach approach,
+      Script script,
+      BiConsumer<LoadReport, PrintWriter> summary)
+      throws IOException, InterruptedException, GeneralSecurityException {
     LabShape shape = options.shape.shape();
     if (options.report != null) {
       Files.createDirectories(options.report);
@@ -67,7 +83,7 @@ public final class Trial {
     try (var stage = new Stage(options.dir)) {
       try {
         stage.lab().up(shape, OUT::println);
-        report = play(stage.lab(), traffic, script);
+        report = play(stage.lab(), approach.to(stage.lab()), traffic, script);
       } catch (IOException | RuntimeException e) {
         stage.keepFiles(true);
         throw e;
@@ -110,11 +126,23 @@ public final class Trial {
     OUT.println("-- " + name);
   }
 
+  /** A first phase, in whose first half the rates rise to these. */
+  void warmUp(Rates rates, Duration time) throws InterruptedException {
+    phase("warm-up");
+    load.ramp(rates, time.dividedBy(2));
+    watch(time);
+  }
+
   /** Begins a phase in which site a dies, once the last phase's requests have had their answers. */
-  public void killSite(String phase) throws IOException, InterruptedException {
+  void killSite(String phase, boolean losesDisks) throws IOException, InterruptedException {
     phase(phase);
     Thread.sleep(SETTLE);
-    faults.kill(lab.processes().named("a"));
+    List<Member> site = lab.processes().named("a");
+    if (losesDisks) {
+      faults.killToHarm(site);
+    } else {
+      faults.kill(site);
+    }
   }
 
   /** Lets the traffic run, with a line of progress now and then. */
@@ -131,15 +159,16 @@ public final class Trial {
     return load.progress() + (violations > 0 ? "  VIOLATIONS " + violations : "");
   }
 
-  private static LoadReport play(Lab lab, LoadOptions traffic, Script script)
+  private static LoadReport play(Lab lab, Target target, LoadOptions traffic, Script script)
       throws IOException, InterruptedException, GeneralSecurityException {
-    try (Load load = Load.start(Target.ofLab(lab.folder().root()), traffic)) {
+    try (Load load = Load.start(target, traffic);
+        var footprint = new Footprint(lab, load)) {
       var trial = new Trial(lab, load);
       script.play(trial);
       OUT.println("-- asking every site where the subscribers are");
       LoadReport report = load.finish();
       trial.faults.requireNoOtherDeaths();
-      return report;
+      return report.with(footprint.finish());
     }
   }
 

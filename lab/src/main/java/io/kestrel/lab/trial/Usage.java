@@ -3,6 +3,7 @@ package io.kestrel.lab.trial;
 import io.kestrel.config.Member;
 import io.kestrel.lab.Lab;
 import io.kestrel.lab.process.ProcessStat;
+import io.kestrel.lab.wan.WanControl;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,6 +25,7 @@ final class Usage {
   private final Map<Long, Double> seenSeconds = new HashMap<>();
   private final Map<User, Double> cpuSeconds = new EnumMap<>(User.class);
   private final Map<User, Long> largestBytes = new EnumMap<>(User.class);
+  private long wanLateMicros;
 
   Usage(Lab lab) {
     this.lab = lab;
@@ -38,10 +40,16 @@ final class Usage {
     }
     lab.network().daemon().stat().ifPresent(stat -> add(User.WAN, stat));
     ProcessStat.of(ProcessHandle.current().pid()).ifPresent(stat -> add(User.LOAD, stat));
+    wanLateMicros = WanControl.takeLateMicros(lab.folder().wanSocket()).orElse(0);
   }
 
   double cpuSeconds(User user) {
     return cpuSeconds.getOrDefault(user, 0.0);
+  }
+
+  /** The 99th percentile, between the last two samples. */
+  double wanLateMillis() {
+    return wanLateMicros / 1e3;
   }
 
   /** The resident memory of the largest single process. */

@@ -16,7 +16,8 @@ public final class Meter {
   private final long targetNanos;
   private final Timeline timeline;
   private final List<Ledger> ledgers = new ArrayList<>();
-  private final Resumption resumption = new Resumption();
+  private final Resumption registrations = new Resumption();
+  private final Resumption attaches = new Resumption();
   private final LongArrayList unwrittenDueNanos = new LongArrayList();
   private long polledNanos;
   private Tally[] thisSecond = emptySecond();
@@ -42,8 +43,12 @@ public final class Meter {
     return ledgers;
   }
 
-  public Resumption resumption() {
-    return resumption;
+  public Resumption registrations() {
+    return registrations;
+  }
+
+  public Resumption attaches() {
+    return attaches;
   }
 
   /** Notes a request that will be written at the end of this turn. */
@@ -78,8 +83,11 @@ public final class Meter {
     boolean onTime = success && !refused && waitNanos <= targetNanos;
     ledger.tally(kind, site).add(waitNanos, success, onTime);
     thisSecond[kind.ordinal()].add(waitNanos, success, onTime);
+    boolean served = success && waitNanos <= 2 * targetNanos;
     if (kind == Kind.ULR) {
-      resumption.add(dueNanos, success && waitNanos <= 2 * targetNanos);
+      registrations.add(dueNanos, served);
+    } else if (kind == Kind.ATTACH) {
+      attaches.add(dueNanos, served && !refused);
     }
   }
 

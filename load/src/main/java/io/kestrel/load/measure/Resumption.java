@@ -2,12 +2,14 @@ package io.kestrel.load.measure;
 
 import java.util.Arrays;
 
-/** Counts ULRs in fine steps of the time when they were due, to see when registration resumes. */
+/** Counts requests in fine steps of the time when they were due, to see when service resumes. */
 public final class Resumption {
   public static final long STEP_NANOS = 50_000_000;
 
-  /** A step is disturbed if more than this share of its ULRs failed or were held up. */
+  /** A step is disturbed if more than this share of its requests failed or were held up. */
   private static final double DISTURBED_SHARE = 0.02;
+
+  private static final long SETTLED_NANOS = 1_000_000_000;
 
   private int[] due = new int[0];
   private int[] missed = new int[0];
@@ -33,11 +35,26 @@ public final class Resumption {
   public long disturbedNanos(long fromNanos, long toNanos) {
     int last = (int) Math.min(toNanos / STEP_NANOS, due.length) - 1;
     for (int step = last; step >= fromNanos / STEP_NANOS; step--) {
-      if (missed[step] > DISTURBED_SHARE * due[step]) {
+      if (isDisturbed(step)) {
         return (step + 1) * STEP_NANOS - fromNanos;
       }
     }
     return 0;
+  }
+
+  /** How long after the first time an undisturbed second begins. If none does, the whole time. */
+  public long settledNanos(long fromNanos, long toNanos) {
+    long calmNanos = fromNanos;
+    int end = (int) Math.min(toNanos / STEP_NANOS, due.length);
+    for (int step = (int) (fromNanos / STEP_NANOS); step < end; step++) {
+      long stepEndNanos = (step + 1) * STEP_NANOS;
+      if (isDisturbed(step)) {
+        calmNanos = stepEndNanos;
+      } else if (stepEndNanos - calmNanos >= SETTLED_NANOS) {
+        return calmNanos - fromNanos;
+      }
+    }
+    return toNanos - fromNanos;
   }
 
   public int[] due() {
@@ -46,6 +63,10 @@ public final class Resumption {
 
   public int[] missed() {
     return missed.clone();
+  }
+
+  private boolean isDisturbed(int step) {
+    return missed[step] > DISTURBED_SHARE * due[step];
   }
 
   private void resize(int steps) {

@@ -13,7 +13,12 @@ import java.util.concurrent.ForkJoinPool;
 /** Adds up what several threads finished in each second. Any thread may use it. */
 public final class Timeline {
   /** The requests that ended in one second of the run. */
-  public record Second(int second, Map<Kind, Tally.Summary> ended) {}
+  public record Second(int second, Map<Kind, Tally.Summary> ended) {
+    public long served(Kind kind) {
+      Tally.Summary summary = ended.get(kind);
+      return summary == null ? 0 : summary.count() - summary.failed();
+    }
+  }
 
   private record Part(int second, Tally[] tallies) {}
 

@@ -1,5 +1,7 @@
 package io.kestrel.load.report;
 
+import static java.util.stream.Collectors.joining;
+
 import io.kestrel.load.measure.Kind;
 import io.kestrel.load.measure.Tally;
 import java.io.PrintWriter;
@@ -25,7 +27,7 @@ final class HtmlReport {
     pre { font-size: 12px; overflow-x: auto } .kept { color: #17692e } .broken { color: #b3261e }
     </style>
     <h1>Load report: %s</h1>
-    %s%s%s%s<h2>Phases and verdicts</h2><pre>%s</pre></html>
+    %s%s%s%s%s<h2>Phases and verdicts</h2><pre>%s</pre></html>
     """
         .formatted(
             report.passed()
@@ -50,6 +52,7 @@ final class HtmlReport {
                 List.of(Kind.ATTACH),
                 s -> 100 * s.onTimeShare()),
             plot(report, "Failed, a second", false, REQUESTS, s -> (double) s.failed()),
+            report.gauges().stream().map(gauge -> plot(report, gauge)).collect(joining()),
             Plot.escape(text.toString()));
   }
 
@@ -69,6 +72,25 @@ final class HtmlReport {
                         .mapToDouble(s -> s == null ? Double.NaN : figure.applyAsDouble(s))
                         .toArray()))
             .toList();
+    return plot(report, title, logarithmic, series);
+  }
+
+  private static String plot(LoadReport report, LoadReport.Gauge gauge) {
+    List<Plot.Series> series =
+        gauge.mebibytes().entrySet().stream()
+            .map(line ->
+                new Plot.Series(
+                    line.getKey(),
+                    line.getValue().stream()
+                        .limit(report.seconds().size())
+                        .mapToDouble(Long::doubleValue)
+                        .toArray()))
+            .toList();
+    return plot(report, gauge.name() + ", MiB", false, series);
+  }
+
+  private static String plot(
+      LoadReport report, String title, boolean logarithmic, List<Plot.Series> series) {
     List<Plot.Marker> markers =
         report.faults().stream()
             .map(fault -> new Plot.Marker(fault.atSeconds(), TextReport.name(fault)))

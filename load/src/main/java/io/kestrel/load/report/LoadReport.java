@@ -30,19 +30,22 @@ public record LoadReport(
     List<Phase> phases,
     List<MarkedFault> faults,
     List<Timeline.Second> seconds,
-    Steps registrations) {
+    Steps registrations,
+    List<Gauge> gauges) {
   public static final int VERSION = 1;
 
   /**
    * The requests that were due in one stretch of the run.
    *
    * @param cpuCores what the whole generating process used
+   * @param settledSeconds how long after its start attaches were no longer refused or held up
    */
   public record Phase(
       String name,
       double startSeconds,
       double seconds,
       double cpuCores,
+      double settledSeconds,
       Group traffic,
       Map<String, Group> adversaries) {}
 
@@ -94,6 +97,14 @@ public record LoadReport(
 
   /** The ULRs that were due in each short step, and those that failed or were held up. */
   public record Steps(double stepMillis, int[] due, int[] missed) {}
+
+  /** A size in each second, for up to three sites or processes. */
+  public record Gauge(String name, Map<String, List<Long>> mebibytes) {}
+
+  public LoadReport with(List<Gauge> sampled) {
+    return new LoadReport(
+        version, targetMillis, verdicts, phases, faults, seconds, registrations, sampled);
+  }
 
   /** Whether no promise was broken. */
   public boolean passed() {
