@@ -53,3 +53,75 @@ A thread at 47,500 requests a second takes 0.7 of a core: `send` 26%, `recv` 7%,
 9%. ZGC with a 32 GB limit ran no cycle in 30 s and kept touching fresh pages (0.75 of a core); a young collection each
 second keeps the heap under 500 MB (0.70). G1 with huge pages took 0.67, with pauses, which would show as waits. These are
 single runs on a busy machine.
+
+## Making it fit beside the goal
+
+The goal on one machine leaves the generator about six cores. At the storm it took 15 µs a request. Unless they say
+otherwise, the figures below are for one thread with 20 MMEs and 4 million subscribers, a tenth of the whole, against a
+lab with a site dead. Other work on the machine moved the CPU of one build between 5.4 and 8.4 µs a request.
+
+The first guess, that the checks were dear, was wrong. Cost follows turns times connections: the same code took 12 µs a
+request at a tenth of the storm, and 6.4 at a tenth of the goal. There, system calls are 40%, the SIMs' cryptography 10%,
+and most of the rest is cache misses. It made 2.1 KB of garbage a request, a third of it in the cryptography and the
+transport.
+
+| Three alternating runs | Before | After |
+|---|---|---|
+| Tenth of the goal: cores | 0.58, 0.63, 0.62 | 0.59, 0.55, 0.61 |
+| AIR p99, ms | 4.0, 5.7, 4.8 | 4.1, 4.1, 3.6 |
+| Tenth of the storm: cores | 0.32, 0.35, 0.31 | 0.39, 0.38, 0.39 |
+| AIR p50, ms | 1.6, 1.6, 1.5 | 1.3, 1.2, 1.3 |
+| AIR p99, ms | 2.8, 2.8, 2.5 | 2.4, 2.3, 2.4 |
+
+So the aim of 5 µs is missed, and the gain in CPU is within the noise. Fewer system calls would take larger batches, which
+would also spare the agents, and so flatter them.
+
+### Tables
+
+Each subscriber had a block of slots that doubled as it used more INDs. All subscribers grow alike, so no one reused the
+blocks left behind. Feeding the checker and the SIMs the goal's AIRs directly, on random INDs of two sites, gave this
+resident memory in MiB:
+
+| Minutes of the goal | 1 | 2 | 10 | 20 | 60 |
+|---|---|---|---|---|---|
+| Doubling blocks, 4 million | 754 | 811 | 1,562 | 2,241 | 3,123 |
+| Fixed planes, 4 million | 1,615 | 1,639 | 1,639 | 1,639 | 1,639 |
+| Fixed planes, 40 million on 10 threads | 13,509 | 13,707 | 13,746 | 13,747 | 13,748 |
+
+| Option | Finding |
+|---|---|
+| Planes that requests touch first | 5% of the CPU after 30 s, and seconds with an AIR p99 of 40 to 60 ms on a busy host. A first touch cost 1.4 to 5.6 µs a page even on a quiet one, since this virtual machine gives free pages back. |
+| **Planes that another thread touches** | Chosen. A run that will restart a site says so, and its planes are touched before the warm-up. |
+| All planes at the start | 29 GB for 40 million, most of it never used. Not built. |
+| Huge pages | No gain: the two table functions took 9.2% against 10.1%. |
+| Narrower slots, with coarser times | They would move the limits of the held-vector check. Not built. |
+
+Hash maps of open calls took 8% in misses. Their keys count up, so an array by the low bits replaced them.
+
+### Pace
+
+A request waits for a turn to leave, and its answer for a turn to be read. One run each, at a tenth of the storm:
+
+| Gap | Generator, cores | One agent, cores | AIR p50 / p99, ms |
+|---|---|---|---|
+| 500 µs | 0.35 | 0.26 | 1.6 / 2.8 |
+| 250 µs | 0.39 | 0.24 | 1.3 / 2.2 |
+| 125 µs | 0.39 | 0.25 | 1.1 / 2.0 |
+
+A long gap saves little until a connection has several messages a turn. So the gap follows the work. The first rule, a
+quarter of a core, never left 500 µs at this rate; it is now 40%. Ending a wait at the kernel's time of arrival would take
+the reads out altogether, but needs a socket layer of its own, and was not built.
+
+### Stalls
+
+Each second's histograms were added up by the last thread to reach them, and now by another. A hash map that grew took
+68 ms in one profile, probably for the heap's first touches. `-Xms1g -XX:+AlwaysPreTouch`, with `-XX:PerMethodTrapLimit=0
+-XX:PerBytecodeTrapLimit=0` against recompiling, took the worst second's AIR p99 from 26 to 6 ms in one pair of runs.
+
+### Comparisons
+
+One calm phase against one stressed could not resolve 10% of a p99. Twelve pairs, judged by the median and the sign
+test, gave intervals of 12 and 13 points for AIRs, and of 50 in a third set, probably from other work on the machine.
+
+"Normal again" was first the last 50 ms with late attaches. At half its capacity a site of one thread has such moments
+anyway, so that gave the whole phase. It is now the first undisturbed second.
