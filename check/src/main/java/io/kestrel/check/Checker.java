@@ -2,6 +2,7 @@ package io.kestrel.check;
 
 import io.kestrel.check.Event.Sent;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +25,14 @@ public final class Checker implements Consumer<Event> {
 
   /** A test that sees inside the nodes knows the losses better than its marks can tell. */
   public Checker(Conditions conditions, @Nullable SlotLosses losses) {
+    this(conditions, losses, _ -> {});
+  }
+
+  /** The background touches new memory ahead of its use. It may drop its tasks. */
+  public Checker(Conditions conditions, @Nullable SlotLosses losses, Executor background) {
     splits = new SplitCheck(conditions, findings);
     restarts = new Restarts(conditions);
-    vectors = new VectorCheck(conditions, losses == null ? restarts : losses, findings);
+    vectors = new VectorCheck(conditions, losses == null ? restarts : losses, findings, background);
     registrations = new RegistrationCheck(conditions, findings);
     numbers = new NumberCheck(conditions, findings);
   }

@@ -8,6 +8,7 @@ import io.kestrel.aka.Milenage;
 import io.kestrel.aka.Sqn;
 import io.kestrel.aka.Vector;
 import java.util.Arrays;
+import java.util.concurrent.Executor;
 
 /** The SIMs of a range of test subscribers (TS 33.102 clause 6.3.3 and Annex C.2). */
 public final class Sims {
@@ -29,9 +30,14 @@ public final class Sims {
   private int keyedSubscriber = -1;
 
   public Sims(Range subscribers, long seed, long ageLimit) {
+    this(subscribers, seed, ageLimit, _ -> {});
+  }
+
+  /** The background touches new memory ahead of its use. It may drop its tasks. */
+  public Sims(Range subscribers, long seed, long ageLimit, Executor background) {
     this.rule = new TestSubscribers(seed);
     this.ageLimit = ageLimit;
-    this.acceptedSeqs = new SlotTable(subscribers, 1);
+    this.acceptedSeqs = new SlotTable(subscribers, 1, background);
   }
 
   public TestSubscribers rule() {

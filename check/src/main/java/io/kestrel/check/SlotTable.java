@@ -6,6 +6,7 @@ import io.kestrel.aka.Sqn;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.util.concurrent.Executor;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class SlotTable {
   private static final int ROW_SLOTS = 5;
   private static final long PAGE_BYTES = 4096;
-  private static final long SMALL_PLANE_BYTES = 1 << 20;
   private static final VarHandle WORDS = JAVA_LONG.varHandle();
 
   private final Range subscribers;
   private final int words;
+  private final Executor background;
 
   /** For each subscriber, a bit for each IND that was ever put. Other slots hold rubbish. */
   private final int[] used;
@@ -29,7 +30,8 @@ final class SlotTable {
   private final @Nullable MemorySegment[] planes =
       new MemorySegment[Math.ceilDiv(Sqn.IND_COUNT, ROW_SLOTS)];
 
-  SlotTable(Range subscribers, int words) {
+  SlotTable(Range subscribers, int words, Executor background) {
+    this.background = background;
     this.subscribers = subscribers;
     this.words = words;
     used = new int[subscribers.count()];
@@ -73,24 +75,18 @@ final class SlotTable {
   private MemorySegment plane(int ind) {
     MemorySegment plane = planes[ind / ROW_SLOTS];
     if (plane == null) {
-      plane = untouched((long) subscribers.count() * ROW_SLOTS * words * Long.BYTES);
-      planes[ind / ROW_SLOTS] = plane;
-      touchInBackground(plane);
+      MemorySegment fresh = untouched((long) subscribers.count() * ROW_SLOTS * words * Long.BYTES);
+      planes[ind / ROW_SLOTS] = fresh;
+      background.execute(() -> touch(fresh));
+      return fresh;
     }
     return plane;
   }
 
   /** The first touch of a page takes as long as a whole request, and longer on a busy host. */
-  private static void touchInBackground(MemorySegment plane) {
-    if (plane.byteSize() > SMALL_PLANE_BYTES) {
-      Thread.ofPlatform()
-          .name("touch")
-          .daemon()
-          .start(() -> {
-            for (long at = 0; at < plane.byteSize(); at += PAGE_BYTES) {
-              var _ = (long) WORDS.getAndAdd(plane, at, 0L);
-            }
-          });
+  private static void touch(MemorySegment plane) {
+    for (long at = 0; at < plane.byteSize(); at += PAGE_BYTES) {
+      var _ = (long) WORDS.getAndAdd(plane, at, 0L);
     }
   }
 

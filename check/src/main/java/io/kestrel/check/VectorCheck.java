@@ -4,6 +4,7 @@ import io.kestrel.aka.Sqn;
 import io.kestrel.check.Event.Sent;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -45,12 +46,12 @@ final class VectorCheck {
   private final BitSet moved = new BitSet();
   private final Int2ObjectHashMap<Overlap> overlaps = new Int2ObjectHashMap<>();
 
-  VectorCheck(Conditions conditions, SlotLosses losses, Findings findings) {
+  VectorCheck(Conditions conditions, SlotLosses losses, Findings findings, Executor background) {
     subscribers = conditions.subscribers();
     failoverNanos = conditions.mayQueue() ? QUEUED_FAILOVER_NANOS : FAILOVER_NANOS;
     this.losses = losses;
     this.findings = findings;
-    issued = new SlotTable(subscribers, 2);
+    issued = new SlotTable(subscribers, 2, background);
     unseen = new UnseenFetches(subscribers);
   }
 

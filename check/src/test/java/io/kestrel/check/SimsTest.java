@@ -52,7 +52,7 @@ class SimsTest {
 
   @Test
   void slotsKeepTheirWordsAsTheyGrow() {
-    var table = new SlotTable(new Range(0, 1000), 2);
+    var table = new SlotTable(new Range(0, 1000), 2, Runnable::run);
     long[] expected = new long[1000 * 64];
     var random = new SplittableRandom(1);
     for (int i = 0; i < 100_000; i++) {

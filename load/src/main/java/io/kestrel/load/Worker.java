@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ final class Worker implements AutoCloseable {
   private static final long STALL_NANOS = 50_000_000;
   private static final int HOT_RATE = 10_000;
   private static final int FROZEN_RATE = 2_000;
+  private static final Executor BACKGROUND = task -> Thread.ofPlatform().daemon().start(task);
 
   final Layout.Share share;
   final Checker checker;
@@ -64,7 +66,7 @@ final class Worker implements AutoCloseable {
       throws IOException {
     this.share = share;
     Conditions conditions = conditions(target, options, share);
-    checker = new Checker(conditions);
+    checker = new Checker(conditions, null, BACKGROUND);
     String name = "load-" + share.mmes().first();
     history =
         options.history == null
@@ -96,7 +98,7 @@ final class Worker implements AutoCloseable {
             client -> client == 0 && share.adversary() == Adversary.FROZEN_MME ? deaf : sockets,
             share.mmes(),
             share.subscribers(),
-            new Sims(share.subscribers(), target.seed(), options.ageLimit),
+            new Sims(share.subscribers(), target.seed(), options.ageLimit, BACKGROUND),
             new Meter(network.sites(), target.roundTrip().toNanos(), timeline),
             this::onEvent);
     sweep = new Sweep(pool);
