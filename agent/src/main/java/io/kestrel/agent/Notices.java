@@ -83,10 +83,14 @@ final class Notices {
       }
       Result result = Result.of(answer);
       // An MME that does not know the subscriber has nothing left to cancel or update.
-      if (result.isPermanentFailure() && !result.equals(Result.USER_UNKNOWN)) {
+      boolean done = result.isSuccess() || result.equals(Result.USER_UNKNOWN);
+      if (!done && result.isPermanentFailure()) {
         peers.metrics().count(AgentMetrics.Event.NOTICE_REJECTED);
+        // RFC 7683 section 8: a throttled request gets 5012. And a refused cancel is still owed.
+        done =
+            !result.equals(Result.UNABLE_TO_COMPLY) && !(deliver.notice() instanceof Notice.Cancel);
       }
-      if ((result.isSuccess() || result.isPermanentFailure()) && --unsettled == 0) {
+      if (done && --unsettled == 0) {
         client.delivered(deliver.ticket());
       }
     }

@@ -1,6 +1,7 @@
 package io.kestrel.agent;
 
 import io.kestrel.agent.messages.Asked;
+import io.kestrel.agent.messages.NodeRequests;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.overload.Admission;
 import io.kestrel.agent.peers.Origin;
@@ -11,6 +12,7 @@ import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Request;
 import org.jspecify.annotations.Nullable;
 
 /** A request that we serve, from its arrival to its answer. */
@@ -58,6 +60,10 @@ final class Transaction {
 
   long requestKey() {
     return Hashes.requestKey(origin.hostKey(), envelope.endToEndId());
+  }
+
+  Request marked(Request request) {
+    return retransmitted ? NodeRequests.retransmitted(request) : request;
   }
 
   /** Whether it reports a change, so that its original may have made one. */

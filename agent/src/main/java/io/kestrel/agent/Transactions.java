@@ -136,7 +136,10 @@ final class Transactions {
   }
 
   private void call(Transaction transaction, Request request) {
-    client.call(request, transaction.arrivedNanos, answer -> finish(transaction, answer));
+    client.call(
+        transaction.marked(request),
+        transaction.arrivedNanos,
+        answer -> finish(transaction, answer));
   }
 
   private void callForUser(
@@ -145,7 +148,7 @@ final class Transactions {
       directory.withImsi(
           fields.msisdn(),
           transaction.arrivedNanos,
-          request,
+          imsi -> transaction.marked(request.apply(imsi)),
           answer -> finish(transaction, answer));
     } else {
       call(transaction, request.apply(fields.imsi()));

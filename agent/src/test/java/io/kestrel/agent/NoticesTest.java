@@ -83,7 +83,7 @@ class NoticesTest {
     }
     assertThat(rig.told(ToNode.Delivered.class))
         .extracting(ToNode.Delivered::ticket)
-        .containsExactly(2001L, 5001L, 5012L);
+        .containsExactly(2001L, 5001L);
     assertThat(rig.agent.metrics().total(AgentMetrics.Event.NOTICE_REJECTED)).isEqualTo(1);
     assertThat(mme.closed).isFalse();
   }

@@ -75,6 +75,7 @@ final class Call {
   boolean mayHappenTwice() {
     return abandoned
         && (request instanceof Request.Purge
+            || request instanceof Request.Retransmitted
             || request instanceof Request.Notify
             || request instanceof Request.ReportDelivery
             || request instanceof Request.PutProfile

@@ -29,7 +29,7 @@ final class Move {
   private final Chore chore;
   private boolean everWanted;
   private long wantedNanos;
-  private long startedNanos;
+
   private boolean mayBeReleased;
   private boolean leaving;
   private long leavingIndex;
@@ -52,7 +52,7 @@ final class Move {
 
   /** A replica that restarts in mid-move may have been released already, and must not serve. */
   void start() {
-    startedNanos = shard.context.nowNanos();
+
     leaving = mayHaveLeft(replica.isRecovering());
     mayBeReleased = leaving;
   }
@@ -94,13 +94,12 @@ final class Move {
     if (!leaving) {
       leavingIndex = log.appliedIndex();
     }
-    boolean justStarted =
-        shard.context.nanosSince(startedNanos) < shard.context.timings.callNanos();
+
     boolean takenOver = !placedHere && shard.placement.siblingWith(partition) != null;
     mayBeReleased &= mayHaveLeft(recovering);
     // Only an owner that still speaks to us shows that no successor has issued higher SEQs.
     boolean mayBeFenced = mayBeReleased && replica.owner() == Replica.NO_OWNER;
-    leaving = mayHaveLeft(recovering) && (wanted || justStarted || takenOver || mayBeFenced);
+    leaving = mayHaveLeft(recovering) && (wanted || takenOver || mayBeFenced);
     if (wanted && movingSite == PartitionState.NO_SITE) {
       chore.submit(new Command.BeginMove(site));
     } else if (movingSite == site

@@ -234,7 +234,7 @@ final class Partition implements Checkpoints.Subject {
   }
 
   private void recoverLane() {
-    Command recovery = lane.recovery(replica.hasWaivedPeer());
+    Command recovery = lane.recovery(replica.waiver());
     if (recovery == null) {
       laneChore.query(() -> lane.beginRecovery(log.state().epochs));
     } else {

@@ -204,9 +204,12 @@ public final class Replica<R> {
     return recovery.awaitedSites();
   }
 
-  /** Whether committed entries may have been lost with a waived site. */
-  public boolean hasWaivedPeer() {
-    return peers.sites.stream().anyMatch(recovery::isWaived);
+  /** Names the waiver with whose site committed entries may have been lost, or is 0 for none. */
+  public long waiver() {
+    return peers.sites.stream()
+        .filter(recovery::isWaived)
+        .mapToLong(site -> ledger.generation(site) + site)
+        .sum();
   }
 
   /** The generation that both peers know, or 0 while that is being agreed. */

@@ -325,10 +325,30 @@ public sealed interface Request extends Encodable {
 
   /** Asks the shard that receives it. Answered with {@link Answer.Status}. */
   record GetStatus() implements Request {
-
     @Override
     public void encode(Encoder out) {
       out.putByte(18);
+    }
+  }
+
+  /** A PUR, NOR or RDR with the T flag, which must not undo a registration that came after it. */
+  record Retransmitted(Keyed original) implements Keyed {
+    @Override
+    public long key() {
+      return original.key();
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(20).put(original);
+    }
+  }
+
+  /** Drops every notice that is owed to a retired peer. Answered with {@link Answer.Done}. */
+  record Forget(int partition, long hostKey) implements Partitioned {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(21).putShort(partition).putLong(hostKey);
     }
   }
 
@@ -386,6 +406,13 @@ public sealed interface Request extends Encodable {
       case 17 -> new Drain(in.getShort(), in.getByte(), in.getBoolean());
       case 18 -> new GetStatus();
       case 19 -> new Waive(in.getByte());
+      case 20 -> {
+        if (decode(in) instanceof Keyed original) {
+          yield new Retransmitted(original);
+        }
+        throw new MalformedException("only a subscriber's request is retransmitted");
+      }
+      case 21 -> new Forget(in.getShort(), in.getLong());
       default -> throw MalformedException.unknown("Request", tag);
     };
   }

@@ -36,9 +36,12 @@ public record Timings(long roundTripNanos) {
     return 380 * MS + 2 * roundTripNanos;
   }
 
-  /** A retransmitted ULR may not replace another MME's registration that is younger than this. */
+  /**
+   * A retransmitted request may not undo a registration that is younger than this. A peer fails
+   * over after up to two watchdog periods (RFC 3539 3.4.1), which is 64 s by default.
+   */
   public long retransmissionNanos() {
-    return 30_000 * MS;
+    return 70_000 * MS;
   }
 
   /** A notice reaches its peer within this time of last being known as owed, or never. */

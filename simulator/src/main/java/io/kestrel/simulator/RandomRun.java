@@ -71,7 +71,7 @@ public record RandomRun(
     traffic.add(new Workload(world, clients, simulation.cluster().topology().partitions()));
     var nemesis = new Nemesis(world, simulation.cluster(), clients, simulation.history());
     // A few runs outlast the protocol's longest memory, that of retransmissions.
-    world.run(world.chance(0.02) ? 45 * SECOND : world.roughly(2 * SECOND, 12 * SECOND));
+    world.run(world.chance(0.02) ? 85 * SECOND : world.roughly(2 * SECOND, 12 * SECOND));
     // Traffic that stops first leaves its cancels to be settled through the faults.
     if (world.chance(0.5)) {
       traffic.forEach(Mix::stop);

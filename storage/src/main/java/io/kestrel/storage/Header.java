@@ -24,6 +24,7 @@ import java.util.zip.CRC32C;
  * @param previousLast the last batch that counts in that segment
  */
 record Header(
+    int version,
     Kind kind,
     long keyId,
     long id,
@@ -34,16 +35,27 @@ record Header(
     long previousLast) {
   static final int BYTES = 68;
   private static final int MAGIC = 0x5353484b; // "KHSS"
-  private static final int VERSION = 1;
+  static final int VERSION = 2;
+
+  /** Each version only adds kinds of record, which an earlier release could not read. */
+  private static final int OLDEST_VERSION = 1;
 
   static Header fresh(
       Kind kind, Keyring keys, RandomGenerator random, long subject, long position) {
     return new Header(
-        kind, keys.currentId(), random.nextLong(), random.nextLong(), subject, position, 0, 0);
+        VERSION,
+        kind,
+        keys.currentId(),
+        random.nextLong(),
+        random.nextLong(),
+        subject,
+        position,
+        0,
+        0);
   }
 
   Header after(long segmentId, long lastBatch) {
-    return new Header(kind, keyId, id, salt, subject, position, segmentId, lastBatch);
+    return new Header(version, kind, keyId, id, salt, subject, position, segmentId, lastBatch);
   }
 
   static Header read(Folder folder, String name) throws IOException {
@@ -58,9 +70,9 @@ record Header(
       throw new DamagedException(name + " has a damaged header");
     }
     int version = in.getShort();
-    if (version != VERSION) {
+    if (version < OLDEST_VERSION || version > VERSION) {
       throw new UnreadableException(
-          "%s has format version %d, but this release reads version %d: run a newer release"
+          "%s has format version %d, but this release reads up to version %d: run a newer release"
               .formatted(name, version, VERSION));
     }
     int kind = in.getShort();
@@ -69,6 +81,7 @@ record Header(
     }
     Header header =
         new Header(
+            version,
             Kind.values()[kind],
             in.getLong(),
             in.getLong(),
@@ -88,7 +101,7 @@ record Header(
   }
 
   byte[] toBytes() {
-    Encoder out = new Encoder(BYTES).putInt(MAGIC).putShort(VERSION).putShort(kind.ordinal());
+    Encoder out = new Encoder(BYTES).putInt(MAGIC).putShort(version).putShort(kind.ordinal());
     out.putLong(keyId).putLong(id).putLong(salt).putLong(subject).putLong(position);
     out.putLong(previousId).putLong(previousLast);
     return out.putInt(checksum(out.array())).toBytes();

@@ -29,7 +29,8 @@ final class Identity {
   /** A crash may tear the file, which is harmless: the witness does not hold the id yet. */
   static void write(Folder folder, long id) throws IOException {
     try (Folder.Output file = folder.create(NAME, 0)) {
-      file.append(new Header(Kind.IDENTITY, 0, id, 0, 0, 0, 0, 0).toBytes(), Header.BYTES);
+      file.append(
+          new Header(Header.VERSION, Kind.IDENTITY, 0, id, 0, 0, 0, 0, 0).toBytes(), Header.BYTES);
       file.sync();
     }
     folder.syncNames();

@@ -244,12 +244,12 @@ class StoreTest {
   @Test
   void aNewerFormatIsRefused() throws IOException {
     byte[] header = Arrays.copyOf(Files.readAllBytes(rig.segment(1)), Header.BYTES - 4);
-    header[4] = 2;
+    header[4] = Header.VERSION + 1;
     CRC32C crc = new CRC32C();
     crc.update(header);
     Encoder file = new Encoder().putRaw(header, 0, header.length).putInt((int) crc.getValue());
     Files.write(rig.segment(1), file.toBytes());
-    assertThatThrownBy(rig::open).hasMessageContaining("format version 2");
+    assertThatThrownBy(rig::open).hasMessageContaining("format version " + header[4]);
     assertThat(rig.segment(1)).hasBinaryContent(file.toBytes());
   }
 

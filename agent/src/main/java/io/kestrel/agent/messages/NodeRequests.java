@@ -102,6 +102,17 @@ public final class NodeRequests {
         (fields.flags & NOR_REMOVE_SMS_REGISTRATION) != 0);
   }
 
+  /** A repeated "ready for SM" or "delivered" can at worst alert an SMS centre once more. */
+  public static Request retransmitted(Request request) {
+    return switch (request) {
+      case Request.Purge purge -> new Request.Retransmitted(purge);
+      case Request.Notify notify when notify.removeSmsRegistration() ->
+          new Request.Retransmitted(notify);
+      case Request.ReportDelivery report -> new Request.Retransmitted(report);
+      default -> request;
+    };
+  }
+
   /** An SRR, for whichever IMSI turns out to have the number. */
   public static LongFunction<Request> routeSms(RequestFields fields, Host centre) {
     boolean waits =

@@ -27,7 +27,7 @@ public final class AgentMetrics {
     ANSWER_TOO_LATE,
     /** A notice that was late, or whose connection was gone or full. Its node asks again. */
     NOTICE_DROPPED,
-    /** A notice that its peer refused for good. */
+    /** A notice that its peer refused with a permanent failure. */
     NOTICE_REJECTED,
     /** A request that was relayed to another peer. */
     FORWARDED,

@@ -80,10 +80,10 @@ public final class Lane {
   }
 
   /** The command that ends a recovery which has begun. It may be submitted more than once. */
-  public @Nullable Command recovery(boolean afterWaiver) {
+  public @Nullable Command recovery(long waiver) {
     return formerRestarts < 0
         ? null
-        : new Command.RecoverLane(context.site(), formerRestarts, afterWaiver);
+        : new Command.RecoverLane(context.site(), formerRestarts, waiver);
   }
 
   /** Opens a lane whose own {@link Command.RecoverLane} has just been applied. */

@@ -1,33 +1,24 @@
 package io.kestrel.node.notice;
 
 import io.kestrel.node.context.Context;
-import io.kestrel.node.context.Stat;
 import io.kestrel.node.link.Agents;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A shard's schedule of notices: those that are due, those that await an answer, and the parked.
- */
+/** A shard's schedule of notices: those that are due, and those that await an answer. */
 public final class Courier {
   private static final long TURN_NANOS = 10_000_000;
   private static final int WHEEL_TURNS = 1024;
 
-  /** A peer that returns gets at most 1,000 parked notices a second from each shard. */
-  private static final int UNPARKED_PER_TURN = 10;
-
   final Agents agents;
   final QuietTimes quietTimes;
+  final Backlog backlog;
   private final Context context;
   private final List<List<@Nullable Delivery>> wheel = new ArrayList<>();
-  private final Map<Long, LinkedHashSet<Delivery>> parked = new LinkedHashMap<>();
+
   private final Long2ObjectHashMap<Delivery> tickets = new Long2ObjectHashMap<>();
   private final ArrayDeque<Delivery> dueNow = new ArrayDeque<>();
   private long turn;
@@ -40,6 +31,7 @@ public final class Courier {
     this.context = context;
     this.agents = agents;
     quietTimes = new QuietTimes(context);
+    backlog = new Backlog(context, agents);
     lastTicket = context.random.nextLong(1, Long.MAX_VALUE / 2);
     for (int i = 0; i < WHEEL_TURNS; i++) {
       wheel.add(new ArrayList<>(0));
@@ -74,7 +66,7 @@ public final class Courier {
           }
         }
       }
-      unpark();
+      backlog.turn();
     }
   }
 
@@ -99,14 +91,6 @@ public final class Courier {
     due.add(delivery);
   }
 
-  /** Sets it aside until its peer can be reached. */
-  void park(Delivery delivery) {
-    context.count(Stat.NOTICES_PARKED);
-    unschedule(delivery);
-    delivery.parked = true;
-    parked.computeIfAbsent(delivery.hostKey, _ -> new LinkedHashSet<>()).add(delivery);
-  }
-
   long ticketFor(Delivery delivery) {
     if (delivery.ticket == 0) {
       delivery.ticket = ++lastTicket;
@@ -121,9 +105,6 @@ public final class Courier {
     if (delivery.ticket != 0) {
       tickets.remove(delivery.ticket);
     }
-    if (delivery.parked) {
-      Objects.requireNonNull(parked.get(delivery.hostKey)).remove(delivery);
-    }
   }
 
   /** Most end long before they are due. Left in the wheel, they would burden the collector. */
@@ -132,22 +113,5 @@ public final class Courier {
       delivery.turn.set(delivery.place, null);
       delivery.turn = null;
     }
-  }
-
-  private void unpark() {
-    if (parked.isEmpty()) {
-      return;
-    }
-    List<Delivery> ready = new ArrayList<>();
-    parked.forEach((hostKey, waiting) -> {
-      if (agents.route(hostKey, 0) != null) {
-        for (int i = 0; i < UNPARKED_PER_TURN && !waiting.isEmpty(); i++) {
-          ready.add(waiting.removeFirst());
-          ready.getLast().parked = false;
-        }
-      }
-    });
-    parked.values().removeIf(LinkedHashSet::isEmpty);
-    ready.forEach(delivery -> delivery.partition.attempt(delivery));
   }
 }

@@ -64,6 +64,7 @@ public final class Deliveries implements PartitionMachine.Listener {
   public void close() {
     deliveries.values().forEach(courier::forget);
     deliveries.clear();
+    courier.backlog.removeAll(this);
     answered.clear();
   }
 
@@ -94,6 +95,7 @@ public final class Deliveries implements PartitionMachine.Listener {
       ahead += servesAt.test(site) ? 1 : 0;
     }
     if (ahead == 0) {
+      delivery.mayProbe = true;
       courier.scheduleNow(delivery);
     } else {
       courier.schedule(
@@ -103,12 +105,18 @@ public final class Deliveries implements PartitionMachine.Listener {
 
   @Override
   public void onEnded(Owed notice) {
+    if (log == null) {
+      return;
+    }
+    long hostKey = notice.target().key();
     Delivery delivery = deliveries.remove(notice.id());
     if (delivery != null) {
       courier.forget(delivery);
-      if (notice.kind() != Owed.Kind.ALERT) {
-        courier.quietTimes.onEnded(notice.imsi(), delivery.hostKey);
-      }
+    } else if (parked(notice.imsi(), hostKey, notice.kind()).isEmpty()) {
+      courier.backlog.remove(this, notice);
+    }
+    if (notice.kind() != Owed.Kind.ALERT) {
+      courier.quietTimes.onEnded(notice.imsi(), hostKey);
     }
   }
 
@@ -117,7 +125,15 @@ public final class Deliveries implements PartitionMachine.Listener {
     if (log != null) {
       close();
       blindUntilNanos = context.nowNanos() + context.timings.noticeNanos();
-      log.state().notices.all().forEach(notice -> courier.park(add(notice)));
+      log.state().notices.all().forEach(notice -> courier.backlog.park(this, notice));
+    }
+  }
+
+  void unpark(long imsi, long hostKey, Owed.Kind kind) {
+    for (Owed notice : parked(imsi, hostKey, kind)) {
+      Delivery delivery = add(notice);
+      delivery.mayProbe = true;
+      attempt(delivery);
     }
   }
 
@@ -130,8 +146,9 @@ public final class Deliveries implements PartitionMachine.Listener {
       settleSoon(delivery);
     } else if (waitNanos > 0) {
       courier.schedule(delivery, waitNanos);
-    } else if (routeFor(delivery) == null) {
-      courier.park(delivery);
+    } else if (routeFor(delivery) == null
+        || (!delivery.mayProbe && courier.backlog.isDeaf(delivery.owed))) {
+      park(delivery);
     } else if (log().stalenessNanos() < context.timings.noticeNanos() / 4) {
       send(delivery, true);
     } else {
@@ -140,6 +157,7 @@ public final class Deliveries implements PartitionMachine.Listener {
   }
 
   void onAnswered(Delivery delivery) {
+    courier.backlog.onAnswered(delivery.owed);
     if (!delivery.answered) {
       delivery.answered = true;
       settleSoon(delivery);
@@ -184,8 +202,30 @@ public final class Deliveries implements PartitionMachine.Listener {
         owed.imsi(),
         owed.target(),
         log().state().records.notice(owed));
-    courier.schedule(
-        delivery, context.timings.callNanos() << Math.min(delivery.copies++, MAX_DOUBLINGS));
+    int doublings = Math.min(delivery.copies++, MAX_DOUBLINGS);
+    if (settles) {
+      // A probe is not repeated, so a slow peer gets the longest time to answer it.
+      doublings = courier.backlog.isDeaf(owed) ? MAX_DOUBLINGS : doublings;
+      delivery.mayProbe = false;
+      courier.backlog.onSent(owed);
+    }
+    courier.schedule(delivery, context.timings.callNanos() << doublings);
+  }
+
+  private void park(Delivery delivery) {
+    context.count(Stat.NOTICES_PARKED);
+    deliveries.remove(delivery.owed.id());
+    courier.forget(delivery);
+    courier.backlog.park(this, delivery.owed);
+  }
+
+  private List<Owed> parked(long imsi, long hostKey, Owed.Kind kind) {
+    return log().state().notices.of(imsi).stream()
+        .filter(notice ->
+            notice.kind() == kind
+                && notice.target().key() == hostKey
+                && !deliveries.containsKey(notice.id()))
+        .toList();
   }
 
   private Agents.@Nullable Route routeFor(Delivery delivery) {

@@ -20,7 +20,9 @@ final class Delivery {
 
   boolean answered;
   boolean ended;
-  boolean parked;
+
+  /** Whether it may go to a peer that has stopped answering, to see if that is still so. */
+  boolean mayProbe;
 
   /** The list of the courier's turn at which it is due, and its place there. */
   @Nullable List<@Nullable Delivery> turn;

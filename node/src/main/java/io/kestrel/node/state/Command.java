@@ -126,11 +126,15 @@ public sealed interface Command extends Encodable {
   }
 
   /** A lane that may have forgotten its epoch starts above the ceiling. */
-  record RecoverLane(int site, int restarts, boolean afterWaiver) implements Command {
+  record RecoverLane(int site, int restarts, long waiver) implements Command {
+    static final long NO_WAIVER = 0;
+
+    /** Format 1 does not say which. */
+    static final long SOME_WAIVER = -1;
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(6).putByte(site).putInt(restarts).putBoolean(afterWaiver);
+      out.putByte(12).putByte(site).putInt(restarts).putLong(waiver);
     }
   }
 
@@ -169,11 +173,11 @@ public sealed interface Command extends Encodable {
     int tag = in.getByte();
     return switch (tag) {
       case 1 -> new Call(in.getByte(), Request.decode(in));
-      case 2 -> new Settle(List.of(Settle.Answered.decode(in)));
+
       case 3 -> new RaiseOffset(in.getLong(), in.getLong());
       case 4 -> new Walk(in.getLong(), in.getByte());
       case 5 -> new ReportEpoch(in.getByte(), in.getLong(), in.getInt());
-      case 6 -> new RecoverLane(in.getByte(), in.getInt(), in.getBoolean());
+
       case 7 -> new Sweep();
       case 8 -> new BeginMove(in.getByte());
       case 9 -> new EndMove(in.getByte());
@@ -188,6 +192,14 @@ public sealed interface Command extends Encodable {
               in.getInt(),
               in.getBoolean());
       case 11 -> new Settle(in.getAll(Settle.Answered::decode));
+      case 12 -> new RecoverLane(in.getByte(), in.getInt(), in.getLong());
+      // Only logs of format 1 have these two.
+      case 2 -> new Settle(List.of(Settle.Answered.decode(in)));
+      case 6 ->
+          new RecoverLane(
+              in.getByte(),
+              in.getInt(),
+              in.getBoolean() ? RecoverLane.SOME_WAIVER : RecoverLane.NO_WAIVER);
       default -> throw MalformedException.unknown("Command", tag);
     };
   }

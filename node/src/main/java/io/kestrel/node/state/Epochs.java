@@ -26,6 +26,9 @@ public final class Epochs {
   private final int[] restarts = new int[SITES];
   private long epoch;
 
+  /** A waived site commits nothing more, so one jump covers it however many recoveries follow. */
+  long coveredWaiver;
+
   Epochs(Rules rules) {
     this.rules = rules;
   }
@@ -63,7 +66,11 @@ public final class Epochs {
   }
 
   void recover(Command.RecoverLane lane) {
-    epoch = ceiling() + 1 + (lane.afterWaiver() ? WAIVER_EPOCHS : 0);
+    boolean newWaiver =
+        lane.waiver() == Command.RecoverLane.SOME_WAIVER
+            || (lane.waiver() != Command.RecoverLane.NO_WAIVER && lane.waiver() != coveredWaiver);
+    coveredWaiver = newWaiver ? lane.waiver() : coveredWaiver;
+    epoch = ceiling() + 1 + (newWaiver ? WAIVER_EPOCHS : 0);
     restarts[lane.site()] = Math.max(restarts[lane.site()], lane.restarts()) + 1;
   }
 

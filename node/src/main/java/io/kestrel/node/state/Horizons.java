@@ -21,6 +21,12 @@ record Horizons(long arrivalIndex, boolean stale, long retransmissionIndex, long
     return new Horizons(in.getLong(), in.getBoolean(), in.getLong(), in.getLong());
   }
 
+  /** For a request that may be as old as any retransmission. */
+  Horizons ofRetransmission() {
+    return new Horizons(
+        Math.min(arrivalIndex, retransmissionIndex), true, retransmissionIndex, quietIndex);
+  }
+
   /** The request may not undo a registration made after this entry. */
   long stragglerIndex() {
     return stale ? arrivalIndex : Long.MAX_VALUE;

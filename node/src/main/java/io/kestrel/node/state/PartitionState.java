@@ -39,7 +39,7 @@ public final class PartitionState {
     numbers = new NumberDirectory(commons.memory);
     epochs = new Epochs(commons.rules);
     mmes = new Catalogue<>(MAX_MMES, ServingNode::fingerprint, commons::share);
-    notices = new OwedNotices(listener);
+    notices = new OwedNotices(commons.memory, listener);
   }
 
   public int provisioned() {
@@ -68,7 +68,8 @@ public final class PartitionState {
     return subscribers.rows.bytes()
         + subscribers.index.bytes()
         + numbers.rows.bytes()
-        + numbers.index.bytes();
+        + numbers.index.bytes()
+        + notices.bytes();
   }
 
   /** Works out what a snapshot leaves out, once all its chunks are in. */
@@ -88,5 +89,6 @@ public final class PartitionState {
     subscribers.rows.close();
     numbers.index.close();
     numbers.rows.close();
+    notices.close();
   }
 }

@@ -85,7 +85,8 @@ public final class Registrations {
     SubscriberTable table = state.subscribers;
     int row = table.find(request.imsi());
     Refusal refusal = refusalUnlessServing(row, request.hostKey(), horizons);
-    if (refusal != null) {
+    // A straggler is refused below, unless there is nothing left for it to undo.
+    if (refusal != null && refusal != Refusal.BUSY) {
       return refusal.answer();
     }
     if (table.has(row, Flag.PURGED)) {

@@ -20,7 +20,8 @@ final class Snapshot implements Machine.Source {
     SUBSCRIBERS,
     NUMBERS,
     NOTICES,
-    ADDRESSES
+    ADDRESSES,
+    WAIVER
   }
 
   private final ArrayDeque<Encodable> others = new ArrayDeque<>();
@@ -40,6 +41,8 @@ final class Snapshot implements Machine.Source {
     state.mmes.save(head);
     state.centres.save(head);
     others.add(out -> out.putRaw(head.array(), 0, head.size()));
+    long waiver = state.epochs.coveredWaiver;
+    others.add(out -> out.putEnum(Kind.WAIVER).putLong(waiver));
     addInChunks(Kind.NOTICES, state.notices.all());
     addInChunks(
         Kind.ADDRESSES,
@@ -62,6 +65,7 @@ final class Snapshot implements Machine.Source {
         state.mmes.load(in, ServingNode::decode);
         state.centres.load(in, ServiceCentre::decode);
       }
+      case WAIVER -> state.epochs.coveredWaiver = in.getLong();
       case SUBSCRIBERS -> state.subscribers.rows.load(in.getRaw(in.remaining()));
       case NUMBERS -> state.numbers.rows.load(in.getRaw(in.remaining()));
       case NOTICES -> in.getAll(Owed::decode).forEach(state.notices::load);

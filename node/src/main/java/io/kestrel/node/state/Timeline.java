@@ -4,7 +4,7 @@ import io.kestrel.protocol.Timings;
 
 /** How far this replica had applied at moments of the recent past. */
 final class Timeline {
-  private static final int MARKS = 512;
+  private static final int MARKS = 1200;
 
   private final Timings timings;
   private final long gapNanos;

@@ -151,6 +151,15 @@ class PartitionMachineTest {
   }
 
   @Test
+  void aWaiverCostsOneJumpHoweverManyRecoveriesFollow() {
+    assertThat(epochsSpentOnRecovery(7)).isEqualTo(17 + 1024);
+    copyState();
+    assertThat(epochsSpentOnRecovery(7)).isEqualTo(17);
+    assertThat(epochsSpentOnRecovery(Command.RecoverLane.NO_WAIVER)).isEqualTo(17);
+    assertThat(epochsSpentOnRecovery(8)).isEqualTo(17 + 1024);
+  }
+
+  @Test
   void anUnreadableEntryIsNotTakenForTheFaultOfALink() {
     byte[] entry = PartitionMachine.encode(new Command.Sweep(), 0);
     entry[Horizons.BYTES] = 99;
@@ -171,6 +180,12 @@ class PartitionMachineTest {
     source.close();
     sink.install();
     return largest;
+  }
+
+  private long epochsSpentOnRecovery(long waiver) {
+    long before = machine.state().epochs.epoch();
+    machine.apply(++index, PartitionMachine.encode(new Command.RecoverLane(0, 0, waiver), 0));
+    return machine.state().epochs.epoch() - before;
   }
 
   private void provision(long imsi) {

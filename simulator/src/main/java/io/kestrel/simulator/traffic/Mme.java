@@ -163,7 +163,7 @@ public final class Mme {
     reply.end(outcome, Messages.summary(answer));
   }
 
-  private Result onRequest(Message request) {
+  Result onRequest(Message request) {
     int subscriber = Messages.subscriber(request);
     world.trace(() ->
         "%s for subscriber=%d at MME %d"

@@ -30,6 +30,35 @@ import org.junit.jupiter.api.Test;
 /** Ways to repeat an SQN or spoil a held vector. */
 class LaneTrapsTest {
   @Test
+  void aReleasedReplicaIsStillSilentWhenItsLinksOpenLate() {
+    tell(s -> {
+      NodeHost old = s.node(A);
+      s.cluster.markLeaving(old);
+      NodeHost fresh = s.cluster.addNode(A);
+      fresh.start();
+      s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+      s.world.runUntil(() -> s.cluster.replica(A, 0).isPresent(), 20 * SECOND);
+      old.kill();
+      s.world.poll(() -> s.cluster.hasRecovered(A), 20 * SECOND);
+      s.run(300);
+      s.seqFrom(A);
+
+      // The checker objects to any SEQ below the successor's.
+      fresh.kill();
+      s.agent(A).kill();
+      s.network.isolate(A);
+      old.start();
+      s.run(5000);
+      s.network.heal();
+      s.agent(A).start();
+      for (int i = 0; i < 400; i++) {
+        s.first.fetch(ALICE, A, 1);
+        s.run(5);
+      }
+    });
+  }
+
+  @Test
   void aReplicaThatWasReleasedStaysSilentWhenItsMoveIsCalledOff() {
     tell(s -> {
       NodeHost old = s.node(A);

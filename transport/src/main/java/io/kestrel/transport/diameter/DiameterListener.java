@@ -12,8 +12,10 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Accepts Diameter connections, and deals them out to the reactors in turn. */
 public final class DiameterListener implements AutoCloseable {
@@ -51,6 +53,20 @@ public final class DiameterListener implements AutoCloseable {
               public void channelRead(ChannelHandlerContext context, Object accepted) {
                 next = (next + 1) % loops.size();
                 handOver((Channel) accepted, loops.get(next), first.lastPollNanos());
+              }
+
+              /**
+               * Out of descriptors, most likely. Trying again at once would take the whole thread.
+               */
+              @Override
+              public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                LoggerFactory.getLogger(DiameterListener.class)
+                    .warn("Accepting no Diameter connection for a second: {}", cause.toString());
+                server.config().setAutoRead(false);
+                var _ =
+                    context
+                        .executor()
+                        .schedule(() -> server.config().setAutoRead(true), 1, TimeUnit.SECONDS);
               }
             });
     first.reactor().eventLoop().register(server).syncUninterruptibly();

@@ -13,8 +13,8 @@ import io.kestrel.wire.MalformedException;
 record Hello(
     int minVersion, int maxVersion, Endpoint from, Endpoint to, int partitions, long roundTripNanos)
     implements Encodable {
-  static final int MIN_VERSION = 1;
-  static final int MAX_VERSION = 1;
+  static final int MIN_VERSION = 2;
+  static final int MAX_VERSION = 2;
 
   static Hello of(Endpoint from, Endpoint to, LinkSettings settings) {
     return new Hello(

@@ -1,0 +1,60 @@
+package io.kestrel.simulator.traffic;
+
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import io.kestrel.simulator.cluster.AgentHost;
+import io.kestrel.simulator.world.World;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * What peers do that the simulated ones never would. The checker does not follow these requests.
+ */
+public final class Unchecked {
+  private Unchecked() {}
+
+  public static MessageWriter ulr(Mme mme, int subscriber) {
+    return mme.begin(Command.UPDATE_LOCATION, subscriber)
+        .putInt32(Avp.RAT_TYPE, 1004)
+        .putInt32(Avp.ULR_FLAGS, 0x22)
+        .putInt24(Avp.VISITED_PLMN_ID, TestSubscribers.PLMN)
+        .putTbcd(Avp.MME_NUMBER_FOR_MT_SMS, "99800" + mme.number());
+  }
+
+  public static MessageWriter pur(Mme mme, int subscriber) {
+    return mme.begin(Command.PURGE_UE, subscriber);
+  }
+
+  public static MessageWriter srr(int subscriber) {
+    return Messages.begin(Command.SEND_ROUTING_INFO_FOR_SM, SmsCentre.HOST, 77)
+        .putText(Avp.USER_NAME, TestSubscribers.imsi(subscriber));
+  }
+
+  public static Reply send(Port port, int site, MessageWriter request) {
+    return port.send(site, request);
+  }
+
+  public static String summary(Reply reply) {
+    return reply.summary();
+  }
+
+  /** Has the MME answer some of our requests with a result, and act on none of those. */
+  public static void refuseFirst(Mme mme, int requests, Result result) {
+    Function<Message, Result> usual = mme::onRequest;
+    int[] seen = {0};
+    mme.port()
+        .serve(
+            Mme.host(mme.number()),
+            request -> seen[0]++ < requests ? result : usual.apply(request));
+  }
+
+  /** Connects a relay that has nobody behind it. */
+  public static void connectRelay(World world, List<AgentHost> agents) {
+    var _ =
+        new Port(world, "relay." + Mme.host(0).split("\\.", 2)[1], Port.RELAY_APPLICATION, agents);
+  }
+}

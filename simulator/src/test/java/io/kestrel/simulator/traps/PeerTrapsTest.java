@@ -1,0 +1,97 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Counter;
+import io.kestrel.simulator.traffic.Port;
+import io.kestrel.simulator.traffic.Unchecked;
+import org.junit.jupiter.api.Test;
+
+/** Peers that fail over late, throttle us, or die behind a relay. */
+class PeerTrapsTest {
+  @Test
+  void aRetransmittedPurDoesNotPurgeALaterRegistration() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      s.run(200);
+      MessageWriter pur = Unchecked.pur(s.first, ALICE);
+      assertThat(send(s, s.first.port(), A, pur)).isEqualTo("2001");
+      assertThat(send(s, s.first.port(), C, pur.markRetransmitted())).isEqualTo("2001");
+      s.run(3000);
+      s.succeed(s.first.register(ALICE, B));
+      s.run(3000);
+      assertThat(send(s, s.first.port(), B, pur)).isEqualTo("3002");
+      assertThat(route(s)).isEqualTo("2001 at 1");
+    });
+  }
+
+  @Test
+  void aUlrThatFailsOverAfterTwoWatchdogPeriodsDoesNotWin() {
+    tell(s -> {
+      MessageWriter lost = Unchecked.ulr(s.first, ALICE);
+      s.run(1000);
+      s.succeed(s.second.register(ALICE, B));
+      s.run(63_000);
+      assertThat(send(s, s.first.port(), C, lost.markRetransmitted())).isEqualTo("3002");
+      assertThat(route(s)).isEqualTo("2001 at 2");
+    });
+  }
+
+  @Test
+  void aCancelThatIsThrottledIsSentAgain() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      Unchecked.refuseFirst(s.first, 5, Result.UNABLE_TO_COMPLY);
+      s.succeed(s.second.register(ALICE, B));
+      s.run(1000);
+      assertThat(s.replica(A).noticesOwed()).isEqualTo(1);
+      s.run(15_000);
+      assertThat(s.replica(A).noticesOwed()).isZero();
+    });
+  }
+
+  @Test
+  void anMmeThatIsDeadBehindARelayGetsOnlyProbes() {
+    tell(s -> {
+      Unchecked.connectRelay(s.world, s.cluster.agents());
+      s.succeed(s.first.register(ALICE, A));
+      s.run(3000);
+      s.first.port().setAway(true);
+      s.run(500);
+      s.succeed(s.second.register(ALICE, B));
+      s.run(15_000);
+      long sent = total(s, "notices_sent_total");
+      long parked = total(s, "notices_parked_total");
+      s.run(15_000);
+      assertThat(total(s, "notices_sent_total") - sent)
+          .as("each copy is a probe, which is parked again")
+          .isPositive()
+          .isLessThanOrEqualTo(total(s, "notices_parked_total") - parked + 3);
+      s.first.port().setAway(false);
+    });
+  }
+
+  private static String route(Story s) {
+    return send(s, s.clients.ports().getLast(), A, Unchecked.srr(ALICE));
+  }
+
+  private static String send(Story s, Port port, int site, MessageWriter request) {
+    return Unchecked.summary(s.await(Unchecked.send(port, site, request)));
+  }
+
+  private static long total(Story s, String name) {
+    return s.cluster.nodes().stream()
+        .flatMap(node -> node.status().stream())
+        .flatMap(status -> status.counters().stream())
+        .filter(counter -> counter.name().equals(name))
+        .mapToLong(Counter::value)
+        .sum();
+  }
+}
