@@ -30,7 +30,9 @@ final class Move {
   private boolean everWanted;
   private long wantedNanos;
 
+  /** A successor may start at any moment, so the lane issues nothing until the move has ended. */
   private boolean mayBeReleased;
+
   private boolean leaving;
   private long leavingIndex;
 
@@ -97,9 +99,8 @@ final class Move {
 
     boolean takenOver = !placedHere && shard.placement.siblingWith(partition) != null;
     mayBeReleased &= mayHaveLeft(recovering);
-    // Only an owner that still speaks to us shows that no successor has issued higher SEQs.
-    boolean mayBeFenced = mayBeReleased && replica.owner() == Replica.NO_OWNER;
-    leaving = mayHaveLeft(recovering) && (wanted || takenOver || mayBeFenced);
+
+    leaving = mayHaveLeft(recovering) && (wanted || takenOver || mayBeReleased);
     if (wanted && movingSite == PartitionState.NO_SITE) {
       chore.submit(new Command.BeginMove(site));
     } else if (movingSite == site
