@@ -76,7 +76,7 @@ public final class Agent implements Core {
     client = new NodeClient(self.site(), topology, timings, this::deliver);
     traces = new Traces(wallMillis);
     peers = new Peers(settings, client, metrics, traces, this.log, random, this::onRequest);
-    admission = new Admission(timings, settings.limits(), wallMillis, client::isReady);
+    admission = new Admission(timings, settings.limits(), wallMillis, client::isReady, peers);
     byte[] origin =
         new MessageWriter()
             .putText(Avp.ORIGIN_HOST, settings.hssHost())

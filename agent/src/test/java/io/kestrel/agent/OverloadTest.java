@@ -207,6 +207,46 @@ class OverloadTest {
     assertThat(total("ULR 3004")).isZero();
   }
 
+  @Test
+  void aThreadThatOnlyRefusesResetsItsBusiestPeerAndLaterTakesItBack() {
+    run(
+        1000,
+        () -> {
+          if (!mme(0).closed) {
+            repeat(100, () -> writeLate(mme(0)));
+          }
+          writeLate(mme(1));
+        });
+    assertThat(mmes).extracting(mme -> mme.closed).containsExactly(true, false, false, false);
+    assertThat(rig.accept("mme0").closed).isTrue();
+
+    run(3000, () -> mme(1).write(mme(1).air(imsi())));
+    assertThat(rig.open("mme0").closed).isFalse();
+  }
+
+  @Test
+  void aThreadThatIsLateAtALowRateResetsNobody() {
+    run(3000, () -> repeat(20, () -> writeLate(mme(0))));
+    assertThat(total("3004")).isPositive();
+    assertThat(mmes).noneMatch(mme -> mme.closed);
+  }
+
+  @Test
+  void ourOwnLongTurnsAreNotTakenForAQueueAtTheNodes() {
+    run(500, () -> repeat(30, () -> mme(0).write(mme(0).air(imsi()))));
+    for (int turn = 0; turn < 100; turn++) {
+      repeat(100, () -> mme(0).write(mme(0).air(imsi())));
+      rig.nowNanos += 29 * MS;
+      rig.advance(MS);
+      repeat(rig.calls.size(), this::serve);
+    }
+    assertThat(rig.agent.metrics().gauges().overloaded()).isFalse();
+  }
+
+  private void writeLate(TestPeer mme) {
+    mme.write(mme.air(imsi()).end().toBytes(), rig.nowNanos - 250 * MS);
+  }
+
   private int reduction() {
     boolean reported = lastAnswer != null && lastAnswer.avps().find(Avp.OC_OLR);
     return reported ? at(lastAnswer, Avp.OC_OLR, Avp.OC_REDUCTION_PERCENTAGE).int32() : 0;

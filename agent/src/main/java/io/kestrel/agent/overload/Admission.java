@@ -28,17 +28,25 @@ public final class Admission {
   private final StandingDelay othersSlow = new StandingDelay(1);
   private final StandingDelay intake = new StandingDelay(10);
   private final HotSubscribers hotSubscribers = new HotSubscribers();
+  private final ConnectionLimit connectionLimit;
   private final Timings timings;
   private final LongSupplier wallMillis;
   private final BooleanSupplier servedLocally;
   private Limits limits;
   private long windowStartNanos;
+  private long turnEndNanos;
+  private long longestTurnNanos;
   private boolean wasServedLocally;
   private double airTargetShare = 1;
 
   /** {@code servedLocally} says whether this site's nodes take all AIRs. */
   public Admission(
-      Timings timings, Limits limits, LongSupplier wallMillis, BooleanSupplier servedLocally) {
+      Timings timings,
+      Limits limits,
+      LongSupplier wallMillis,
+      BooleanSupplier servedLocally,
+      ConnectionLimit.Connections connections) {
+    connectionLimit = new ConnectionLimit(connections);
     this.timings = timings;
     this.limits = limits;
     this.wallMillis = wallMillis;
@@ -61,13 +69,17 @@ public final class Admission {
     Gate gate = air ? authentications : others;
     int priority = fields.priorityOr(limits.defaultPriority());
     boolean admitted =
-        isFresh(air, priority, nowNanos - arrivedNanos)
+        isFresh(
+                air || command == Command.SEND_ROUTING_INFO_FOR_SM,
+                priority,
+                nowNanos - arrivedNanos)
             && hotSubscribers.allows(fields.subscriber(), nowNanos)
             && sender.isWithin(maxPerSecond, nowNanos)
             && gate.hasRoom(
                 air ? sender.authenticationsInFlight : sender.othersInFlight,
                 priority,
                 limits.maxInFlight());
+    connectionLimit.count(admitted, nowNanos - arrivedNanos);
     if (speaksDoic(command, fields)) {
       sender.report.count(admitted, nowNanos, wallMillis);
     }
@@ -109,11 +121,17 @@ public final class Admission {
   }
 
   public void endTurn(long nowNanos) {
+    connectionLimit.endTurn(nowNanos, queueNanos());
+    longestTurnNanos = Math.clamp(nowNanos - turnEndNanos, longestTurnNanos, timings.callNanos());
+    turnEndNanos = nowNanos;
     long windowNanos = Math.abs(nowNanos - windowStartNanos);
     if (windowNanos >= WINDOW_NANOS) {
       windowStartNanos = nowNanos;
       wasServedLocally = servedLocally.getAsBoolean();
-      long detourNanos = wasServedLocally ? 0 : timings.roundTripNanos();
+      // A call also waits for the end of our own turn, and its reply for the next. That is not the
+      // nodes' delay.
+      long detourNanos = (wasServedLocally ? 0 : timings.roundTripNanos()) + 2 * longestTurnNanos;
+      longestTurnNanos = 0;
       othersSlow.endWindow();
       boolean giveWay = authentications.isLimiting() && othersSlow.isStanding();
       airTargetShare =
@@ -131,11 +149,11 @@ public final class Admission {
   }
 
   /** Judges the wait in our own sockets, which grows when this thread is the bottleneck. */
-  private boolean isFresh(boolean air, int priority, long waitedNanos) {
+  private boolean isFresh(boolean newWork, int priority, long waitedNanos) {
     intake.add(waitedNanos, queueNanos());
     long allowedNanos =
         intake.isStanding()
-            ? queueNanos() * (air ? 1 : 4) * (30 - priority) / 20
+            ? queueNanos() * (newWork ? 1 : 4) * (30 - priority) / 20
             : timings.callNanos() / 2;
     return waitedNanos <= allowedNanos;
   }

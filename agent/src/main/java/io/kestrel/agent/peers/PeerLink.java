@@ -44,6 +44,7 @@ public final class PeerLink implements Peer.Handler {
   private @Nullable Origin lastOrigin;
   private long lastMmeKey;
   private int inFlight;
+  private long recentRequests;
 
   private record Opened(
       RemoteNode remote, Origin origin, PeerMetrics metrics, AgentMetrics.OpenPeer description) {}
@@ -183,6 +184,7 @@ public final class PeerLink implements Peer.Handler {
   @Override
   public void onMessage(Message message, long arrivedNanos) {
     if (message.isRequest()) {
+      recentRequests++;
       peers.onRequest(this, message, arrivedNanos);
       return;
     }
@@ -236,7 +238,13 @@ public final class PeerLink implements Peer.Handler {
     return opened().description;
   }
 
+  /** A count that halves at every poll. */
+  long recentRequests() {
+    return recentRequests;
+  }
+
   void poll() {
+    recentRequests /= 2;
     peer.poll();
     awaited.expire(peers.nowNanos());
   }

@@ -73,7 +73,9 @@ public record AgentSettings(
   }
 
   public boolean servesRealm(String name) {
-    return realm.equalsIgnoreCase(name) || otherRealms.stream().anyMatch(name::equalsIgnoreCase);
+    return realm.equals(name)
+        || realm.equalsIgnoreCase(name)
+        || otherRealms.stream().anyMatch(name::equalsIgnoreCase);
   }
 
   private static @Nullable PeerRule ruleFor(List<PeerRule> rules, String host) {

@@ -116,6 +116,10 @@ public final class Peer implements Connection.Listener {
     return state == State.OPEN && !watchdog.isSuspect();
   }
 
+  public boolean isClosed() {
+    return state == State.CLOSED;
+  }
+
   public int nextHopByHopId() {
     return ++hopByHopId;
   }
@@ -304,7 +308,8 @@ public final class Peer implements Connection.Listener {
     connection.close();
   }
 
-  private void reset() {
+  /** Drops the connection at once, with all that is unread or undelivered. */
+  public void reset() {
     state = State.CLOSED;
     connection.reset();
   }

@@ -12,6 +12,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
@@ -171,6 +172,13 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
       send(ourHello());
     }
     ourHello().requireMatch(theirs);
+    if (theirs.from().role() == Endpoint.Role.AGENT) {
+      // One read of up to 64 KiB a turn. A shard that took in all of a flood would fall silent.
+      channel
+          .config()
+          .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+          .maxMessagesPerRead(1);
+    }
     greeted = true;
     links.open(this);
   }
