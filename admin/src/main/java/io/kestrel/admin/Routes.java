@@ -11,6 +11,7 @@ import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.operate.AgentRoutes;
 import io.kestrel.admin.operate.AuditRoute;
 import io.kestrel.admin.operate.BackupRoute;
+import io.kestrel.admin.operate.ForgetRoute;
 import io.kestrel.admin.operate.SiteRoutes;
 import io.kestrel.admin.provision.BulkRoute;
 import io.kestrel.admin.provision.ListRoute;
@@ -107,6 +108,7 @@ final class Routes {
     http.put("/v1/sites/{site}/drain", sites::drain);
     http.delete("/v1/sites/{site}/drain", sites::undrain);
     http.post("/v1/sites/{site}/waive", sites::waive);
+    http.delete("/v1/peers/{host}/notices", new ForgetRoute(cluster)::delete);
     http.get("/v1/audit/{partition}", new AuditRoute(cluster)::get);
     http.post("/v1/backup", new BackupRoute(cluster, backupKey)::post);
 

@@ -6,6 +6,7 @@ import io.kestrel.lab.trial.DemoCommand;
 import io.kestrel.load.CheckCommand;
 import io.kestrel.load.LoadCommand;
 import io.kestrel.operator.AuditCommand;
+import io.kestrel.operator.ForgetCommand;
 import io.kestrel.operator.ProfileCommand;
 import io.kestrel.operator.ResetCommand;
 import io.kestrel.operator.SiteCommand;
@@ -49,6 +50,7 @@ import picocli.CommandLine.Command;
       AuditCommand.class,
       SiteCommand.class,
       ResetCommand.class,
+      ForgetCommand.class,
       TraceCommand.class,
       LabCommand.class,
       SimulateCommand.class,

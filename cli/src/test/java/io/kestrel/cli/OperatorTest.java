@@ -28,12 +28,16 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An operator's work, on a lab of real processes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class OperatorTest {
   private static final int SUBSCRIBERS = 20;
   private static final String FIRST = "001010000000000";
@@ -159,6 +163,23 @@ class OperatorTest {
       }
     }
     assertThat(listed).filteredOn(imsi -> imsi.startsWith("0010172")).hasSize(300);
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 1) // Another test takes the first registration for the start of its load.
+  void noticesForARetiredMmeGoOnlyWhenTheOperatorConfirms() throws Exception {
+    assertThat(lab.play(2, SUBSCRIBERS).get().exitCode()).isZero();
+    String mme = api.get(FIRST).state().mme();
+    lab.ok("profile put silver", Files.writeString(work.resolve("silver.json"), "{}"));
+    lab.ok("subscriber set " + FIRST + " --profile silver");
+    lab.ok("subscriber set " + FIRST + " --profile default");
+    lab.ok("profile delete silver");
+    assertThat(lab.run("forget", mme).exitCode()).isOne();
+    lab.ok("forget other.example --confirm other.example");
+    assertThat(api.get(FIRST).state().noticesOwed()).contains(mme);
+    lab.ok("forget", mme, "--confirm", mme);
+    assertThat(api.get(FIRST).state().noticesOwed()).doesNotContain(mme);
+    assertThat(api.get(FIRST).state().mme()).isEqualTo(mme);
   }
 
   @Test

@@ -177,6 +177,16 @@ paths:
       responses:
         "200": {description: Done}
         default: {$ref: "#/components/responses/Error"}
+  /v1/peers/{host}/notices:
+    parameters:
+      - {name: host, in: path, required: true, description: The peer's Origin-Host, schema: {type: string}}
+    delete:
+      summary: Drop the notices that are owed to a peer that is gone for good
+      parameters:
+        - {name: confirm, in: query, required: true, description: The peer's name, schema: {type: string}}
+      responses:
+        "200": {description: Done}
+        default: {$ref: "#/components/responses/Error"}
   /v1/audit/{partition}:
     parameters: [{$ref: "#/components/parameters/partition"}]
     get:

@@ -1,0 +1,31 @@
+package io.kestrel.admin.operate;
+
+import io.javalin.http.Context;
+import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Refusals;
+import io.kestrel.api.ApiException;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Request;
+import java.util.Map;
+
+/** Drops the notices that are owed to a peer that will never return. */
+public final class ForgetRoute {
+  private final Cluster cluster;
+
+  public ForgetRoute(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  public void delete(Context http) {
+    String host = http.pathParam("host");
+    if (!host.equals(http.queryParam("confirm"))) {
+      throw ApiException.invalid(
+          "the peer will never get these notices: repeat its name as ?confirm=");
+    }
+    cluster
+        .askEveryPartition(partition -> new Request.Forget(partition, Hashes.hostKey(host)))
+        .forEach(answer -> Refusals.expect(answer, Answer.Done.class));
+    http.json(Map.of("forgotten", host));
+  }
+}

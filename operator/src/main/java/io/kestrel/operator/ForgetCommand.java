@@ -1,0 +1,36 @@
+package io.kestrel.operator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.api.AdminClient;
+import java.net.URLEncoder;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code hss forget}. */
+@Command(
+    name = "forget",
+    description = "Drops the notices that are owed to an MME or SMS centre that is gone for good.")
+public final class ForgetCommand extends ApiCommand {
+  @Parameters(paramLabel = "HOST", description = "The peer's Origin-Host.")
+  String host = "";
+
+  @Option(names = "--confirm", paramLabel = "HOST", description = "The peer's name again.")
+  @Nullable String confirmation;
+
+  @Override
+  protected void run(AdminClient api) {
+    if (!host.equals(confirmation)) {
+      warn("If " + host + " comes back with its state, it will keep subscribers that it has lost.");
+      warn("To go on, add --confirm " + host);
+      fail();
+      return;
+    }
+    String name = URLEncoder.encode(host, UTF_8);
+    api.call("DELETE", "/v1/peers/" + name + "/notices?confirm=" + name, null, JsonNode.class);
+    say("Nothing is owed to " + host + " now.");
+  }
+}
