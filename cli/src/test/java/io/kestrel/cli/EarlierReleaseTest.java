@@ -18,17 +18,28 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Opens the files that release 0.1.0 wrote. Their README says what is in them. */
+/** Opens the files that each release wrote. Their README says what is in them. */
+@ParameterizedClass
+@CsvSource({"0.1.0, 27", "0.2.0, 20"})
 @Timeout(value = 4, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EarlierReleaseTest {
-  private static final Path FILES = Path.of("src/test/fixtures/0.1.0");
+
   private static final String ATTACHED = "001010000000000";
   private static final String DELETED = "001010000000098";
   private static final String CHANGED = "001010000000099";
-  private static final long HIGHEST_SEQ_ISSUED = 27;
+
+  private final Path files;
+  private final long highestSeqIssued;
 
   @TempDir Path work;
+
+  EarlierReleaseTest(String release, long highestSeqIssued) {
+    files = Path.of("src/test/fixtures", release);
+    this.highestSeqIssued = highestSeqIssued;
+  }
 
   @Test
   void itsDataFoldersServe() throws Exception {
@@ -38,16 +49,16 @@ class EarlierReleaseTest {
         lab.ok("lab wipe", node);
         lab.ok("lab reboot", node);
       }
-      unzip(FILES.resolve("data.zip"), lab.dir.resolve("data"));
+      unzip(files.resolve("data.zip"), lab.dir.resolve("data"));
       Files.write(
           lab.dir.resolve("deployment/hosts/127.0.0.1/master-1.key"),
-          Files.readAllBytes(FILES.resolve("master.key")));
+          Files.readAllBytes(files.resolve("master.key")));
       Run up = Run.hss("lab up --dir", lab.dir);
       assertThat(up.exitCode()).as(up.output()).isZero();
 
       try (AdminClient api = lab.api()) {
         assertThat(api.get(ATTACHED).state().mme()).startsWith("mme-0.");
-        assertThat(api.get(ATTACHED).state().nextSeq()).isGreaterThan(HIGHEST_SEQ_ISSUED);
+        assertThat(api.get(ATTACHED).state().nextSeq()).isGreaterThan(highestSeqIssued);
         assertThat(api.get(CHANGED))
             .extracting(SubscriberView::msisdn, SubscriberView::profile, SubscriberView::barred)
             .containsExactly("4477", "gold", true);
@@ -68,9 +79,9 @@ class EarlierReleaseTest {
     Run export =
         Run.hss(
             "export --clear-keys --key",
-            FILES.resolve("backup.key"),
+            files.resolve("backup.key"),
             "--backup",
-            FILES.resolve("subscribers.backup"),
+            files.resolve("subscribers.backup"),
             cards);
     assertThat(export.output()).contains("99 subscribers");
     byte[] keys = MessageDigest.getInstance("SHA-256").digest(("1:" + CHANGED).getBytes(US_ASCII));
