@@ -56,12 +56,43 @@ subscriber. The limit on hot subscribers kept itself alive for as long as it ref
 such as ULRs waiting through a recovery, throttled that subscriber for good. The limit is now lifted 1.5 s after an overload,
 and a recovery no longer starts it. Read the counters first.
 
-## Still open
+## Cold agents
 
 Four chaos runs of 21 minutes on `260bc46` (seeds 20, 22, 25 and 26, on 8 cores each) met 424 faults. Three passed. Seed 26
 failed the split check in two splits. The first came just after all sites had rebooted, with AIRs waiting up to 570 ms, and two
-sites failed 8% of them. In the second, one site failed 5 of 714; that one was not traced. No other promise was broken, there
-or in two runs of 48 minutes on `a43b468` (seeds 23 and 24, 527 faults), which passed.
+sites failed 8% of them. In the second, one site failed 5 of 714; that one was not traced.
 
-Nodes warm up before they serve, and agents do not. An agent that warmed up before it listened is the next thing to try. The
-hold on hot subscribers also doubles after overloads in which it refused nobody, which it should not.
+Nodes warmed up before they served, and agents did not. [Now both do](warm-up.md). The hold on hot subscribers also doubled
+after overloads in which it had refused nobody, and now doubles only after a flood. One commit had lengthened the campaign's
+own warm-up instead. That hid the fault, and was reverted.
+
+## When refusing is the load
+
+The first figure for three times capacity, 77% of attaches, came from a generator that could barely outrun the lab. With a
+faster one, and `hss lab overload` to find the capacity by itself, useful throughput was **1.3% of capacity**. The agent's one
+thread did nothing but refuse. Reading a request and refusing it costs about 1 µs, and serving it 3.5. At three times capacity,
+with each refusal sent twice more, refusals alone need more than the whole thread. Cheap refusal is not enough when it is only
+3.5 times cheaper.
+
+| Option | Verdict |
+|---|---|
+| Stop reading, and let TCP push back | The queue moves to the peer, and every request that we then read is too old. Not built. |
+| Drop requests unanswered | It saves only the write, and a watchdog then fails the connection anyway, half a minute later. Not built. |
+| **Reset the busiest connections, and turn new ones away for a while** | Chosen. A reset takes its backlog with it, and the peer fails over. It starts only at 50,000 refusals a second on a thread. |
+
+Two builds on the way there reached 47% and 80% of capacity.
+
+With four agent threads the node is the bottleneck, and that had a fault of its own: waits of 800 ms. A shard read all that an
+agent had sent before it turned to its log, so ULRs starved behind AIRs. It now makes one read of up to 64 KiB on each agent's link
+in a turn. An agent's own long turns were also counted as a queue at the nodes.
+
+| Bottleneck | Build | Requests, % of capacity | Attaches, % | Normal again after |
+|---|---|---|---|---|
+| The agent | Before | 1.3 | 0.4 | |
+| The agent | After | 99.8 | 67 | 3.0 s |
+| The node | Before bounded reads | 89 | 69 | |
+| The node | After | 98.9 | 76.6 | 0.05 s |
+
+Each row is one run. Attaches fall short of requests because SRRs triple too and are nearly all served: they are 10.5% of the
+mix, so they then take about a third of the capacity. Shedding them in proportion would raise the attaches' figure and lose
+texts. The design says that new attaches go first, so it was left.

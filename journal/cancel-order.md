@@ -37,3 +37,23 @@ replicas decide alike, and a replay needs no clock. Times cross links as lower b
 
 A retransmitted ULR has no usable age: its original may be seconds old, and may never have arrived. It is refused if
 another MME has registered in the last 30 seconds. The MME then starts a new request, if the phone is still there.
+That time is now 70 s, since a failover under the default watchdog of RFC 3539 can take 60.
+
+## Sending without a query
+
+The query before each cancel cost two more messages between sites. It is seldom needed: each query and each change of its own
+already shows a replica that it was current when that began. If the latest such moment is within a quarter of the cancel's
+deadline, it sends at once, and the deadline counts from that moment. Otherwise it asks, as before.
+The profile showed no gain in CPU.
+The cancel leaves a round trip sooner.
+
+## What an absent MME costs
+
+A reviewer asked what happens when a third of the MMEs die with their site and stay away. Each subscriber that attaches elsewhere
+then leaves a cancel owed. As objects these took 328 bytes at a follower and 617 where a delivery was scheduled, so 13.3 million
+would have overflowed the 4 GiB heap at all sites at once. They are now rows of 48 bytes off the heap, and a delivery for a peer
+that cannot be reached is parked as its IMSI alone. A peer that is dead behind a live relay looked reachable, and got every copy
+over and over. After 5 s without an answer it now gets one a second.
+
+Expiry was rejected: an MME that returns after the limit would serve a subscriber that has left. The operator decides, with
+`hss forget`.

@@ -55,3 +55,15 @@ A forward was sent once in a term, which made "at most once" free. The independe
 between sites failed, the ULRs already in it waited 1.5 s and got 3002, although the third site could have carried them.
 An overdue forward is now sent again, and the owner remembers each follower's last 1,024 ids. A fence through the log,
 after which the follower could safely resend, was the alternative. It would have cost another round trip.
+
+## Shorter entries, and more of them
+
+A node that restarted in the storm took 99 s to serve, because 4,096 retained entries lasted only 14 s and it was then sent whole
+partitions. An entry carried its MME's name, realm and number, and each answered cancel had an entry of its own.
+
+A ULR's entry now names an MME that the partition knows by a fingerprint. If the name has gone by the time it applies, the entry
+does nothing and is proposed again in full. Cancels that end within 50 ms share one entry. Retained entries are packed into
+pages, and a partition keeps 16,384.
+
+We also expected less CPU, and saw none. About a quarter of a node's time is cache misses in the index, the row and the lane's
+counter, which no shorter entry avoids. Prefetching a batch's rows might save 8% of a node. It was not built.

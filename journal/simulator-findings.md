@@ -158,3 +158,24 @@ agents restarted, can still issue stale vectors. Only a release that is written 
 it takes nothing back. Held for over half a second, one restored an SMS registration that its MME had since removed. It is
 now refused like any other. Within the half second that can still happen, as with any ULR in doubt, and the check on what
 such an MME holds allows for it.
+
+## The timer was the bug
+
+The silence of 1.5 s above was a guess at how long a successor takes to be heard. The first repair kept a released replica silent
+while it had no owner. Seed 16373 then had an owner in reach: the replica served again, on the half of the INDs that its
+successor took next. It now stays silent until the log says that its move has ended, and no timer is left. Lesson: wait for the
+fact, not for the time that the fact usually takes.
+
+## What a reader found and the simulator did not
+
+A model that had not written the code read it against RFC 6733 and the 3GPP clauses. The simulator's peers share our reading, and
+its runs are short and small, so it had passed all of these:
+
+| Fault | Now |
+|---|---|
+| A CLA with an error, such as 5012, settled the cancel | The cancel stays owed |
+| The guard on retransmitted ULRs, 30 s, was shorter than a watchdog's failover | 70 s, and long runs last 85 s to cross it |
+| A retransmitted PUR, NOR or RDR could undo a later registration | The same guard covers them |
+| Notices for an absent MME filled the heap | [Off the heap](cancel-order.md#what-an-absent-mme-costs) |
+| A waiver raised the epoch more than once | Once |
+| A listener that had run out of descriptors spun | It backs off |
