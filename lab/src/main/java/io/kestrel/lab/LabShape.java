@@ -43,12 +43,17 @@ public record LabShape(
     return SITES.size() * (2 * agentsPerSite + nodesPerSite * shards);
   }
 
-  /** Seven optimising compilers and concurrent collectors would take all of a few cores. */
+  /**
+   * A small lab needs no large heaps. Seven optimising compilers and concurrent collectors would
+   * take all of a few cores.
+   */
   String javaOptions() {
+    if (subscribers > SMALL_SUBSCRIBERS) {
+      return "";
+    }
     boolean cramped = Runtime.getRuntime().availableProcessors() <= FEW_CORES;
-    return cramped && subscribers <= SMALL_SUBSCRIBERS
-        ? "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmn32m"
-        : "";
+    return "-Xms256m -XX:-AlwaysPreTouch"
+        + (cramped ? " -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmn32m" : "");
   }
 
   ClusterConfig cluster() {

@@ -30,10 +30,7 @@ final class AgentProcess implements Service {
     WarmUp.run(configuration.process().dataDir().resolve("warm-up"), BufferedDrbg::new);
     List<Switchboard.Line> lines = new ArrayList<>();
     for (int thread = 0; thread < configuration.agent().threads(); thread++) {
-      Reactor reactor =
-          new Reactor(
-              "agent-" + thread,
-              java.time.Duration.ofNanos(1000 * Long.getLong("hss.agentPace", 400)));
+      Reactor reactor = new Reactor("agent-" + thread);
       Agent agent =
           new Agent(
               configuration.self().endpoint(thread),

@@ -4,11 +4,11 @@ import java.time.Duration;
 
 /**
  * How long after the start of a busy turn the next one starts. System calls are paid by the turn,
- * so a thread that would be more than half busy spaces its turns out, and its batches grow.
+ * so a thread that would be over 70% busy spaces its turns out, and its batches grow.
  */
 final class Cadence {
-  private static final long MOST_STRETCH = Long.getLong("hss.stretch", 4);
-  private static final long BUSY_PERCENT = Long.getLong("hss.busy", 50);
+  private static final long MOST_STRETCH = 4;
+  private static final long BUSY_PERCENT = 70;
 
   /** One long turn, such as after a pause, must not slow the next hundred. */
   private static final int SMOOTHING_TURNS = 32;
