@@ -44,3 +44,22 @@ matters more than that, set `-Dhss.paceMicros=1000`.
 
 Pacing does little at low rates, where most batches still hold one message. Fewer threads are the
 remedy there: a site should run no more loops and shards than its storm needs.
+
+## Stretching a busy thread's turns
+
+At ten times the peak a turn's work outlasts the pace, so the thread never naps, and still pays for a `send` and a `recv` on each
+of its connections in every turn. Those calls were 30 to 45% of an agent. `Cadence` spaces the turns of a busy thread out, up to
+four times the pace, so that each call carries more.
+
+| Load, with a site dead | Stretches above | AIR p50 / p99, ms | Nodes, µs a request | Agents |
+|---|---|---|---|---|
+| Ten times the peak, 8 million, one run each | never | 2.9 / 12.9 | 8.3 | 6.8 |
+| | 50% busy | 6.0 / 11.1 | 7.8 | 5.0 |
+| The storm, 4 million, on a slower host, three runs each | never | p99 5.6 to 6.2 | about 17 | about 17.5 |
+| | 50% busy | p99 7.6 to 9.0 | 13 | 12 |
+| The storm, 4 million, two runs each | never | 1.4 to 1.6 / 2.5 to 6.0 | 9.2 to 12.2 | 10.5 to 11.7 |
+| | 70% busy | 1.5 / 2.6 | 10.2 to 10.5 | 10.7 to 10.9 |
+| | 70% busy, from a pace of 200 µs | 1.0 to 1.1 / 1.8 to 2.3 | 10.7 to 11.2 | 11.8 to 12.4 |
+
+At 50% it already acted in the storm, and spent 2 to 3 ms of a 5 ms goal on CPU that was not short. It now starts at 70%. The
+pace stays at 400 µs: 200 buys half a millisecond that the goal does not need, for about 8% more CPU.

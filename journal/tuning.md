@@ -33,8 +33,18 @@ waits already miss their goal.
 
 ZGC and the 400 µs pace stay. The lab gives a site 3 shards on 32 cores, down from 4.
 
-## Left open
+## The generator was part of every wait
 
-A node with 40 million subscribers that restarts in the storm listens after 14 s, and serves everything only after 99 s.
-The 4,096 entries that a partition keeps last 14 s at that rate. Keeping more should shorten it, at the price of heap while
-a site is dead. That was not tried.
+Its own pace was in each AIR's wait twice, its heap grew for as long as it ran, and the WAN proxy waited for a core. [Those
+were fixed first](checking-under-load.md), and only then did the flags below show anything.
+
+| Tried on nodes and agents, at the storm's rates with a site dead | Result |
+|---|---|
+| Compact object headers | No gain |
+| Generational Shenandoah again, three runs | AIR p99 6.9 to 7.9 ms, no better than ZGC |
+| `-XX:SoftMaxHeapSize=400m` | The collector ran without rest: 42 µs a request at the nodes |
+| A pace of 800 µs at the agents alone, three runs | Agents 14.7 µs instead of 17.5, and p99 0.4 ms higher |
+| **1 GiB of heap touched at the start, and no uncommon traps** | p99.9 of 3.6 and 3.7 ms, against 4.5 and 15.7; 5% less CPU |
+
+The last row is two runs each, so the gain is likely and not proven. It was kept because its cost is small. Without traps
+alone, steady load had shown no gain. They are off for the sake of failovers, which take branches that no profile has seen.
