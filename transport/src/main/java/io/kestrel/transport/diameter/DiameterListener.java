@@ -55,9 +55,7 @@ public final class DiameterListener implements AutoCloseable {
                 handOver((Channel) accepted, loops.get(next), first.lastPollNanos());
               }
 
-              /**
-               * Out of descriptors, most likely. Trying again at once would take the whole thread.
-               */
+              // Out of descriptors, most likely. Trying again at once would take the whole thread.
               @Override
               public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
                 LoggerFactory.getLogger(DiameterListener.class)
