@@ -20,3 +20,44 @@ that is right. The slow disk is a finding: ULRs that the slow site had already t
 and about 70 got 3002 before its agent turned to the other sites. The site could hand those over too. It does not yet.
 
 A first try was lost: the destroyed machine could not be replaced in time, so the plan's last step left a single site.
+
+## Under the storm
+
+Commit `1503220`, one run of 610 s. Each site had three 8-core virtual machines (AMD EPYC), each with a node of 2 shards and
+an agent of 2 threads, at `-Dhss.paceMicros=1500`. The sites were 60 ms apart by round trip, with 4.3 million subscribers.
+Six more machines ran `hss load` at 180,000 AIR/s + 75,000 ULR/s + 30,000 SRR/s, and another ran the audit. The machines'
+network runs in software, and took 0.8 of a core on a server.
+
+Neither checker found a wrong answer: `hss load` among 220 million vectors and 18 million queries, and the audit among 658,222
+requests and 53,844 read-backs at the two sites that were left. **The audit failed on service:** two AIRs in a split, and one
+wait over 1 s.
+
+| Fault | The audit's longest registration at a healthy site, s | The load's ULRs that failed |
+|---|---|---|
+| Power loss at one site | 0.73 | 416 |
+| A killed node; a killed agent | 0.39; 0.12 | 0; 12 |
+| A paused site | 0.71 | 80 |
+| A site cut off, twice | 0.51; 0.81 | 4,785; 5,693 |
+| One link cut | 0.42 | 0 |
+| A site that can hear but not send | 0.67 | 29,107 |
+| All three apart for 10 s | None is possible. No AIR failed. | All |
+| A node restarted inside a site that is cut off | 0.15 | 25 |
+| A site's disks held to 20 operations a second | 1.12, and 1.44 at the slow site | 0 |
+| A site's clocks stepped by an hour and back | 0.12 | 0 |
+| Power loss at all three | All served 10 s after their start. | All |
+| A site's disks wiped, and rebuilt in 13 s | 0.72 | 123 |
+| A site destroyed, with 64 of the audit's ULRs acknowledged in its last second | 0.68 | 362 |
+
+Findings, as of that commit:
+
+- **A site that was cut off failed AIRs for under a second:** 2 of the audit's and 3,929 of the load's, in one of five splits.
+  Two of its three agents gave 4181 after 200 ms, while the third was served by every shard within 20 ms. That points to a
+  stall of the network between two of its machines, which was not captured. An agent gives up a link that is silent for 200 ms
+  even when it leads to the only replica.
+- **A site that can hear but not send took 2 s to refuse at once**, against 0.45 s when cut both ways. Until then its
+  ULRs and SRRs waited up to 1.6 s.
+- **A slow disk no longer fails the load's ULRs, but holds them for up to 1.44 s at its onset.** For as long as it lasted, that
+  site also gave 4181 after 1.5 s to 118 AIRs for subscribers that had just been created or deleted, and to 6 resynchronisations.
+- **A node that restarts in a split leaves its partitions without vectors** at that site: 7.6 s and 141,159 of the load's AIRs.
+- **A first transmission can get 3002 with no fault.** On four subscribers that change MME many times a second, 581 of 1,275 ULRs
+  did. A ULA that is held behind its MME's cancel is not sent as a success once another MME has registered.
