@@ -40,7 +40,7 @@ wait over 1 s.
 | A site cut off, twice | 0.51; 0.81 | 4,785; 5,693 |
 | One link cut | 0.42 | 0 |
 | A site that can hear but not send | 0.67 | 29,107 |
-| All three apart for 10 s | None is possible. No AIR failed. | All |
+| All three apart for 10 s | None is possible. Of AIRs, only resynchronisations failed. | All |
 | A node restarted inside a site that is cut off | 0.15 | 25 |
 | A site's disks held to 20 operations a second | 1.12, and 1.44 at the slow site | 0 |
 | A site's clocks stepped by an hour and back | 0.12 | 0 |
