@@ -9,6 +9,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -19,6 +20,16 @@ class CommandLineTest {
   @Test
   void theLauncherPrintsTheVersion() throws Exception {
     assertThat(hss("--version").output()).matches("Kestrel HSS \\d+\\.\\d+\\.\\d+");
+  }
+
+  @Test
+  void theLauncherRefusesAReleaseThatWasUnpackedOverAnother() throws Exception {
+    Path launcher = Files.createDirectory(dir.resolve("bin")).resolve("hss");
+    Files.copy(Path.of(System.getProperty("hss.launcher")), launcher);
+    Path lib = Files.createDirectory(dir.resolve("lib"));
+    Files.createFile(lib.resolve("kestrel-cli-0.1.0.jar"));
+    Files.createFile(lib.resolve("kestrel-cli-0.2.0.jar"));
+    assertOneLine(Run.of(List.of("bash", launcher.toString(), "--version")), 1, "several releases");
   }
 
   @Test

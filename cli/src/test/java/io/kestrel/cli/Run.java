@@ -30,7 +30,7 @@ record Run(int exitCode, String output) {
             "/dev/null"));
   }
 
-  private static Run of(List<String> command) throws IOException, InterruptedException {
+  static Run of(List<String> command) throws IOException, InterruptedException {
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().keySet().removeAll(List.of("HSS_ADMIN", "HSS_TOKEN_FILE", "HSS_CA"));
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
