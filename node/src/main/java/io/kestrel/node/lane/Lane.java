@@ -114,6 +114,11 @@ public final class Lane {
     return Math.max(last + 1, windowEnd(offset, epochs) - epochs.windowSeqs());
   }
 
+  /** The next SEQ for an operator. A lane that is not yet open will first take a new epoch. */
+  public long shownSeq(int row, long offset, Epochs epochs) {
+    return open ? nextSeq(row, offset, epochs) : windowEnd(offset, epochs);
+  }
+
   /** Spends {@code count} SEQs from {@code firstSeq} on, and returns the MME's IND for them. */
   public int issue(int row, long offset, Epochs epochs, long firstSeq, int count, long hostKey) {
     check(

@@ -41,7 +41,7 @@ public final class Procedures {
     this.log = log;
     this.authentication = authentication;
     this.deliveries = deliveries;
-    nextSeq = row -> lane.nextSeq(row, log.state().subscribers.offset(row), log.state().epochs);
+    nextSeq = row -> lane.shownSeq(row, log.state().subscribers.offset(row), log.state().epochs);
   }
 
   public void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {

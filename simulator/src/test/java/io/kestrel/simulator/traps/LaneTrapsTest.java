@@ -132,6 +132,19 @@ class LaneTrapsTest {
   }
 
   @Test
+  void aRestartedSiteShowsTheSeqThatItWillIssue() {
+    var get = new Request.Get(TestSubscribers.packedImsi(ALICE), false);
+    tell(s -> {
+      s.seqFrom(B);
+      s.restart(B);
+      List<Answer> answers = new ArrayList<>();
+      s.agent(B).administer((client, done) -> client.callSite(B, get, done), answers::add);
+      s.run(500);
+      assertThat(((Answer.Found) answers.getFirst()).state().nextSeq()).isEqualTo(s.seqFrom(B));
+    });
+  }
+
+  @Test
   void anOlderDiskDoesNotRetakeTheEpochOfARestartInASplit() {
     tell(s -> {
       s.network.isolate(B);
