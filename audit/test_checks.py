@@ -206,7 +206,8 @@ class ChecksTest(unittest.TestCase):
         self.assertIn("unique_sqn", verdicts_on(Story(), Story()).broken)
 
     def test_only_the_import_excuses_a_card_that_is_out_of_range(self) -> None:
-        for imported, seq, excused in ((3, 3.1, True), (0.9, 1.1, True), (3, 3.6, False), (0.1, 1.1, False)):
+        cases = (3, 3.002, True), (0.999, 1.001, True), (3, 3.1, False), (3, 3.6, False), (0.1, 1.1, False)
+        for imported, seq, excused in cases:
             story = Story()
             body = {"msisdn": sim.msisdn_of(PHONE), "sqn": int(imported * sim.DELTA) * sim.SLOTS, "version": 1}
             story.note("http", story.time + 0.001, 0, "PUT", sim.imsi_of(PHONE), body, 200, json.dumps(body))

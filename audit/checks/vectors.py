@@ -11,6 +11,8 @@ from .verdicts import Verdicts
 INDS_PER_SITE = 10
 OTHER_MMES = 4
 WALK_STEP = sim.DELTA // 2 * sim.SLOTS
+# What one site spends in a recovery. A fault can cause one at each of the three.
+RECOVERY_STEP = 17 * 2**14 * sim.SLOTS
 
 
 class Vectors:
@@ -62,7 +64,8 @@ class Vectors:
         imported = self._imported_sqn.get(fetch.imsi, 0)
         # Restarts move the HSS's SEQ on from the import. That may cost one more step of the walk, and no second.
         behind = imported - self._cards[fetch.imsi].highest_sqn
-        if refusal == "delta" and behind > WALK_STEP and sqn - imported < WALK_STEP:
+        moved = min(WALK_STEP, (1 + 3 * len(history.faults)) * RECOVERY_STEP) if history.faults else WALK_STEP
+        if refusal == "delta" and behind > WALK_STEP and sqn - imported < moved:
             return "a vector refused by a card that the audit had left over delta behind"
         if refusal != "slot":
             return ""

@@ -24,6 +24,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NoticesTest {
   private static final Notice CANCEL = new Notice.Cancel(false);
@@ -63,6 +65,18 @@ class NoticesTest {
     mme.write(mme.ulr(IMSI).end().toBytes(), rig.nowNanos - 3000 * MS);
     assertThat(mme.result()).isEqualTo(Result.TOO_BUSY);
     assertThat(rig.calls).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 5005, 0", "false, 5012, 0", "false, 5005, 1"})
+  void aRefusalSettlesAnUpdateUnlessItIsAThrottleAndNeverACancel(
+      boolean cancel, int code, int settled) {
+    var subscription =
+        new Subscription(Digits.NONE, false, false, Encoder.bytesOf(Profile.DEFAULT), List.of());
+    Notice update = new Notice.Update(subscription, 0, List.of());
+    rig.deliver(1, mme, 400 * MS, cancel ? CANCEL : update);
+    mme.write(mme.answer(mme.read(), Result.base(code)));
+    assertThat(rig.told(ToNode.Delivered.class)).hasSize(settled);
   }
 
   @Test

@@ -11,6 +11,11 @@ final class SplitCheck {
   /** An AIR needs no other site, so one that takes this long shows a queue at its own. */
   private static final long QUEUED_NANOS = 200_000_000;
 
+  /** Of the last eight. One slow answer may only have failed over. */
+  private static final int QUEUED_ANSWERS = 5;
+
+  private static final int TOO_BUSY = 3004;
+
   private static final long OVERLOAD_LASTS_NANOS = 1_000_000_000;
 
   /** A site that sheds more of a split's AIRs than this does not authenticate, for any reason. */
@@ -25,6 +30,10 @@ final class SplitCheck {
   private final long[] failed = new long[Slices.SITES];
   private final long[] shed = new long[Slices.SITES];
   private final long[] overloadedUntil = new long[Slices.SITES];
+
+  /** A bit for each of a site's latest answers, set if it was slow. */
+  private final int[] queued = new int[Slices.SITES];
+
   private long splitSince = NEVER;
 
   SplitCheck(Conditions conditions, Findings findings) {
@@ -55,10 +64,12 @@ final class SplitCheck {
 
   void onVectors(Sent sent, Event.Vectors answer) {
     count(sent);
-    if (mayQueue
-        && sent.procedure() == Procedure.AUTHENTICATE
-        && answer.nanos() - sent.nanos() > QUEUED_NANOS) {
-      overloadedUntil[sent.site()] = answer.nanos() + OVERLOAD_LASTS_NANOS;
+    if (mayQueue && sent.procedure() == Procedure.AUTHENTICATE) {
+      boolean slow = answer.nanos() - sent.nanos() > QUEUED_NANOS;
+      queued[sent.site()] = (queued[sent.site()] << 1 | (slow ? 1 : 0)) & 0xff;
+      if (slow && Integer.bitCount(queued[sent.site()]) >= QUEUED_ANSWERS) {
+        overloadedUntil[sent.site()] = answer.nanos() + OVERLOAD_LASTS_NANOS;
+      }
     }
     if (sent.nanos() <= isolatedSince[sent.site()]) {
       return;
@@ -77,8 +88,8 @@ final class SplitCheck {
 
   void onNoVectors(Sent sent, Event.Ended ended) {
     if (count(sent)) {
-      // Overload explains a busy answer or none, which carry no code. It never explains 4181.
-      boolean overload = ended.value() == 0 && sent.nanos() < overloadedUntil[sent.site()];
+
+      boolean overload = ended.value() == TOO_BUSY && sent.nanos() < overloadedUntil[sent.site()];
       (overload ? shed : failed)[sent.site()]++;
     }
   }

@@ -10,7 +10,10 @@ import static io.kestrel.check.Promise.RIGHT_ANSWER;
 import static io.kestrel.check.Promise.UNIQUE_SQN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class VectorCheckTest {
   private final Story story = new Story();
@@ -107,29 +110,32 @@ class VectorCheckTest {
 
   @Test
   void anOverloadedSiteMayShedInASplitUntilItsQueueHasGone() {
-    long slow = story.mark(Fault.SPLIT, 0).send(AUTHENTICATE, 1);
-    story.waitSeconds(1).vectors(slow, 0, 1).call(AUTHENTICATE, 1, Outcome.REFUSED);
+    queueInASplit(5);
+    refuse(3004);
     assertThat(story.quiet().broken(Story.UNDER_LOAD)).isEmpty();
-    story.waitSeconds(2).call(AUTHENTICATE, 1, Outcome.REFUSED);
+    story.waitSeconds(2);
+    refuse(3004);
     assertThat(story.quiet().broken(Story.UNDER_LOAD)).containsExactly(AUTHENTICATES_IN_SPLIT);
   }
 
-  @Test
-  void overloadExcusesNoLackOfVectorsInASplit() {
-    long slow = story.mark(Fault.SPLIT, 0).send(AUTHENTICATE, 1);
-    story
-        .waitSeconds(1)
-        .vectors(slow, 0, 1)
-        .end(story.send(AUTHENTICATE, 1), Outcome.IN_DOUBT, 4181);
+  @ParameterizedTest
+  @CsvSource({"5, 4181, 1", "5, 3002, 1", "5, 0, 1", "4, 3004, 1", "5, 3004, 6"})
+  void onlyAQueueExcusesBusyAnswersAndNeverMostOfASplit(int slowAnswers, int code, int refusals) {
+    queueInASplit(slowAnswers);
+    IntStream.range(0, refusals).forEach(_ -> refuse(code));
     assertThat(story.quiet().broken(Story.UNDER_LOAD)).containsExactly(AUTHENTICATES_IN_SPLIT);
   }
 
-  @Test
-  void oneSlowAnswerDoesNotExcuseRefusingMostOfASplit() {
-    long slow = story.mark(Fault.SPLIT, 0).send(AUTHENTICATE, 1);
-    story.waitSeconds(1).vectors(slow, 0, 1);
-    story.call(AUTHENTICATE, 1, Outcome.REFUSED).call(AUTHENTICATE, 1, Outcome.REFUSED);
-    assertThat(story.quiet().broken(Story.UNDER_LOAD)).containsExactly(AUTHENTICATES_IN_SPLIT);
+  private void queueInASplit(int slowAnswers) {
+    story.mark(Fault.SPLIT, 0);
+    for (int seq = 1; seq <= slowAnswers; seq++) {
+      long slow = story.send(AUTHENTICATE, 1);
+      story.waitSeconds(1).vectors(slow, 0, seq);
+    }
+  }
+
+  private void refuse(int code) {
+    story.end(story.send(AUTHENTICATE, 1), Outcome.IN_DOUBT, code);
   }
 
   @Test

@@ -89,7 +89,7 @@ final class Ending {
 
   /** No MME but the registered one serves the subscriber, and that one has its last change. */
   private void checkBeliefs(Stored stored, int subscriber) {
-    boolean anyOrder = simulation.history().jumps().areExpected();
+    boolean anyOrder = simulation.history().jumps().haveHappened();
     Attachment truth = stored.attachment(subscriber);
     SubscriberState state = stored.record(subscriber);
     Profile profile = stored.profile(subscriber);

@@ -92,7 +92,7 @@ public abstract class Exchange extends Transaction {
     refused |= result.isProtocolError();
     // A site issues new vectors for each transmission, so each is a call of its own.
     if (kind == Kind.AIR) {
-      endCall(Outcome.IN_DOUBT, 0);
+      endCall(Outcome.IN_DOUBT, result.code());
     } else if (kind == Kind.ULR && !isInDoubt()) {
       // Nothing has happened, so the next try bears no T flag, and is a new request to the HSS.
       endCall(Outcome.REFUSED, 0);

@@ -41,6 +41,10 @@ public final class ClockJumps {
     return expected;
   }
 
+  public boolean haveHappened() {
+    return misreadByNanos > 0;
+  }
+
   public void onJump(long jumpNanos) {
     misreadByNanos = jumpNanos + (world.nowNanos() < misreadUntilNanos ? misreadByNanos : 0);
     misreadUntilNanos = world.nowNanos() + MISREAD_NANOS;

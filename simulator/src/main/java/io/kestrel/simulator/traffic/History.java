@@ -167,7 +167,7 @@ public final class History {
     if (checker.violations() > violations) {
       violations = checker.violations();
       for (Verdict verdict : checker.verdicts()) {
-        boolean excused = jumps.areExpected() && NEED_STEADY_CLOCKS.contains(verdict.promise());
+        boolean excused = jumps.haveHappened() && NEED_STEADY_CLOCKS.contains(verdict.promise());
         if (verdict.violations() > 0 && !excused) {
           throw new Violation(verdict.promise() + " " + verdict.evidence().getFirst());
         }
