@@ -67,3 +67,11 @@ pages, and a partition keeps 16,384.
 
 We also expected less CPU, and saw none. About a quarter of a node's time is cache misses in the index, the row and the lane's
 counter, which no shorter entry avoids. Prefetching a batch's rows might save 8% of a node. It was not built.
+
+## Resigning behind a stalled disk
+
+On real machines, a disk held to 20 operations a second kept ULRs at the *healthy* sites waiting for 1.1 s. The owner noticed after
+0.3 s and handed over, but a handover is a vote, and a vote waits for the very disk that is slow. Simply falling silent would take
+0.3 s, the election's 0.4 s and four round trips: about 0.95 s by arithmetic, with no slack. So the owner sends `Resigned`, which
+needs no flush because it only moves its followers' timers forward. It does so only while both followers are fit. With one, the
+election needs the slow disk anyway, and its longer log would win and resign again for ever.

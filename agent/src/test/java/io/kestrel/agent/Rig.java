@@ -73,7 +73,7 @@ final class Rig implements Link {
             _ -> {});
     agent.setTime(nowNanos);
     agent.onOpen(this);
-    tell(new ToAgent.Heartbeat(nowNanos));
+    tell(new ToAgent.Heartbeat(nowNanos, true));
     tell(new ToAgent.Hosting(0, 1, Readiness.SERVING));
     agent.endTurn();
   }
@@ -158,7 +158,7 @@ final class Rig implements Link {
     for (long left = nanos; left > 0; left -= 5 * MS) {
       nowNanos += Math.min(left, 5 * MS);
       agent.setTime(nowNanos);
-      tell(new ToAgent.Heartbeat(nowNanos));
+      tell(new ToAgent.Heartbeat(nowNanos, true));
       agent.endTurn();
     }
   }

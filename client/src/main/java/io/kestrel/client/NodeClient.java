@@ -34,6 +34,7 @@ public final class NodeClient implements Core {
 
   private record Ticket(Link link, long number) {}
 
+  private final int site;
   private final Timings timings;
   private final Consumer<ToAgent.Deliver> notices;
   private final ReplicaMap replicas;
@@ -54,6 +55,7 @@ public final class NodeClient implements Core {
   /** A notice's ticket is this client's own, and new for each copy. */
   public NodeClient(
       int site, Topology topology, Timings timings, Consumer<ToAgent.Deliver> notices) {
+    this.site = site;
     this.topology = topology;
     this.timings = timings;
     this.notices = notices;
@@ -148,15 +150,21 @@ public final class NodeClient implements Core {
     }
     // Any message is a sign of life: a heartbeat may be queued behind many replies.
     shard.heardNanos = listenedNanos;
-    shard.usable = shard.greeted;
+    shard.usable = shard.hearsUs;
     switch (ToAgent.decode(message)) {
       case ToAgent.Reply reply -> dispatcher.onReply(shard, reply, nowNanos);
       case ToAgent.Deliver deliver -> onDeliver(link, deliver);
       case ToAgent.Hosting hosting -> onHosting(shard, hosting);
-      case ToAgent.Heartbeat(long nanos) -> {
+      case ToAgent.Heartbeat(long nanos, boolean hearsYou) -> {
         shard.clock.observe(nanos, nowNanos);
         shard.greeted = true;
-        shard.usable = true;
+        // At home a cut in one direction is unlikely, and a pause of ours would look like one.
+        shard.hearsUs = hearsYou || link.peer().site() == site;
+        if (shard.hearsUs) {
+          shard.usable = true;
+        } else {
+          avoid(shard);
+        }
       }
     }
   }
@@ -166,6 +174,7 @@ public final class NodeClient implements Core {
     ShardLink shard = shardsByLink.remove(link);
     if (shard != null) {
       shards.remove(shard);
+      shard.closed = true;
       avoid(shard);
     }
   }
@@ -226,7 +235,7 @@ public final class NodeClient implements Core {
 
   private void avoid(ShardLink shard) {
     shard.usable = false;
-    dispatcher.abandon(shard, _ -> true, nowNanos);
+    dispatcher.abandon(shard, call -> route(call) != shard, nowNanos);
   }
 
   private @Nullable ShardLink route(Call call) {

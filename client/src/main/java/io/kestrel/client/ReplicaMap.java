@@ -59,7 +59,15 @@ final class ReplicaMap {
       return home;
     }
     ShardLink serving = nearest(partition, Readiness.SERVING, excludedSites);
-    return serving != null ? serving : nearest(partition, Readiness.ISOLATED, excludedSites);
+    ShardLink any =
+        serving != null ? serving : nearest(partition, Readiness.ISOLATED, excludedSites);
+    return any != null || needsOwner ? any : lastResort(partition, excludedSites);
+  }
+
+  /** In a split, a short stall of the site's own network must delay AIRs and not fail them. */
+  private @Nullable ShardLink lastResort(int partition, int excludedSites) {
+    ShardLink home = fit(partition, homeSite, Readiness.ISOLATED, excludedSites);
+    return home != null && home.greeted && !home.closed ? home : null;
   }
 
   boolean isServingAtHome() {
@@ -84,10 +92,14 @@ final class ReplicaMap {
   }
 
   private @Nullable ShardLink offer(int partition, int site, Readiness least, int excludedSites) {
+    ShardLink shard = fit(partition, site, least, excludedSites);
+    return shard != null && shard.usable ? shard : null;
+  }
+
+  private @Nullable ShardLink fit(int partition, int site, Readiness least, int excludedSites) {
     Replica replica = at(partition, site);
-    ShardLink shard = replica.shard;
     boolean fit = (excludedSites & 1 << site) == 0 && replica.readiness.compareTo(least) >= 0;
-    return fit && shard != null && shard.usable ? shard : null;
+    return fit ? replica.shard : null;
   }
 
   private Replica at(int partition, int site) {

@@ -11,8 +11,13 @@ final class ShardLink {
   /** Whether a heartbeat has come, without which no time can be translated. */
   boolean greeted;
 
-  /** Greeted, open and not silent. */
+  /** What its last heartbeat said. A cut may be in one direction alone. */
+  boolean hearsUs;
+
+  /** Open, not silent, and known to hear us. */
   boolean usable;
+
+  boolean closed;
 
   /** When the last message came, on the clock of time spent listening. */
   long heardNanos;

@@ -68,7 +68,7 @@ final class Rig {
     }
 
     void beat() {
-      say(new ToAgent.Heartbeat(nowNanos + clockOffsetNanos));
+      say(new ToAgent.Heartbeat(nowNanos + clockOffsetNanos, true));
     }
 
     void say(ToAgent message) {

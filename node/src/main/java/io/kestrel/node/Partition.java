@@ -190,6 +190,8 @@ final class Partition implements Checkpoints.Subject {
       inTouchNanos = context.nowNanos();
     }
     log.setRefusing(!owned && isCutOff());
+    log.setBetterElsewhere(
+        (replica.isBehind() || shard.log.isStalled()) && shard.neighbours.anotherSiteServes(id));
   }
 
   private boolean isCutOff() {

@@ -88,6 +88,11 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
+  public boolean isStalled() {
+    return shard.log.isStalled();
+  }
+
+  @Override
   public boolean isFounding() {
     return shard.settings.founding();
   }

@@ -176,7 +176,7 @@ public final class Shard implements Core {
     if (context.nanosSince(heartbeatNanos) >= context.timings.heartbeatNanos()) {
       heartbeatNanos = context.nowNanos();
       services.neighbours.sendHeartbeats();
-      services.agents.broadcast(new ToAgent.Heartbeat(heartbeatNanos));
+      services.agents.sendHeartbeats();
       partitions.fetchMissing();
     }
     partitions.tick();

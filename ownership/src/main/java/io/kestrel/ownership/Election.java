@@ -36,6 +36,12 @@ final class Election {
     dueNanos = env.nowNanos() + pace.electionNanos() + turn * 3L * pace.roundTripNanos();
   }
 
+  /** The owner has said that it is gone, so only the turns are waited for. */
+  void hasten(int ownerSite) {
+    postpone(ownerSite);
+    dueNanos -= pace.electionNanos();
+  }
+
   void tick() {
     if (env.nowNanos() - dueNanos >= 0) {
       sound();

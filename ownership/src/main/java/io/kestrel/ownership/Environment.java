@@ -24,6 +24,9 @@ public interface Environment {
   /** Whether this replica is willing and able to own the partition. */
   boolean isFit();
 
+  /** Whether flushes take so long that nothing should wait for one. */
+  boolean isStalled();
+
   /** Whether this is a new cluster, so that an empty log may win an election. */
   boolean isFounding();
 
@@ -48,6 +51,7 @@ public interface Environment {
   enum Event {
     ELECTION_WON,
     HANDOVER,
+    RESIGNATION,
     QUORUM_LOST,
     ENTRIES_OVERWRITTEN,
     PROPOSAL_REPEATED,

@@ -179,6 +179,17 @@ public sealed interface Message extends Encodable {
     }
   }
 
+  /**
+   * The owner has stepped down, and cannot flush a vote. Its followers need not wait for silence.
+   */
+  record Resigned() implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(15);
+    }
+  }
+
   static Message decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
@@ -205,6 +216,7 @@ public sealed interface Message extends Encodable {
       case 12 -> new Ask(in.getLong(), in.getAll(Decoder::getLong));
       case 13 -> new Report(in.getAll(Decoder::getLong), Position.decode(in));
       case 14 -> new Outdated();
+      case 15 -> new Resigned();
       default -> throw MalformedException.unknown("Message", tag);
     };
   }

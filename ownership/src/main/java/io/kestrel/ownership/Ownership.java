@@ -91,6 +91,12 @@ final class Ownership {
       env.count(Environment.Event.QUORUM_LOST);
       return false;
     }
+    // A handover waits for our disk twice. Two fit followers can elect an owner without it.
+    if (env.isStalled() && first.hasBeenFitFor(0) && second.hasBeenFitFor(0)) {
+      env.count(Environment.Event.RESIGNATION);
+      peers.sendToBoth(new Message.Resigned());
+      return false;
+    }
     first.tick();
     second.tick();
     applier.trim(Math.min(first.trimIndex(), second.trimIndex()));

@@ -296,6 +296,12 @@ public final class Replica<R> {
       }
       case Message.Canvass canvass -> onCanvass(site, canvass);
       case Message.Vote vote -> onVote(vote);
+      case Message.Resigned _ -> {
+        if (following != null && !intake.isComplete()) {
+          forgetOwner();
+          election.hasten(site);
+        }
+      }
       default -> {
         if (ownership != null) {
           receiveAsOwner(ownership, site, envelope.message());

@@ -220,6 +220,11 @@ final class Trio {
     }
 
     @Override
+    public boolean isStalled() {
+      return false;
+    }
+
+    @Override
     public boolean isFounding() {
       return true;
     }

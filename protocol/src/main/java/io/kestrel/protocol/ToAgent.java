@@ -9,11 +9,11 @@ import io.kestrel.wire.MalformedException;
 public sealed interface ToAgent extends Encodable {
 
   /** The sender's clock: first on a new link, then at every heartbeat interval. */
-  record Heartbeat(long nanos) implements ToAgent {
+  record Heartbeat(long nanos, boolean hearsYou) implements ToAgent {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(1).putLong(nanos);
+      out.putByte(1).putLong(nanos).putBoolean(hearsYou);
     }
   }
 
@@ -62,7 +62,7 @@ public sealed interface ToAgent extends Encodable {
   static ToAgent decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
-      case 1 -> new Heartbeat(in.getLong());
+      case 1 -> new Heartbeat(in.getLong(), in.getBoolean());
       case 2 -> new Hosting(in.getShort(), in.getLong(), in.getEnum(Readiness.values()));
       case 3 -> new Reply(in.getLong(), Answer.decode(in));
       case 4 ->

@@ -27,9 +27,12 @@ public final class Agents {
       this.link = link;
     }
 
+    boolean isHeard() {
+      return clock.heardWithin(context.timings.suspectNanos(), context.nowNanos());
+    }
+
     boolean isUsable() {
-      return clock.heardWithin(context.timings.suspectNanos(), context.nowNanos())
-          && link.isWritable();
+      return isHeard() && link.isWritable();
     }
   }
 
@@ -68,7 +71,7 @@ public final class Agents {
 
   public void onOpen(Link link) {
     agents.put(link, new Agent(link));
-    link.send(new ToAgent.Heartbeat(context.nowNanos()));
+    link.send(new ToAgent.Heartbeat(context.nowNanos(), false));
   }
 
   public void onClose(Link link) {
@@ -104,6 +107,12 @@ public final class Agents {
     Route route = byConnection.get(connection);
     if (route != null) {
       remove(route);
+    }
+  }
+
+  public void sendHeartbeats() {
+    for (Agent agent : agents.values()) {
+      agent.link.send(new ToAgent.Heartbeat(context.nowNanos(), agent.isHeard()));
     }
   }
 

@@ -102,6 +102,10 @@ public final class Neighbours {
     return isGood(host(otherSite(1), partition)) || isGood(host(otherSite(2), partition));
   }
 
+  public boolean anotherSiteServes(int partition) {
+    return servesAt(otherSite(1), partition) || servesAt(otherSite(2), partition);
+  }
+
   public boolean otherSitesServe(int partition) {
     return servesAt(otherSite(1), partition) && servesAt(otherSite(2), partition);
   }

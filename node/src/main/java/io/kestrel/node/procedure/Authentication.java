@@ -53,13 +53,21 @@ public final class Authentication {
     PartitionState state = log.state();
     int row = state.subscribers.find(call.request.imsi());
     if (row == SubscriberTable.NO_ROW) {
-      askOwner(call);
+      viaLog(call, () -> askOwner(call));
     } else if (state.profileOf(row).apns().isEmpty()) {
       call.reply.accept(Refusal.NO_EPS_SUBSCRIPTION.answer());
     } else if (lane.isOpen()) {
       issue(call, state, row);
     } else if (!lane.open(state.epochs, () -> retry(call))) {
       refuse(call);
+    }
+  }
+
+  private void viaLog(Call call, Runnable step) {
+    if (log.isBetterElsewhere()) {
+      call.reply.accept(Refusal.NOT_HERE.answer());
+    } else {
+      step.run();
     }
   }
 
@@ -80,19 +88,18 @@ public final class Authentication {
 
   private void issue(Call call, PartitionState state, int row) {
     long offset = state.subscribers.offset(row);
-    long seq = lane.nextSeq(row, offset, state.epochs);
     int count = call.vectors();
     useKeysOf(row);
     long cardSeq = cardSeq(call);
     // TS 33.102 6.3.5: a counter that the card would accept is left alone, which disarms replays.
-    seq = Math.max(seq, cardSeq + 1);
+    long seq = Math.max(lane.nextSeq(row, offset, state.epochs), cardSeq + 1);
     long room = lane.windowEnd(offset, state.epochs) - seq - count;
     if (seq + count > Sqn.MAX_SEQ) {
       refuse(call);
     } else if (cardSeq >= 0 && seq + count - 1 - cardSeq > Sqn.DELTA) {
-      walkUp(call, cardSeq);
+      viaLog(call, () -> walkUp(call, cardSeq));
     } else if (room < 0) {
-      makeRoom(call, seq);
+      viaLog(call, () -> makeRoom(call, seq));
     } else {
       answer(
           call,

@@ -14,6 +14,7 @@ public final class PartitionLog {
   private final PartitionMachine machine;
   private final Context context;
   private boolean refusing = true;
+  private boolean betterElsewhere;
   private boolean everCurrent;
   private long currentNanos;
 
@@ -51,6 +52,17 @@ public final class PartitionLog {
     if (refuse && !replica.isIdle()) {
       replica.failAll();
     }
+  }
+
+  public void setBetterElsewhere(boolean better) {
+    betterElsewhere = better;
+  }
+
+  /**
+   * Whether this replica would wait for its disk or its catching up, and another site would not.
+   */
+  public boolean isBetterElsewhere() {
+    return betterElsewhere;
   }
 
   /**

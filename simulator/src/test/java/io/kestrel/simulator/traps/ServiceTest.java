@@ -54,6 +54,57 @@ class ServiceTest {
   }
 
   @Test
+  void aSiteThatHearsButIsNotHeardRefusesAsQuickly() {
+    tell(s -> {
+      s.network.cutOneWay(A, B);
+      s.network.cutOneWay(A, C);
+      s.run(700);
+      Reply update = s.await(s.first.register(ALICE, A));
+      assertThat(update.outcome()).isEqualTo(Outcome.REFUSED);
+    });
+  }
+
+  @Test
+  void aStallInsideASiteThatIsCutOffOnlyDelaysAnAir() {
+    tell(s -> {
+      s.seqFrom(A);
+      s.network.isolate(A);
+      s.run(700);
+      s.stall(s.node(A), s.agent(A));
+      Reply early = s.first.fetch(ALICE, A, 1);
+      s.run(300);
+      Reply late = s.first.fetch(ALICE, A, 1);
+      s.run(400);
+      s.heal();
+      s.succeed(early);
+      s.succeed(late);
+    });
+  }
+
+  @Test
+  void anOwnersSlowDiskHoldsNoRegistrationForASecond() {
+    tell(s -> {
+      s.runUpTo(50);
+      s.node(A).setSlow(SECOND);
+      assertThat(s.millisOf(s.first.register(ALICE, s.world.between(A, C)))).isLessThan(1000);
+      s.node(A).setSlow(0);
+    });
+  }
+
+  @Test
+  void aSiteWithASlowDiskAuthenticatesANewSubscriber() {
+    tell(s -> {
+      s.succeed(s.operator.delete(ALICE, B));
+      s.node(A).setSlow(4 * SECOND);
+      s.second.register(ALICE, B);
+      s.run(1000);
+      s.succeed(s.operator.create(ALICE, B));
+      assertThat(s.millisOf(s.first.fetch(ALICE, A, 1))).isLessThan(200);
+      s.heal();
+    });
+  }
+
+  @Test
   void oneCutLinkRefusesNobody() {
     tell(s -> {
       s.network.cut(A, B);
