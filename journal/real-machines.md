@@ -61,3 +61,45 @@ Findings, as of that commit:
 - **A node that restarts in a split leaves its partitions without vectors** at that site: 7.6 s and 141,159 of the load's AIRs.
 - **A first transmission can get 3002 with no fault.** On four subscribers that change MME many times a second, 581 of 1,275 ULRs
   did. A ULA that is held behind its MME's cancel is not sent as a success once another MME has registered.
+
+## The same run after the fixes
+
+Commit `a28f9f9`, one run, with the same shape, load and faults. This time the machines' network stalled by itself, and peers lost
+connections between faults. A later probe under the same load saw 18 silences of 0.2 to 0.51 s in 70 s, all to or from a load
+machine. So the load's counts of failures do not compare with those above.
+
+No SQN was repeated among 220 million vectors, and no registration was lost in 53,776 read-backs. No ordinary AIR failed in the
+audit's 19,342 checks of splits. **Each checker flagged one held vector:**
+
+- The audit's, of 190,235, is within the promise. A fifth MME's AIR timed out at its own site's shard and was answered by another
+  site. The gap in the SEQs shows that the first site served it too, which the audit did not count.
+- The load's, of 2.8 million, is unexplained, since no history was kept. It saw four other MMEs. In the simulator, an AIR that is
+  tried at another site and then answered at home within 11 to 51 ms also spends a SEQ at that other site, which the load cannot see.
+
+| Fault | The audit's longest registration at a healthy site, s |
+|---|---|
+| Power loss at one site | 0.51 |
+| A killed node; a killed agent | 0.70; 0.19 |
+| A paused site | 0.68 |
+| A site cut off, twice | 0.73; 0.66 |
+| One link cut | 0.48 |
+| A site that can hear but not send | 0.81. Its own refusals took up to 0.69 s, down from 1.63 s. |
+| All three apart | None is possible. Up to 1.66 s after the repair. |
+| A node restarted inside a site that is cut off | 0.16 |
+| A site's disks held to 20 operations a second | 0.86, and 0.75 at the slow site. 2 AIRs at its onset got 4181, down from 124. |
+| A site's clocks stepped | 0.39 |
+| Power loss at all three | All served 9 s after their start. |
+| A site's disks wiped | 0.63 |
+| A site destroyed, with 74 of the audit's ULRs acknowledged in its last second | 0.36 |
+
+Just after a site's restart, and again after its rebuild, 11 and 10 of the audit's AIRs got 4181 there within 0.2 s. None did before.
+
+A second run of 125 s added four faults. Neither checker found a wrong answer.
+
+- **One machine cut from the other two, inside a site that is cut off.** For 0.3 and 0.5 s, no AIR failed, and the audit's slowest
+  took 0.84 s. For 1 s, 3 of the audit's and 4,483 of the load's got 4181, the audit's after 1.6 s. Soon after the 0.5 s cut, one
+  registration at a healthy site took 1.06 s, which was not traced.
+- **Two sites' disks held to 20 operations a second stopped registration and queries at all three sites** for the 20 s that it
+  lasted: 1,014,708 of the load's ULRs failed. In the simulator, with 0.4 to 0.8 s added to each job of two disks, terms rose by about 30 in
+  20 s and no ULR succeeded. It was much the same without resignation. A candidate waits 0.40 to 0.52 s for a vote that needs a flush,
+  and then stands again.
