@@ -135,7 +135,7 @@ public final class Deployment {
     Path key = masterKey(masterKeys().size() + 1);
     PrivateFiles.write(authority.resolve(key), Secrets.generate() + "\n");
     for (Member node : nodes) {
-      handOut(node, List.of(key));
+      handOut(node, authority, List.of(key));
       var document = new YamlDocument(YamlFile.textOf(processFile(node)));
       document.list("masterKeys").addFirst(document.nodeOf(key.toString()));
       PrivateFiles.write(processFile(node), document.text());
@@ -160,11 +160,9 @@ public final class Deployment {
 
   private void add(Member member, ClusterConfig cluster, Layout layout)
       throws IOException, GeneralSecurityException {
-    List<Path> keys = member.isNode() ? masterKeys() : List.of();
-    List<TokenFile> tokens = member.isNode() ? List.of() : List.of(ADMIN, MONITOR);
-    handOut(member, List.of(CA));
-    handOut(member, member.isNode() ? keys : List.of(BACKUP_PUBLIC));
-    handOut(member, tokens.stream().map(TokenFile::file).toList());
+    SecretFiles secrets = secretsFor(member, cluster);
+    handOut(member, authority, List.of(CA));
+    handOut(member, secrets.folder(), secrets.inFolder());
     ProcessConfig.Tls tls = issue(member, cluster);
     var agent = member.isNode() ? null : cluster.agent(member.site(), member.id());
     var process =
@@ -174,13 +172,25 @@ public final class Deployment {
             layout.dataRoot.resolve(member.name()),
             member.isNode() ? layout.witnessRoot.resolve(member.name()) : null,
             tls,
-            keys,
-            tokens,
-            member.isNode() ? null : BACKUP_PUBLIC,
+            secrets.masterKeys(),
+            secrets.tokens(),
+            secrets.backupKey(),
             agent != null && !agent.admin().onLoopback() ? tls : null,
             agent != null && agent.diameterTls() != null ? tls : null,
             layout.via.apply(member));
     PrivateFiles.write(processFile(member), YamlFile.format(process));
+  }
+
+  /** Those of a process of the same role, if there is one: the first ones may have been retired. */
+  private SecretFiles secretsFor(Member member, ClusterConfig cluster) {
+    for (Member other : cluster.members()) {
+      if (other.isNode() == member.isNode() && Files.exists(processFile(other))) {
+        return SecretFiles.namedIn(processFile(other));
+      }
+    }
+    return member.isNode()
+        ? new SecretFiles(authority, masterKeys(), List.of(), null)
+        : new SecretFiles(authority, List.of(), List.of(ADMIN, MONITOR), BACKUP_PUBLIC);
   }
 
   private ProcessConfig.Tls issue(Member member, ClusterConfig cluster)
@@ -198,11 +208,11 @@ public final class Deployment {
     return tls;
   }
 
-  private void handOut(Member member, List<Path> files) throws IOException {
+  private void handOut(Member member, Path from, List<Path> files) throws IOException {
     for (Path file : files) {
       Path copy = hostFolder(member).resolve(file);
       if (!Files.exists(copy)) {
-        PrivateFiles.write(copy, YamlFile.textOf(authority.resolve(file)));
+        PrivateFiles.write(copy, YamlFile.textOf(from.resolve(file)));
       }
     }
   }

@@ -9,6 +9,7 @@ import io.kestrel.config.Address;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.Configuration;
 import io.kestrel.config.Member;
+import io.kestrel.config.ProcessConfig;
 import io.kestrel.config.ProcessConfig.Access;
 import io.kestrel.wire.Endpoint;
 import java.io.InputStream;
@@ -94,6 +95,42 @@ class DeploymentTest {
     deployment.addMasterKey();
     assertThat(node().masterKeys()).hasSize(2).endsWith(old);
     assertThat(node().masterKeys().getFirst()).isNotEqualTo(old);
+  }
+
+  @Test
+  void aNewNodeGetsNoRetiredMasterKey() throws Exception {
+    deployment.addMasterKey();
+    edit("a-node1.yaml", "(?m)^.*master-1.key.*\n", "");
+    new ClusterEditor(clusterFile).add(0, new ClusterConfig.Node(2, "192.0.2.12", 7400, 4, false));
+    update();
+    Path added = dir.resolve("out/hosts/192.0.2.12");
+    assertThat(added.resolve("master-1.key")).doesNotExist();
+    assertThat(ProcessConfig.read(added.resolve("a-node2.yaml")).masterKeys())
+        .containsExactly(added.resolve("master-2.key"));
+  }
+
+  @Test
+  void aNewAgentGetsNoRetiredTokenOrBackupKey() throws Exception {
+    edit("a-agent1.yaml", "admin.token", "second.token");
+    Files.writeString(host.resolve("second.token"), "new token");
+    Files.writeString(host.resolve("backup.pub"), "new key");
+    Path added = dir.resolve("out/hosts/192.0.2.21");
+    for (String file : List.of("b-agent1.yaml", "admin.token", "backup.pub")) {
+      Files.delete(added.resolve(file));
+    }
+    assertThat(update()).extracting(Member::name).containsExactly("b-agent1");
+    assertThat(added.resolve("admin.token")).doesNotExist();
+    assertThat(added.resolve("second.token")).hasContent("new token");
+    assertThat(added.resolve("backup.pub")).hasContent("new key");
+    assertThat(added.resolve("b-agent1.yaml"))
+        .content()
+        .contains("second.token")
+        .doesNotContain("admin.token", host.toString());
+  }
+
+  private void edit(String file, String pattern, String replacement) throws Exception {
+    Files.writeString(
+        host.resolve(file), Files.readString(host.resolve(file)).replaceAll(pattern, replacement));
   }
 
   @Test

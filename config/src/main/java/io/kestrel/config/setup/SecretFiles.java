@@ -1,0 +1,38 @@
+package io.kestrel.config.setup;
+
+import io.kestrel.config.ProcessConfig;
+import io.kestrel.config.ProcessConfig.TokenFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The shared secrets that a process file names. Relative paths are in {@code folder}. */
+record SecretFiles(
+    Path folder, List<Path> masterKeys, List<TokenFile> tokens, @Nullable Path backupKey) {
+
+  static SecretFiles namedIn(Path processFile) {
+    Path file = processFile.toAbsolutePath().normalize();
+    Path folder = file.resolveSibling("");
+    UnaryOperator<Path> local = path -> path.startsWith(folder) ? folder.relativize(path) : path;
+    ProcessConfig process = ProcessConfig.read(file);
+    Path backupKey = process.backupKey();
+    return new SecretFiles(
+        folder,
+        process.masterKeys().stream().map(local).toList(),
+        process.adminTokens().stream()
+            .map(token -> new TokenFile(token.name(), token.role(), local.apply(token.file())))
+            .toList(),
+        backupKey == null ? null : local.apply(backupKey));
+  }
+
+  /** Files outside the folder are the operator's to provide. */
+  List<Path> inFolder() {
+    return Stream.of(
+            masterKeys.stream(), tokens.stream().map(TokenFile::file), Stream.ofNullable(backupKey))
+        .flatMap(files -> files)
+        .filter(file -> !file.isAbsolute())
+        .toList();
+  }
+}
