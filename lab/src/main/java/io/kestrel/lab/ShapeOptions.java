@@ -100,7 +100,7 @@ public final class ShapeOptions {
         nodesPerSite,
         agentsPerSite,
         shards == null
-            ? Math.clamp(cores / 10 / nodesPerSite, 1, most)
+            ? Math.clamp(cores / 8 / nodesPerSite, 1, most)
             : require("--shards", shards, 1, 64),
         agentThreads == null
             ? Math.clamp(cores / 10 / agentsPerSite, 1, most)
