@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking, thread-safe client of one agent's admin API. Failures throw {@link ApiException}. */
@@ -209,6 +210,9 @@ public final class AdminClient implements AutoCloseable {
             + base
             + " ("
             + reason
-            + "): check the agent, and its admin address");
+            + "): "
+            + (cause instanceof SSLException
+                ? "give the cluster's ca.pem with --ca"
+                : "check the agent, its admin address, and whether that takes https"));
   }
 }

@@ -57,6 +57,7 @@ import picocli.CommandLine.Command;
       BenchCommand.class,
       LoadCommand.class,
       CheckCommand.class,
+      CommandLine.HelpCommand.class,
     })
 public final class Hss {
   private Hss() {}

@@ -175,9 +175,9 @@ class OperatorTest {
     lab.ok("subscriber set " + FIRST + " --profile default");
     lab.ok("profile delete silver");
     assertThat(lab.run("forget", mme).exitCode()).isOne();
-    lab.ok("forget other.example --confirm other.example");
+    assertThat(lab.ok("forget other.example --confirm other.example")).contains("check the name");
     assertThat(api.get(FIRST).state().noticesOwed()).contains(mme);
-    lab.ok("forget", mme, "--confirm", mme);
+    assertThat(lab.ok("forget", mme, "--confirm", mme)).contains("Notices dropped");
     assertThat(api.get(FIRST).state().noticesOwed()).doesNotContain(mme);
     assertThat(api.get(FIRST).state().mme()).isEqualTo(mme);
   }

@@ -30,7 +30,13 @@ public final class ForgetCommand extends ApiCommand {
       return;
     }
     String name = URLEncoder.encode(host, UTF_8);
-    api.call("DELETE", "/v1/peers/" + name + "/notices?confirm=" + name, null, JsonNode.class);
-    say("Nothing is owed to " + host + " now.");
+    long dropped =
+        api.call("DELETE", "/v1/peers/" + name + "/notices?confirm=" + name, null, JsonNode.class)
+            .path("dropped")
+            .asLong();
+    say(
+        dropped == 0
+            ? "No notice was owed to " + host + ". If you expected some, check the name."
+            : "Notices dropped: " + dropped + ".");
   }
 }

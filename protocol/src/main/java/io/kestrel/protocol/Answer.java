@@ -142,6 +142,14 @@ public sealed interface Answer extends Encodable {
     }
   }
 
+  record Forgotten(int notices) implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(14).putInt(notices);
+    }
+  }
+
   static Answer decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
@@ -165,6 +173,7 @@ public sealed interface Answer extends Encodable {
               in.getAll(ReplicaStatus::decode),
               in.getAll(Counter::decode),
               in.getAll(Endpoint::decode));
+      case 14 -> new Forgotten(in.getInt());
       default -> throw MalformedException.unknown("Answer", tag);
     };
   }

@@ -344,7 +344,7 @@ public sealed interface Request extends Encodable {
     }
   }
 
-  /** Drops every notice that is owed to a retired peer. Answered with {@link Answer.Done}. */
+  /** Drops every notice that is owed to a retired peer. Answered with {@link Answer.Forgotten}. */
   record Forget(int partition, long hostKey) implements Partitioned {
     @Override
     public void encode(Encoder out) {

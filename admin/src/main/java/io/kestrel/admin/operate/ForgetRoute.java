@@ -23,9 +23,12 @@ public final class ForgetRoute {
       throw ApiException.invalid(
           "the peer will never get these notices: repeat its name as ?confirm=");
     }
-    cluster
-        .askEveryPartition(partition -> new Request.Forget(partition, Hashes.hostKey(host)))
-        .forEach(answer -> Refusals.expect(answer, Answer.Done.class));
-    http.json(Map.of("forgotten", host));
+    long dropped =
+        cluster
+            .askEveryPartition(partition -> new Request.Forget(partition, Hashes.hostKey(host)))
+            .stream()
+            .mapToLong(answer -> Refusals.expect(answer, Answer.Forgotten.class).notices())
+            .sum();
+    http.json(Map.of("dropped", dropped));
   }
 }

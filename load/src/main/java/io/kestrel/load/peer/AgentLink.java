@@ -137,7 +137,11 @@ final class AgentLink implements Peer.Handler {
 
   @Override
   public void onFault(Command command, Result result) {
-    problem = command.abbreviation() + " failed with " + result;
+    problem =
+        command.abbreviation()
+            + " failed with "
+            + result
+            + (result.equals(Result.UNKNOWN_PEER) ? ": the allow list lacks this peer" : "");
   }
 
   @Override

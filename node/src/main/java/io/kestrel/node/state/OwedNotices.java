@@ -121,11 +121,13 @@ public final class OwedNotices {
     listener.onEnded(notice);
   }
 
-  /** Drops all that is owed to a peer that will never return. */
-  void forget(long hostKey) {
-    all().stream()
-        .filter(notice -> notice.target().key() == hostKey)
-        .forEach(notice -> remove(notice.imsi(), notice.id()));
+  /**
+   * Drops all that is owed to a peer that will never return, and says how many notices that was.
+   */
+  int forget(long hostKey) {
+    List<Owed> owed = all().stream().filter(notice -> notice.target().key() == hostKey).toList();
+    owed.forEach(notice -> remove(notice.imsi(), notice.id()));
+    return owed.size();
   }
 
   long bytes() {

@@ -142,10 +142,7 @@ public final class PartitionMachine implements Machine<Answer> {
           state.messageWaiting.reportDelivery(horizons, site, report);
       case Request.Retransmitted copy ->
           apply(index, horizons.ofRetransmission(), site, copy.original());
-      case Request.Forget forget -> {
-        state.notices.forget(forget.hostKey());
-        yield Answer.DONE;
-      }
+      case Request.Forget forget -> new Answer.Forgotten(state.notices.forget(forget.hostKey()));
       case Request.ClaimNumber claim -> state.numbers.claim(claim);
       case Request.Disown disown -> state.provisioner.disown(disown);
       case Request.Put put -> state.provisioner.put(index, horizons, put);
