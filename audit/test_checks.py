@@ -215,6 +215,24 @@ class ChecksTest(unittest.TestCase):
             with self.subTest(imported=imported, seq=seq):
                 self.assertEqual("fresh" not in verdicts_on(story).broken, excused)
 
+    def test_an_air_that_failed_over_counts_as_a_fetch_at_the_site_that_it_left(self) -> None:
+        for delay, excused in ((0.25, True), (0.05, False)):
+            story = Story()
+            hosts = [f"other{n}.example" for n in range(5)]
+            for host in hosts:
+                story.connections[host, 0] = 100 + len(story.connections)
+                story.note("open", story.connections[host, 0], host, 0)
+            held = story.fetch(A, 0, 300, 4)
+            for n, host in enumerate(hosts[:3]):
+                story.fetch(host, 0, 301 + n, 5 + n)
+            story.fetch(hosts[3], 0, 304, 14)
+            story.time += delay
+            story.events[-1][1] = story.time
+            story.use(hosts[4], story.fetch(hosts[4], 0, 306, 4))
+            story.use(A, held)
+            with self.subTest(delay=delay):
+                self.assertEqual("fresh" not in verdicts_on(story).broken, excused)
+
     def test_milenage_matches_ts_35_208_set_1(self) -> None:
         k, opc = bytes.fromhex("465b5ce8b199b49faa5f0a2ee238a6bc"), bytes.fromhex("cd63cb71954a9f4e48a5994e37a02baf")
         vector = sim.Milenage(k, opc).vector(

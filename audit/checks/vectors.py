@@ -10,6 +10,7 @@ from .verdicts import Verdicts
 
 INDS_PER_SITE = 10
 OTHER_MMES = 4
+SILENT_SECONDS = 0.2
 WALK_STEP = sim.DELTA // 2 * sim.SLOTS
 # What one site spends in a recovery. A fault can cause one at each of the three.
 RECOVERY_STEP = 17 * 2**14 * sim.SLOTS
@@ -74,6 +75,8 @@ class Vectors:
         # An AIR with no answer, or 3002, may have been served by any site.
         others = {c.host for c in since if c.sqns and c.sqns[0] % sim.SLOTS // INDS_PER_SITE == site}
         others |= {c.host for c in since if c.result in (0, 3002) and c.sent >= fetch.sent - 10}
+        # One that was sent here and answered from elsewhere only after 0.2 s was given up here, perhaps after its turn.
+        others |= {c.host for c in since if c.sqns and c.site == site and c.answered - c.sent >= SILENT_SECONDS}
         if len(others) > OTHER_MMES:
             return "a held vector refused after over 4 other MMEs had fetched from its site"
         letter = "abc"[site : site + 1]
