@@ -75,3 +75,17 @@ On real machines, a disk held to 20 operations a second kept ULRs at the *health
 0.3 s, the election's 0.4 s and four round trips: about 0.95 s by arithmetic, with no slack. So the owner sends `Resigned`, which
 needs no flush because it only moves its followers' timers forward. It does so only while both followers are fit. With one, the
 election needs the slow disk anyway, and its longer log would win and resign again for ever.
+
+It has a price. In the simulator, with flushes of 0.18 to 0.35 s, a takeover by resignation took 0.57 to 0.68 s where the handover
+took about 0.4, and one ULR failed in 7 of 12 seeds. The bound for a disk that stops altogether was judged the more important.
+
+## Two slow disks
+
+With two sites' disks at 20 operations a second, no owner was elected for as long as that lasted. A vote waited half a second for
+its flush. By then the candidate had begun a new pre-vote, and ignored the vote when it came, though it was for the same term.
+Backing off would only have hidden that. A vote now counts for as long as its term does, and a replica's election timer waits while
+its own vote is not yet on disk. That was half of it: the slow sites, with their longer logs, then won in turn, and each handed
+over before its last entries had left, so the fit site could not use the vote. A stalled owner now waits for them. Ownership
+settles at the fit site in 2.5 s.
+
+The simulator had slow disks, but demanded progress only after they were repaired.

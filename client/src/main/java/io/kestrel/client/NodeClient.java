@@ -223,8 +223,12 @@ public final class NodeClient implements Core {
             deliver.notice()));
   }
 
-  /** A replica behind a stalled disk may sit on a ULR or SRR that another site can finish now. */
+  /** A replica behind a stalled disk may sit on a call that another site can finish now. */
   private boolean isBetterElsewhere(Call call, ShardLink shard) {
+    if (call.request instanceof Request.Authenticate) {
+      // One that has taken this long waits for the log. Asked again, the replica sends it on.
+      return shard.link.peer().site() == site && nowNanos - call.arrivedNanos > MAX_TURN_NANOS;
+    }
     if (!(call.request instanceof Request.UpdateLocation
         || call.request instanceof Request.RouteSms)) {
       return false;

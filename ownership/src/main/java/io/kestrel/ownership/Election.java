@@ -8,6 +8,8 @@ final class Election {
     STANDING
   }
 
+  private static final long NO_TERM = -1;
+
   private final Environment env;
   private final Pace pace;
   private final Ledger ledger;
@@ -15,6 +17,9 @@ final class Election {
   private final Recovery recovery;
   private Stage stage = Stage.QUIET;
   private long dueNanos;
+
+  /** The term for which votes still count. One from a slow disk may come after we sound again. */
+  private long standingTerm = NO_TERM;
 
   Election(Environment env, Pace pace, Ledger ledger, Peers peers, Recovery recovery) {
     this.env = env;
@@ -27,6 +32,7 @@ final class Election {
   /** Puts the next election off. Sites stand in turn, so that votes seldom split. */
   void postpone(int ownerSite) {
     stage = Stage.QUIET;
+    standingTerm = NO_TERM;
     int turn = 0;
     for (int site : peers.sites) {
       if (site != ownerSite && (peers.rank(site) < peers.rank(peers.self) || !env.isFit())) {
@@ -43,7 +49,10 @@ final class Election {
   }
 
   void tick() {
-    if (env.nowNanos() - dueNanos >= 0) {
+    if (!ledger.isBallotDurable()) {
+      // Nobody has heard our vote yet, so nobody is late.
+      dueNanos = Math.max(dueNanos, env.nowNanos() + 2 * pace.roundTripNanos());
+    } else if (env.nowNanos() - dueNanos >= 0) {
       sound();
     }
   }
@@ -72,6 +81,7 @@ final class Election {
     if (!vote.binding()) {
       if (stage == Stage.SOUNDING) {
         ledger.vote(ledger.term() + 1, peers.self);
+        standingTerm = ledger.term();
         canvass(Stage.STANDING);
       }
       return false;
@@ -82,7 +92,7 @@ final class Election {
       ledger.vote(ledger.term(), peers.self);
       return true;
     }
-    return stage == Stage.STANDING
+    return standingTerm == ledger.term()
         && ledger.votedFor() == peers.self
         && ledger.log.last().reaches(vote.last());
   }

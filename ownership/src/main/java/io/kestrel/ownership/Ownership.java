@@ -128,7 +128,9 @@ final class Ownership {
 
   /** Votes for the successor right behind our last entry, which saves it the election. */
   private boolean handOver(Feed to) {
-    if (!to.hasBeenSentAll() && env.nowNanos() - handoverNanos < pace.electionNanos() / 2) {
+    // A successor that lacks our last entries cannot use the vote, and they wait for our disk.
+    long patienceNanos = env.isStalled() ? pace.expiryNanos() : pace.electionNanos() / 2;
+    if (!to.hasBeenSentAll() && env.nowNanos() - handoverNanos < patienceNanos) {
       return false;
     }
     env.count(Environment.Event.HANDOVER);

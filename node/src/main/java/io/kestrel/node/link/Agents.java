@@ -22,6 +22,7 @@ public final class Agents {
     final Link link;
     final PeerClock clock = new PeerClock();
     final List<Route> routes = new ArrayList<>();
+    final long openedNanos = context.nowNanos();
 
     Agent(Link link) {
       this.link = link;
@@ -71,7 +72,7 @@ public final class Agents {
 
   public void onOpen(Link link) {
     agents.put(link, new Agent(link));
-    link.send(new ToAgent.Heartbeat(context.nowNanos(), false));
+    link.send(new ToAgent.Heartbeat(context.nowNanos(), true));
   }
 
   public void onClose(Link link) {
@@ -112,7 +113,8 @@ public final class Agents {
 
   public void sendHeartbeats() {
     for (Agent agent : agents.values()) {
-      agent.link.send(new ToAgent.Heartbeat(context.nowNanos(), agent.isHeard()));
+      boolean justOpened = context.nanosSince(agent.openedNanos) < context.timings.suspectNanos();
+      agent.link.send(new ToAgent.Heartbeat(context.nowNanos(), justOpened || agent.isHeard()));
     }
   }
 

@@ -5,6 +5,7 @@ import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
 import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -100,6 +101,32 @@ class ServiceTest {
       s.run(1000);
       s.succeed(s.operator.create(ALICE, B));
       assertThat(s.millisOf(s.first.fetch(ALICE, A, 1))).isLessThan(200);
+      s.heal();
+    });
+  }
+
+  @Test
+  void anAirThatWaitsForTheLogWhenTheDiskStallsGoesElsewhere() {
+    tell(s -> {
+      s.succeed(s.operator.delete(ALICE, B));
+      s.node(C).setSlow(4 * SECOND);
+      s.succeed(s.operator.create(ALICE, B));
+      s.succeed(s.first.fetch(ALICE, C, 1));
+      s.heal();
+    });
+  }
+
+  @Test
+  void twoSlowDisksStillElectAnOwner() {
+    tell(s -> {
+      s.node(A).setSlow(800 * MS);
+      s.node(B).setSlow(800 * MS);
+      for (int round = 0; round < 20; round++) {
+        s.first.register(ALICE, C);
+        s.run(250);
+      }
+      assertThat(s.replica(C).owner()).isEqualTo(C);
+      s.succeed(s.query(C));
       s.heal();
     });
   }
