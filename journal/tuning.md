@@ -48,3 +48,23 @@ were fixed first](checking-under-load.md), and only then did the flags below sho
 
 The last row is two runs each, so the gain is likely and not proven. It was kept because its cost is small. Without traps
 alone, steady load had shown no gain. They are off for the sake of failovers, which take branches that no profile has seen.
+
+## Three shards were too few
+
+The change from four shards to three had saved CPU on a fast host. On a slower one, with 40 million subscribers at the storm's
+rates, it made us worse than the baseline in three runs out of three: AIR p99 of 52 to 98 ms against 22 to 28 with three sites, and
+18 to 26 against 9 to 13 with two. We suspected the collector, the stretched turns and the new JVM flags.
+
+The collector's log had no pause over 5 ms. A watchdog that sampled every turn over 10 ms found ordinary code, in spells of up to a
+second in which one shard simply fell behind. A shard that is 70% busy has no room for a moment at half speed. At five times the peak,
+with 12 million subscribers and three sites, two alternating runs each:
+
+| | AIR p99, ms | AIR p99.9 | Attaches on time, % | Nodes, µs a request |
+|---|---|---|---|---|
+| The baseline, 4 shards | 109, 6.4 | 174, 17 | 96.2, 99.995 | 18.0, 18.3 |
+| 3 shards | 5.5, 12.3 | 93, 50 | 99.3, 98.9 | 12.4, 13.2 |
+| 3 shards, no stretching, twice the heap | 8.3, 18.4 | 52, 59 | 99.2, 98.1 | 13.2, 14.1 |
+| **4 shards** | 9.7, 7.0 | 19, 15 | 99.86, 99.95 | 16.3, 16.6 |
+
+The lab has four again. The table also shows that most of our gain in CPU over the baseline had been the missing shard: at equal
+shape it is 9%. Lesson: compare at equal shape, and on the slowest host.

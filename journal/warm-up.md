@@ -34,3 +34,12 @@ were reached once, when the machine was quieter.
 
 Up to 4 s, beside the replay, and none when a cluster is founded. A node with little data therefore
 returns up to 4 s later. If another site is down, its partitions wait that much longer for a quorum.
+
+## Agents too, and over real sockets
+
+Cold agents then [shed AIRs after a reboot](admission.md#cold-agents), and the scratch shards had exercised no socket, TLS or
+Diameter code at all. The warm-up is now a whole scratch cluster on loopback, which loses a site and rebuilds it, and both kinds of
+process play it for up to 5 s, at a founding too.
+
+Steady p99 was about the same with and without it, as it should be. The evidence for it is indirect: chaos seed 26, which had failed
+the split check after a reboot, passes. No pair of restarts with and without it was timed. It costs every start 5 s.
