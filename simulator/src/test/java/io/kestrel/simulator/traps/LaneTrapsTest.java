@@ -33,15 +33,7 @@ class LaneTrapsTest {
   void aReleasedReplicaIsStillSilentWhenItsLinksOpenLate() {
     tell(s -> {
       NodeHost old = s.node(A);
-      s.cluster.markLeaving(old);
-      NodeHost fresh = s.cluster.addNode(A);
-      fresh.start();
-      s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
-      s.world.runUntil(() -> s.cluster.replica(A, 0).isPresent(), 20 * SECOND);
-      old.kill();
-      s.world.poll(() -> s.cluster.hasRecovered(A), 20 * SECOND);
-      s.run(300);
-      s.seqFrom(A);
+      NodeHost fresh = moveAndKill(s, old);
 
       // The checker objects to any SEQ below the successor's.
       fresh.kill();
@@ -63,15 +55,7 @@ class LaneTrapsTest {
     tell(s -> {
       NodeHost old = s.node(A);
       Topology before = s.cluster.topology();
-      s.cluster.markLeaving(old);
-      NodeHost fresh = s.cluster.addNode(A);
-      fresh.start();
-      s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
-      s.world.runUntil(() -> s.cluster.replica(A, 0).isPresent(), 20 * SECOND);
-      old.kill();
-      s.world.poll(() -> s.cluster.hasRecovered(A), 20 * SECOND);
-      s.run(300);
-      s.seqFrom(A);
+      NodeHost fresh = moveAndKill(s, old);
 
       // Nobody is left at the site who knows of the newer generation.
       s.network.isolate(A);
@@ -274,5 +258,19 @@ class LaneTrapsTest {
       assertThat(s.seqFrom(A)).isGreaterThan(last);
       assertThat(s.seqFrom(C)).isGreaterThan(imported);
     });
+  }
+
+  /** The old node dies before it hears of its successor, which then issues a vector. */
+  private static NodeHost moveAndKill(Story s, NodeHost old) {
+    s.cluster.markLeaving(old);
+    NodeHost fresh = s.cluster.addNode(A);
+    fresh.start();
+    s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+    s.world.runUntil(() -> s.cluster.replica(A, 0).isPresent(), 20 * SECOND);
+    old.kill();
+    s.world.poll(() -> s.cluster.hasRecovered(A), 20 * SECOND);
+    s.run(300);
+    s.seqFrom(A);
+    return fresh;
   }
 }
