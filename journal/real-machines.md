@@ -103,3 +103,43 @@ A second run of 125 s added four faults. Neither checker found a wrong answer.
   lasted: 1,014,708 of the load's ULRs failed. In the simulator, with 0.4 to 0.8 s added to each job of two disks, terms rose by about 30 in
   20 s and no ULR succeeded. It was much the same without resignation. A candidate waits 0.40 to 0.52 s for a vote that needs a flush,
   and then stands again.
+
+## A third run
+
+Commit `fdbfa49`, one run, with the same shape, load and faults. The load also kept a history. The machines' network again stalled
+between faults. No SQN was repeated among 220 million vectors, no registration was lost in 53,687 read-backs, and no ordinary AIR
+failed in 19,043 checks of splits. **Both checkers failed the run:**
+
+- **The load found 158 take-backs, 4 stale answers to queries and 9 registered MMEs left cancelled,** in two episodes. In each, an MME
+  lost its home connection and moved a burst of requests to another. That one then served no request for 25 or 21 s, but the MME
+  kept it open. For the 11 subscribers traced, a ULR's first transmission took effect 17 to 22 s late. Nine of their retransmissions had
+  ended in doubt. Two had succeeded, and 3 or 4 later ULRs had pushed them out of the three that a subscriber remembers. Promise 2
+  excepts a delay before the agent's host, but where these bytes waited was not captured.
+- **The audit flagged one held vector of 190,195, which is within the promise.** The SEQs show that a fifth MME's AIR was served at its own
+  site, and also by another site within 81 ms. The audit counts such an AIR only from 0.2 s. The load flagged none of 2.7 million.
+- **One registration took 1.27 s,** 35 s after a site's destruction. All six load machines saw the delay. Its cause was not found.
+
+| Fault | The audit's longest registration at a healthy site, s |
+|---|---|
+| Power loss at one site | 0.73. 2 AIRs got 4181 as it came back, down from 11. |
+| A killed node; a killed agent | 0.69; 0.12 |
+| A paused site | 0.62 |
+| A site cut off, twice | 0.65; 0.77 |
+| One link cut | 0.39 |
+| A site that can hear but not send | 0.71 |
+| All three apart | None is possible. Up to 1.26 s after the repair. |
+| A node restarted inside a site that is cut off | 0.19 |
+| A site's disks held to 20 operations a second | 0.54, and 0.76 at the slow site. No AIR got 4181, down from 2. |
+| A site's clocks stepped | 0.64 |
+| Power loss at all three | All served 9.4 s after their start. |
+| A site's disks wiped | 0.71. No AIR got 4181 after the rebuild, down from 10. |
+| A site destroyed, with 79 of the audit's ULRs acknowledged in its last second | 0.68 in the first 9 s |
+
+The short run, on new data, gave no wrong answer. Cuts of 0.3 and 0.5 s inside a site failed no AIR; one of 1 s failed 5 of the
+audit's and 3,863 of the load's.
+
+**Two slow disks still stopped registration for their 20 s:** 1,115,369 of the load's ULRs failed, and one of the audit's registrations
+took 21 s. In a further run with the metrics sampled, flushes took 0.8 to 1.5 s, and the fit site won about 60 elections a second and
+lost its quorum as often. A follower answers an append with entries only after its flush, and a busy owner sends no empty ones, so it
+hears nothing for longer than its 0.4 s. In the simulator, with both disks slowed by up to 0.8 s, terms rose by 2 to 10 in 15 s at 50
+ULRs a second, in all 12 seeds. They did not rise at 4 a second, nor with a follower altered to answer every append.
