@@ -216,7 +216,7 @@ class ChecksTest(unittest.TestCase):
                 self.assertEqual("fresh" not in verdicts_on(story).broken, excused)
 
     def test_an_air_that_failed_over_counts_as_a_fetch_at_the_site_that_it_left(self) -> None:
-        for delay, excused in ((0.25, True), (0.05, False)):
+        for ind, excused in ((14, True), (30, False)):
             story = Story()
             hosts = [f"other{n}.example" for n in range(5)]
             for host in hosts:
@@ -225,12 +225,10 @@ class ChecksTest(unittest.TestCase):
             held = story.fetch(A, 0, 300, 4)
             for n, host in enumerate(hosts[:3]):
                 story.fetch(host, 0, 301 + n, 5 + n)
-            story.fetch(hosts[3], 0, 304, 14)
-            story.time += delay
-            story.events[-1][1] = story.time
+            story.fetch(hosts[3], 0, 304, ind)
             story.use(hosts[4], story.fetch(hosts[4], 0, 306, 4))
             story.use(A, held)
-            with self.subTest(delay=delay):
+            with self.subTest(ind=ind):
                 self.assertEqual("fresh" not in verdicts_on(story).broken, excused)
 
     def test_milenage_matches_ts_35_208_set_1(self) -> None:

@@ -10,10 +10,14 @@ from .verdicts import Verdicts
 
 INDS_PER_SITE = 10
 OTHER_MMES = 4
-SILENT_SECONDS = 0.2
 WALK_STEP = sim.DELTA // 2 * sim.SLOTS
 # What one site spends in a recovery. A fault can cause one at each of the three.
 RECOVERY_STEP = 17 * 2**14 * sim.SLOTS
+
+
+def issuer(sqn: int) -> int:
+    """The site whose IND this is, or 3 for a spare one."""
+    return sqn % sim.SLOTS // INDS_PER_SITE
 
 
 class Vectors:
@@ -70,13 +74,14 @@ class Vectors:
             return "a vector refused by a card that the audit had left over delta behind"
         if refusal != "slot":
             return ""
-        site = sqn % sim.SLOTS // INDS_PER_SITE
+        site = issuer(sqn)
         since = [c for c in fetches if c.host != fetch.host and c.sent <= time and c.answered >= fetch.sent]
         # An AIR with no answer, or 3002, may have been served by any site.
-        others = {c.host for c in since if c.sqns and c.sqns[0] % sim.SLOTS // INDS_PER_SITE == site}
+        others = {c.host for c in since if c.sqns and issuer(c.sqns[0]) == site}
         others |= {c.host for c in since if c.result in (0, 3002) and c.sent >= fetch.sent - 10}
-        # One that was sent here and answered from elsewhere only after 0.2 s was given up here, perhaps after its turn.
-        others |= {c.host for c in since if c.sqns and c.site == site and c.answered - c.sent >= SILENT_SECONDS}
+        # One that was sent here and served by another site may have been served here first.
+        elsewhere = set(range(3)) - {site}
+        others |= {c.host for c in since if c.site == site and c.sqns and issuer(c.sqns[0]) in elsewhere}
         if len(others) > OTHER_MMES:
             return "a held vector refused after over 4 other MMEs had fetched from its site"
         letter = "abc"[site : site + 1]
