@@ -89,3 +89,7 @@ over before its last entries had left, so the fit site could not use the vote. A
 settles at the fit site in 2.5 s.
 
 The simulator had slow disks, but demanded progress only after they were repaired.
+
+Real machines then failed in the same way again. The new test sent four ULRs a second, so the owner still sent empty appends, which
+a follower answers at once. A busy owner sends none, and a follower answered the others only after its flush. The owner heard nothing
+for 0.4 s and stepped down. A follower now answers at least once a heartbeat. Lesson: a test of liveness needs the load that failed.

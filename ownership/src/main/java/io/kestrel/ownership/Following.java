@@ -7,6 +7,7 @@ final class Following {
   final int ownerSite;
   final PeerClock ownerClock = new PeerClock();
   private final Environment env;
+  private final Pace pace;
   private final Ledger ledger;
   private final Peers peers;
   private final Applier<?> applier;
@@ -16,6 +17,7 @@ final class Following {
   private long verifiedIndex;
 
   private long acceptedIndex;
+  private long acceptedNanos;
   private long everywhereIndex;
   private long trimIndex;
   private boolean inStep;
@@ -23,16 +25,19 @@ final class Following {
   Following(
       int ownerSite,
       Environment env,
+      Pace pace,
       Ledger ledger,
       Peers peers,
       Applier<?> applier,
       Intake intake) {
     this.ownerSite = ownerSite;
     this.env = env;
+    this.pace = pace;
     this.ledger = ledger;
     this.peers = peers;
     this.applier = applier;
     this.intake = intake;
+    acceptedNanos = env.nowNanos();
   }
 
   /** Whether we have all that the owner last called committed. */
@@ -68,7 +73,9 @@ final class Following {
     // The owner sends only what is on its disk. So an entry of its own term is committed once it is
     // on ours, and we need not wait another round trip to be told.
     ledger.commit(term == ledger.term() ? index : Math.min(index, append.commitIndex()));
-    if (append.entries().isEmpty() || verifiedIndex <= ledger.durableIndex()) {
+    // A busy owner sends no empty appends, and would take a long flush here for our death.
+    boolean overdue = env.nowNanos() - acceptedNanos >= pace.heartbeatNanos();
+    if (append.entries().isEmpty() || verifiedIndex <= ledger.durableIndex() || overdue) {
       accept();
     }
   }
@@ -120,6 +127,7 @@ final class Following {
 
   private void accept() {
     acceptedIndex = matchIndex();
+    acceptedNanos = env.nowNanos();
     peers.send(ownerSite, new Message.Accepted(acceptedIndex, inStep && env.isFit()));
   }
 }

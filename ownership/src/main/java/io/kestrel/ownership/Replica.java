@@ -362,7 +362,7 @@ public final class Replica<R> {
         "one owner in a term");
     election.postpone(site);
     if (following == null) {
-      following = new Following(site, env, ledger, peers, applier, intake);
+      following = new Following(site, env, pace, ledger, peers, applier, intake);
     }
     return following;
   }

@@ -10,6 +10,7 @@ import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.Outcome;
+import io.kestrel.protocol.Request;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.Reply;
@@ -127,6 +128,23 @@ class ServiceTest {
       }
       assertThat(s.replica(C).owner()).isEqualTo(C);
       s.succeed(s.query(C));
+      s.heal();
+    });
+  }
+
+  @Test
+  void aBusyOwnerKeepsItsTermWhileBothFollowersFlushSlowly() {
+    tell(s -> {
+      s.node(A).setSlow(800 * MS);
+      s.node(B).setSlow(800 * MS);
+      long term = 0;
+      for (int round = 0; round < 600; round++) {
+        s.operator.call(C, new Request.Forget(0, 1));
+        s.run(20);
+        term = round == 300 ? s.replica(C).term() : term;
+      }
+      assertThat(s.replica(C).term()).isEqualTo(term);
+      assertThat(s.replica(C).owner()).isEqualTo(C);
       s.heal();
     });
   }
