@@ -179,3 +179,9 @@ its runs are short and small, so it had passed all of these:
 | Notices for an absent MME filled the heap | [Off the heap](cancel-order.md#what-an-absent-mme-costs) |
 | A waiver raised the epoch more than once | Once |
 | A listener that had run out of descriptors spun | It backs off |
+
+## Asking the leftover
+
+Seed 56251 never recovered. An old disk had brought a long-moved replica back at one site, and power then failed everywhere. While a
+replica asks for a generation it announces 0, so the leftover and the real one tied, and the other sites sent every request for a report
+to the leftover. They rightly ignored its answers, for ever. A request now goes to every replica in the tie.

@@ -76,10 +76,22 @@ public final class Neighbours {
   }
 
   public void send(int partition, Envelope envelope) {
-    Neighbour way =
-        envelope.isAsk() ? host(envelope.to(), partition) : wayTo(envelope.to(), partition);
+    var message = new ToShard.Replication(partition, envelope);
+    if (envelope.isAsk()) {
+      // Replicas that are asking too all announce generation 0, and one of them may be a leftover.
+      Neighbour host = host(envelope.to(), partition);
+      for (Neighbour one : neighbours.values()) {
+        if (host != null
+            && one.endpoint().site() == envelope.to()
+            && one.generation(partition) == host.generation(partition)) {
+          one.send(message);
+        }
+      }
+      return;
+    }
+    Neighbour way = wayTo(envelope.to(), partition);
     if (way != null) {
-      way.send(new ToShard.Replication(partition, envelope));
+      way.send(message);
     }
   }
 
