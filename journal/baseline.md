@@ -34,3 +34,8 @@ sites a, b and c were 5.7, 6.6 and 4.8 ms for AIR, 72.2, 72.7 and 71.2 for ULR, 
 The clear gain is CPU: 15% less with three sites, and 11% with two. Each version ran with its own defaults, so that
 includes the lab's change to three shards. The waits overlap. In the later version's third run the vCPUs waited 34 s for
 the host, the most of the six. The storm and the other goals were not run on the baseline.
+
+## At 40 million
+
+[Performance](../docs/performance.md#against-the-baseline) has the later comparison, at the storm's rates and at ten times the peak.
+[Tuning](tuning.md#three-shards-were-too-few) has the search for why our waits were the longer ones there.
