@@ -143,3 +143,40 @@ took 21 s. In a further run with the metrics sampled, flushes took 0.8 to 1.5 s,
 lost its quorum as often. A follower answers an append with entries only after its flush, and a busy owner sends no empty ones, so it
 hears nothing for longer than its 0.4 s. In the simulator, with both disks slowed by up to 0.8 s, terms rose by 2 to 10 in 15 s at 50
 ULRs a second, in all 12 seeds. They did not rise at 4 a second, nor with a follower altered to answer every append.
+
+## A fourth run
+
+Commit `c41f5a6`, one run, with the same shape, load and faults. The Diameter connections' TCP queues were also sampled once a second at
+both ends. **Both checkers passed the run.** No SQN was repeated among 220 million vectors, no registration was lost in 53,295
+read-backs, and no ordinary AIR failed in 19,240 checks of splits.
+
+**The third run's stall did not recur, so where its bytes waited is still unknown.** The machines' network was quiet this time. Only
+connections to a paused or destroyed site showed a backlog for three samples in a row.
+
+| Fault | The audit's longest registration at a healthy site, s |
+|---|---|
+| Power loss at one site | 0.68 |
+| A killed node; a killed agent | 0.68; 0.11 |
+| A paused site | 0.52 |
+| A site cut off, twice | 0.71; 0.79 |
+| One link cut | 0.44 |
+| A site that can hear but not send | 0.64. Its own refusals took up to 0.69 s. |
+| All three apart | None is possible. Up to 0.98 s after the repair. |
+| A node restarted inside a site that is cut off | 0.14. Its partitions had no vectors there for 8.5 s. |
+| A site's disks held to 20 operations a second | 0.75, and 0.63 at the slow site |
+| A site's clocks stepped | 0.13 |
+| Power loss at all three | All served 9.7 s after their start. |
+| A site's disks wiped | 0.63 |
+| A site destroyed, with 52 of the audit's ULRs acknowledged in its last second | 0.78 |
+
+The paused site's MMEs moved 3 s of requests at once. The healthy agents' send queues reached 1.5 MB, at least 13 of their connections
+closed, and 12,075 of the load's AIRs failed. That fits the reset at a CLR's deadline, but the logs give no reason.
+
+The short run, on new data, gave no wrong answer, but the audit failed it on service. Cuts of 0.3 and 0.5 s inside a site failed no AIR;
+one of 1 s failed 3 of the audit's and 4,417 of the load's.
+
+**Two slow disks no longer cost an owner its quorum, but still stopped most registrations and queries for their 20 s.** No quorum was
+lost, against about 60 a second before. The fit site owned 207 of 256 partitions after 6 s, and 253 after 18 s. But 874,425 of the load's
+ULRs and 309,639 of its SRRs failed, against 1,115,369 and 309,136. The audit's registrations took 6.2 s at the median and up to 21 s,
+and one was given up after 30 tries. Mean flushes grew from 0.9 to 2.1 s, and most ULRs failed while they were still near 1 s.
+A query waits for all that the owner has sent, and so for the same flushes. Promise 4 excepts only changes.
