@@ -68,3 +68,19 @@ with 12 million subscribers and three sites, two alternating runs each:
 
 The lab has four again. The table also shows that most of our gain in CPU over the baseline had been the missing shard: at equal
 shape it is 9%. Lesson: compare at equal shape, and on the slowest host.
+
+## The tail on slower hosts
+
+The fourth shard did not close the gap there: AIR p99 with a site dead was still 21 to 26 ms against the baseline's 9. Crossing the
+generators and the servers, with 16 million subscribers and three sites at the storm's rates, gave these AIR p99s in three
+alternating runs:
+
+| Servers | The baseline's generator, ms | Today's generator, ms |
+|---|---|---|
+| The baseline | 22, 67, 10 | 13, 10, 11 |
+| Today's | 89, 116, 104 | 47, 46, 31 |
+| Today's, without stretched turns, just restarted | 139, 119, 230 | |
+
+The baseline's generator always ran first, on colder servers. So the cause is in the servers or the lab, and is not the stretching.
+The generator itself ran about twice as late beside today's processes, which points at something that takes the whole machine.
+Not yet tried: the WAN proxy without real-time priority, the JVM with its traps back, and a bisection.
