@@ -185,3 +185,10 @@ its runs are short and small, so it had passed all of these:
 Seed 56251 never recovered. An old disk had brought a long-moved replica back at one site, and power then failed everywhere. While a
 replica asks for a generation it announces 0, so the leftover and the real one tied, and the other sites sent every request for a report
 to the leftover. They rightly ignored its answers, for ever. A request now goes to every replica in the tie.
+
+## Seeds that do not end
+
+Three sweeps ended without a word, killed by the kernel at about 20 GB. In blocks of 5,000 seeds with 1 GB of heap, seeds 55,001 to
+60,000 ran out of memory, and 50,001 to 55,000 had one thread left in `Explanations`, with 880,000 states. So at least there the
+model's search is at fault, and not the product. The seeds were not singled out, and the search is not yet bounded. Seeds 75,001 to
+100,000 were in a killed sweep too, and then passed in blocks, so that kill may have had another cause.
