@@ -22,7 +22,10 @@ final class Transaction {
   final Envelope envelope;
   final Asked asked;
   final long subscriber;
+
+  /** Also set for a request that was held up: its sender may have repeated it another way. */
   final boolean retransmitted;
+
   final boolean doic;
   final boolean hostRouted;
   final long arrivedNanos;
@@ -47,7 +50,7 @@ final class Transaction {
     this.envelope = envelope;
     this.asked = Asked.of(request.command(), fields);
     this.subscriber = fields.subscriber();
-    this.retransmitted = request.isRetransmitted();
+    this.retransmitted = request.isRetransmitted() || link.isHeldUp();
     this.doic = Admission.speaksDoic(request.command(), fields);
     this.hostRouted = fields.has(Avp.DESTINATION_HOST);
     this.arrivedNanos = arrivedNanos;

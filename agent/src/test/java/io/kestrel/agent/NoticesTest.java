@@ -15,6 +15,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.ToNode;
 import io.kestrel.wire.Encoder;
@@ -61,6 +62,41 @@ class NoticesTest {
   }
 
   @Test
+  void aUlrCountsAsRetransmittedFromAnOverdueDwaUntilAPromptOne() {
+    Message first = probeAfterSilentCancel();
+    assertThat(countsAsRetransmitted()).isFalse();
+    rig.advance(5000 * MS);
+    assertThat(mme.inbox).as("no further DWR while it is silent").isEmpty();
+    assertThat(countsAsRetransmitted()).isTrue();
+    Message second = mme.read();
+    mme.write(mme.answer(first, Result.SUCCESS));
+    assertThat(countsAsRetransmitted()).as("the rest of the backlog").isTrue();
+    mme.write(mme.answer(second, Result.SUCCESS));
+    assertThat(countsAsRetransmitted()).isFalse();
+    assertThat(rig.agent.metrics().total(AgentMetrics.Event.HELD_UP)).isEqualTo(2);
+  }
+
+  @Test
+  void anMmeThatIsOnlySlowToCancelIsNotHeldUp() {
+    mme.write(mme.answer(probeAfterSilentCancel(), Result.SUCCESS));
+    for (int i = 0; i < 4; i++) {
+      rig.advance(550 * MS);
+      assertThat(mme.inbox).hasSize(1);
+      mme.write(mme.answer(mme.read(), Result.SUCCESS));
+    }
+    assertThat(countsAsRetransmitted()).isFalse();
+  }
+
+  @Test
+  void ourOwnDelayInReadingIsNotHeldAgainstThePeer() {
+    probeAfterSilentCancel();
+    long arrivedNanos = rig.nowNanos;
+    rig.advance(1000 * MS);
+    mme.write(mme.ulr(IMSI).end().toBytes(), arrivedNanos);
+    assertThat(rig.agent.metrics().total(AgentMetrics.Event.HELD_UP)).isZero();
+  }
+
+  @Test
   void aStaleUlrNeverReachesANode() {
     mme.write(mme.ulr(IMSI).end().toBytes(), rig.nowNanos - 3000 * MS);
     assertThat(mme.result()).isEqualTo(Result.TOO_BUSY);
@@ -90,7 +126,7 @@ class NoticesTest {
             Result.UNABLE_TO_DELIVER,
             Result.tgpp(4181))) {
       rig.deliver(result.code(), mme, 400 * MS, CANCEL);
-      Message clr = mme.read();
+      Message clr = mme.inbox.removeLast();
       assertThat(ids.add(clr.endToEndId())).isTrue();
       rig.advance(2000 * MS);
       mme.write(mme.answer(clr, result));
@@ -162,5 +198,20 @@ class NoticesTest {
     rig.advance(12_000 * MS);
     assertThat(second.read().command()).isEqualTo(Command.RESET);
     assertThat(reports).containsExactly(new Reset.Report(List.of(mme.host), List.of(second.host)));
+  }
+
+  private Message probeAfterSilentCancel() {
+    rig.deliver(1, mme, 400 * MS, CANCEL);
+    rig.advance(560 * MS);
+    assertThat(mme.read().command()).isEqualTo(Command.CANCEL_LOCATION);
+    assertThat(mme.inbox).extracting(Message::command).containsExactly(Command.DEVICE_WATCHDOG);
+    return mme.read();
+  }
+
+  private boolean countsAsRetransmitted() {
+    mme.write(mme.ulr(IMSI));
+    var ulr = (Request.UpdateLocation) rig.reply(Rig.registered());
+    mme.inbox.removeLast();
+    return ulr.retransmitted();
   }
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Our open requests on one connection. Each ends exactly once: with its answer, or with null. */
 final class AwaitedAnswers {
   private static final int MAX_OPEN = 1 << 15;
+  private static final long SLOW_NANOS = 500_000_000;
   private static final long PATIENCE_NANOS = 10_000_000_000L;
 
   /** An open request. */
@@ -33,8 +34,12 @@ final class AwaitedAnswers {
         : open.remove(answer.hopByHopId());
   }
 
+  boolean areSlow(long nowNanos) {
+    return longestWaitNanos(nowNanos) > SLOW_NANOS;
+  }
+
   void expire(long nowNanos) {
-    while (!open.isEmpty() && nowNanos - open.firstEntry().getValue().sentNanos > PATIENCE_NANOS) {
+    while (longestWaitNanos(nowNanos) > PATIENCE_NANOS) {
       open.pollFirstEntry().getValue().done.accept(null);
     }
   }
@@ -43,5 +48,9 @@ final class AwaitedAnswers {
     while (!open.isEmpty()) {
       open.pollFirstEntry().getValue().done.accept(null);
     }
+  }
+
+  private long longestWaitNanos(long nowNanos) {
+    return open.isEmpty() ? 0 : nowNanos - open.firstEntry().getValue().sentNanos;
   }
 }

@@ -120,6 +120,11 @@ public final class PeerLink implements Peer.Handler {
     return connection;
   }
 
+  /** Whether the request in hand may have been sent long before it arrived. */
+  public boolean isHeldUp() {
+    return peer.isHeldUp();
+  }
+
   /** Whether a request of ours can go out now. */
   public boolean takes(Application application) {
     return peer.isOpen()
@@ -185,6 +190,9 @@ public final class PeerLink implements Peer.Handler {
   public void onMessage(Message message, long arrivedNanos) {
     if (message.isRequest()) {
       recentRequests++;
+      if (isHeldUp()) {
+        peers.metrics().count(AgentMetrics.Event.HELD_UP);
+      }
       peers.onRequest(this, message, arrivedNanos);
       return;
     }
@@ -217,7 +225,9 @@ public final class PeerLink implements Peer.Handler {
     peers.remove(this);
     awaited.abandon();
     if (opened != null) {
-      peers.log().add("Peer " + host() + " is down");
+      peers
+          .log()
+          .add("Peer " + host() + " is down" + connection.fault().map(": "::concat).orElse(""));
     }
   }
 
@@ -246,6 +256,9 @@ public final class PeerLink implements Peer.Handler {
   void poll() {
     recentRequests /= 2;
     peer.poll();
+    if (awaited.areSlow(peers.nowNanos())) {
+      peer.probe();
+    }
     awaited.expire(peers.nowNanos());
   }
 

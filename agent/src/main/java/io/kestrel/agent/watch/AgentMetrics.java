@@ -21,6 +21,8 @@ public final class AgentMetrics {
     SHED,
     /** A retransmission that waited for its original's answer. */
     RETRY_JOINED,
+    /** A request on a connection whose messages were being held up on their way to us. */
+    HELD_UP,
     /** An AIR that carried an AUTS. */
     RESYNCHRONISATION,
     /** A registration whose ULA was too late to be written. */

@@ -2,6 +2,7 @@ package io.kestrel.diameter.peer;
 
 import io.kestrel.diameter.Message;
 import java.util.List;
+import java.util.Optional;
 
 /** An ordered stream of messages to one peer. Sockets and the simulator implement it. */
 public interface Connection {
@@ -37,6 +38,11 @@ public interface Connection {
 
   /** False while the queue is long: hold back whatever can wait or be dropped. */
   boolean isWritable();
+
+  /** Why the connection ended by itself, if that is known. */
+  default Optional<String> fault() {
+    return Optional.empty();
+  }
 
   /** Closes once what was sent has been delivered. No more messages are read. */
   void close();

@@ -77,6 +77,7 @@ public final class Peer implements Connection.Listener {
   private final LongSupplier clock;
   private final RandomGenerator random;
   private final Watchdog watchdog;
+  private final Echo echo;
   private List<Application> applications = List.of();
   private State state = State.WAIT_CER;
   private long deadlineNanos;
@@ -100,6 +101,7 @@ public final class Peer implements Connection.Listener {
     this.clock = clock;
     this.random = random;
     watchdog = new Watchdog(local.watchdogNanos(), random, clock.getAsLong());
+    echo = new Echo(clock.getAsLong());
     deadlineNanos = clock.getAsLong() + EXCHANGE_NANOS;
     hopByHopId = random.nextInt();
   }
@@ -124,16 +126,25 @@ public final class Peer implements Connection.Listener {
     return ++hopByHopId;
   }
 
+  /** Asks whether the peer's messages still get through, because an answer is slow to come. */
+  public void probe() {
+    if (state == State.OPEN && echo.isRested(clock.getAsLong())) {
+      sendWatchdog();
+    }
+  }
+
+  /** Whether the message in hand may have been sent long before it arrived. */
+  public boolean isHeldUp() {
+    return echo.isLate();
+  }
+
   /** Runs the timers. Call it several times a second. */
   public void poll() {
     long nowNanos = clock.getAsLong();
     if (state == State.OPEN) {
       switch (watchdog.poll(nowNanos)) {
         case NONE -> {}
-        case PROBE -> {
-          beginRequest(Command.DEVICE_WATCHDOG);
-          send();
-        }
+        case PROBE -> sendWatchdog();
         case CLOSE -> reset();
       }
     } else if (state == State.DRAINING && handler.isIdle()) {
@@ -168,6 +179,9 @@ public final class Peer implements Connection.Listener {
       return;
     }
     watchdog.onMessage(clock.getAsLong());
+    if (echo.isOverdue(arrivedNanos)) {
+      sendWatchdog();
+    }
     boolean framed = message.version() == Message.VERSION && message.length() % 4 == 0;
     try {
       if (!framed) {
@@ -248,7 +262,10 @@ public final class Peer implements Connection.Listener {
           open(remote);
         }
       }
-      case DEVICE_WATCHDOG -> watchdog.onWatchdogAnswer();
+      case DEVICE_WATCHDOG -> {
+        watchdog.onWatchdogAnswer();
+        echo.onAnswer(answer.hopByHopId());
+      }
       case DISCONNECT_PEER -> {
         if (state == State.CLOSING) {
           drain();
@@ -284,6 +301,12 @@ public final class Peer implements Connection.Listener {
       fault.putFailedAvp(out);
     }
     envelope.endAnswer(out);
+    send();
+  }
+
+  private void sendWatchdog() {
+    beginRequest(Command.DEVICE_WATCHDOG);
+    echo.onRequest(hopByHopId, clock.getAsLong());
     send();
   }
 

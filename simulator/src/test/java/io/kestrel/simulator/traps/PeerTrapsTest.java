@@ -45,6 +45,23 @@ class PeerTrapsTest {
   }
 
   @Test
+  void aUlrThatIsHeldUpBeforeTheAgentDoesNotWin() {
+    tell(s -> {
+      int bob = ALICE - 1;
+      s.succeed(s.first.register(bob, A));
+      s.run(200);
+      s.first.port().sockets(A).forEach(socket -> socket.setStalled(true));
+      // The MME hears Bob's cancel, so it has no reason to think the connection dead.
+      s.succeed(s.second.register(bob, B));
+      s.assertFails(s.first.register(ALICE, A));
+      s.succeed(s.second.register(ALICE, B));
+      s.runUpTo(20_000);
+      s.assertServedOnlyBy(s.second);
+      s.succeed(s.first.register(ALICE, A));
+    });
+  }
+
+  @Test
   void aCancelThatIsThrottledIsSentAgain() {
     tell(s -> {
       s.succeed(s.first.register(ALICE, A));

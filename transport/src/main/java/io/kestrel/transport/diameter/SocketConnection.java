@@ -15,9 +15,9 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * One TCP or TLS connection. A turn's messages leave in one write. The socket lingers for no time,
@@ -49,6 +49,7 @@ final class SocketConnection implements Connection {
   private long kernelTimeoutNanos = Long.MAX_VALUE;
   private boolean closing;
   private long closeByNanos;
+  private @Nullable String fault;
 
   SocketConnection(DiameterSockets sockets, Channel channel, boolean accepted, long sinceNanos) {
     this.sockets = sockets;
@@ -118,6 +119,11 @@ final class SocketConnection implements Connection {
   }
 
   @Override
+  public Optional<String> fault() {
+    return Optional.ofNullable(fault);
+  }
+
+  @Override
   public void close() {
     if (!closing) {
       closing = true;
@@ -151,7 +157,7 @@ final class SocketConnection implements Connection {
         gatheredHasDeadline ? gatheredDeadlineNanos - System.nanoTime() : Long.MAX_VALUE;
     if (remainingNanos < MARGIN_NANOS || channel.bytesBeforeWritable() > MAX_QUEUED_BYTES) {
       bytes.release();
-      reset();
+      fail(remainingNanos < MARGIN_NANOS ? "we were too late to write to it" : "it does not read");
       return;
     }
     if (remainingNanos < kernelTimeoutNanos - MARGIN_NANOS) {
@@ -169,13 +175,18 @@ final class SocketConnection implements Connection {
     deadlines.onDelivered(writtenBytes - undeliveredBytes);
     long remainingNanos = deadlines.remainingNanos(nowNanos);
     if (remainingNanos < MARGIN_NANOS || (closing && nowNanos - closeByNanos > 0)) {
-      reset();
+      fail("it did not take our messages in time");
     } else if (closing && undeliveredBytes == 0) {
       setOption(ChannelOption.SO_LINGER, -1);
       var _ = channel.close();
     } else {
       setKernelTimeout(remainingNanos);
     }
+  }
+
+  private void fail(String why) {
+    fault = why;
+    reset();
   }
 
   /** Has the kernel give up on a silent peer by the deadline, even while this process is paused. */
@@ -268,9 +279,7 @@ final class SocketConnection implements Connection {
     /** A broken socket, failed TLS or a stream that cannot be framed (RFC 6733 2.1). */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      LoggerFactory.getLogger(SocketConnection.class)
-          .debug("Resetting {}: {}", channel.remoteAddress(), cause.toString());
-      reset();
+      fail(String.valueOf(cause.getMessage()));
     }
   }
 }
