@@ -28,9 +28,11 @@ import org.jspecify.annotations.Nullable;
  * means that no attempt took effect.
  */
 public final class NodeClient implements Core {
-
   /** A longer gap between two turns was our own pause, in which nobody could be heard. */
   private static final long MAX_TURN_NANOS = 20_000_000;
+
+  /** An AIR that takes longer at its own site waits for the log. */
+  private static final long LOCAL_AIR_NANOS = 20_000_000;
 
   private record Ticket(Link link, long number) {}
 
@@ -212,7 +214,6 @@ public final class NodeClient implements Core {
 
   /** Shards number their tickets independently, so each gets a number of ours. */
   private void onDeliver(Link link, ToAgent.Deliver deliver) {
-
     notices.accept(
         new ToAgent.Deliver(
             tickets.add(new Ticket(link, deliver.ticket())),
@@ -226,8 +227,8 @@ public final class NodeClient implements Core {
   /** A replica behind a stalled disk may sit on a call that another site can finish now. */
   private boolean isBetterElsewhere(Call call, ShardLink shard) {
     if (call.request instanceof Request.Authenticate) {
-      // One that has taken this long waits for the log. Asked again, the replica sends it on.
-      return shard.link.peer().site() == site && nowNanos - call.arrivedNanos > MAX_TURN_NANOS;
+      // Asked again, the replica sends it on.
+      return shard.link.peer().site() == site && nowNanos - call.arrivedNanos > LOCAL_AIR_NANOS;
     }
     if (!(call.request instanceof Request.UpdateLocation
         || call.request instanceof Request.RouteSms)) {

@@ -190,8 +190,11 @@ final class Partition implements Checkpoints.Subject {
       inTouchNanos = context.nowNanos();
     }
     log.setRefusing(!owned && isCutOff());
-    log.setBetterElsewhere(
-        (replica.isBehind() || shard.log.isStalled()) && shard.neighbours.anotherSiteServes(id));
+    log.setBetterElsewhere(isLagging() && shard.neighbours.anotherSiteServes(id));
+  }
+
+  private boolean isLagging() {
+    return replica.isBehind() || shard.log.isStalled();
   }
 
   private boolean isCutOff() {
@@ -207,9 +210,7 @@ final class Partition implements Checkpoints.Subject {
       return Readiness.RECOVERING;
     }
     boolean ownerless = context.nanosSince(ownedNanos) >= context.timings.callNanos();
-    return isCutOff() || ownerless || replica.isBehind() || shard.log.isStalled()
-        ? Readiness.ISOLATED
-        : Readiness.SERVING;
+    return isCutOff() || ownerless || isLagging() ? Readiness.ISOLATED : Readiness.SERVING;
   }
 
   private void doChores() {

@@ -51,7 +51,7 @@ final class Election {
   void tick() {
     if (!ledger.isBallotDurable()) {
       // Nobody has heard our vote yet, so nobody is late.
-      dueNanos = Math.max(dueNanos, env.nowNanos() + 2 * pace.roundTripNanos());
+      dueNanos += Math.max(0, env.nowNanos() + 2 * pace.roundTripNanos() - dueNanos);
     } else if (env.nowNanos() - dueNanos >= 0) {
       sound();
     }
@@ -60,8 +60,7 @@ final class Election {
   void onCanvass(int site, Message.Canvass canvass, boolean ownerAlive) {
     if (!canvass.last().reaches(ledger.log.last()) || !recovery.allowsVoteFor(canvass.last())) {
       // The first in line has a worse log, so we need not wait for our turn. One that already
-      // stands
-      // is left alone: it may win the third vote, and we would unseat each other for ever.
+      // stands is left alone: it may win the third vote, and we would unseat each other for ever.
       if (!canvass.binding() && !ownerAlive && stage == Stage.QUIET) {
         sound();
       }

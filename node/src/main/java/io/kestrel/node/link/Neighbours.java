@@ -78,15 +78,7 @@ public final class Neighbours {
   public void send(int partition, Envelope envelope) {
     var message = new ToShard.Replication(partition, envelope);
     if (envelope.isAsk()) {
-      // Replicas that are asking too all announce generation 0, and one of them may be a leftover.
-      Neighbour host = host(envelope.to(), partition);
-      for (Neighbour one : neighbours.values()) {
-        if (host != null
-            && one.endpoint().site() == envelope.to()
-            && one.generation(partition) == host.generation(partition)) {
-          one.send(message);
-        }
-      }
+      sendToNewest(envelope.to(), message);
       return;
     }
     Neighbour way = wayTo(envelope.to(), partition);
@@ -145,6 +137,21 @@ public final class Neighbours {
 
   public List<Endpoint> reachable() {
     return neighbours.values().stream().filter(this::isGood).map(Neighbour::endpoint).toList();
+  }
+
+  /** Replicas that are asking too all announce generation 0, and one of them may be a leftover. */
+  private void sendToNewest(int site, ToShard.Replication message) {
+    int partition = message.partition();
+    Neighbour host = host(site, partition);
+    if (host == null) {
+      return;
+    }
+    for (Neighbour one : neighbours.values()) {
+      if (one.endpoint().site() == site
+          && one.generation(partition) == host.generation(partition)) {
+        one.send(message);
+      }
+    }
   }
 
   /** The direct link, or the third site while only that one works. */
