@@ -32,3 +32,26 @@ With no sockets, the agent's core took 0.85 to 1.05 µs of CPU a transaction (fi
 MMEs, seven AIRs to three ULRs, ZGC, a busy shared machine). In a lab at 110,000 transactions a second over nine agent threads,
 the same busy machine showed about 30 µs, nearly half of it in the kernel. At that rate a connection has at most one message a
 turn, so each pays for its own read and write; see [pacing](threading-and-pacing.md).
+
+## Requests that are held up before they reach us
+
+On [real machines](real-machines.md#a-third-run), ULRs took effect 17 to 22 s late and took subscribers back. We had written
+that off as a limit of Diameter, which an MME must prevent by resetting a silent connection. But these connections were not silent:
+our cancels still arrived, and TCP acknowledged them. Only the MME's data waited.
+
+A proxy that held one direction of half the connections to a site for 20 s gave the same three kinds of violation, in three runs of
+three (`hss load`, 20,000 subscribers, 12 MMEs, 1,500 ULR/s). So the agent had the evidence all along: its cancels went unanswered.
+
+| Option | Verdict |
+|---|---|
+| Make `hss load` reset such a connection | It would hide the fault. Real MMEs keep a connection on which they hear something. |
+| Reset when a CLA is late | An MME that is always slow with CLAs would never settle a cancel. |
+| Date the bytes from the last message heard | They would be stale, and get 3004 even when nothing has changed. Some MMEs then bar the phone for hours. |
+| A DWR every second on every connection | It would also cover a connection that we do not use, but RFC 3539 wants 6 s at least. |
+| **A DWR when an answer is slow; if that is slow too, treat updates as retransmitted** | Chosen. No new rule at the nodes, and no change of format. |
+
+The first DWA after a stall proves nothing, since it is part of the backlog. Only a prompt one ends the doubt. The delay is
+measured to the earliest time at which the bytes can have arrived, so our own pause is not held against the peer.
+
+With that, the same three runs kept every promise. In the first, 3,616 ULRs failed instead of 3,094.
+Lesson: before calling something a limit, ask what the system could have known.
