@@ -46,3 +46,11 @@ its share of rehashing and page faults, and a random look-up with an update 161 
 The first header had no field for the kind of file. Within seconds the fuzzer copied the identity
 file over a segment, which then read as a wrong master key and not as damage. A snapshot under a
 segment's name could likewise have been replayed as batches. The header now names its file in full.
+
+## A flush that fails
+
+A failed `fdatasync` stopped the node, and we thought that enough. A reviewer pointed out that Linux keeps the pages, marked clean. The
+restarted node would read the batch from the cache, flush it "successfully", and count it as one of two copies. We did not reproduce it.
+
+Replaying only as far as the witness's counter would prevent that, but a witness that was wrongly kept on a disk could then cut off
+acknowledged batches. So the writer truncates the file to its last flushed length before it reports the failure.

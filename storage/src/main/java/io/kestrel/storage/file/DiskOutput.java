@@ -9,7 +9,7 @@ import java.nio.channels.FileChannel;
  * Appends to a file. With a reserve, it writes zeros ahead of the data: a sync that neither grows
  * the file nor allocates blocks need not wait for the file system's journal.
  */
-final class DiskOutput implements Folder.Output {
+class DiskOutput implements Folder.Output {
   private final FileChannel channel;
   private final ByteBuffer zeros;
   private long dataEnd;
@@ -33,13 +33,23 @@ final class DiskOutput implements Folder.Output {
     if (small && dataEnd > fileEnd) {
       fileEnd = write(zeros.clear(), dataEnd);
     }
-    channel.force(false);
+    try {
+      force();
+    } catch (IOException e) {
+      // Linux keeps the unwritten pages as clean, so the next start would take them for durable.
+      channel.truncate(syncedEnd);
+      throw e;
+    }
     syncedEnd = dataEnd;
   }
 
   @Override
   public void close() throws IOException {
     channel.close();
+  }
+
+  void force() throws IOException {
+    channel.force(false);
   }
 
   private long write(ByteBuffer bytes, long position) throws IOException {
