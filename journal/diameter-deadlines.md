@@ -50,8 +50,19 @@ three (`hss load`, 20,000 subscribers, 12 MMEs, 1,500 ULR/s). So the agent had t
 | A DWR every second on every connection | It would also cover a connection that we do not use, but RFC 3539 wants 6 s at least. |
 | **A DWR when an answer is slow; if that is slow too, treat updates as retransmitted** | Chosen. No new rule at the nodes, and no change of format. |
 
-The first DWA after a stall proves nothing, since it is part of the backlog. Only a prompt one ends the doubt. The delay is
-measured to the earliest time at which the bytes can have arrived, so our own pause is not held against the peer.
+The first DWA after a stall proves nothing, since it is part of the backlog. Only a prompt one ends the doubt.
 
 With that, the same three runs kept every promise. In the first, 3,616 ULRs failed instead of 3,094.
 Lesson: before calling something a limit, ask what the system could have known.
+
+A reviewer then ran the real sockets over a delayed path, and found three wrong assumptions of ours:
+
+- **"Our own pause says nothing about the peer."** It closes our window, and the peer's backlog then takes several round trips to
+  follow, where we had allowed 50 ms. After a pause of 5 s at 1,000 ULR/s and a 20 ms round trip, 3,570 of about 4,200 old ULRs looked new. Loopback
+  cannot show this. Our own slow read now starts the doubt too, and none does.
+- **"The watchdog ends a long hold."** It takes 90 s, and a retransmission is distrusted for 70. A hold of 78 s took a subscriber back in the
+  simulator. A DWR that has waited 30 s now ends the connection.
+- **"`TCP_USER_TIMEOUT` runs from the write."** It runs from the first retransmission or window probe. With the agent frozen, a CLR
+  with 500 ms to live came after up to 800 ms. Taking the least RTO off the timeout brought that to 651. The first retransmission
+  cannot be prevented, nor can a frozen machine's, so the rest is a stated assumption. A longer wait before the next ULA would
+  cover the first case alone, and delay every phone that returns quickly.

@@ -66,12 +66,11 @@ class NoticesTest {
     Message first = probeAfterSilentCancel();
     assertThat(countsAsRetransmitted()).isFalse();
     rig.advance(5000 * MS);
-    assertThat(mme.inbox).as("no further DWR while it is silent").isEmpty();
     assertThat(countsAsRetransmitted()).isTrue();
-    Message second = mme.read();
+    assertThat(mme.inbox).as("one DWR at a time").isEmpty();
     mme.write(mme.answer(first, Result.SUCCESS));
     assertThat(countsAsRetransmitted()).as("the rest of the backlog").isTrue();
-    mme.write(mme.answer(second, Result.SUCCESS));
+    mme.write(mme.answer(mme.read(), Result.SUCCESS));
     assertThat(countsAsRetransmitted()).isFalse();
     assertThat(rig.agent.metrics().total(AgentMetrics.Event.HELD_UP)).isEqualTo(2);
   }
@@ -88,18 +87,18 @@ class NoticesTest {
   }
 
   @Test
-  void ourOwnDelayInReadingIsNotHeldAgainstThePeer() {
-    probeAfterSilentCancel();
-    long arrivedNanos = rig.nowNanos;
-    rig.advance(1000 * MS);
-    mme.write(mme.ulr(IMSI).end().toBytes(), arrivedNanos);
-    assertThat(rig.agent.metrics().total(AgentMetrics.Event.HELD_UP)).isZero();
+  void theBacklogBehindOurOwnPauseIsHeldUp() {
+    mme.write(mme.air(IMSI).end().toBytes(), rig.nowNanos - 5000 * MS);
+    assertThat(mme.result()).isEqualTo(Result.TOO_BUSY);
+    assertThat(countsAsRetransmitted()).isTrue();
+    mme.write(mme.answer(mme.read(), Result.SUCCESS));
+    assertThat(countsAsRetransmitted()).isFalse();
   }
 
   @Test
   void aStaleUlrNeverReachesANode() {
     mme.write(mme.ulr(IMSI).end().toBytes(), rig.nowNanos - 3000 * MS);
-    assertThat(mme.result()).isEqualTo(Result.TOO_BUSY);
+    assertThat(mme.result()).isEqualTo(Result.UNABLE_TO_DELIVER);
     assertThat(rig.calls).isEmpty();
   }
 

@@ -45,6 +45,7 @@ public final class PeerLink implements Peer.Handler {
   private long lastMmeKey;
   private int inFlight;
   private long recentRequests;
+  private boolean wasHeldUp;
 
   private record Opened(
       RemoteNode remote, Origin origin, PeerMetrics metrics, AgentMetrics.OpenPeer description) {}
@@ -256,6 +257,10 @@ public final class PeerLink implements Peer.Handler {
   void poll() {
     recentRequests /= 2;
     peer.poll();
+    if (opened != null && wasHeldUp != isHeldUp()) {
+      wasHeldUp = !wasHeldUp;
+      peers.log().add("Peer " + host() + (wasHeldUp ? " is held up" : " is prompt again"));
+    }
     if (awaited.areSlow(peers.nowNanos())) {
       peer.probe();
     }

@@ -2,10 +2,13 @@ package io.kestrel.diameter.peer;
 
 /**
  * Tells whether a peer's messages are being held up on their way. They carry no time of sending,
- * but all that follows a DWA was sent after its DWR.
+ * but all that follows a DWA in a stream was sent after its DWR.
  */
 final class Echo {
   private static final long PROMPT_NANOS = 500_000_000;
+
+  /** A message is at most two such waits old, which is within the age of a retransmission. */
+  private static final long LONGEST_NANOS = 30_000_000_000L;
 
   private int hopByHopId;
   private long sentNanos;
@@ -16,33 +19,41 @@ final class Echo {
     sentNanos = nowNanos - PROMPT_NANOS;
   }
 
-  /** Whether a DWR may be sent, without a flood of them. */
+  boolean isAwaited() {
+    return awaited;
+  }
+
+  /** Whether another DWR would not make a flood of them. */
   boolean isRested(long nowNanos) {
-    return !awaited && nowNanos - sentNanos >= PROMPT_NANOS;
+    return nowNanos - sentNanos >= PROMPT_NANOS;
   }
 
-  /** Whether the DWA should have come before a message that arrived at this time. */
-  boolean isOverdue(long arrivedNanos) {
-    return awaited && arrivedNanos - sentNanos > PROMPT_NANOS;
+  /** Whether what arrives now may be of any age. */
+  boolean isLost(long nowNanos) {
+    return awaited && nowNanos - sentNanos > LONGEST_NANOS;
   }
 
-  /** True from an overdue DWA until a prompt one. */
+  /** True from a sign of delay until a prompt DWA. */
   boolean isLate() {
     return late;
   }
 
-  /** A DWR that replaces an unanswered one shows that the peer is late. */
+  void onMessage(long arrivedNanos, long nowNanos) {
+    // If we are slow to read, our window may have closed. The sender's backlog then looks new.
+    late |=
+        nowNanos - arrivedNanos > PROMPT_NANOS || (awaited && nowNanos - sentNanos > PROMPT_NANOS);
+  }
+
   void onRequest(int hopByHopId, long nowNanos) {
-    late = awaited;
     awaited = true;
     this.hopByHopId = hopByHopId;
     sentNanos = nowNanos;
   }
 
-  void onAnswer(int hopByHopId) {
-    if (hopByHopId == this.hopByHopId) {
+  void onAnswer(int hopByHopId, long nowNanos) {
+    if (awaited && hopByHopId == this.hopByHopId) {
       awaited = false;
-      late = false;
+      late = nowNanos - sentNanos > PROMPT_NANOS;
     }
   }
 }

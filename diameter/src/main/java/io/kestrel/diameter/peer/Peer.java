@@ -128,7 +128,7 @@ public final class Peer implements Connection.Listener {
 
   /** Asks whether the peer's messages still get through, because an answer is slow to come. */
   public void probe() {
-    if (state == State.OPEN && echo.isRested(clock.getAsLong())) {
+    if (echo.isRested(clock.getAsLong())) {
       sendWatchdog();
     }
   }
@@ -172,16 +172,16 @@ public final class Peer implements Connection.Listener {
       return;
     }
     boolean exchanging = state == State.WAIT_CER || state == State.WAIT_CEA;
-    if (exchanging
-        && (message.command() != Command.CAPABILITIES_EXCHANGE
-            || message.isRequest() != (state == State.WAIT_CER))) {
+    boolean outOfTurn =
+        exchanging
+            && (message.command() != Command.CAPABILITIES_EXCHANGE
+                || message.isRequest() != (state == State.WAIT_CER));
+    if (outOfTurn || echo.isLost(clock.getAsLong())) {
       reset();
       return;
     }
     watchdog.onMessage(clock.getAsLong());
-    if (echo.isOverdue(arrivedNanos)) {
-      sendWatchdog();
-    }
+    echo.onMessage(arrivedNanos, clock.getAsLong());
     boolean framed = message.version() == Message.VERSION && message.length() % 4 == 0;
     try {
       if (!framed) {
@@ -206,6 +206,9 @@ public final class Peer implements Connection.Listener {
       if (exchanging || !framed) {
         close();
       }
+    }
+    if (echo.isLate()) {
+      sendWatchdog();
     }
   }
 
@@ -264,7 +267,7 @@ public final class Peer implements Connection.Listener {
       }
       case DEVICE_WATCHDOG -> {
         watchdog.onWatchdogAnswer();
-        echo.onAnswer(answer.hopByHopId());
+        echo.onAnswer(answer.hopByHopId(), clock.getAsLong());
       }
       case DISCONNECT_PEER -> {
         if (state == State.CLOSING) {
@@ -305,9 +308,12 @@ public final class Peer implements Connection.Listener {
   }
 
   private void sendWatchdog() {
-    beginRequest(Command.DEVICE_WATCHDOG);
-    echo.onRequest(hopByHopId, clock.getAsLong());
-    send();
+    // RFC 3539 3.4.1: one at a time.
+    if (state == State.OPEN && !echo.isAwaited()) {
+      beginRequest(Command.DEVICE_WATCHDOG);
+      echo.onRequest(hopByHopId, clock.getAsLong());
+      send();
+    }
   }
 
   private MessageWriter beginRequest(Command command) {

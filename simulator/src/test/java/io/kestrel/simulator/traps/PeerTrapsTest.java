@@ -13,6 +13,8 @@ import io.kestrel.protocol.Counter;
 import io.kestrel.simulator.traffic.Port;
 import io.kestrel.simulator.traffic.Unchecked;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Peers that fail over late, throttle us, or die behind a relay. */
 class PeerTrapsTest {
@@ -44,8 +46,9 @@ class PeerTrapsTest {
     });
   }
 
-  @Test
-  void aUlrThatIsHeldUpBeforeTheAgentDoesNotWin() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20_000, 78_000})
+  void aUlrThatIsHeldUpBeforeTheAgentDoesNotWin(int millis) {
     tell(s -> {
       int bob = ALICE - 1;
       s.succeed(s.first.register(bob, A));
@@ -55,8 +58,9 @@ class PeerTrapsTest {
       s.succeed(s.second.register(bob, B));
       s.assertFails(s.first.register(ALICE, A));
       s.succeed(s.second.register(ALICE, B));
-      s.runUpTo(20_000);
+      s.run(millis);
       s.assertServedOnlyBy(s.second);
+      s.run(500);
       s.succeed(s.first.register(ALICE, A));
     });
   }

@@ -45,10 +45,13 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
   static void start(Channel channel, DiameterListener.Loop loop) {
     Reactor reactor = loop.sockets().reactor();
     BridgedConnection bridge = new BridgedConnection(channel, reactor);
+    // An SCTP read returns one message, so a short one does not show that the socket is empty.
     channel
         .config()
         .setRecvByteBufAllocator(
-            new FixedRecvByteBufAllocator(2048).maxMessagesPerRead(READS_PER_BATCH));
+            new FixedRecvByteBufAllocator(2048)
+                .respectMaybeMoreData(false)
+                .maxMessagesPerRead(READS_PER_BATCH));
     channel.pipeline().addLast(new Framer(), bridge);
     reactor.execute(() -> bridge.listener = loop.accept().apply(bridge));
     var ticks =

@@ -33,6 +33,9 @@ final class SocketConnection implements Connection {
   /** A deadline is checked this early, since turns are up to 5 ms apart and may run late. */
   private static final long MARGIN_NANOS = 25_000_000;
 
+  /** Linux starts its timeout only at the first retransmission or probe, at least this late. */
+  private static final long LEAST_RTO_NANOS = 200_000_000;
+
   private static final long CLOSE_NANOS = 2_000_000_000;
 
   private final DiameterSockets sockets;
@@ -185,7 +188,9 @@ final class SocketConnection implements Connection {
   }
 
   private void fail(String why) {
-    fault = why;
+    if (channel.isOpen()) {
+      fault = why;
+    }
     reset();
   }
 
@@ -195,7 +200,7 @@ final class SocketConnection implements Connection {
     long millis =
         remainingNanos == Long.MAX_VALUE
             ? 0
-            : Math.max(1, (remainingNanos - MARGIN_NANOS) / 1_000_000);
+            : Math.max(1, (remainingNanos - MARGIN_NANOS - LEAST_RTO_NANOS) / 1_000_000);
     setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int) millis);
   }
 
@@ -279,7 +284,8 @@ final class SocketConnection implements Connection {
     /** A broken socket, failed TLS or a stream that cannot be framed (RFC 6733 2.1). */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      fail(String.valueOf(cause.getMessage()));
+      fault = String.valueOf(cause.getMessage());
+      reset();
     }
   }
 }
