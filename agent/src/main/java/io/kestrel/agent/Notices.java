@@ -74,7 +74,7 @@ final class Notices {
     void send(MessageWriter request) {
       unsettled++;
       link.await(view.wrap(request.array(), 0), deliver.imsi(), this::onAnswer);
-      link.connection().sendBy(request.array(), 0, request.length(), deliver.deadlineNanos());
+      link.connection().sendBy(request, deliver.deadlineNanos());
     }
 
     private void onAnswer(@Nullable Message answer) {

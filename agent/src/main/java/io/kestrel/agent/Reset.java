@@ -70,7 +70,7 @@ public final class Reset {
     }
     open++;
     MessageWriter request = requests.reset(link.nextHopByHopId(), target.mme, imsiPrefixes);
-    link.connection().send(request.array(), 0, request.length());
+    link.connection().send(request);
     link.await(
         new Message().wrap(request.array(), 0),
         Digits.NONE,

@@ -92,7 +92,7 @@ final class Router {
       return false;
     }
     out.beginLike(request, link.nextHopByHopId()).putAvpsOf(request).end();
-    link.connection().send(out.array(), 0, out.length());
+    link.connection().send(out);
     link.await(
         request.wrap(out.array(), 0),
         Digits.NONE,
@@ -194,7 +194,7 @@ final class Router {
           } else {
             Message answer = new Message().wrap(outcome.answer, 0);
             out.beginLike(answer, envelope.hopByHopId()).putAvpsOf(answer).end();
-            link.connection().send(out.array(), 0, out.length());
+            link.connection().send(out);
           }
         });
   }

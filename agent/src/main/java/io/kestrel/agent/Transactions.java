@@ -96,7 +96,7 @@ final class Transactions {
       PeerLink link, Envelope envelope, Command command, long subscriber, DiameterException fault) {
     answers.begin(out, envelope, command, fault.result());
     fault.putFailedAvp(out);
-    link.connection().send(envelope.endAnswer(out).array(), 0, out.length());
+    link.connection().send(envelope.endAnswer(out));
     link.metrics().record(command, fault.result(), 0);
     peers.traces().offer(subscriber, link.host(), false, out.array(), 0);
   }
@@ -217,9 +217,9 @@ final class Transactions {
     }
     transaction.envelope.endAnswer(out);
     if (answer instanceof Answer.Registered) {
-      link.connection().sendBy(out.array(), 0, out.length(), deadlineNanos);
+      link.connection().sendBy(out, deadlineNanos);
     } else {
-      link.connection().send(out.array(), 0, out.length());
+      link.connection().send(out);
     }
     link.metrics().record(transaction.command(), result, nowNanos - transaction.readNanos);
     peers.traces().offer(transaction.subscriber, link.host(), false, out.array(), 0);

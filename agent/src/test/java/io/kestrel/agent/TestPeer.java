@@ -10,7 +10,6 @@ import io.kestrel.diameter.Result;
 import io.kestrel.diameter.peer.Connection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
@@ -129,9 +128,9 @@ final class TestPeer implements Connection {
   }
 
   @Override
-  public void send(byte[] bytes, int offset, int length) {
-    Message message = new Message().wrap(Arrays.copyOfRange(bytes, offset, offset + length), 0);
-    if (message.length() != length || length % 4 != 0) {
+  public void send(MessageWriter sent) {
+    Message message = new Message().wrap(sent.toBytes(), 0);
+    if (message.length() != sent.length() || sent.length() % 4 != 0) {
       throw new AssertionError("the agent sent a message of the wrong length");
     }
     if (!closed) {
@@ -140,8 +139,8 @@ final class TestPeer implements Connection {
   }
 
   @Override
-  public void sendBy(byte[] bytes, int offset, int length, long deadlineNanos) {
-    send(bytes, offset, length);
+  public void sendBy(MessageWriter sent, long deadlineNanos) {
+    send(sent);
     deadlines.add(deadlineNanos);
   }
 

@@ -1,6 +1,7 @@
 package io.kestrel.load;
 
 import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.peer.Connection;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -63,15 +64,15 @@ final class DeafConnection implements Connection {
   }
 
   @Override
-  public void send(byte[] bytes, int offset, int length) {
+  public void send(MessageWriter message) {
     if (isWritable()) {
-      unsent = ByteBuffer.allocate(length).put(bytes, offset, length).flip();
+      unsent = ByteBuffer.wrap(message.toBytes());
       flush();
     }
   }
 
   @Override
-  public void sendBy(byte[] bytes, int offset, int length, long deadlineNanos) {
+  public void sendBy(MessageWriter message, long deadlineNanos) {
     throw new UnsupportedOperationException("an MME sends nothing with a deadline");
   }
 

@@ -222,7 +222,7 @@ final class ModelHss implements AutoCloseable {
     }
 
     private void send() {
-      connection.send(out.end().array(), 0, out.length());
+      connection.send(out.end());
     }
   }
 }

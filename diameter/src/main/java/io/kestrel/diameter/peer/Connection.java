@@ -1,6 +1,7 @@
 package io.kestrel.diameter.peer;
 
 import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
 import java.util.List;
 import java.util.Optional;
 
@@ -28,13 +29,13 @@ public interface Connection {
   }
 
   /** Copies a whole message, to be written at the end of the turn. Does nothing once closed. */
-  void send(byte[] bytes, int offset, int length);
+  void send(MessageWriter message);
 
   /**
    * Sends a message that the peer gets by the deadline or never: the connection is reset if it is
    * still undelivered by then.
    */
-  void sendBy(byte[] bytes, int offset, int length, long deadlineNanos);
+  void sendBy(MessageWriter message, long deadlineNanos);
 
   /** False while the queue is long: hold back whatever can wait or be dropped. */
   boolean isWritable();

@@ -321,7 +321,7 @@ public final class Peer implements Connection.Listener {
   }
 
   private void send() {
-    connection.send(out.end().array(), 0, out.length());
+    connection.send(out.end());
   }
 
   private void drain() {

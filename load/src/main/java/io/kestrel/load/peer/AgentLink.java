@@ -80,7 +80,7 @@ final class AgentLink implements Peer.Handler {
 
   void send(MessageWriter message) {
     if (connection != null) {
-      connection.send(message.array(), 0, message.length());
+      connection.send(message);
     }
   }
 

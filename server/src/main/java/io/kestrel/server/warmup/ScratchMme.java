@@ -116,6 +116,6 @@ final class ScratchMme implements Peer.Handler {
   }
 
   private void send(MessageWriter message) {
-    connection.send(message.end().array(), 0, message.length());
+    connection.send(message.end());
   }
 }

@@ -1,10 +1,10 @@
 package io.kestrel.simulator.cluster;
 
 import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.simulator.world.Loop;
 import io.kestrel.simulator.world.Socket;
-import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,18 +38,18 @@ final class AgentConnection implements Connection {
   }
 
   @Override
-  public void send(byte[] bytes, int offset, int length) {
+  public void send(MessageWriter message) {
     if (!closing) {
-      byte[] message = Arrays.copyOfRange(bytes, offset, offset + length);
-      loop.write(() -> socket.send(message));
+      byte[] bytes = message.toBytes();
+      loop.write(() -> socket.send(bytes));
     }
   }
 
   @Override
-  public void sendBy(byte[] bytes, int offset, int length, long deadlineNanos) {
+  public void sendBy(MessageWriter message, long deadlineNanos) {
     if (!closing) {
-      byte[] message = Arrays.copyOfRange(bytes, offset, offset + length);
-      loop.write(() -> socket.sendBy(message, loop.process().trueNanos(deadlineNanos)));
+      byte[] bytes = message.toBytes();
+      loop.write(() -> socket.sendBy(bytes, loop.process().trueNanos(deadlineNanos)));
     }
   }
 

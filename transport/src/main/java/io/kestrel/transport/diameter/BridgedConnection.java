@@ -1,6 +1,7 @@
 package io.kestrel.transport.diameter;
 
 import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.transport.Reactor;
 import io.netty.buffer.ByteBuf;
@@ -72,17 +73,17 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
   }
 
   @Override
-  public void send(byte[] bytes, int offset, int length) {
-    var _ = channel.writeAndFlush(Unpooled.copiedBuffer(bytes, offset, length));
+  public void send(MessageWriter message) {
+    var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(message.toBytes()));
   }
 
   @Override
-  public void sendBy(byte[] bytes, int offset, int length, long deadlineNanos) {
+  public void sendBy(MessageWriter message, long deadlineNanos) {
     var expiry =
         channel
             .eventLoop()
             .schedule(this::reset, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-    ByteBuf copy = Unpooled.copiedBuffer(bytes, offset, length);
+    ByteBuf copy = Unpooled.wrappedBuffer(message.toBytes());
     channel
         .eventLoop()
         .execute(() -> {

@@ -1,5 +1,6 @@
 package io.kestrel.transport.diameter;
 
+import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.transport.Reactor;
 import io.netty.buffer.ByteBuf;
@@ -96,19 +97,19 @@ final class SocketConnection implements Connection {
   }
 
   @Override
-  public void send(byte[] bytes, int offset, int length) {
+  public void send(MessageWriter message) {
     if (closing || !channel.isOpen()) {
       return;
     }
     if (gathered == null) {
       gathered = channel.alloc().ioBuffer(8 << 10);
     }
-    gathered.writeBytes(bytes, offset, length);
+    gathered.writeBytes(message.array(), 0, message.length());
   }
 
   @Override
-  public void sendBy(byte[] bytes, int offset, int length, long deadlineNanos) {
-    send(bytes, offset, length);
+  public void sendBy(MessageWriter message, long deadlineNanos) {
+    send(message);
     if (!gatheredHasDeadline || deadlineNanos - gatheredDeadlineNanos < 0) {
       gatheredHasDeadline = true;
       gatheredDeadlineNanos = deadlineNanos;

@@ -112,7 +112,7 @@ class DiameterSocketsTest {
       Echo server = accepted.take();
       byte[] filler = message(1, 20_000);
       reactor.execute(() -> {
-        server.connection.send(filler, 0, filler.length);
+        server.connection.send(raw(filler));
         server.sendBy(message(2, 0), System.nanoTime() + 300 * MS);
       });
       server.closed.acquire();
@@ -187,7 +187,7 @@ class DiameterSocketsTest {
       Echo server = accepted.take();
       byte[] last = message(9, 30_000);
       reactor.execute(() -> {
-        server.connection.send(last, 0, last.length);
+        server.connection.send(raw(last));
         server.connection.close();
       });
       assertThat(read(peer).hopByHopId()).isEqualTo(9);
@@ -283,7 +283,7 @@ class DiameterSocketsTest {
         tls,
         connection -> {
           Echo echo = new Echo(connection, false);
-          connection.send(message(1, 0), 0, message(1, 0).length);
+          connection.send(raw(message(1, 0)));
           dialled.complete(echo);
           return echo;
         },
@@ -319,6 +319,10 @@ class DiameterSocketsTest {
     socket.setSoTimeout(30_000);
     socket.connect(address);
     return socket;
+  }
+
+  private static MessageWriter raw(byte[] bytes) {
+    return new MessageWriter().putEncoded(bytes);
   }
 
   private static byte[] message(int id, int payloadBytes) {
@@ -357,14 +361,14 @@ class DiameterSocketsTest {
     }
 
     void sendBy(byte[] bytes, long deadlineNanos) {
-      connection.sendBy(bytes, 0, bytes.length, deadlineNanos);
+      connection.sendBy(raw(bytes), deadlineNanos);
     }
 
     @Override
     public void onMessage(Message message, long arrivedNanos) {
       arrivals.add(arrivedNanos);
       if (echoes) {
-        connection.send(message.bytes(), message.offset(), message.length());
+        connection.send(raw(message.copy()));
       }
     }
 
