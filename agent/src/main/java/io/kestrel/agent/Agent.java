@@ -196,8 +196,7 @@ public final class Agent implements Core {
       redialler.poll();
     }
     metrics.publish(
-        new AgentMetrics.Gauges(
-            isReady(), admission.isOverloaded(), client.inFlight(), peers.describe()));
+        new AgentMetrics.Gauges(admission.isOverloaded(), client.inFlight(), peers.describe()));
     if (stopped != null && peers.isEmpty()) {
       stopped.run();
       stopped = null;

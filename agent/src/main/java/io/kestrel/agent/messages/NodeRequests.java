@@ -30,11 +30,28 @@ public final class NodeRequests {
   private static final int UTRAN = 1000;
   private static final int GERAN = 1001;
 
+  /** What each request needs beyond the common AVPs: TS 29.272 7.2 and TS 29.338 5.3.2. */
+  private static final Map<Command, List<Avp>> REQUIRED =
+      new EnumMap<>(
+          Map.of(
+              Command.AUTHENTICATION_INFORMATION, List.of(Avp.USER_NAME, Avp.VISITED_PLMN_ID),
+              Command.UPDATE_LOCATION,
+                  List.of(Avp.USER_NAME, Avp.RAT_TYPE, Avp.ULR_FLAGS, Avp.VISITED_PLMN_ID),
+              Command.PURGE_UE, List.of(Avp.USER_NAME),
+              Command.NOTIFY, List.of(Avp.USER_NAME),
+              Command.SEND_ROUTING_INFO_FOR_SM, List.of(),
+              Command.REPORT_SM_DELIVERY_STATUS,
+                  List.of(
+                      Avp.USER_IDENTIFIER,
+                      Avp.SC_ADDRESS,
+                      Avp.SM_DELIVERY_OUTCOME,
+                      Avp.MME_SM_DELIVERY_OUTCOME)));
+
   private NodeRequests() {}
 
   /** Checks that a request is one that an HSS serves, and has what its grammar demands. */
   public static void validate(Command command, RequestFields fields) {
-    List<Avp> required = Grammar.REQUIRED.get(command);
+    List<Avp> required = REQUIRED.get(command);
     if (required == null) {
       throw new DiameterException(Result.COMMAND_UNSUPPORTED);
     }
@@ -159,24 +176,5 @@ public final class NodeRequests {
     };
     String digits = Tbcd.decode(inOrder, 0, inOrder.length);
     return digits.isEmpty() ? "unknown" : digits;
-  }
-
-  /** What each request needs beyond the common AVPs: TS 29.272 7.2 and TS 29.338 5.3.2. */
-  private static final class Grammar {
-    static final Map<Command, List<Avp>> REQUIRED =
-        new EnumMap<>(
-            Map.of(
-                Command.AUTHENTICATION_INFORMATION, List.of(Avp.USER_NAME, Avp.VISITED_PLMN_ID),
-                Command.UPDATE_LOCATION,
-                    List.of(Avp.USER_NAME, Avp.RAT_TYPE, Avp.ULR_FLAGS, Avp.VISITED_PLMN_ID),
-                Command.PURGE_UE, List.of(Avp.USER_NAME),
-                Command.NOTIFY, List.of(Avp.USER_NAME),
-                Command.SEND_ROUTING_INFO_FOR_SM, List.of(),
-                Command.REPORT_SM_DELIVERY_STATUS,
-                    List.of(
-                        Avp.USER_IDENTIFIER,
-                        Avp.SC_ADDRESS,
-                        Avp.SM_DELIVERY_OUTCOME,
-                        Avp.MME_SM_DELIVERY_OUTCOME)));
   }
 }

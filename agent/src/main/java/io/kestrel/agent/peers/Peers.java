@@ -101,7 +101,7 @@ public final class Peers implements ConnectionLimit.Connections {
   /** Sends every peer a DPR. Each connection closes once it has nothing under way. */
   public void stop() {
     stopping = true;
-    links.values().forEach(link -> link.peer().disconnect(Peer.REBOOTING));
+    links.values().forEach(link -> link.peer().disconnect());
   }
 
   @Override
@@ -157,11 +157,11 @@ public final class Peers implements ConnectionLimit.Connections {
     PeerLink link = new PeerLink(this, id, connection, dialledHost, random);
     links.put(id, link);
     if (stopping) {
-      link.peer().disconnect(Peer.REBOOTING);
+      link.peer().disconnect();
     } else if (links.size() > settings.limits().maxConnections()) {
       metrics.count(AgentMetrics.Event.PEER_REFUSED);
       log.add("Refused a connection: maxConnections is reached");
-      link.peer().disconnect(Peer.REBOOTING);
+      link.peer().disconnect();
     } else if (!dialledHost.isEmpty()) {
       link.peer().initiate();
     } else if (links.size() > overloadLimit && count() > overloadLimit) {

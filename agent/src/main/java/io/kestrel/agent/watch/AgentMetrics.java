@@ -43,12 +43,12 @@ public final class AgentMetrics {
   public record OpenPeer(String host, String realm, boolean relay, boolean tls) {}
 
   /** The state at the last look, a tenth of a second ago at most. */
-  public record Gauges(boolean ready, boolean overloaded, int inFlight, List<OpenPeer> peers) {}
+  public record Gauges(boolean overloaded, int inFlight, List<OpenPeer> peers) {}
 
   private final AtomicLongArray events = new AtomicLongArray(Event.values().length);
   private final Queue<Series> series = new ConcurrentLinkedQueue<>();
   private final Map<String, PeerMetrics> peers = new HashMap<>();
-  private volatile Gauges gauges = new Gauges(false, false, 0, List.of());
+  private volatile Gauges gauges = new Gauges(false, 0, List.of());
 
   public long total(Event event) {
     return events.get(event.ordinal());

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * of its own (RFC 6733 2.1).
  */
 public final class Peer implements Connection.Listener {
-  /** Disconnect-Cause: the peer may come back. */
-  public static final int REBOOTING = 0;
+  /** The Disconnect-Cause that lets the peer connect again. */
+  private static final int REBOOTING = 0;
 
   private static final long EXCHANGE_NANOS = 10_000_000_000L;
   private static final long DISCONNECT_NANOS = 3_000_000_000L;
@@ -155,11 +155,11 @@ public final class Peer implements Connection.Listener {
   }
 
   /** Sends a DPR, and closes when it is answered or after a short wait. */
-  public void disconnect(int cause) {
+  public void disconnect() {
     if (state == State.OPEN) {
       state = State.CLOSING;
       deadlineNanos = clock.getAsLong() + DISCONNECT_NANOS;
-      beginRequest(Command.DISCONNECT_PEER).putInt32(Avp.DISCONNECT_CAUSE, cause);
+      beginRequest(Command.DISCONNECT_PEER).putInt32(Avp.DISCONNECT_CAUSE, REBOOTING);
       send();
     } else if (state == State.WAIT_CER || state == State.WAIT_CEA) {
       close();

@@ -108,7 +108,7 @@ final class AgentLink implements Peer.Handler {
   void disconnect() {
     dialAtNanos = NEVER;
     if (peer != null) {
-      peer.disconnect(Peer.REBOOTING);
+      peer.disconnect();
     }
   }
 

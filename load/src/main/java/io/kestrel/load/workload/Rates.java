@@ -5,7 +5,6 @@ public record Rates(double air, double ulr, double srr) {
   public static final Rates NONE = new Rates(0, 0, 0);
   public static final Rates PEAK = new Rates(60_000, 25_000, 10_000);
   public static final Rates STORM = PEAK.times(3);
-  public static final Rates GOAL = PEAK.times(10);
 
   public Rates {
     if (!(air >= 0 && ulr >= 0 && srr >= 0 && air + ulr + srr <= 1e8)) {
