@@ -51,6 +51,7 @@ public final class Agent implements Core {
   private final Admission admission;
   private final RequestEncoder requests;
   private final Notices notices;
+  private final Relay relay;
   private final Router router;
   private Switchboard switchboard =
       new Switchboard(List.of(new Switchboard.Line(this, Runnable::run)));
@@ -88,11 +89,12 @@ public final class Agent implements Core {
     Transactions transactions =
         new Transactions(
             peers, client, admission, new AnswerEncoder(origin, subscriptions), timings);
-    router =
-        new Router(
+    relay =
+        new Relay(
             peers,
             transactions,
-            (hosts, request, done) -> switchboard.relay(this, hosts, request, done));
+            (hosts, request, done) -> switchboard.carry(this, hosts, request, done));
+    router = new Router(peers, transactions, relay);
   }
 
   /**
@@ -179,8 +181,8 @@ public final class Agent implements Core {
     }
   }
 
-  Router router() {
-    return router;
+  Relay relay() {
+    return relay;
   }
 
   private void poll(long nowNanos) {

@@ -4,6 +4,7 @@ import io.kestrel.protocol.Hashes;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The agent threads of one process. A relayed request may need a connection that another of them
@@ -27,29 +28,29 @@ public final class Switchboard {
   /**
    * Sends a request to the first of the hosts that any thread can reach, the caller's own first.
    *
-   * @param done runs on the caller's thread
+   * @param done gets the answer or null, on the caller's thread
    */
-  void relay(Agent from, List<String> hosts, byte[] request, Consumer<Router.Outcome> done) {
-    if (!from.router().send(hosts.getFirst(), request, done)) {
+  void carry(Agent from, List<String> hosts, byte[] request, Consumer<byte @Nullable []> done) {
+    if (!from.relay().send(hosts.getFirst(), request, done)) {
       int home = indexOf(from);
       offer(
           home,
           1,
           hosts,
           request,
-          outcome -> lines.get(home).thread.execute(() -> done.accept(outcome)));
+          answer -> lines.get(home).thread.execute(() -> done.accept(answer)));
     }
   }
 
   private void offer(
-      int home, int attempt, List<String> hosts, byte[] request, Consumer<Router.Outcome> done) {
+      int home, int attempt, List<String> hosts, byte[] request, Consumer<byte @Nullable []> done) {
     if (attempt == hosts.size() * lines.size()) {
-      done.accept(Router.Outcome.UNDELIVERED);
+      done.accept(null);
       return;
     }
     Line line = lines.get((home + attempt) % lines.size());
     line.thread.execute(() -> {
-      if (!line.agent.router().send(hosts.get(attempt / lines.size()), request, done)) {
+      if (!line.agent.relay().send(hosts.get(attempt / lines.size()), request, done)) {
         offer(home, attempt + 1, hosts, request, done);
       }
     });

@@ -59,11 +59,11 @@ final class Transactions {
    */
   void serve(
       PeerLink link,
-      Origin origin,
       Envelope envelope,
       Message request,
       long arrivedNanos,
       @Nullable Runnable elsewhere) {
+    Origin origin = link.origin();
     Command command = request.command();
     RequestFields fields = link.fields();
     NodeRequests.validate(command, fields);
