@@ -64,6 +64,11 @@ final class Call {
     };
   }
 
+  /** Whether it is asked again as soon as another replica is better placed to finish it. */
+  boolean followsBestReplica() {
+    return request instanceof Request.UpdateLocation || request instanceof Request.RouteSms;
+  }
+
   /** Withdraws a refusal's claim that nothing happened, if an abandoned attempt may belie it. */
   Answer honest(Answer answer) {
     // Not BUSY alone: a write that took effect can be just what makes its own repeat fail.

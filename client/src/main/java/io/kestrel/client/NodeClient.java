@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.ShardLink.Health;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Request;
@@ -152,20 +153,20 @@ public final class NodeClient implements Core {
     }
     // Any message is a sign of life: a heartbeat may be queued behind many replies.
     shard.heardNanos = listenedNanos;
-    shard.usable = shard.hearsUs;
+    if (shard.health == Health.SILENT) {
+      shard.health = Health.USABLE;
+    }
     switch (ToAgent.decode(message)) {
       case ToAgent.Reply reply -> dispatcher.onReply(shard, reply, nowNanos);
       case ToAgent.Deliver deliver -> onDeliver(link, deliver);
       case ToAgent.Hosting hosting -> onHosting(shard, hosting);
       case ToAgent.Heartbeat(long nanos, boolean hearsYou) -> {
         shard.clock.observe(nanos, nowNanos);
-        shard.greeted = true;
         // At home a cut in one direction is unlikely, and a pause of ours would look like one.
-        shard.hearsUs = hearsYou || link.peer().site() == site;
-        if (shard.hearsUs) {
-          shard.usable = true;
+        if (hearsYou || link.peer().site() == site) {
+          shard.health = Health.USABLE;
         } else {
-          avoid(shard);
+          avoid(shard, Health.DEAF);
         }
       }
     }
@@ -176,8 +177,7 @@ public final class NodeClient implements Core {
     ShardLink shard = shardsByLink.remove(link);
     if (shard != null) {
       shards.remove(shard);
-      shard.closed = true;
-      avoid(shard);
+      avoid(shard, Health.CLOSED);
     }
   }
 
@@ -193,8 +193,8 @@ public final class NodeClient implements Core {
     }
     for (int i = 0; i < shards.size(); i++) {
       ShardLink shard = shards.get(i);
-      if (shard.usable && listenedNanos - shard.heardNanos > timings.suspectNanos()) {
-        avoid(shard);
+      if (shard.isUsable() && listenedNanos - shard.heardNanos > timings.suspectNanos()) {
+        avoid(shard, Health.SILENT);
       }
       if (shard.demoted) {
         shard.demoted = false;
@@ -230,16 +230,15 @@ public final class NodeClient implements Core {
       // Asked again, the replica sends it on.
       return shard.link.peer().site() == site && nowNanos - call.arrivedNanos > LOCAL_AIR_NANOS;
     }
-    if (!(call.request instanceof Request.UpdateLocation
-        || call.request instanceof Request.RouteSms)) {
+    if (!call.followsBestReplica()) {
       return false;
     }
     ShardLink best = route(call);
     return best != null && best != shard;
   }
 
-  private void avoid(ShardLink shard) {
-    shard.usable = false;
+  private void avoid(ShardLink shard, Health why) {
+    shard.health = why;
     dispatcher.abandon(shard, call -> route(call) != shard, nowNanos);
   }
 
@@ -249,7 +248,7 @@ public final class NodeClient implements Core {
       return replicas.choose(call.partition, call.needsOwner(), excludedSites);
     }
     for (ShardLink shard : shards) {
-      if (shard.usable && call.declinedSites == 0 && shard.link.peer().equals(call.target)) {
+      if (shard.isUsable() && call.declinedSites == 0 && shard.link.peer().equals(call.target)) {
         return shard;
       }
     }

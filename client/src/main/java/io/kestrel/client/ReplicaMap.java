@@ -67,7 +67,7 @@ final class ReplicaMap {
   /** In a split, a short stall of the site's own network must delay AIRs and not fail them. */
   private @Nullable ShardLink lastResort(int partition, int excludedSites) {
     ShardLink home = fit(partition, homeSite, Readiness.ISOLATED, excludedSites);
-    return home != null && home.greeted && !home.closed ? home : null;
+    return home != null && home.isConnected() ? home : null;
   }
 
   boolean isServingAtHome() {
@@ -93,7 +93,7 @@ final class ReplicaMap {
 
   private @Nullable ShardLink offer(int partition, int site, Readiness least, int excludedSites) {
     ShardLink shard = fit(partition, site, least, excludedSites);
-    return shard != null && shard.usable ? shard : null;
+    return shard != null && shard.isUsable() ? shard : null;
   }
 
   private @Nullable ShardLink fit(int partition, int site, Readiness least, int excludedSites) {

@@ -5,19 +5,20 @@ import io.kestrel.wire.PeerClock;
 
 /** A link to a shard, and what is known of its health. */
 final class ShardLink {
+  enum Health {
+    /** No heartbeat has come, without which no time can be translated. */
+    NEW,
+    USABLE,
+    /** It was usable, and is again at its next message. */
+    SILENT,
+    /** Its last heartbeat said that it does not hear us. A cut may be in one direction alone. */
+    DEAF,
+    CLOSED
+  }
+
   final Link link;
   final PeerClock clock = new PeerClock();
-
-  /** Whether a heartbeat has come, without which no time can be translated. */
-  boolean greeted;
-
-  /** What its last heartbeat said. A cut may be in one direction alone. */
-  boolean hearsUs;
-
-  /** Open, not silent, and known to hear us. */
-  boolean usable;
-
-  boolean closed;
+  Health health = Health.NEW;
 
   /** When the last message came, on the clock of time spent listening. */
   long heardNanos;
@@ -29,5 +30,14 @@ final class ShardLink {
 
   ShardLink(Link link) {
     this.link = link;
+  }
+
+  boolean isUsable() {
+    return health == Health.USABLE;
+  }
+
+  /** Whether a call can be sent at all, though it may not get through. */
+  boolean isConnected() {
+    return health != Health.NEW && health != Health.CLOSED;
   }
 }
