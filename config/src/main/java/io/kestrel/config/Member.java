@@ -12,7 +12,7 @@ public record Member(Endpoint.Role role, int site, String siteName, int id, Stri
 
   /** Its certificate's CN, as in {@code node-0-1}. */
   public String commonName() {
-    return roleName() + "-" + site + "-" + id;
+    return endpoint(0).commonName();
   }
 
   /** The {@code hss} command that runs it. */

@@ -1,5 +1,7 @@
 package io.kestrel.wire;
 
+import java.util.Locale;
+
 /**
  * One end of a link: a single thread of a process.
  *
@@ -15,6 +17,13 @@ public record Endpoint(Role role, int site, int process, int thread) implements 
   public enum Role {
     NODE,
     AGENT
+  }
+
+  /**
+   * Names the process, as in {@code node-0-1}: in its certificate, data folder and others' logs.
+   */
+  public String commonName() {
+    return role.name().toLowerCase(Locale.ROOT) + "-" + site + "-" + process;
   }
 
   public static Endpoint decode(Decoder in) {

@@ -100,7 +100,7 @@ final class Dialler {
   }
 
   private void onFailure(String reason) {
-    String who = LinkTls.nameOf(wanted);
+    String who = wanted.commonName();
     links.complain(who, "Cannot reach " + who + " at " + address.getHostString() + ": " + reason);
     rest();
   }

@@ -65,9 +65,6 @@ record Hello(
     return new MalformedException(
         "the address of %s shard %d leads to %s shard %d; check the cluster file"
             .formatted(
-                LinkTls.nameOf(wanted),
-                wanted.thread(),
-                LinkTls.nameOf(reached),
-                reached.thread()));
+                wanted.commonName(), wanted.thread(), reached.commonName(), reached.thread()));
   }
 }

@@ -11,7 +11,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Locale;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -45,23 +44,17 @@ public final class LinkTls {
     } catch (IllegalArgumentException | DecoderException | SSLException e) {
       throw new IOException(
           "%s with %s is not a valid certificate for %s under %s: %s"
-              .formatted(certificate, key, nameOf(self), authority, Complaints.reason(e)),
+              .formatted(certificate, key, self.commonName(), authority, Complaints.reason(e)),
           e);
     }
-  }
-
-  /** The common name in the certificate of an endpoint's process. */
-  public static String nameOf(Endpoint endpoint) {
-    String role = endpoint.role().name().toLowerCase(Locale.ROOT);
-    return role + "-" + endpoint.site() + "-" + endpoint.process();
   }
 
   /** Throws unless the other end's certificate is that of the endpoint's process. */
   static void requirePeer(SslHandler handler, Endpoint claimed) throws SSLPeerUnverifiedException {
     String subject = handler.engine().getSession().getPeerPrincipal().getName();
-    if (!subject.equals("CN=" + nameOf(claimed))) {
+    if (!subject.equals("CN=" + claimed.commonName())) {
       throw new SSLPeerUnverifiedException(
-          "the certificate is for " + subject + ", not " + nameOf(claimed));
+          "the certificate is for " + subject + ", not " + claimed.commonName());
     }
   }
 

@@ -105,7 +105,7 @@ public final class Links {
       older.close();
       core.onClose(older);
     }
-    settings.complaints().withdraw(LinkTls.nameOf(link.peer()));
+    settings.complaints().withdraw(link.peer().commonName());
     core.onOpen(link);
   }
 

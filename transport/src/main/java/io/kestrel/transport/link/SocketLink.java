@@ -202,7 +202,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
   private String who() {
     if (peer != null) {
-      return LinkTls.nameOf(peer);
+      return peer.commonName();
     }
     return channel.remoteAddress() instanceof InetSocketAddress address
         ? address.getHostString()

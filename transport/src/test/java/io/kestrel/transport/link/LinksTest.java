@@ -237,7 +237,7 @@ class LinksTest {
   }
 
   private static X509Bundle issue(Endpoint self, X509Bundle issuer) throws Exception {
-    return new CertificateBuilder().subject("CN=" + LinkTls.nameOf(self)).buildIssuedBy(issuer);
+    return new CertificateBuilder().subject("CN=" + self.commonName()).buildIssuedBy(issuer);
   }
 
   private LinkTls tls(Endpoint self) throws Exception {
