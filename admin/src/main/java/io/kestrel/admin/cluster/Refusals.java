@@ -9,16 +9,12 @@ import io.kestrel.protocol.Refusal;
 public final class Refusals {
   private Refusals() {}
 
-  public static boolean is(Answer answer, Refusal reason) {
-    return answer instanceof Answer.Refused refused && refused.reason() == reason;
-  }
-
   public static boolean isBusy(Answer answer) {
-    return is(answer, Refusal.BUSY) || is(answer, Refusal.NOT_HERE);
+    return Refusal.BUSY.matches(answer) || Refusal.NOT_HERE.matches(answer);
   }
 
   public static boolean isTransient(Answer answer) {
-    return isBusy(answer) || is(answer, Refusal.FATE_UNKNOWN);
+    return isBusy(answer) || Refusal.FATE_UNKNOWN.matches(answer);
   }
 
   public static <A extends Answer> A expect(Answer answer, Class<A> expected) {

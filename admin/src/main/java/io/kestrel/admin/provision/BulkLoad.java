@@ -176,7 +176,7 @@ final class BulkLoad {
     row.settled = true;
     if (answer instanceof Answer.Stored stored) {
       row.created = stored.created();
-    } else if (Refusals.is(answer, Refusal.CONFLICT)) {
+    } else if (Refusal.CONFLICT.matches(answer)) {
       row.kept = true;
     } else {
       row.error = Refusals.explain(answer).reason();

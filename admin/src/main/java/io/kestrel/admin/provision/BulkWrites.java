@@ -1,7 +1,6 @@
 package io.kestrel.admin.provision;
 
 import io.kestrel.admin.cluster.Cluster;
-import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.Existing;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.client.Provisioning;
@@ -33,8 +32,7 @@ final class BulkWrites {
   private static void merge(
       Cluster cluster, SubscriberWrite row, Subscriber fresh, Consumer<Answer> done) {
     Consumer<Answer> againAfterRace =
-        answer ->
-            done.accept(Refusals.is(answer, Refusal.CONFLICT) ? Refusal.BUSY.answer() : answer);
+        answer -> done.accept(Refusal.CONFLICT.matches(answer) ? Refusal.BUSY.answer() : answer);
     cluster
         .call(new Request.Get(fresh.imsi(), true))
         .start(answer -> {

@@ -62,13 +62,13 @@ public final class ProfileRoutes {
     List<Answer> answers =
         cluster.askEveryPartition(
             partition -> new Request.DeleteProfile(partition, profile.name()));
-    if (answers.stream().anyMatch(answer -> Refusals.is(answer, Refusal.CONFLICT))) {
+    if (answers.stream().anyMatch(Refusal.CONFLICT::matches)) {
       // The partitions where nobody has it have let it go.
       writeEverywhere(profile);
       throw new ApiException(ApiException.CONFLICT, "subscribers still have this profile");
     }
     answers.stream()
-        .filter(answer -> !Refusals.is(answer, Refusal.UNKNOWN_PROFILE))
+        .filter(answer -> !Refusal.UNKNOWN_PROFILE.matches(answer))
         .forEach(answer -> Refusals.expect(answer, Answer.Done.class));
     http.json(Map.of("deleted", profile.name()));
   }
@@ -126,7 +126,7 @@ public final class ProfileRoutes {
   private void writeEverywhere(Profile profile) {
     List<Answer> answers =
         cluster.askEveryPartition(partition -> new Request.PutProfile(partition, profile));
-    if (answers.stream().anyMatch(answer -> Refusals.is(answer, Refusal.CONFLICT))) {
+    if (answers.stream().anyMatch(Refusal.CONFLICT::matches)) {
       throw new ApiException(
           ApiException.CONFLICT, "the profiles would take too much room: delete unused ones");
     }

@@ -67,9 +67,7 @@ public final class SubscriberRoutes {
       SubscriberState stored = read(imsi(http));
       Subscriber subscriber = changes.over(stored.subscriber());
       Answer answer = write(subscriber, OptionalInt.of(ifVersion.orElse(stored.version())));
-      if (!Refusals.is(answer, Refusal.CONFLICT)
-          || ifVersion.isPresent()
-          || attempt == PATCH_ATTEMPTS) {
+      if (!Refusal.CONFLICT.matches(answer) || ifVersion.isPresent() || attempt == PATCH_ATTEMPTS) {
         answer(http, subscriber, answer);
         return;
       }
