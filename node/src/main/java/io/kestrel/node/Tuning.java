@@ -1,7 +1,7 @@
 package io.kestrel.node;
 
 /**
- * Sizes that only the simulator changes, to make rare paths run often.
+ * Sizes that only the simulator and the warm-up change, to make rare paths run often.
  *
  * @param windowSeqs the SEQs of one epoch; at least 32, and the same for a cluster's whole life
  * @param ceilingEpochs how far the ceiling is above the epoch; more than 3, and also fixed for life

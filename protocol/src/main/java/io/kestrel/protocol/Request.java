@@ -66,7 +66,7 @@ public sealed interface Request extends Encodable {
    * ULR. Answered with {@link Answer.Registered}.
    *
    * @param connection the Diameter connection that will carry the ULA
-   * @param retransmitted whether the MME set the T flag
+   * @param retransmitted whether it had the T flag, or was held up on its way
    * @param ratRestriction the Access-Restriction-Data bits that bar the request's RAT-Type
    */
   record UpdateLocation(
@@ -331,7 +331,7 @@ public sealed interface Request extends Encodable {
     }
   }
 
-  /** A PUR, NOR or RDR with the T flag, which must not undo a registration that came after it. */
+  /** A retransmitted or held-up PUR, NOR or RDR, which must not undo a later registration. */
   record Retransmitted(Keyed original) implements Keyed {
     @Override
     public long key() {

@@ -59,7 +59,7 @@ public final class Lane {
     return open;
   }
 
-  /** Whether the log has yet to hear of this lane's epoch or restarts. */
+  /** The command that tells the log of this lane's epoch and restarts, or null if it knows them. */
   public @Nullable Command report(Epochs epochs) {
     boolean ahead =
         durable.epoch() > epochs.epoch() || durable.restarts() > epochs.restarts(context.site());
