@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-aka</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
       <artifactId>kestrel-diameter</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -8,6 +8,7 @@ import io.kestrel.agent.settings.Limits;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
+import io.kestrel.aka.Vector;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
@@ -102,7 +103,7 @@ final class Rig implements Link {
 
   /** Vectors whose bytes count up from 1. */
   static byte[] vectors(int count) {
-    byte[] bytes = new byte[count * Answer.Vectors.VECTOR_BYTES];
+    byte[] bytes = new byte[count * Vector.BYTES];
     for (int i = 0; i < bytes.length; i++) {
       bytes[i] = (byte) (i + 1);
     }

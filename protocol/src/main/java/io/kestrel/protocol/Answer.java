@@ -27,13 +27,8 @@ public sealed interface Answer extends Encodable {
     }
   }
 
-  /**
-   * Vectors of 72 bytes each, in the order of issue: RAND (16), XRES (8), AUTN (16), then KASME
-   * (32) for E-UTRAN, or CK and IK (16 each) for UTRAN.
-   */
+  /** In the order of issue, each as {@code io.kestrel.aka.Vector} lays it out. */
   record Vectors(byte[] eutran, byte[] utran) implements Answer {
-    public static final int VECTOR_BYTES = 72;
-
     @Override
     public void encode(Encoder out) {
       out.putByte(3).putBytes(eutran).putBytes(utran);

@@ -1,5 +1,6 @@
 package io.kestrel.agent.messages;
 
+import io.kestrel.aka.Vector;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
@@ -83,16 +84,16 @@ public final class AnswerEncoder {
   private static void putVectors(MessageWriter out, Answer.Vectors vectors) {
     out.beginGroup(Avp.AUTHENTICATION_INFO);
     byte[] eutran = vectors.eutran();
-    for (int at = 0; at < eutran.length; at += Answer.Vectors.VECTOR_BYTES) {
+    for (int at = 0; at < eutran.length; at += Vector.BYTES) {
       beginVector(out, Avp.E_UTRAN_VECTOR, eutran, at)
-          .putOctets(Avp.KASME, eutran, at + 40, 32)
+          .putOctets(Avp.KASME, eutran, at + Vector.KEYS, 32)
           .endGroup();
     }
     byte[] utran = vectors.utran();
-    for (int at = 0; at < utran.length; at += Answer.Vectors.VECTOR_BYTES) {
+    for (int at = 0; at < utran.length; at += Vector.BYTES) {
       beginVector(out, Avp.UTRAN_VECTOR, utran, at)
-          .putOctets(Avp.CONFIDENTIALITY_KEY, utran, at + 40, 16)
-          .putOctets(Avp.INTEGRITY_KEY, utran, at + 56, 16)
+          .putOctets(Avp.CONFIDENTIALITY_KEY, utran, at + Vector.KEYS, 16)
+          .putOctets(Avp.INTEGRITY_KEY, utran, at + Vector.KEYS + 16, 16)
           .endGroup();
     }
     out.endGroup();
@@ -100,10 +101,10 @@ public final class AnswerEncoder {
 
   private static MessageWriter beginVector(MessageWriter out, Avp kind, byte[] vectors, int at) {
     return out.beginGroup(kind)
-        .putInt32(Avp.ITEM_NUMBER, 1 + at / Answer.Vectors.VECTOR_BYTES)
+        .putInt32(Avp.ITEM_NUMBER, 1 + at / Vector.BYTES)
         .putOctets(Avp.RAND, vectors, at, 16)
-        .putOctets(Avp.XRES, vectors, at + 16, 8)
-        .putOctets(Avp.AUTN, vectors, at + 24, 16);
+        .putOctets(Avp.XRES, vectors, at + Vector.XRES, 8)
+        .putOctets(Avp.AUTN, vectors, at + Vector.AUTN, 16);
   }
 
   /** The digits that were not asked for become zeros. */

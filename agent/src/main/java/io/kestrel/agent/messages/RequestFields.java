@@ -1,5 +1,6 @@
 package io.kestrel.agent.messages;
 
+import io.kestrel.aka.Vector;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.DiameterException;
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * names that a peer repeats are decoded once.
  */
 public final class RequestFields {
-  private static final int RESYNCHRONISATION_BYTES = 30;
   private static final int LOWEST_PRIORITY = 15;
 
   private final EnumSet<Avp> seen = EnumSet.noneOf(Avp.class);
@@ -176,7 +176,7 @@ public final class RequestFields {
           if (!seen.add(Avp.RE_SYNCHRONIZATION_INFO)) {
             throw new DiameterException(Result.UNABLE_TO_COMPLY);
           }
-          if (members.dataLength() != RESYNCHRONISATION_BYTES) {
+          if (members.dataLength() != Vector.RESYNCHRONISATION_BYTES) {
             throw members.failure(Result.INVALID_AVP_VALUE);
           }
           resynchronisation = members.octets();

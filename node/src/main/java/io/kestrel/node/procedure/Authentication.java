@@ -2,6 +2,7 @@ package io.kestrel.node.procedure;
 
 import io.kestrel.aka.AuthenticationCentre;
 import io.kestrel.aka.Sqn;
+import io.kestrel.aka.Vector;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.lane.Lane;
@@ -188,10 +189,10 @@ public final class Authentication {
     byte[] eutran = roomFor(call.request.eutranVectors());
     byte[] utran = roomFor(call.request.utranVectors());
     long seq = firstSeq;
-    for (int at = 0; at < eutran.length; at += Answer.Vectors.VECTOR_BYTES) {
+    for (int at = 0; at < eutran.length; at += Vector.BYTES) {
       centre.eutranVector(Sqn.of(seq++, ind), amf, call.request.visitedPlmn(), eutran, at);
     }
-    for (int at = 0; at < utran.length; at += Answer.Vectors.VECTOR_BYTES) {
+    for (int at = 0; at < utran.length; at += Vector.BYTES) {
       centre.utranVector(Sqn.of(seq++, ind), amf, utran, at);
     }
     context.count(Stat.VECTORS, call.vectors());
@@ -199,7 +200,7 @@ public final class Authentication {
   }
 
   private static byte[] roomFor(int vectors) {
-    return vectors == 0 ? NO_VECTORS : new byte[vectors * Answer.Vectors.VECTOR_BYTES];
+    return vectors == 0 ? NO_VECTORS : new byte[vectors * Vector.BYTES];
   }
 
   private void retry(Call call) {

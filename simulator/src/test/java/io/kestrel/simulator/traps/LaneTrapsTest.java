@@ -10,6 +10,7 @@ import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.aka.Sqn;
+import io.kestrel.aka.Vector;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Range;
 import io.kestrel.check.Sims;
@@ -98,7 +99,7 @@ class LaneTrapsTest {
     long imsi = TestSubscribers.packedImsi(spare);
     Sims cards = new Sims(new Range(0, spare + 1), 1, Sims.NO_AGE_LIMIT);
     cards.advance(spare, Sqn.MAX_SEQ - 1);
-    byte[] auts = cards.resynchronisation(spare, new byte[Answer.Vectors.VECTOR_BYTES], 0);
+    byte[] auts = cards.resynchronisation(spare, new byte[Vector.BYTES], 0);
     byte[] keys = new TestSubscribers(1).keys(spare);
     var spent =
         new Subscriber(
