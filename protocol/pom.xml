@@ -14,9 +14,5 @@
       <artifactId>kestrel-wire</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.agrona</groupId>
-      <artifactId>agrona</artifactId>
-    </dependency>
   </dependencies>
 </project>
