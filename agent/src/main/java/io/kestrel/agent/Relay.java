@@ -39,9 +39,10 @@ final class Relay {
   }
 
   /**
-   * Copies the request in hand as the next hop is to see it, and returns the step that sends it.
+   * Copies the request in hand as the next hop is to see it, and returns the step that sends it to
+   * some hosts.
    */
-  Runnable prepare(PeerLink link, Envelope envelope, Message request, List<String> hosts) {
+  Consumer<List<String>> prepare(PeerLink link, Envelope envelope, Message request) {
     boolean pinnedToUs = peers.settings().isOurHost(link.fields().destinationHost());
     out.beginLike(request, 0);
     for (AvpReader avps = request.avps(); avps.next(); ) {
@@ -51,7 +52,7 @@ final class Relay {
     }
     byte[] bytes = out.putText(Avp.ROUTE_RECORD, link.host()).end().toBytes();
     Command command = request.command();
-    return () -> forward(link, envelope, command, bytes, hosts);
+    return hosts -> forward(link, envelope, command, bytes, hosts);
   }
 
   /** Sends a request that any thread has prepared, if this one has a way to the host. */

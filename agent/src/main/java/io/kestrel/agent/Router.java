@@ -52,7 +52,7 @@ final class Router {
         transactions.serve(
             link, envelope, request, arrivedNanos, elsewhere(link, envelope, request));
       } else if (request.isProxiable()) {
-        relay.prepare(link, envelope, request, hosts).run();
+        relay.prepare(link, envelope, request).accept(hosts);
       } else {
         throw new DiameterException(Result.UNABLE_TO_DELIVER);
       }
@@ -109,14 +109,24 @@ final class Router {
     return null;
   }
 
-  /** A number has no IMSI to route on. If it is not ours, it may be one that has yet to move. */
-  private @Nullable Runnable elsewhere(PeerLink link, Envelope envelope, Message request) {
+  /** A number has no IMSI to route on, until our own subscribers have been asked. */
+  private Transaction.@Nullable Elsewhere elsewhere(
+      PeerLink link, Envelope envelope, Message request) {
     if (link.fields().imsi() != Digits.NONE || !request.isProxiable()) {
       return null;
     }
-    for (Route route : peers.settings().routes()) {
-      if (route.realm().isEmpty()) {
-        return relay.prepare(link, envelope, request, route.via());
+    for (Route first : peers.settings().routes()) {
+      if (first.realm().isEmpty()) {
+        String realm = link.fields().destinationRealm();
+        var prepared = relay.prepare(link, envelope, request);
+        return imsi -> {
+          // A number that is not ours may be one that has yet to move.
+          Route route = imsi == Digits.NONE ? first : route(realm, imsi);
+          if (route != null) {
+            prepared.accept(route.via());
+          }
+          return route != null;
+        };
       }
     }
     return null;

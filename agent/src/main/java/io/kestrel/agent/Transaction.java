@@ -11,12 +11,19 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Request;
 import org.jspecify.annotations.Nullable;
 
 /** A request that we serve, from its arrival to its answer. */
 final class Transaction {
+  /** Relays a request that names a number, if its holder is another HSS's. */
+  interface Elsewhere {
+    /** {@code imsi} is {@link Digits#NONE} if none of our subscribers has the number. */
+    boolean takes(long imsi);
+  }
+
   final PeerLink link;
   final Origin origin;
   final Envelope envelope;
@@ -34,8 +41,10 @@ final class Transaction {
   /** The next retransmission that waits for the same answer. */
   @Nullable Transaction retry;
 
-  /** Relays it to another HSS, in place of the answer that its user is unknown. */
-  @Nullable Runnable elsewhere;
+  @Nullable Elsewhere elsewhere;
+
+  /** The last subscriber that was asked because it seemed to have the request's number. */
+  long holder = Digits.NONE;
 
   Transaction(
       PeerLink link,

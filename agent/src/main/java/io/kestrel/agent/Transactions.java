@@ -53,16 +53,13 @@ final class Transactions {
     this.timings = timings;
   }
 
-  /**
-   * Serves the request whose fields the link holds. {@code elsewhere} takes over if its user is
-   * unknown.
-   */
+  /** Serves the request whose fields the link holds. */
   void serve(
       PeerLink link,
       Envelope envelope,
       Message request,
       long arrivedNanos,
-      @Nullable Runnable elsewhere) {
+      Transaction.@Nullable Elsewhere elsewhere) {
     Origin origin = link.origin();
     Command command = request.command();
     RequestFields fields = link.fields();
@@ -148,7 +145,10 @@ final class Transactions {
       directory.withImsi(
           fields.msisdn(),
           transaction.arrivedNanos,
-          imsi -> transaction.marked(request.apply(imsi)),
+          imsi -> {
+            transaction.holder = imsi;
+            return transaction.marked(request.apply(imsi));
+          },
           answer -> finish(transaction, answer));
     } else {
       call(transaction, request.apply(fields.imsi()));
@@ -191,9 +191,7 @@ final class Transactions {
       answer = Refusal.FATE_UNKNOWN.answer();
     }
     for (Transaction next = original; next != null; next = next.retry) {
-      if (next.elsewhere != null && Refusal.USER_UNKNOWN.matches(answer)) {
-        next.elsewhere.run();
-      } else {
+      if (next.elsewhere == null || !isRelayed(next.elsewhere, original.holder, answer)) {
         write(
             next,
             Results.of(next.asked, answer, next.busy(), next.fateUnknown()),
@@ -201,6 +199,14 @@ final class Transactions {
             deadlineNanos);
       }
     }
+  }
+
+  private static boolean isRelayed(Transaction.Elsewhere elsewhere, long holder, Answer answer) {
+    if (Refusal.USER_UNKNOWN.matches(answer)) {
+      return elsewhere.takes(Digits.NONE);
+    }
+    boolean confirmed = !Refusal.BUSY.matches(answer) && !Refusal.FATE_UNKNOWN.matches(answer);
+    return confirmed && elsewhere.takes(holder);
   }
 
   /** The deadline counts only for a successful ULA. */

@@ -20,6 +20,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToNode;
 import java.util.ArrayList;
@@ -157,6 +158,22 @@ class RoutingTest {
     assertThat(at(srr, Avp.MSISDN).tbcd()).isEqualTo("4477009");
     old.write(old.answer(srr, Result.tgpp(5550)));
     assertThat(smsc.result()).isEqualTo(Result.tgpp(5550));
+  }
+
+  @Test
+  void aNumberFollowsItsHoldersRouteEvenIfWeHaveACopy() {
+    TestPeer old = rig.open(OLD_HSS);
+    TestPeer smsc = rig.open("smsc");
+    for (String imsi : List.of(OLD_IMSI, IMSI)) {
+      smsc.write(smsc.request(Command.SEND_ROUTING_INFO_FOR_SM).putTbcd(Avp.MSISDN, "4477009"));
+      rig.reply(new Answer.Claim(Digits.pack(imsi), 1));
+      rig.reply(Refusal.BARRED.answer());
+    }
+    assertThat(old.inbox).as("the routed one").hasSize(1);
+    assertThat(smsc.inbox).as("our own").hasSize(1);
+    old.write(old.answer(old.read(), Result.SUCCESS));
+    assertThat(List.of(smsc.result(), smsc.result()))
+        .containsExactly(Result.tgpp(5557), Result.SUCCESS);
   }
 
   @Test
