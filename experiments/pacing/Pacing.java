@@ -24,7 +24,7 @@ void main(String[] args) throws Exception {
   int rate = Integer.parseInt(args[1]);
   LinkTls tls =
       LinkTls.load(endpoint(0), Path.of("ca.pem"), Path.of("a-node1.pem"), Path.of("a-node1-key.pem"));
-  var settings = new LinkSettings(1, SECOND_NANOS, () -> tls, new Complaints(IO::println));
+  var settings = new LinkSettings(1, SECOND_NANOS, () -> tls, _ -> true, new Complaints(IO::println));
   Map<Endpoint, InetSocketAddress> echoes = new HashMap<>();
   List<End> callers = new ArrayList<>();
   for (int i = 0; i < 2 * THREADS; i++) {

@@ -15,7 +15,9 @@ import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import org.slf4j.LoggerFactory;
 
 /** The links of all cores of a process. Agents dial every shard; a shard, those after it. */
@@ -30,14 +32,19 @@ final class ClusterLinks {
   private final LinkSettings settings;
   private Configuration configuration;
 
+  /** The first thread of each process. */
+  private volatile Set<Endpoint> members;
+
   ClusterLinks(Configuration configuration) throws IOException {
     this.configuration = configuration;
+    members = membersOf(configuration);
     tls = new AtomicReference<>(loadTls(configuration));
     settings =
         new LinkSettings(
             configuration.cluster().partitions(),
             configuration.cluster().timings().roundTripNanos(),
             tls::get,
+            this::isMember,
             new Complaints(LoggerFactory.getLogger(Links.class)::warn));
   }
 
@@ -57,11 +64,14 @@ final class ClusterLinks {
     all.forEach((self, links) -> links.dial(dialledBy(self)));
   }
 
-  /** Open links stay; new ones use the new certificates. If this throws, nothing has changed. */
+  /**
+   * Members' links stay; new ones use the new certificates. If this throws, nothing has changed.
+   */
   void reload(Configuration next) throws IOException {
     Restarts.refuseChange("roundTripMillis", configuration, next, each -> each.cluster().timings());
     tls.set(loadTls(next));
     configuration = next;
+    members = membersOf(next);
     dial();
   }
 
@@ -74,6 +84,16 @@ final class ClusterLinks {
       }
     }
     return shards;
+  }
+
+  private boolean isMember(Endpoint peer) {
+    return members.contains(new Endpoint(peer.role(), peer.site(), peer.process(), 0));
+  }
+
+  private static Set<Endpoint> membersOf(Configuration configuration) {
+    return configuration.cluster().members().stream()
+        .map(member -> member.endpoint(0))
+        .collect(Collectors.toSet());
   }
 
   private static LinkTls loadTls(Configuration configuration) throws IOException {

@@ -194,6 +194,7 @@ final class ScratchCluster implements Closeable {
             TOPOLOGY.partitions(),
             Timings.DEFAULT.roundTripNanos(),
             () -> tls,
+            _ -> true,
             new Complaints(_ -> {}));
     return Links.start(reactor, core, self, settings);
   }

@@ -114,7 +114,6 @@ public final class Links {
   }
 
   void closeLater(SocketLink link) {
-
     reactor.execute(() -> {
       connected.remove(link);
       if (open.values().remove(link)) {

@@ -121,6 +121,8 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   void sweep(int handshakeSweeps, int openSweeps) {
     if (++silentSweeps > (greeted ? openSweeps : handshakeSweeps)) {
       fail(greeted ? "it fell silent" : "it did not answer the handshake");
+    } else if (greeted) {
+      refuseStranger();
     }
   }
 
@@ -172,6 +174,10 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
       send(ourHello());
     }
     ourHello().requireMatch(theirs);
+    refuseStranger();
+    if (closed) {
+      return;
+    }
     if (theirs.from().role() == Endpoint.Role.AGENT) {
       // One read of up to 64 KiB a turn. A shard that took in all of a flood would fall silent.
       channel
@@ -181,6 +187,12 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     }
     greeted = true;
     links.open(this);
+  }
+
+  private void refuseStranger() {
+    if (!links.settings().isMember().test(peer())) {
+      fail("it is not in the cluster file");
+    }
   }
 
   private Hello ourHello() {

@@ -102,6 +102,18 @@ class LinksTest {
   }
 
   @Test
+  void aRemovedProcessLosesItsLinkAndGetsNoOther() throws Exception {
+    Peer node = new Peer(SHARD);
+    connect(node);
+    node.welcoming = false;
+    assertThat(node.next()).isEqualTo("close");
+    node.awaitComplaint("agent-1-1: it is not in the cluster file");
+    assertThat(node.events.poll(1, SECONDS)).isNull();
+    node.welcoming = true;
+    assertThat(node.next()).isEqualTo("open");
+  }
+
+  @Test
   void aShardThatLeavesTheDialSetIsDropped() throws Exception {
     Peer node = new Peer(SHARD);
     connect(node).links.dial(Map.of());
@@ -264,6 +276,7 @@ class LinksTest {
     InetSocketAddress address;
     volatile Link link;
     volatile boolean heartbeats = true;
+    volatile boolean welcoming = true;
     private int turns;
 
     Peer(Endpoint self) throws Exception {
@@ -273,7 +286,8 @@ class LinksTest {
     Peer(Endpoint self, LinkTls tls, int partitions) {
       reactors.add(reactor);
       var settings =
-          new LinkSettings(partitions, 600_000_000, () -> tls, new Complaints(complaints::add));
+          new LinkSettings(
+              partitions, 600_000_000, () -> tls, _ -> welcoming, new Complaints(complaints::add));
       links = Links.start(reactor, this, self, settings);
     }
 
