@@ -23,7 +23,7 @@ final class Lifecycle {
   private static final long POLL_MILLIS = 250;
 
   interface Starter {
-    Service start(Configuration configuration) throws IOException;
+    Service start(Configuration configuration) throws IOException, InterruptedException;
   }
 
   private enum Signal {

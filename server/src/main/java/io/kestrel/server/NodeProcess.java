@@ -14,7 +14,10 @@ import io.kestrel.storage.Keyring;
 import io.kestrel.storage.Store;
 import io.kestrel.transport.Reactor;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +49,8 @@ final class NodeProcess implements Service {
   private final Threads<Shard> shards = new Threads<>();
   private volatile Keyring currentKey;
 
-  NodeProcess(Configuration configuration, boolean founding) throws IOException {
+  NodeProcess(Configuration configuration, boolean founding)
+      throws IOException, InterruptedException {
     started = configuration;
     ClusterConfig.Node node = configuration.node();
     List<byte[]> masterKeys = configuration.masterKeys();
@@ -60,6 +64,7 @@ final class NodeProcess implements Service {
             configuration.self(),
             node.shards(),
             configuration.cluster().partitions());
+    awaitTurnToStart(configuration.witnessDir().resolve("starts"));
     vitals = new Vitals(configuration.process().dataDir(), folders);
     List<Reactor> reactors = new ArrayList<>();
     List<CompletableFuture<Shard>> replays = new ArrayList<>();
@@ -116,6 +121,15 @@ final class NodeProcess implements Service {
   @Override
   public List<Reactor> reactors() {
     return shards.reactors();
+  }
+
+  private static void awaitTurnToStart(Path file) throws IOException, InterruptedException {
+    Duration wait = StartLimit.count(file, Instant.now());
+    if (wait.isPositive()) {
+      LOG.warn(
+          "Too many starts: waiting {} s. Deleting {} resets the count", wait.toSeconds(), file);
+      Thread.sleep(wait);
+    }
   }
 
   private void rewriteFiles() {
