@@ -65,6 +65,8 @@ class CommandLineTest {
     Path data = Files.writeString(dir.resolve("data"), "mine");
     assertOneLine(hss("lab up --dir", dir), 1, "is no lab");
     assertOneLine(hss("lab destroy --dir", dir), 1, "is no lab");
+    Files.writeString(dir.resolve("shape.json"), "{}");
+    assertOneLine(hss("lab up --dir", dir), 1, "is no lab");
     assertThat(data).hasContent("mine");
   }
 

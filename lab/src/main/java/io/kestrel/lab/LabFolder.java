@@ -1,5 +1,6 @@
 package io.kestrel.lab;
 
+import static com.fasterxml.jackson.databind.DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -30,6 +31,7 @@ import java.util.stream.Stream;
  *
  * <pre>
  * shape.json     what it was made with; written first
+ * unfinished     there until the subscribers are loaded
  * cluster.yaml   its cluster file
  * deployment/    what 'hss init' makes of that
  * data/NAME/     logs/NAME.log
@@ -40,7 +42,15 @@ import java.util.stream.Stream;
 public final class LabFolder {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final List<String> CONTENTS =
-      List.of("lab.json", "cluster.yaml", "deployment", "data", "logs", "run", "shape.json");
+      List.of(
+          "lab.json",
+          "cluster.yaml",
+          "deployment",
+          "data",
+          "logs",
+          "run",
+          "unfinished",
+          "shape.json");
 
   private final Path root;
   private final Path memory;
@@ -92,12 +102,19 @@ public final class LabFolder {
 
   /** Whether a lab was ever laid out here. */
   public boolean isMade() {
-    return Files.exists(shapeFile());
+    try {
+      return JSON.readerFor(LabShape.class)
+              .with(FAIL_ON_MISSING_CREATOR_PROPERTIES)
+              .readValue(shapeFile().toFile())
+          != null;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Whether {@code lab up} has ever succeeded here. */
   public boolean isComplete() {
-    return Files.exists(manifestFile()) && isMade();
+    return isMade() && Files.notExists(unfinishedFile());
   }
 
   public Set<Link> cuts() {
@@ -127,6 +144,7 @@ public final class LabFolder {
   void create(LabShape shape, ClusterConfig cluster) throws IOException, GeneralSecurityException {
     erase();
     write(shapeFile(), shape);
+    Files.createFile(unfinishedFile());
     PrivateFiles.write(clusterFile(), YamlFile.format(cluster));
     deploy();
   }
@@ -162,6 +180,7 @@ public final class LabFolder {
 
   void writeManifest() throws IOException {
     write(manifestFile(), Manifest.of(this));
+    Files.deleteIfExists(unfinishedFile());
   }
 
   void writeCuts(Set<Link> cuts) throws IOException {
@@ -210,6 +229,10 @@ public final class LabFolder {
 
   private Path shapeFile() {
     return root.resolve("shape.json");
+  }
+
+  private Path unfinishedFile() {
+    return root.resolve("unfinished");
   }
 
   private Path cutsFile() {
