@@ -1,6 +1,7 @@
 package io.kestrel.config.setup;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -17,6 +18,9 @@ public final class PrivateFiles {
     Path draft = Files.createTempFile(folder, ".", ".new"); // Mode 600 from the start.
     Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    try (var names = FileChannel.open(folder)) {
+      names.force(true);
+    }
   }
 
   public static void createFolder(Path folder) throws IOException {
