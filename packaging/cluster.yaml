@@ -8,7 +8,7 @@ sites:
     nodes:
       - {id: 1, host: 192.0.2.11, port: 7400, shards: 4}
     agents:
-      - {id: 1, host: 192.0.2.11, diameter: '0.0.0.0:3868', admin: '127.0.0.1:8080', threads: 4}
+      - {id: 1, host: 192.0.2.11, diameter: '192.0.2.11:3868', admin: '127.0.0.1:8080', threads: 4}
   - name: b
     nodes:
       - {id: 1, host: 192.0.2.21}

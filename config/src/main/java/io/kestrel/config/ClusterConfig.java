@@ -113,7 +113,7 @@ public record ClusterConfig(
   /**
    * An agent process.
    *
-   * @param diameter where it listens for Diameter over TCP
+   * @param diameter where it listens for Diameter over TCP, if not on the usual port of its host
    * @param diameterTls where it listens for Diameter over TLS, if it does
    * @param diameterSctp where it listens for Diameter over SCTP, if it does
    * @param peerHost its name in the capabilities exchange, if that is not hssHost
@@ -121,7 +121,7 @@ public record ClusterConfig(
   public record Agent(
       int id,
       String host,
-      @Default("0.0.0.0:3868") Address diameter,
+      @Nullable Address diameter,
       @Nullable Address diameterTls,
       @Nullable Address diameterSctp,
       @Default("127.0.0.1:8080") Address admin,
@@ -134,6 +134,10 @@ public record ClusterConfig(
         requireHost("peerHost", peerHost);
       }
       requireRange("threads", threads, 1, MOST_THREADS);
+    }
+
+    public Address diameterAddress() {
+      return diameter == null ? new Address(host, 3868) : diameter;
     }
   }
 

@@ -47,7 +47,7 @@ class ClusterConfigTest {
           partitions: 256 | partitions: 2.5 | f:4: partitions: use a whole number
           partitions: 256 | realm: x        | f:4: correct the YAML here: Duplicate field 'realm'
           shards: 4       | shards: 99      | f:9: sites[0].nodes[0].shards: use a number from 1
-          0.0.0.0:3868    | 3868            | f:11: sites[0].agents[0].diameter: use host:port
+          192.0.2.11:3868 | 3868            | f:11: sites[0].agents[0].diameter: use host:port
           name: b         | name: a         | f:12: sites[1].name: give each site its own name
           name: b         | name: [b]       | f:12: sites[1].name: use a single value
           "id: 1, host: 192.0.2.21" | id: 1 | f:14: sites[1].nodes[0]: add the setting 'host'

@@ -37,7 +37,7 @@ public record Manifest(
   private static Site describe(ClusterConfig.Site site) {
     return new Site(
         site.name(),
-        site.agents().stream().map(agent -> agent.diameter().toString()).toList(),
+        site.agents().stream().map(agent -> agent.diameterAddress().toString()).toList(),
         "http://" + site.agents().getFirst().admin());
   }
 }

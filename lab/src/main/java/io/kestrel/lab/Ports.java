@@ -76,7 +76,7 @@ public final class Ports {
       return IntStream.range(0, node.shards()).mapToObj(node::address).toList();
     }
     var agent = cluster.agent(member.site(), member.id());
-    return List.of(agent.diameter(), agent.admin());
+    return List.of(agent.diameterAddress(), agent.admin());
   }
 
   static void requireFree(List<Address> addresses) {

@@ -33,7 +33,7 @@ public final class Relay {
     own.folder().create(shape, cluster);
     List<Member> agent = own.processes().named(AGENT);
     own.processes().start(agent);
-    var site = new Target.Site("a", List.of(firstAgent(cluster).diameter().resolve()));
+    var site = new Target.Site("a", List.of(firstAgent(cluster).diameterAddress().resolve()));
     return Target.ofLab(hss.folder().root()).through(List.of(site));
   }
 
@@ -48,7 +48,9 @@ public final class Relay {
     var diameter =
         new DiameterConfig(
             List.of(server.peers().getFirst(), clients.peers().getFirst()),
-            List.of(new DiameterConfig.DialEntry(hss.hssHost(), firstAgent(hss).diameter(), false)),
+            List.of(
+                new DiameterConfig.DialEntry(
+                    hss.hssHost(), firstAgent(hss).diameterAddress(), false)),
             List.of(new DiameterConfig.RouteEntry(hss.realm(), "", "", List.of(hss.hssHost()))),
             List.of(),
             List.of(),

@@ -33,7 +33,7 @@ final class DiameterEndpoint implements AutoCloseable {
       loops.add(new DiameterListener.Loop(sockets, agent::accept));
       reactor.execute(() -> agent.join(switchboard, dialler(reactor, sockets)));
     });
-    plain = new DiameterListener(configuration.agent().diameter().resolve(), loops);
+    plain = new DiameterListener(configuration.agent().diameterAddress().resolve(), loops);
     Address secureAddress = configuration.agent().diameterTls();
     secure =
         secureAddress == null ? null : new DiameterListener(secureAddress.resolve(), tls, loops);

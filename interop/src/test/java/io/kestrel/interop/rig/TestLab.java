@@ -79,7 +79,7 @@ public final class TestLab {
   }
 
   public int port(String site) {
-    return lab.folder().cluster().agent(LabShape.SITES.indexOf(site), 1).diameter().port();
+    return lab.folder().cluster().agent(LabShape.SITES.indexOf(site), 1).diameterAddress().port();
   }
 
   /** Where site a takes Diameter over TLS. */
