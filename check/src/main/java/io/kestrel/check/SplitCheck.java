@@ -88,7 +88,6 @@ final class SplitCheck {
 
   void onNoVectors(Sent sent, Event.Ended ended) {
     if (count(sent)) {
-
       boolean overload = ended.value() == TOO_BUSY && sent.nanos() < overloadedUntil[sent.site()];
       (overload ? shed : failed)[sent.site()]++;
     }

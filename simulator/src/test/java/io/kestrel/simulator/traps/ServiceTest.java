@@ -17,6 +17,7 @@ import io.kestrel.simulator.traffic.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** What callers get meanwhile. The times are simulated, so they count trips and timers alone. */
@@ -119,24 +120,19 @@ class ServiceTest {
 
   @Test
   void twoSlowDisksStillElectAnOwner() {
-    tell(s -> {
-      s.node(A).setSlow(800 * MS);
-      s.node(B).setSlow(800 * MS);
+    tellWithTwoSlowDisks(s -> {
       for (int round = 0; round < 20; round++) {
         s.first.register(ALICE, C);
         s.run(250);
       }
       assertThat(s.replica(C).owner()).isEqualTo(C);
       s.succeed(s.query(C));
-      s.heal();
     });
   }
 
   @Test
   void aBusyOwnerKeepsItsTermWhileBothFollowersFlushSlowly() {
-    tell(s -> {
-      s.node(A).setSlow(800 * MS);
-      s.node(B).setSlow(800 * MS);
+    tellWithTwoSlowDisks(s -> {
       long term = 0;
       for (int round = 0; round < 600; round++) {
         s.operator.call(C, new Request.Forget(0, 1));
@@ -145,7 +141,6 @@ class ServiceTest {
       }
       assertThat(s.replica(C).term()).isEqualTo(term);
       assertThat(s.replica(C).owner()).isEqualTo(C);
-      s.heal();
     });
   }
 
@@ -181,6 +176,15 @@ class ServiceTest {
       s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
       assertServesUntil(
           s, () -> s.cluster.isServing() && old.status().getFirst().replicas().isEmpty());
+    });
+  }
+
+  private static void tellWithTwoSlowDisks(Consumer<Story> story) {
+    tell(s -> {
+      s.node(A).setSlow(800 * MS);
+      s.node(B).setSlow(800 * MS);
+      story.accept(s);
+      s.heal();
     });
   }
 
