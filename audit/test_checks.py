@@ -215,21 +215,31 @@ class ChecksTest(unittest.TestCase):
             with self.subTest(imported=imported, seq=seq):
                 self.assertEqual("fresh" not in verdicts_on(story).broken, excused)
 
-    def test_an_air_that_failed_over_counts_as_a_fetch_at_the_site_that_it_left(self) -> None:
-        for ind, excused in ((14, True), (30, False)):
+    def test_an_air_that_failed_over_counts_only_at_a_site_that_it_tried(self) -> None:
+        # Five other MMEs ask site a. Some are served on another IND, and a spends some SEQs that nobody sees.
+        cases = {
+            "tried": ((14,), 1, True),
+            "skipped": ((14,), 0, False),
+            "both tried": ((14, 24), 2, True),
+            "one of two skipped": ((14, 24), 1, False),
+            "a spare IND, which names no site": ((30,), 1, False),
+        }
+        for name, (other_inds, unseen, excused) in cases.items():
             story = Story()
             hosts = [f"other{n}.example" for n in range(5)]
             for host in hosts:
                 story.connections[host, 0] = 100 + len(story.connections)
                 story.note("open", story.connections[host, 0], host, 0)
-            held = story.fetch(A, 0, 300, 4)
-            for n, host in enumerate(hosts[:3]):
-                story.fetch(host, 0, 301 + n, 5 + n)
-            story.fetch(hosts[3], 0, 304, ind)
-            story.use(hosts[4], story.fetch(hosts[4], 0, 306, 4))
+            held = story.fetch(A, 0, 301, 4)
+            for ind in other_inds:
+                story.fetch(hosts.pop(), 0, 400, ind)
+            seqs = itertools.count(302 + unseen)
+            for ind, host in enumerate(hosts[1:]):
+                story.fetch(host, 0, next(seqs), ind)
+            story.use(hosts[0], story.fetch(hosts[0], 0, next(seqs), 4))
             story.use(A, held)
-            with self.subTest(ind=ind):
-                self.assertEqual("fresh" not in verdicts_on(story).broken, excused)
+            with self.subTest(name):
+                self.assertEqual(set(verdicts_on(story).broken), set() if excused else {"fresh"})
 
     def test_milenage_matches_ts_35_208_set_1(self) -> None:
         k, opc = bytes.fromhex("465b5ce8b199b49faa5f0a2ee238a6bc"), bytes.fromhex("cd63cb71954a9f4e48a5994e37a02baf")

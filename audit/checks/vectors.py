@@ -1,7 +1,7 @@
 """Promise 1. The SQNs and the cards carry over from run to run."""
 
 from collections import defaultdict
-from itertools import pairwise
+from itertools import accumulate, pairwise
 
 from .. import diameter as d
 from .. import sim
@@ -18,6 +18,24 @@ RECOVERY_STEP = 17 * 2**14 * sim.SLOTS
 def issuer(sqn: int) -> int:
     """The site whose IND this is, or 3 for a spare one."""
     return sqn % sim.SLOTS // INDS_PER_SITE
+
+
+def other_mmes(fetches: list[Call], held: Call, site: int, time: float) -> int:
+    """How many other MMEs had fetched from the site by this time, since the held vector."""
+    since = [c for c in fetches if c.host != held.host and c.sent <= time and c.answered >= held.sent]
+    served = [c for c in since if c.sqns and issuer(c.sqns[0]) == site]
+    seen = {c.host for c in served}
+    # An AIR may have been served here unseen if it was sent here and served elsewhere, or got no answer or 3002.
+    elsewhere = set(range(3)) - {site}
+    suspects = [c for c in since if c.site == site and c.sqns and issuer(c.sqns[0]) in elsewhere]
+    suspects += [c for c in since if c.result in (0, 3002) and c.sent >= held.sent - 10]
+    costs = [min(c.wanted for c in suspects if c.host == host) for host in {c.host for c in suspects} - seen]
+    # If so, it left a gap in the site's SEQs. One that skipped the site left none.
+    first = held.sqns[-1] // sim.SLOTS
+    last = max([first, *(c.sqns[-1] // sim.SLOTS for c in served)])
+    known = {sqn // sim.SLOTS for c in fetches for sqn in c.sqns if issuer(sqn) == site}
+    missing = last - first - sum(first < seq <= last for seq in known)
+    return len(seen) + sum(spent <= missing for spent in accumulate(sorted(costs)))
 
 
 class Vectors:
@@ -63,7 +81,7 @@ class Vectors:
             last[lane] = call.sqns[-1]
 
     def _excuse(self, history: History, fetches: list[Call], fetch: Call, sqn: int, time: float, refusal: str) -> str:
-        """The limits that docs/promises.md states. A site that an AIR skipped looks like one that it tried."""
+        """The limits that docs/promises.md states, and no others."""
         if sqn // sim.SLOTS <= self._advanced_seq.get(fetch.imsi, 0):
             return "a vector refused by a card that the audit had moved ahead"
         imported = self._imported_sqn.get(fetch.imsi, 0)
@@ -75,14 +93,7 @@ class Vectors:
         if refusal != "slot":
             return ""
         site = issuer(sqn)
-        since = [c for c in fetches if c.host != fetch.host and c.sent <= time and c.answered >= fetch.sent]
-        # An AIR with no answer, or 3002, may have been served by any site.
-        others = {c.host for c in since if c.sqns and issuer(c.sqns[0]) == site}
-        others |= {c.host for c in since if c.result in (0, 3002) and c.sent >= fetch.sent - 10}
-        # One that was sent here and served by another site may have been served here first.
-        elsewhere = set(range(3)) - {site}
-        others |= {c.host for c in since if c.site == site and c.sqns and issuer(c.sqns[0]) in elsewhere}
-        if len(others) > OTHER_MMES:
+        if other_mmes(fetches, fetch, site, time) > OTHER_MMES:
             return "a held vector refused after over 4 other MMEs had fetched from its site"
         letter = "abc"[site : site + 1]
         starts = [
