@@ -43,6 +43,18 @@ public record Waiting(
     return new Waiting(0, false, false, 0, released);
   }
 
+  Waiting withoutAlerts() {
+    return new Waiting(centres, notReachable, memoryFull, 0, 0);
+  }
+
+  /**
+   * Whether this allows every alert that the other does, and demands no more. That stays so through
+   * any step, since no step reads {@link #due} or {@link #released} except to carry them on.
+   */
+  boolean coversAlertsOf(Waiting other) {
+    return (due & ~other.due) == 0 && (other.released & ~released) == 0;
+  }
+
   private Waiting withCentres(int next) {
     return new Waiting(next, notReachable, memoryFull, due, released);
   }

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -150,18 +151,19 @@ public final class Customers {
             : stored.waitingCentres().stream()
                 .mapToInt(centre -> 1 << SmsCentre.numberOf(Digits.unpack(centre.address())))
                 .sum();
-    List<Account> fitting =
-        of(customer).accounts(world.nowNanos()).stream()
-            .filter(a -> Objects.equals(a.line(), line) && a.attachment().equals(attachment))
-            .filter(a -> profiles.containsAll(a.profiles()) && a.waiting().centres() == centres)
-            .toList();
-    if (fitting.isEmpty()) {
+    Predicate<Account> fits =
+        a ->
+            Objects.equals(a.line(), line)
+                && a.attachment().equals(attachment)
+                && profiles.containsAll(a.profiles())
+                && a.waiting().centres() == centres;
+    if (!of(customer).mayBe(fits, world.nowNanos())) {
       throw violation(
           "RECORD",
           customer,
           "is stored as %s, %s, centres=%d".formatted(line, attachment, centres));
     }
-    if (fitting.stream().allMatch(account -> account.waiting().due() != 0)) {
+    if (!of(customer).mayBe(fits.and(a -> a.waiting().due() == 0), world.nowNanos())) {
       throw violation("ALERT", customer, "is back, and a waiting centre was not told");
     }
   }
@@ -222,10 +224,9 @@ public final class Customers {
   }
 
   private Violation violation(String kind, int customer, String what) {
-    List<Account> possible = of(customer).accounts(world.nowNanos());
+    List<Account> possible = of(customer).examples(8, world.nowNanos());
     return new Violation(
-        "%s subscriber %d %s\nIt may be: %s"
-            .formatted(kind, customer, what, possible.subList(0, Math.min(8, possible.size()))));
+        "%s subscriber %d %s\nIt may be: %s".formatted(kind, customer, what, possible));
   }
 
   private Explanations of(int customer) {

@@ -1,11 +1,11 @@
 package io.kestrel.simulator.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ExplanationsTest {
@@ -14,15 +14,10 @@ class ExplanationsTest {
   private static final Step ATTACH = new Step.Register(1, Visit.USUAL);
   private static final String ABSENT = "e5550";
   private static final String FOUND = "2001 at 1";
+  private static final Account FIRST =
+      new Account(List.of(profile(0)), line(0), Attachment.NONE, Waiting.NONE);
 
-  private final Explanations model =
-      new Explanations(Account.unprovisioned(List.of(Profile.DEFAULT)));
-
-  @BeforeEach
-  void provision() {
-    var line = new Line(Digits.NONE, Profile.DEFAULT.name(), false, List.of());
-    assertThat(answers(new Step.Put(line), Step.DONE, 0)).isTrue();
-  }
+  private Explanations model = new Explanations(FIRST);
 
   @Test
   void anOpenChangeMayBeSeenButNotUnseenOrRefused() {
@@ -36,7 +31,7 @@ class ExplanationsTest {
   @Test
   void aChangeInDoubtTakesEffectSoonOrNever() {
     model.inDoubt(model.begin(ATTACH, 0), 0);
-    assertThat(model.accounts(LATER_NANOS)).hasSize(2);
+    assertThat(model.mayBe(account -> account.attachment().isServedBy(1), LATER_NANOS)).isTrue();
     assertThat(answers(ASK, ABSENT, LATER_NANOS)).isTrue();
     assertThat(answers(ASK, FOUND, LATER_NANOS)).isFalse();
   }
@@ -46,9 +41,79 @@ class ExplanationsTest {
     assertThat(answers(new Step.Query(Digits.NONE, 2, false), ABSENT + " stored", 0)).isTrue();
     assertThat(model.alerted(2, 0)).isFalse();
     assertThat(answers(ATTACH, Step.DONE, 0)).isTrue();
-    assertThat(model.accounts(0)).allMatch(account -> account.waiting().due() != 0);
+    assertThat(mayOweNoAlert(0)).isFalse();
     assertThat(model.alerted(2, 0)).isTrue();
-    assertThat(model.accounts(0)).allMatch(account -> account.waiting().due() == 0);
+    assertThat(mayOweNoAlert(0)).isTrue();
+  }
+
+  @Test
+  void anAlertThatMayBeDueIsAllowedButNotDemanded() {
+    model.inDoubt(model.begin(new Step.Query(Digits.NONE, 2, false), 0), 0);
+    assertThat(answers(ATTACH, Step.DONE, LATER_NANOS)).isTrue();
+    assertThat(mayOweNoAlert(LATER_NANOS)).isTrue();
+    assertThat(model.alerted(2, LATER_NANOS)).isTrue();
+  }
+
+  @Test
+  void eachOpenQueryMayMissAChangeButALaterOneMayNot() {
+    long early = model.begin(ASK, 0);
+    long late = model.begin(ASK, 0);
+    assertThat(answers(ATTACH, Step.DONE, 0)).isTrue();
+    assertThat(model.answered(early, FOUND, 0)).isTrue();
+    assertThat(model.answered(late, ABSENT, 0)).isTrue();
+    assertThat(answers(ASK, ABSENT, 0)).isFalse();
+  }
+
+  @Test
+  void anOutageThatLeavesMillionsOfStatesIsExplained() {
+    long nanos = outage(20);
+    assertThat(answers(ASK, "2001 at 7", nanos)).isTrue();
+    assertThat(model.mayBe(account -> line(13).equals(account.line()), nanos)).isTrue();
+  }
+
+  @Test
+  void theSearchWidensUntilItFindsAnOrderOrHasTriedAll() {
+    model = new Explanations(FIRST, 1, 1 << 12);
+    long nanos = outage(2);
+    assertThat(answers(ASK, "2001 at 2", nanos)).isTrue();
+    assertThat(model.mayBe(account -> line(1).equals(account.line()), nanos)).isTrue();
+    assertThat(answers(ASK, FOUND, nanos)).isFalse();
+  }
+
+  @Test
+  void aSearchThatRunsOutOfRoomGivesNoVerdict() {
+    model = new Explanations(FIRST, 1, 8);
+    long nanos = outage(2);
+    assertThatThrownBy(() -> answers(ASK, "2001 at 3", nanos)).isInstanceOf(Undecided.class);
+  }
+
+  /** Each round leaves every part of the account in doubt. Returns a time when all have expired. */
+  private long outage(int rounds) {
+    long nanos = 0;
+    for (int round = 1; round <= rounds; round++, nanos += LATER_NANOS) {
+      for (Step step :
+          List.of(
+              new Step.Put(line(round)),
+              new Step.PutProfile(profile(round)),
+              new Step.Register(round, Visit.USUAL),
+              new Step.Query(Digits.NONE, round % 5, false),
+              new Step.Purge(round))) {
+        model.inDoubt(model.begin(step, nanos), nanos);
+      }
+    }
+    return nanos;
+  }
+
+  private static Line line(long msisdn) {
+    return new Line(msisdn, "gold", false, List.of());
+  }
+
+  private static Profile profile(int version) {
+    return new Profile("gold", 1000 + version, 1000, 0, true, true, 0, Profile.DEFAULT.apns());
+  }
+
+  private boolean mayOweNoAlert(long nanos) {
+    return model.mayBe(account -> account.waiting().due() == 0, nanos);
   }
 
   private boolean answers(Step step, String answer, long nanos) {

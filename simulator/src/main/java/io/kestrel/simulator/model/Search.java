@@ -1,0 +1,193 @@
+package io.kestrel.simulator.model;
+
+import io.kestrel.protocol.Timings;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * The states that some order of the calls so far can reach, up to a number of them. Those that need
+ * the fewest guesses come first. Each event strikes out the states that do not fit it, or returns
+ * false if that would leave none.
+ */
+final class Search {
+  /** A copy that nobody waits for has been applied or dropped after this long. */
+  private static final long DOUBT_NANOS = Timings.DEFAULT.answerNanos();
+
+  private static final Step WITHDRAW = new Step.Withdraw();
+
+  private final int width;
+  private final Map<Long, Step> open = new LinkedHashMap<>();
+
+  /** Steps that may be applied unseen, each until a time. */
+  private final Map<Step, Long> doubts = new LinkedHashMap<>();
+
+  private States states = new States();
+  private boolean exhaustive = true;
+
+  Search(Account first, int width) {
+    this.width = width;
+    states.add(new State(first, Set.of(), 0));
+  }
+
+  boolean begin(long call, Step step, long nanos) {
+    expire(nanos);
+    open.put(call, step);
+    return keep(_ -> true, state -> state.allowing(call, null));
+  }
+
+  boolean answered(long call, String answer, long nanos) {
+    Step step = stepOf(call);
+    boolean explained = end(call, state -> state.allows(call, answer), nanos);
+    // A copy of an SRR that its agent gave up may yet store the centre, which costs a spare alert.
+    if (step instanceof Step.Query query && query.centre() != Step.NO_CENTRE) {
+      doubts.put(step, nanos + DOUBT_NANOS);
+    }
+    return explained;
+  }
+
+  boolean refused(long call, long nanos) {
+    return end(call, state -> state.allows(call, null), nanos);
+  }
+
+  boolean inDoubt(long call, long nanos) {
+    Step step = stepOf(call);
+    explore(nanos);
+    boolean explained = keep(_ -> true, state -> state.givenUp(call));
+    open.remove(call);
+    if (!(step instanceof Step.Query query && query.centre() == Step.NO_CENTRE)) {
+      doubts.put(step, nanos + DOUBT_NANOS);
+    }
+    return explained;
+  }
+
+  boolean alerted(int centre, long nanos) {
+    explore(nanos);
+    return keep(
+        state -> (state.account().waiting().released() & 1 << centre) != 0,
+        state -> state.with(state.account().with(state.account().waiting().alerted(centre))));
+  }
+
+  Stream<Account> accounts(long nanos) {
+    explore(nanos);
+    return states.stream().map(State::account);
+  }
+
+  int width() {
+    return width;
+  }
+
+  /** Whether no state has ever been left out for want of room. */
+  boolean isExhaustive() {
+    return exhaustive;
+  }
+
+  boolean isIdle() {
+    return open.isEmpty();
+  }
+
+  long undecided(long nanos) {
+    return open.size()
+        + doubts.entrySet().stream()
+            .filter(doubt -> doubt.getValue() >= nanos && !(doubt.getKey() instanceof Step.Query))
+            .count();
+  }
+
+  private Step stepOf(long call) {
+    return Objects.requireNonNull(open.get(call));
+  }
+
+  private boolean end(long call, Predicate<State> such, long nanos) {
+    explore(nanos);
+    open.remove(call);
+    return keep(such, state -> state.without(call));
+  }
+
+  private boolean keep(Predicate<State> such, UnaryOperator<State> change) {
+    States kept = new States();
+    states.stream().filter(such).map(change).forEach(kept::add);
+    if (kept.size() > 0) {
+      states = kept;
+    }
+    return kept.size() > 0;
+  }
+
+  private void expire(long nanos) {
+    if (!doubts.isEmpty() && Collections.min(doubts.values()) < nanos) {
+      addSuccessors();
+      doubts.values().removeIf(untilNanos -> untilNanos < nanos);
+    }
+  }
+
+  private void explore(long nanos) {
+    expire(nanos);
+    addSuccessors();
+  }
+
+  private void addSuccessors() {
+    Queue<State> candidates = new PriorityQueue<>(Comparator.comparingInt(State::guesses));
+    states.stream().forEach(candidates::add);
+    states = new States();
+    while (!candidates.isEmpty() && states.size() < width) {
+      State state = withIdleAnswers(candidates.remove());
+      if (states.add(state)) {
+        successors(state, candidates::add);
+      }
+    }
+    exhaustive &= candidates.isEmpty();
+  }
+
+  /** A call that would change nothing here needs no branch: it gains one more possible answer. */
+  private State withIdleAnswers(State state) {
+    State widest = state;
+    for (Map.Entry<Long, Step> call : open.entrySet()) {
+      if (mayAnswer(state, call.getKey(), call.getValue())) {
+        Step.Effect effect = call.getValue().apply(state.account());
+        if (effect.account().equals(state.account())) {
+          widest = widest.allowing(call.getKey(), effect.answer());
+        }
+      }
+    }
+    return widest;
+  }
+
+  /** The states that one more change leads to. */
+  private void successors(State state, Consumer<State> next) {
+    Account account = state.account();
+    Consumer<Step> unseen =
+        step -> {
+          Account changed = step.apply(account).account();
+          if (!changed.equals(account)) {
+            next.accept(state.with(changed).guessed());
+          }
+        };
+    unseen.accept(WITHDRAW);
+    doubts.keySet().forEach(unseen);
+    open.forEach((call, step) -> {
+      Step.Effect effect = step.apply(account);
+      if (effect.account().equals(account)) {
+        return;
+      }
+      if (mayAnswer(state, call, step)) {
+        next.accept(state.after(call, effect.account(), effect.answer()));
+      }
+      if (step.mayHappenTwice() && state.allows(call, Step.DONE)) {
+        next.accept(state.after(call, effect.account(), Step.DONE).guessed());
+      }
+    });
+  }
+
+  /** An agent may repeat an SRR, and then passes on the last answer. */
+  private static boolean mayAnswer(State state, long call, Step step) {
+    return step instanceof Step.Query || state.allows(call, null);
+  }
+}
