@@ -2,7 +2,6 @@ package io.kestrel.lab.command;
 
 import io.kestrel.lab.LabFolder;
 import io.kestrel.lab.LabShape;
-import io.kestrel.lab.process.RealTime;
 import io.kestrel.lab.wan.Route;
 import io.kestrel.lab.wan.Wan;
 import io.kestrel.lab.wan.WanControl;
@@ -20,12 +19,8 @@ final class WanCommand implements Callable<Integer> {
   @Mixin LabDirOption dir = new LabDirOption();
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     LabFolder folder = dir.lab().folder();
-    // Waiting for a core adds a millisecond. On a few cores, its compilers would stall the sites.
-    if (Runtime.getRuntime().availableProcessors() >= CORES_PER_THREAD) {
-      RealTime.request();
-    }
     try (var wan = new Wan(folder.shape().wanDelay(), threads(folder.shape()))) {
       WanControl.serve(
           folder.wanSocket(),
