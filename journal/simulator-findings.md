@@ -190,5 +190,39 @@ to the leftover. They rightly ignored its answers, for ever. A request now goes 
 
 Three sweeps ended without a word, killed by the kernel at about 20 GB. In blocks of 5,000 seeds with 1 GB of heap, seeds 55,001 to
 60,000 ran out of memory, and 50,001 to 55,000 had one thread left in `Explanations`, with 880,000 states. So at least there the
-model's search is at fault, and not the product. The seeds were not singled out, and the search is not yet bounded. Seeds 75,001 to
+model's search is at fault, and not the product. Seeds 75,001 to
 100,000 were in a killed sweep too, and then passed in blocks, so that kill may have had another cause.
+
+## Bounding the model's search
+
+Of seeds 50,001 to 60,000, 14 passed 30,000 states. Three did not end in 90 s: 50289, 52491 and 56093. Each is a long run in which
+hardly a customer's call succeeds, and hundreds end in doubt. A doubt that has expired no longer counts among the four undecided
+calls, but both its outcomes stay. The states are then a product: in 56093, of 21 sets of profiles, 4 lines, 9 attachments, 494 waiting
+lists and 67 sets of answers, of which 852,619 had been reached.
+
+| Option | Result |
+|---|---|
+| Dominance: keep the state that owes fewer alerts and allows more, and do not branch on a call that changes nothing | The first guess, and not enough. The three seeds still passed 100,000 states, and did not end in 60 s. Kept, as it shrinks the others. |
+| A decision diagram over the parts of an account | Not built. It must know which parts each step reads. |
+| Stop a customer's traffic when its states are many | Not built. It would avoid those runs, not check them. |
+| **The likeliest 512 states, and a wider replay when none fits** | Chosen. The three seeds take 5 to 8 s each, and the 10,000 pass in 50 to 70 s on 8 cores. |
+
+Leaving states out can only lose explanations, so a pass is as sure as before. A violation needs a search that left none out. In 50,000
+seeds, 1,897 searches filled their 512 states, and two had to widen, both to 4,096. None was undecided. The cost is that a real bug
+after a long outage may be reported as `Undecided`.
+
+The old and new searches gave the same 7.6 million verdicts, 2.2 million of them against, on 200,000 random histories with wrong answers
+mixed in and first widths of 1, 8 and 512. All 42 planted bugs are still caught.
+
+## Two leftovers silence each other
+
+Seed 126653, the one failure in 100,001 to 140,000, is a bug in the product. A partition moved from c-node1 to c-node2. Before the
+old copy was dropped, a third node was added and given that partition, and power failed everywhere. Each copy is now placed elsewhere and
+sees the other, so neither asks for a generation. The third node waits for a release, and the other two sites wait for site c, for ever.
+
+## The audit's excuse for an AIR that failed over
+
+The audit counted an AIR at its own site whenever another site served it, and at every site if it got no answer. The promise counts
+only the sites that were tried. Time cannot tell them apart: one real failover took 81 ms, and a skipped site costs 60. But a site that
+serves an AIR spends SEQs, so the audit now demands a gap that is large enough. In a lab run with 7 faults, 4,337 of 4,804 successive
+fetches of a phone from one site had no gap, and none of 30,006 vectors was flagged. A restart's jump still hides the evidence.
