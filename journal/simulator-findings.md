@@ -220,6 +220,12 @@ Seed 126653, the one failure in 100,001 to 140,000, is a bug in the product. A p
 old copy was dropped, a third node was added and given that partition, and power failed everywhere. Each copy is now placed elsewhere and
 sees the other, so neither asks for a generation. The third node waits for a release, and the other two sites wait for site c, for ever.
 
+Letting both ask is what the silence was there to prevent: a peer with an old disk would grant the leftover, and both could be dropped.
+Starting the third node empty would throw the site's copy away. Such a copy now sends an ask that can never be granted. The report
+shows the leftover that it has a successor, and a copy with an empty log gives way. One case is left by reasoning: each start raises a
+copy's own generation, so a second reboot before any report arrives can hide the successor. The operator then takes the newest node
+out of the cluster file again.
+
 ## The audit's excuse for an AIR that failed over
 
 The audit counted an AIR at its own site whenever another site served it, and at every site if it got no answer. The promise counts

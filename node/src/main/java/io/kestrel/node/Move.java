@@ -54,7 +54,6 @@ final class Move {
 
   /** A replica that restarts in mid-move may have been released already, and must not serve. */
   void start() {
-
     leaving = mayHaveLeft(replica.isRecovering());
     mayBeReleased = leaving;
   }

@@ -93,7 +93,7 @@ final class Partition implements Checkpoints.Subject {
     deliveries.tick();
     doChores();
     move.tick(recovering);
-    // No peer tells a replica that holds back its request for a generation that it has moved.
+    // Its own generation may have risen above any that a peer reports.
     superseded |=
         recovering && !shard.placement.isHere(id) && shard.neighbours.servesAt(context.site(), id);
     Readiness readiness = readiness();

@@ -71,10 +71,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
 
   @Override
   public void send(Envelope envelope) {
-    // A peer with an old disk would grant a moved replica's request, and so fence its successor.
-    if (!envelope.isAsk() || !shard.placement.mayHaveMoved(partition.id())) {
-      shard.neighbours.send(partition.id(), envelope);
-    }
+    shard.neighbours.send(partition.id(), envelope);
   }
 
   @Override
@@ -101,6 +98,11 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   public boolean isPlacedHere() {
     return shard.placement.isHere(partition.id())
         && (partition.move.invited || shard.placement.isOnNoSibling(partition.id()));
+  }
+
+  @Override
+  public boolean mayHaveMoved() {
+    return shard.placement.mayHaveMoved(partition.id());
   }
 
   @Override

@@ -33,6 +33,9 @@ public interface Environment {
   /** Whether this replica should live here, and so may take the place of another process. */
   boolean isPlacedHere();
 
+  /** Whether this replica belongs elsewhere, and its site may have another copy. */
+  boolean mayHaveMoved();
+
   /** Takes one of the node's few permits to send a whole state. */
   boolean beginTransfer();
 

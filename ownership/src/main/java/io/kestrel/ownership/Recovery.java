@@ -16,6 +16,9 @@ final class Recovery {
   /** More terms than a waived site can have gone through unseen. */
   private static final long WAIVED_TERMS = 1 << 20;
 
+  /** An ask that would replace this is never granted, and only draws a report. */
+  private static final long NO_GENERATION = -1;
+
   private final Environment env;
   private final Pace pace;
   private final Ledger ledger;
@@ -137,6 +140,8 @@ final class Recovery {
       env.onSuperseded(true);
     } else if (known > inheritedGeneration && !taken.contains(known) && !env.isPlacedHere()) {
       env.onSuperseded(false);
+    } else if (env.mayHaveMoved() && ledger.log.lastIndex() == 0) {
+      env.onSuperseded(false); // It has nothing to lose, and would hold up the copy that has.
     } else {
       replacedGenerations[site] = known;
       if (known > own) {
@@ -175,7 +180,9 @@ final class Recovery {
   private void ask() {
     askNanos = env.nowNanos();
     for (int site : peers.sites) {
-      peers.send(site, new Message.Ask(replacedGenerations[site], ledger.generations()));
+      // A peer with an old disk would grant a moved replica's request, and so fence its successor.
+      long replaced = env.mayHaveMoved() ? NO_GENERATION : replacedGenerations[site];
+      peers.send(site, new Message.Ask(replaced, ledger.generations()));
     }
   }
 }

@@ -230,6 +230,11 @@ final class Trio {
     }
 
     @Override
+    public boolean mayHaveMoved() {
+      return false;
+    }
+
+    @Override
     public boolean isPlacedHere() {
       return true;
     }

@@ -13,6 +13,8 @@ import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.Reply;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that have forgotten something. */
 class RecoveryTrapsTest {
@@ -161,5 +163,31 @@ class RecoveryTrapsTest {
       s.heal();
       assertThat(s.seqFrom(B)).isGreaterThan(before);
     });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {150, 1500})
+  void twoCopiesThatBothBelongElsewhereSettleWhichRecovers(int millis) {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, C));
+      NodeHost old = s.node(C);
+      moveToNewNode(s, C);
+      while (s.cluster.replica(C, 0).isEmpty()) {
+        s.run(1);
+      }
+      old.losePower();
+      s.runUpTo(millis);
+      s.cluster.nodes().forEach(NodeHost::losePower);
+      moveToNewNode(s, C);
+      s.assertRegisteredAt(s.first);
+    });
+  }
+
+  private static void moveToNewNode(Story s, int site) {
+    NodeHost leaving = s.node(site);
+    NodeHost added = s.cluster.addNode(site);
+    s.cluster.markLeaving(leaving);
+    s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+    added.start();
   }
 }
