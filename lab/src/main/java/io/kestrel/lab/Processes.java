@@ -2,10 +2,10 @@ package io.kestrel.lab;
 
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.Member;
+import io.kestrel.config.setup.PrivateFiles;
 import io.kestrel.lab.process.Daemon;
 import io.kestrel.lab.process.Daemon.Signal;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +63,7 @@ public final class Processes {
     kill(members);
     for (Member member : members) {
       LabFolder.deleteTree(folder.dataDir(member));
-      Files.createDirectories(folder.dataDir(member));
+      PrivateFiles.createFolder(folder.dataDir(member));
     }
   }
 
@@ -96,7 +96,7 @@ public final class Processes {
     stopped.forEach(member -> Ports.requireFree(Ports.of(cluster, member)));
     folder.prepare();
     for (Member member : stopped) {
-      Files.createDirectories(folder.dataDir(member));
+      PrivateFiles.createFolder(folder.dataDir(member));
       String config = folder.deployment().processFile(member).toString();
       List<String> arguments = new ArrayList<>(List.of(member.roleName(), "--config", config));
       if (founding && member.isNode()) {

@@ -16,7 +16,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -44,7 +43,7 @@ final class AdminEndpoint implements Closeable {
             cluster.siteNames(),
             site,
             cluster.topology(),
-            Files.createDirectories(configuration.process().dataDir()).resolve("audit.log"),
+            configuration.process().dataDir().resolve("audit.log"),
             Optional.ofNullable(configuration.process().backupKey()));
     List<AgentThread> threads = new ArrayList<>();
     agents.forEach((thread, agent) -> threads.add(new AgentThread(agent, thread)));

@@ -6,6 +6,7 @@ import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ConfigException;
 import io.kestrel.config.Configuration;
+import io.kestrel.config.setup.PrivateFiles;
 import io.kestrel.protocol.Topology;
 import io.kestrel.server.warmup.WarmUp;
 import io.kestrel.transport.Reactor;
@@ -27,6 +28,7 @@ final class AgentProcess implements Service {
     started = configuration;
     ClusterConfig cluster = configuration.cluster();
     links = new ClusterLinks(configuration);
+    PrivateFiles.createFolder(configuration.process().dataDir());
     WarmUp.run(configuration.process().dataDir().resolve("warm-up"), BufferedDrbg::new);
     List<Switchboard.Line> lines = new ArrayList<>();
     for (int thread = 0; thread < configuration.agent().threads(); thread++) {
