@@ -23,6 +23,10 @@ import java.util.stream.IntStream;
 
 /** Profiles and their APNs. Each partition has a copy, so a change is complete when all have it. */
 public final class ProfileRoutes {
+  private static final int MAX_ROUNDS = 8;
+  private static final String LOST_RACE =
+      "the profile was changed through another agent at the same time: send it again";
+
   private final Cluster cluster;
 
   public ProfileRoutes(Cluster cluster) {
@@ -62,14 +66,15 @@ public final class ProfileRoutes {
     List<Answer> answers =
         cluster.askEveryPartition(
             partition -> new Request.DeleteProfile(partition, profile.name()));
-    if (answers.stream().anyMatch(Refusal.CONFLICT::matches)) {
-      // The partitions where nobody has it have let it go.
-      writeEverywhere(profile);
-      throw new ApiException(ApiException.CONFLICT, "subscribers still have this profile");
+    boolean inUse = answers.stream().anyMatch(Refusal.CONFLICT::matches);
+    if (!inUse) {
+      answers.forEach(answer -> Refusals.expect(answer, Answer.Done.class));
     }
-    answers.stream()
-        .filter(answer -> !Refusal.UNKNOWN_PROFILE.matches(answer))
-        .forEach(answer -> Refusals.expect(answer, Answer.Done.class));
+    // If it is in use, the partitions where nobody has it have let it go, and get it back here.
+    if (converge(profile.name()).isPresent()) {
+      throw new ApiException(
+          ApiException.CONFLICT, inUse ? "subscribers still have this profile" : LOST_RACE);
+    }
     http.json(Map.of("deleted", profile.name()));
   }
 
@@ -114,18 +119,38 @@ public final class ProfileRoutes {
   private void store(Context http, ProfileSpec spec, List<Apn> earlier) {
     Profile profile = spec.toProfile(name(http), earlier);
     AuditLog.note(http, ProfileSpec.of(profile));
-    writeEverywhere(profile);
-    if (!isEverywhere(cluster.profileCopies(), profile)) {
-      throw new ApiException(
-          ApiException.CONFLICT,
-          "the profile was changed through another agent at the same time: send it again");
+    write(profile, IntStream.range(0, cluster.topology().partitions()));
+    if (!converge(profile.name()).equals(Optional.of(profile))) {
+      throw new ApiException(ApiException.CONFLICT, LOST_RACE);
     }
     show(http, profile);
   }
 
-  private void writeEverywhere(Profile profile) {
+  /**
+   * Spreads the first partition's copy until all agree, and returns it. Racing writers all pick the
+   * same one, and each reads again after its last write, so the last to write leaves them equal.
+   */
+  private Optional<Profile> converge(String name) {
+    for (int round = 0; round < MAX_ROUNDS; round++) {
+      List<Optional<Profile>> copies =
+          cluster.askEveryPartition(Request.GetProfiles::new).stream()
+              .map(answer -> find(Refusals.expect(answer, Answer.Profiles.class).profiles(), name))
+              .toList();
+      Optional<Profile> first = copies.stream().flatMap(Optional::stream).findFirst();
+      if (copies.stream().allMatch(first::equals)) {
+        return first;
+      }
+      write(
+          first.orElseThrow(),
+          IntStream.range(0, copies.size()).filter(at -> !copies.get(at).equals(first)));
+    }
+    throw new ApiException(
+        ApiException.UNAVAILABLE, "other agents keep changing this profile: send it again");
+  }
+
+  private void write(Profile profile, IntStream partitions) {
     List<Answer> answers =
-        cluster.askEveryPartition(partition -> new Request.PutProfile(partition, profile));
+        cluster.askAll(partitions.mapToObj(at -> new Request.PutProfile(at, profile)).toList());
     if (answers.stream().anyMatch(Refusal.CONFLICT::matches)) {
       throw new ApiException(
           ApiException.CONFLICT, "the profiles would take too much room: delete unused ones");
