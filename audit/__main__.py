@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import json
+import re
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -74,6 +75,11 @@ def _check(folder: Path, marks: Path | None) -> int:
 def _record(options: argparse.Namespace) -> None:
     if len(options.site) != 3 or options.admin and (len(options.admin) != 3 or not options.token_file):
         raise RuntimeError("give --site three times, and --admin three times with --token-file or not at all")
+    for url in options.admin or ():
+        if not re.fullmatch(r"https://.+|http://(localhost|127(\.\d+){3}|\[::1])(:\d+)?/?", url):
+            raise RuntimeError(f"{url} would carry the token and keys in clear: use https://")
+    if options.admin and options.token_file.stat().st_mode & 0o077:
+        raise RuntimeError(f"{options.token_file} is open to other users; run 'chmod 600 {options.token_file}'")
     options.token = options.token_file.read_text().strip() if options.admin else ""
     asyncio.run(run(options, None))
 

@@ -36,3 +36,20 @@ None of the losers was built: each fails on arithmetic, or on a promise.
 - **A ring of ten slots that skips ahead after a crash** was considered in place of two halves of five. Each crash would
   use up slots, so an idle subscriber's protection would decay with restarts that never touched it. Halves do not decay.
   Their gap: an assignment lost in the last 20 ms before a crash is protected through that restart, but not the next.
+
+## A shown bound that comes back
+
+The API shows a bound some 278,000 SEQs above the next one, and a write took it for a used SQN. Five rounds of GET and PUT
+raised a SEQ by 1,392,645, and an export followed by `import --update` did the same to everyone.
+
+| Option | Why not |
+|---|---|
+| Ignore any SQN up to the bound | A real SQN from another HSS is usually below it, and would be issued again. |
+| Ignore the bound itself | An export is stale after the next epoch. |
+| Ignore the bound less any whole number of epochs | Two clusters loaded from one file show the same bounds. Carrying SQNs from one to the other would do nothing, and they would repeat. |
+| A mark derived from the certificates or tokens | A cluster that is rebuilt from the same files would ignore its predecessor's export. |
+| **A random mark in the low 16 bits of the shown SEQ** | Chosen. It adds up to 2^17 to a bound, also in a backup. |
+
+The mark needs a register that is written once and dies with the cluster. A claim in the number directory, under a key that is
+no number, is one, with no new format. The agent drops the SQN before it proposes the write, so logs replay as before. A real
+SQN is mistaken for ours only if it has IND 31, a SEQ of 2^16 or more, the mark's 16 bits, and is not above the bound.

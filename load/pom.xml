@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-config</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
       <artifactId>kestrel-transport</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -60,7 +60,7 @@ public final class AdminServer implements AutoCloseable {
     var routes = new Routes(http, cluster);
     routes.guard(gate, audit);
     routes.watch(metrics, counts);
-    routes.provision();
+    routes.provision(audit);
     routes.operate(agents, settings.backupKey());
     try {
       http.start();

@@ -83,15 +83,17 @@ final class Routes {
     http.get("/v1/traffic", request -> request.json(counts.traffic()));
   }
 
-  void provision() {
+  void provision(AuditLog audit) {
     var subscribers = new SubscriberRoutes(cluster);
-    http.get("/v1/subscribers", new ListRoute(cluster)::get);
+    var list = new ListRoute(cluster);
+    http.get("/v1/subscribers", list::all);
+    http.get("/v1/partitions/{partition}/subscribers", list::ofPartition);
     http.get("/v1/subscribers/{imsi}", subscribers::get);
     http.put("/v1/subscribers/{imsi}", subscribers::put);
     http.patch("/v1/subscribers/{imsi}", subscribers::patch);
     http.delete("/v1/subscribers/{imsi}", subscribers::delete);
     http.get("/v1/numbers/{msisdn}", subscribers::getByNumber);
-    http.post("/v1/subscribers:bulk", new BulkRoute(cluster)::post);
+    http.post("/v1/subscribers:bulk", new BulkRoute(cluster, audit)::post);
 
     var profiles = new ProfileRoutes(cluster);
     http.get("/v1/profiles", profiles::list);

@@ -10,6 +10,7 @@ import io.kestrel.protocol.Profile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A blocking, thread-safe client of one agent's admin API. Failures throw {@link ApiException}. */
 public final class AdminClient implements AutoCloseable {
+  public static final String NOT_A_URL = "an admin API is a URL such as https://host:8080";
+
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
   private static final int CHUNK_BYTES = 64 * 1024;
@@ -40,7 +43,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   public AdminClient(URI base, String token, Optional<SSLContext> tls) {
-    this.base = base;
+    this.base = checked(base);
     this.token = token;
     HttpClient.Builder builder =
         HttpClient.newBuilder()
@@ -48,6 +51,22 @@ public final class AdminClient implements AutoCloseable {
             .connectTimeout(CONNECT_TIMEOUT);
     tls.ifPresent(builder::sslContext);
     http = builder.build();
+  }
+
+  /**
+   * Refuses a URL that is none, or that would carry the token and keys across a network in clear.
+   */
+  public static URI checked(URI base) {
+    if (base.getHost() == null || !String.valueOf(base.getScheme()).matches("https?")) {
+      throw ApiException.invalid(NOT_A_URL);
+    }
+    if (base.getScheme().equals("http") && !isLoopback(base.getHost())) {
+      throw ApiException.invalid(
+          "http:// would send the token and keys to "
+              + base.getHost()
+              + " in clear: use https://, or 127.0.0.1 on the agent's host");
+    }
+    return base;
   }
 
   /** Whether the agent answers, and every partition is served at its site. */
@@ -81,13 +100,11 @@ public final class AdminClient implements AutoCloseable {
   }
 
   public SubscriberPage list(@Nullable String cursor, int limit) {
-    return call(
-        "GET",
-        "/v1/subscribers?limit="
-            + limit
-            + (cursor == null ? "" : "&cursor=" + URLEncoder.encode(cursor, UTF_8)),
-        null,
-        SubscriberPage.class);
+    return page("/v1/subscribers", cursor, limit);
+  }
+
+  public SubscriberPage listPartition(int partition, @Nullable String cursor, int limit) {
+    return page("/v1/partitions/" + partition + "/subscribers", cursor, limit);
   }
 
   public ProfileSpec.Catalogue profiles() {
@@ -98,7 +115,7 @@ public final class AdminClient implements AutoCloseable {
     call("PUT", ProfileSpec.path(profile.name()), ProfileSpec.of(profile), JsonNode.class);
   }
 
-  /** Streams the rows, in constant memory. The iterator is called on another thread. */
+  /** Streams the rows as PUTs, in constant memory. The iterator is called on another thread. */
   public BulkResult bulk(Iterator<SubscriberWrite> rows) {
     return bulk(rows, Existing.REPLACE);
   }
@@ -158,6 +175,20 @@ public final class AdminClient implements AutoCloseable {
   @Override
   public void close() {
     http.shutdownNow();
+  }
+
+  /** Judged without a look-up, whose answer could change. */
+  private static boolean isLoopback(String host) {
+    try {
+      return host.equalsIgnoreCase("localhost") || InetAddress.ofLiteral(host).isLoopbackAddress();
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+  }
+
+  private SubscriberPage page(String path, @Nullable String cursor, int limit) {
+    String from = cursor == null ? "" : "&cursor=" + URLEncoder.encode(cursor, UTF_8);
+    return call("GET", path + "?limit=" + limit + from, null, SubscriberPage.class);
   }
 
   private static BodyPublisher jsonOrNothing(@Nullable Object body) {

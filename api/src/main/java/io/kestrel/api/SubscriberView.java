@@ -41,13 +41,13 @@ public record SubscriberView(
       List<String> noticesOwed,
       List<String> waitingCentres) {}
 
-  static Map<String, String> addressesOf(Subscriber subscriber) {
+  public static Map<String, String> addressesOf(Subscriber subscriber) {
     Map<String, String> addresses = new TreeMap<>();
     subscriber.staticAddresses().forEach(each -> addresses.put(each.apn(), each.address()));
     return addresses;
   }
 
-  public static SubscriberView of(SubscriberState state) {
+  public static SubscriberView of(SubscriberState state, long boundSeq) {
     Subscriber subscriber = state.subscriber();
     ServingNode mme = state.servingNode().isEmpty() ? null : state.servingNode().getFirst();
 
@@ -55,7 +55,7 @@ public record SubscriberView(
         Digits.unpack(subscriber.imsi()),
         subscriber.msisdn() == Digits.NONE ? null : Digits.unpack(subscriber.msisdn()),
         HexFormat.of().toHexDigits((short) subscriber.amf()),
-        Fields.sqnOf(subscriber.seq()),
+        Fields.sqnOf(boundSeq),
         subscriber.profile(),
         subscriber.barred(),
         addressesOf(subscriber),

@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,14 @@ class CommandLineTest {
   @Test
   void commonSlipsGetOneLineWithTheRemedy() throws Exception {
     Path token = Files.writeString(dir.resolve("token"), "0123456789abcdef");
+    Files.setPosixFilePermissions(token, PosixFilePermissions.fromString("rw-r--r--"));
+    String load = "load --site 127.0.0.1:1 --subscribers 1";
+    for (String command : List.of("status", load)) {
+      assertThat(hss(command + " --admin http://127.0.0.1:1 --token-file", token).output())
+          .hasLineCount(1)
+          .contains("chmod 600");
+    }
+    Files.setPosixFilePermissions(token, PosixFilePermissions.fromString("rw-------"));
     assertOneLine(hss("status --admin 127.0.0.1:8080 --token-file", token), 1, "https://host:8080");
     assertOneLine(hss("import", dir), 1, "is a folder");
     Path cluster =

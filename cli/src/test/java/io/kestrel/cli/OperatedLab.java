@@ -57,7 +57,11 @@ final class OperatedLab implements AutoCloseable {
   }
 
   URI admin() throws IOException {
-    return URI.create(description().at("/sites/0/admin").asText());
+    return admin(0);
+  }
+
+  URI admin(int site) throws IOException {
+    return URI.create(description().path("sites").path(site).path("admin").asText());
   }
 
   String token() throws IOException {

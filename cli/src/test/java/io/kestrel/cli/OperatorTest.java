@@ -190,9 +190,7 @@ class OperatorTest {
     assertThat(lab.ok("reset --gap 1ms")).contains("3 MMEs confirmed");
     lab.ok("trace --duration 2s " + FIRST, seen.resolve("trace.pcap"));
     assertThat(Files.readString(seen.resolve("trace.pcap"), ISO_8859_1)).contains(FIRST);
-    Path late =
-        Files.writeString(
-            work.resolve("late.csv"), "imsi,ki,opc\n" + FIRST + ("," + "1".repeat(32)).repeat(2));
+    Path late = Files.writeString(work.resolve("late.csv"), "imsi,ki,opc\n" + FIRST + ",,");
     OperatedLab.await(
         "an import yields to the traffic", () -> lab.ok("import", late).contains("live traffic"));
     assertThat(lab.ok("import --rate 0", late)).doesNotContain("live traffic");

@@ -1,8 +1,9 @@
 package io.kestrel.load;
 
+import io.kestrel.api.AdminClient;
+import io.kestrel.config.Secrets;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,6 +68,7 @@ final class TargetOptions {
     LoadOptions.require(
         admins.isEmpty() || admins.size() == sites.size() && tokenFile != null,
         "give --admin once for each site, and --token-file");
+    admins.forEach(AdminClient::checked);
     List<Target.Site> named = new ArrayList<>();
     for (String agents : sites) {
       named.add(
@@ -74,7 +76,7 @@ final class TargetOptions {
               Character.toString('a' + named.size()),
               Arrays.stream(agents.split(",", -1)).map(Target::address).toList()));
     }
-    String token = tokenFile == null ? "" : Files.readString(tokenFile).strip();
+    String token = tokenFile == null ? "" : Secrets.read(tokenFile);
     return new Target(
         realm, named, admins, token, subscribers, seed, Duration.ofMillis(roundTripMillis));
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Json;
+import io.kestrel.config.Secrets;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -24,8 +25,6 @@ import picocli.CommandLine.Option;
 
 /** The options that say which admin API a command calls. */
 public final class Connection {
-  private static final String NOT_A_URL = "an admin API is a URL such as https://host:8080";
-
   @Option(
       names = "--admin",
       paramLabel = "URL",
@@ -76,7 +75,7 @@ public final class Connection {
       token = description.path("adminToken").asText();
     } else if (admin != null && tokenFile != null) {
       agents.add(urlOf(admin));
-      token = Files.readString(tokenFile).strip();
+      token = Secrets.read(tokenFile);
     } else {
       throw ApiException.invalid(
           "name the cluster, with --admin URL and --token-file FILE, or with --dir LAB");
@@ -84,11 +83,6 @@ public final class Connection {
     agents.addAll(more);
     if (!token.matches("\\p{Graph}+")) {
       throw ApiException.invalid("the token file must hold one token, on one line");
-    }
-    if (agents.stream()
-        .anyMatch(agent ->
-            agent.getHost() == null || !String.valueOf(agent.getScheme()).matches("https?"))) {
-      throw ApiException.invalid(NOT_A_URL);
     }
     Optional<SSLContext> tls = ca == null ? Optional.empty() : Optional.of(trusting(ca));
     return agents.stream().map(agent -> new AdminClient(agent, token, tls)).toList();
@@ -98,7 +92,7 @@ public final class Connection {
     try {
       return new URI(text);
     } catch (URISyntaxException e) {
-      throw ApiException.invalid(NOT_A_URL);
+      throw ApiException.invalid(AdminClient.NOT_A_URL);
     }
   }
 

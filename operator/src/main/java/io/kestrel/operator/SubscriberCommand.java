@@ -18,11 +18,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -52,37 +51,16 @@ public final class SubscriberCommand {
 
     @Override
     protected void run(AdminClient api) {
+      String imsi = imsiOf(api, who);
+      Optional<SubscriberView> confirmed = confirmed(api, imsi);
       SubscriberAtSites found =
           api.call(
-              "GET",
-              AdminClient.subscriberPath(imsiOf(api, who)) + "/sites",
-              null,
-              SubscriberAtSites.class);
-      SubscriberView any =
-          found.sites().stream()
-              .map(SubscriberAtSites.Copy::subscriber)
-              .filter(Objects::nonNull)
-              .max(Comparator.comparingInt(SubscriberView::version))
-              .orElseThrow(() ->
-                  new ApiException(
-                      ApiException.NOT_FOUND,
-                      "no site that answers has subscriber "
-                          + found.imsi()
-                          + " (a phone number needs a + before it)"));
+              "GET", AdminClient.subscriberPath(imsi) + "/sites", null, SubscriberAtSites.class);
       if (json) {
         sayJson(found);
         return;
       }
-      say(
-          "IMSI %s, MSISDN %s, profile %s, AMF %s%s"
-              .formatted(
-                  any.imsi(),
-                  requireNonNullElse(any.msisdn(), "none"),
-                  any.profile(),
-                  any.amf(),
-                  any.barred() ? ", BARRED" : ""));
-      any.staticAddresses()
-          .forEach((apn, address) -> say("Static address " + address + " on " + apn));
+      confirmed.ifPresent(this::describe);
       say(
           "Partition "
               + found.partition()
@@ -95,6 +73,37 @@ public final class SubscriberCommand {
                       "SITE", "VERSION", "MME", "NEXT SEQ", "NEXT SQN FROM", "NOTICES OWED TO")));
       found.sites().forEach(copy -> rows.add(row(copy)));
       sayTable(rows);
+    }
+
+    /** Without the owner's word the copies are still worth seeing, but they are no answer. */
+    private Optional<SubscriberView> confirmed(AdminClient api, String imsi) {
+      try {
+        return Optional.of(api.get(imsi));
+      } catch (ApiException e) {
+        if (e.status() == ApiException.NOT_FOUND) {
+          throw new ApiException(
+              e.status(), "no such subscriber: " + imsi + " (a phone number needs a + before it)");
+        }
+        if (e.status() != ApiException.UNAVAILABLE) {
+          throw e;
+        }
+        warn("Any copies below may be out of date: " + e.reason());
+        fail();
+        return Optional.empty();
+      }
+    }
+
+    private void describe(SubscriberView view) {
+      say(
+          "IMSI %s, MSISDN %s, profile %s, AMF %s%s"
+              .formatted(
+                  view.imsi(),
+                  requireNonNullElse(view.msisdn(), "none"),
+                  view.profile(),
+                  view.amf(),
+                  view.barred() ? ", BARRED" : ""));
+      view.staticAddresses()
+          .forEach((apn, address) -> say("Static address " + address + " on " + apn));
     }
 
     private static List<Object> row(SubscriberAtSites.Copy copy) {

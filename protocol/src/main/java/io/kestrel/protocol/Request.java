@@ -226,7 +226,7 @@ public sealed interface Request extends Encodable {
     }
   }
 
-  /** Answered with {@link Answer.Found} or {@link Answer.Missing}. */
+  /** Answered with {@link Answer.Found}, which has the keys, or {@link Answer.Missing}. */
   record Get(long imsi, boolean fresh) implements Keyed {
     @Override
     public long key() {

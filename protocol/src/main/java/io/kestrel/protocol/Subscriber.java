@@ -23,6 +23,10 @@ public record Subscriber(
     implements Encodable {
   public static final int KEYS_BYTES = 32;
 
+  public Subscriber withSeq(long newSeq) {
+    return new Subscriber(imsi, msisdn, keys, amf, newSeq, profile, barred, staticAddresses);
+  }
+
   /** Keeps the keys out of logs. */
   @Override
   public String toString() {

@@ -9,8 +9,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,11 +32,23 @@ public final class AuditLog implements AutoCloseable {
       int status,
       @Nullable Object detail) {}
 
+  /** Writes entries for one request, from any thread, also after the request has ended. */
+  @FunctionalInterface
+  public interface Trail {
+    /** The detail must hold no key. */
+    void add(int status, @Nullable Object detail);
+  }
+
   private final OutputStream file;
   private long lost;
 
   public AuditLog(Path path) throws IOException {
-    Files.createDirectories(requireNonNull(path.toAbsolutePath().getParent()));
+    // It holds IMSIs and numbers.
+    Files.newByteChannel(
+            path,
+            Set.of(StandardOpenOption.CREATE, StandardOpenOption.APPEND),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))
+        .close();
     // Unlike a channel, this stream outlives the interruption of a thread that writes to it.
     file = new FileOutputStream(path.toFile(), true);
   }
@@ -44,22 +59,24 @@ public final class AuditLog implements AutoCloseable {
   }
 
   public void record(Context http) {
-    String holder = Gate.holder(http);
-    if (holder != null && !Gate.isRead(http)) {
+    if (Gate.holder(http) != null && !Gate.isRead(http)) {
+      trailOf(http).add(http.statusCode(), http.attribute(DETAIL));
+    }
+  }
+
+  public Trail trailOf(Context http) {
+    String holder = requireNonNull(Gate.holder(http));
+    String from = http.ip();
+    String method = http.method().name();
+    String path = http.path();
+    return (status, detail) -> {
       byte[] json =
           Json.bytes(
-              new Entry(
-                  Instant.now().toString(),
-                  holder,
-                  http.ip(),
-                  http.method().name(),
-                  http.path(),
-                  http.statusCode(),
-                  http.attribute(DETAIL)));
+              new Entry(Instant.now().toString(), holder, from, method, path, status, detail));
       byte[] line = Arrays.copyOf(json, json.length + 1);
       line[json.length] = '\n';
       append(line);
-    }
+    };
   }
 
   /** How many entries could not be written. */

@@ -3,6 +3,7 @@ package io.kestrel.admin.operate;
 import io.javalin.http.Context;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
+import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.ApiException;
 import io.kestrel.backup.BackupKeys;
 import io.kestrel.backup.BackupWriter;
@@ -46,11 +47,12 @@ public final class BackupRoute {
     try {
       Instant began = Instant.now();
       List<Profile> profiles = profiles();
+      SqnMark mark = SqnMark.of(cluster);
       var backup =
           new BackupWriter(
               http.contentType("application/octet-stream").res().getOutputStream(), key, began);
       backup.writeProfiles(profiles);
-      copySubscribers(backup);
+      copySubscribers(backup, mark);
       // Again, for any that a subscriber was given during the scan.
       backup.writeProfiles(profiles());
       backup.finish();
@@ -74,7 +76,7 @@ public final class BackupRoute {
     return cluster.profileCopies().stream().distinct().toList();
   }
 
-  private void copySubscribers(BackupWriter backup) throws IOException {
+  private void copySubscribers(BackupWriter backup, SqnMark mark) throws IOException {
     Deque<Request.Scan> due = new ArrayDeque<>();
     IntStream.range(0, cluster.topology().partitions())
         .forEach(partition -> due.add(scan(partition, 0)));
@@ -87,7 +89,8 @@ public final class BackupRoute {
       for (int i = 0; i < scans.size(); i++) {
         Answer.Page page = Refusals.expect(answers.get(i), Answer.Page.class);
         backup.writeSubscribers(
-            page.subscribers().stream().map(SubscriberState::subscriber).toList(), page.deleted());
+            page.subscribers().stream().map(SubscriberState::subscriber).map(mark::putOn).toList(),
+            page.deleted());
         if (page.nextRow() >= 0) {
           due.add(scan(scans.get(i).partition(), page.nextRow()));
         }

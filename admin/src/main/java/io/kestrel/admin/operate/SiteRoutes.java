@@ -3,12 +3,12 @@ package io.kestrel.admin.operate;
 import io.javalin.http.Context;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
+import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.admin.watch.Survey;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.Fields;
 import io.kestrel.api.SubscriberAtSites;
-import io.kestrel.api.SubscriberView;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Request;
@@ -67,13 +67,14 @@ public final class SiteRoutes {
   public void showSubscriber(Context http) {
     long imsi = Fields.imsi(http.pathParam("imsi"));
     List<Answer> answers = cluster.askEverySite(new Request.Get(imsi, false));
+    SqnMark mark = markIfKnown();
     List<SubscriberAtSites.Copy> copies = new ArrayList<>();
     for (int site = 0; site < answers.size(); site++) {
       String name = cluster.siteNames().get(site);
       copies.add(
           switch (answers.get(site)) {
             case Answer.Found found ->
-                new SubscriberAtSites.Copy(name, SubscriberView.of(found.state()), null);
+                new SubscriberAtSites.Copy(name, mark.view(found.state()), null);
             case Answer.Missing _ -> new SubscriberAtSites.Copy(name, null, "no such subscriber");
             default -> new SubscriberAtSites.Copy(name, null, "no answer");
           });
@@ -86,6 +87,15 @@ public final class SiteRoutes {
             partition,
             owner < 0 ? null : cluster.siteNames().get(owner),
             copies));
+  }
+
+  /** The copies are most wanted when the cluster is in trouble, and any mark gives a true bound. */
+  private SqnMark markIfKnown() {
+    try {
+      return SqnMark.of(cluster);
+    } catch (ApiException _) {
+      return new SqnMark(0);
+    }
   }
 
   private void setDrained(Context http, boolean drained) {

@@ -10,6 +10,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -178,6 +179,10 @@ final class BulkLoad {
       row.created = stored.created();
     } else if (Refusal.CONFLICT.matches(answer)) {
       row.kept = true;
+    } else if (answer instanceof Answer.Found(SubscriberState stored)) {
+      row.error =
+          Digits.unpack(stored.subscriber().imsi())
+              + " has other keys, from an earlier row or import, and keeps them";
     } else {
       row.error = Refusals.explain(answer).reason();
     }

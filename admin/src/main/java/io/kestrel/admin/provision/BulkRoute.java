@@ -31,10 +31,12 @@ public final class BulkRoute {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private final Cluster cluster;
+  private final AuditLog audit;
   private final Semaphore loads = new Semaphore(MAX_LOADS);
 
-  public BulkRoute(Cluster cluster) {
+  public BulkRoute(Cluster cluster, AuditLog audit) {
     this.cluster = cluster;
+    this.audit = audit;
   }
 
   public void post(Context http) throws IOException {
@@ -43,7 +45,8 @@ public final class BulkRoute {
           ApiException.UNAVAILABLE, "this agent already runs " + MAX_LOADS + " bulk loads");
     }
     try {
-      BulkResult result = load(http.bodyInputStream(), existing(http));
+      var writes = new BulkWrites(cluster, existing(http), audit.trailOf(http));
+      BulkResult result = load(http.bodyInputStream(), writes);
       AuditLog.note(
           http,
           new BulkResult(
@@ -59,14 +62,14 @@ public final class BulkRoute {
   }
 
   private static Existing existing(Context http) {
-    String word = requireNonNullElse(http.queryParam("existing"), Existing.REPLACE.word());
+    String word = requireNonNullElse(http.queryParam("existing"), Existing.MERGE.word());
     return Arrays.stream(Existing.values())
         .filter(each -> each.word().equals(word))
         .findFirst()
         .orElseThrow(() -> ApiException.invalid("existing must be replace, merge or keep"));
   }
 
-  private BulkResult load(InputStream body, Existing existing) throws IOException {
+  private BulkResult load(InputStream body, BulkWrites writes) throws IOException {
     var load = new BulkLoad(cluster.reactor(), WINDOW_ROWS, PATIENCE);
     Lines.read(
         body,
@@ -84,7 +87,7 @@ public final class BulkRoute {
               load.reject(line, e.reason());
               return;
             }
-            load.add(line, subscriber, BulkWrites.of(cluster, existing, row, subscriber));
+            load.add(line, subscriber, writes.of(row, subscriber));
           }
 
           @Override

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import io.javalin.http.Context;
 import io.kestrel.admin.access.Queries;
 import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Refusals;
+import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberView;
@@ -15,9 +17,26 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Lists subscribers from the nearest replicas, by partition and row. Rows never move. */
+/**
+ * Lists subscribers by partition and row. Rows never move.
+ *
+ * <p>A fresh scan takes a wide-area round trip, and a page can need hundreds of scans. So the
+ * nearest replicas say which scans fill the page, and those are then made afresh, all at once.
+ */
 public final class ListRoute {
   private static final Pattern CURSOR = Pattern.compile("([0-9]{1,4})-([0-9]{1,9})");
+
+  private record Place(int partition, int row) {
+    Request.Scan scan(int rows, boolean fresh) {
+      return new Request.Scan(partition, row, rows, fresh, false);
+    }
+
+    Place after(Answer.Page page) {
+      return page.nextRow() < 0
+          ? new Place(partition + 1, 0)
+          : new Place(partition, page.nextRow());
+    }
+  }
 
   private final Cluster cluster;
 
@@ -25,27 +44,61 @@ public final class ListRoute {
     this.cluster = cluster;
   }
 
-  public void get(Context http) {
+  public void all(Context http) {
+    list(http, 0, cluster.topology().partitions());
+  }
+
+  /** A long listing is quicker if it reads several partitions at once. */
+  public void ofPartition(Context http) {
+    int partition =
+        Queries.number(
+            "partition", http.pathParam("partition"), 0, cluster.topology().partitions() - 1);
+    list(http, partition, partition + 1);
+  }
+
+  private void list(Context http, int firstPartition, int endPartition) {
     int limit = Queries.number(http, "limit", 100, SubscriberPage.MAX_LIMIT);
-    int partitions = cluster.topology().partitions();
-    Matcher cursor = CURSOR.matcher(requireNonNullElse(http.queryParam("cursor"), "0-0"));
-    if (!cursor.matches() || Integer.parseInt(cursor.group(1)) >= partitions) {
-      throw ApiException.invalid("cursor must be the 'next' of an earlier page");
-    }
-    int partition = Integer.parseInt(cursor.group(1));
-    int row = Integer.parseInt(cursor.group(2));
+    Place at = start(http, firstPartition, endPartition);
+    SqnMark mark = SqnMark.of(cluster);
     List<SubscriberView> found = new ArrayList<>();
-    while (partition < partitions && found.size() < limit) {
-      int rows = Math.min(limit - found.size(), Request.Scan.MAX_ROWS);
-      Answer.Page page =
-          cluster.ask(new Request.Scan(partition, row, rows, false, false), Answer.Page.class);
-      page.subscribers().forEach(state -> found.add(SubscriberView.of(state)));
-      row = page.nextRow();
-      if (row < 0) {
-        partition++;
-        row = 0;
+    while (at.partition < endPartition && found.size() < limit) {
+      List<Request.Scan> scans = plan(at, endPartition, limit - found.size());
+      List<Answer> answers = cluster.askAll(scans);
+      for (int i = 0; i < scans.size(); i++) {
+        Request.Scan scan = scans.get(i);
+        if (!scan.equals(at.scan(scan.rows(), true)) || scan.rows() > limit - found.size()) {
+          break; // Subscribers came since the plan was made.
+        }
+        Answer.Page page = Refusals.expect(answers.get(i), Answer.Page.class);
+        page.subscribers().forEach(state -> found.add(mark.view(state)));
+        at = at.after(page);
       }
     }
-    http.json(new SubscriberPage(found, partition < partitions ? partition + "-" + row : null));
+    http.json(
+        new SubscriberPage(
+            found, at.partition < endPartition ? at.partition + "-" + at.row : null));
+  }
+
+  private static Place start(Context http, int firstPartition, int endPartition) {
+    Matcher cursor =
+        CURSOR.matcher(requireNonNullElse(http.queryParam("cursor"), firstPartition + "-0"));
+    int partition = cursor.matches() ? Integer.parseInt(cursor.group(1)) : -1;
+    if (partition < firstPartition || partition >= endPartition) {
+      throw ApiException.invalid("cursor must be the 'next' of an earlier page");
+    }
+    return new Place(partition, Integer.parseInt(cursor.group(2)));
+  }
+
+  private List<Request.Scan> plan(Place from, int endPartition, int wanted) {
+    List<Request.Scan> scans = new ArrayList<>();
+    Place at = from;
+    for (int left = wanted; left > 0 && at.partition < endPartition; ) {
+      int rows = Math.min(left, Request.Scan.MAX_ROWS);
+      scans.add(at.scan(rows, true));
+      Answer.Page page = cluster.ask(at.scan(rows, false), Answer.Page.class);
+      left -= page.subscribers().size();
+      at = at.after(page);
+    }
+    return scans;
   }
 }

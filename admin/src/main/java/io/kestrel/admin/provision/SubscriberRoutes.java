@@ -5,9 +5,9 @@ import io.javalin.http.HttpStatus;
 import io.kestrel.admin.access.AuditLog;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
+import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Fields;
-import io.kestrel.api.SubscriberView;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.Written;
 import io.kestrel.client.Provisioning;
@@ -17,6 +17,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
@@ -26,9 +27,6 @@ import java.util.regex.Pattern;
 public final class SubscriberRoutes {
   private static final Pattern ETAG = Pattern.compile("\"?([0-9]{1,9})\"?");
   private static final int PATCH_ATTEMPTS = 5;
-
-  /** What the audit log keeps of a write. */
-  record Change(String msisdn, String profile, boolean barred, boolean newKeys, long seq) {}
 
   private final Cluster cluster;
 
@@ -52,7 +50,8 @@ public final class SubscriberRoutes {
   }
 
   public void put(Context http) {
-    Subscriber subscriber = body(http).toSubscriber(imsi(http));
+    SubscriberWrite body = body(http);
+    Subscriber subscriber = withoutShownSqn(body, body.toSubscriber(imsi(http)));
     OptionalInt ifVersion =
         "*".equals(http.header("If-None-Match"))
             ? OptionalInt.of(Provisioning.ABSENT)
@@ -65,7 +64,7 @@ public final class SubscriberRoutes {
     OptionalInt ifVersion = ifMatch(http);
     for (int attempt = 1; ; attempt++) {
       SubscriberState stored = read(imsi(http));
-      Subscriber subscriber = changes.over(stored.subscriber());
+      Subscriber subscriber = withoutShownSqn(changes, changes.over(stored.subscriber()));
       Answer answer = write(subscriber, OptionalInt.of(ifVersion.orElse(stored.version())));
       if (!Refusal.CONFLICT.matches(answer) || ifVersion.isPresent() || attempt == PATCH_ATTEMPTS) {
         answer(http, subscriber, answer);
@@ -83,20 +82,25 @@ public final class SubscriberRoutes {
     http.json(Map.of("deleted", Digits.unpack(imsi)));
   }
 
+  private Subscriber withoutShownSqn(SubscriberWrite body, Subscriber wanted) {
+    if (!SqnMark.mayBeOn(body.sqn())) {
+      return wanted;
+    }
+    Answer stored = cluster.askAll(List.of(new Request.Get(wanted.imsi(), true))).getFirst();
+    return stored instanceof Answer.Missing
+            || !SqnMark.of(cluster)
+                .wasShown(
+                    body.sqn(), Refusals.expect(stored, Answer.Found.class).state().subscriber())
+        ? wanted
+        : wanted.withSeq(0);
+  }
+
   private Answer write(Subscriber subscriber, OptionalInt ifVersion) {
     return cluster.run(done -> cluster.provisioning().put(subscriber, ifVersion, done));
   }
 
   private void answer(Context http, Subscriber subscriber, Answer answer) {
-    AuditLog.note(
-        http,
-        new Change(
-            Digits.unpack(subscriber.msisdn()),
-            subscriber.profile(),
-            subscriber.barred(),
-            subscriber.keys().length > 0,
-            subscriber.seq()));
-
+    AuditLog.note(http, Change.to(subscriber));
     Answer.Stored stored = Refusals.expect(answer, Answer.Stored.class);
     tag(http, stored.version())
         .status(stored.created() ? HttpStatus.CREATED : HttpStatus.OK)
@@ -122,9 +126,8 @@ public final class SubscriberRoutes {
     return OptionalInt.of(Integer.parseInt(etag.group(1)));
   }
 
-  private static void show(Context http, SubscriberState state) {
-
-    tag(http, state.version()).json(SubscriberView.of(state));
+  private void show(Context http, SubscriberState state) {
+    tag(http, state.version()).json(SqnMark.of(cluster).view(state));
   }
 
   private static Context tag(Context http, int version) {

@@ -30,7 +30,17 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/subscribers:
     get:
-      summary: List subscribers, a page at a time
+      summary: List subscribers, a page at a time. A site that is cut off answers 503
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+        - {name: cursor, in: query, schema: {type: string}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/partitions/{partition}/subscribers:
+    parameters: [{$ref: "#/components/parameters/partition"}]
+    get:
+      summary: List one partition's subscribers, so that several can be read at once
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
         - {name: cursor, in: query, schema: {type: string}}
@@ -41,7 +51,7 @@ paths:
     post:
       summary: Write a stream of subscribers, one JSON object a line, each with its imsi
       parameters:
-        - {name: existing, in: query, schema: {type: string, enum: [replace, merge, keep], default: replace}}
+        - {name: existing, in: query, schema: {type: string, enum: [replace, merge, keep], default: merge}}
       requestBody:
         required: true
         content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/SubscriberWrite"}}}
@@ -238,7 +248,7 @@ components:
         op: {$ref: "#/components/schemas/Key"}
         opc: {$ref: "#/components/schemas/Key"}
         amf: {type: string, pattern: "^[0-9a-fA-F]{4}$", description: 8000 for a new subscriber}
-        sqn: {type: integer, format: int64, description: The highest SQN used so far. The stored one never falls}
+        sqn: {type: integer, format: int64, description: "The highest SQN used so far. The stored one never falls, and one that this cluster showed raises nothing"}
         profile: {type: string}
         barred: {type: boolean}
         staticAddresses: {$ref: "#/components/schemas/Addresses"}

@@ -57,7 +57,7 @@ public final class Records {
     int row = state.subscribers.find(imsi);
     return row == SubscriberTable.NO_ROW
         ? new Answer.Missing(version(imsi))
-        : new Answer.Found(describe(row, false, nextSeq));
+        : new Answer.Found(describe(row, true, nextSeq));
   }
 
   public Answer.Page scan(Request.Scan scan, IntToLongFunction nextSeq) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
+import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.api.SubscriberWrite;
@@ -19,8 +20,12 @@ import io.kestrel.protocol.Profile;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,6 +38,9 @@ import picocli.CommandLine.Parameters;
     description =
         "Writes every subscriber to a file: without keys from the cluster, or with keys from a backup.")
 public final class ExportCommand extends ApiCommand {
+  private static final int PAGES_AT_ONCE = 16;
+  private static final int PAGE_ROWS = 2000;
+
   @Parameters(paramLabel = "FILE", description = "A new file.")
   Path file = Path.of("");
 
@@ -54,6 +62,7 @@ public final class ExportCommand extends ApiCommand {
   @Mixin final TransportOptions transport = new TransportOptions();
 
   private long written;
+  private long barred;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -86,8 +95,7 @@ public final class ExportCommand extends ApiCommand {
                   while (reader.hasNext()) {
                     BackupReader.Entry entry = reader.next();
                     if (!entry.deleted()) {
-                      rows.write(SubscriberWrite.of(entry.subscriber(), null));
-                      written++;
+                      copy(SubscriberWrite.of(entry.subscriber(), null), rows);
                     }
                   }
                   return written;
@@ -97,38 +105,66 @@ public final class ExportCommand extends ApiCommand {
 
   @Override
   protected void run(AdminClient api) throws IOException {
-    long count = api.status().subscribers();
+    ClusterStatus status = api.status();
     write(
         List.of(),
-        count,
+        status.subscribers(),
         Optional.empty(),
         rows -> {
-          try (Progress progress = Progress.ofSteps("Export", count)) {
-            String cursor = null;
-            do {
-              SubscriberPage page = api.list(cursor, SubscriberPage.MAX_LIMIT);
-              for (SubscriberView each : page.subscribers()) {
-                rows.write(
-                    new SubscriberWrite(
-                        each.imsi(),
-                        requireNonNullElse(each.msisdn(), ""),
-                        null,
-                        null,
-                        null,
-                        each.amf(),
-                        each.sqn(),
-                        each.profile(),
-                        each.barred(),
-                        each.staticAddresses(),
-                        null));
-              }
-              written += page.subscribers().size();
-              progress.step(page.subscribers().size());
-              cursor = page.next();
-            } while (cursor != null);
+          try (Progress progress = Progress.ofSteps("Export", status.subscribers())) {
+            copy(api, status.owners().size(), rows, progress);
           }
         });
   }
+
+  /** Each page waits a wide-area round trip, so several partitions are read at once. */
+  private void copy(AdminClient api, int partitions, RowWriter rows, Progress progress)
+      throws IOException {
+    List<Place> due = IntStream.range(0, partitions).mapToObj(at -> new Place(at, null)).toList();
+    while (!due.isEmpty()) {
+      List<Place> unfinished = new ArrayList<>();
+      Iterator<SubscriberPage> pages =
+          due.stream()
+              .gather(
+                  Gatherers.mapConcurrent(
+                      PAGES_AT_ONCE, at -> api.listPartition(at.partition, at.cursor, PAGE_ROWS)))
+              .iterator();
+      for (Place at : due) {
+        SubscriberPage page = pages.next();
+        for (SubscriberView each : page.subscribers()) {
+          copy(withoutKeys(each), rows);
+        }
+        progress.step(page.subscribers().size());
+        if (page.next() != null) {
+          unfinished.add(new Place(at.partition, page.next()));
+        }
+      }
+      due = unfinished;
+    }
+  }
+
+  private void copy(SubscriberWrite row, RowWriter rows) throws IOException {
+    rows.write(row);
+    written++;
+    barred += Boolean.TRUE.equals(row.barred()) ? 1 : 0;
+  }
+
+  private static SubscriberWrite withoutKeys(SubscriberView view) {
+    return new SubscriberWrite(
+        view.imsi(),
+        requireNonNullElse(view.msisdn(), ""),
+        null,
+        null,
+        null,
+        view.amf(),
+        view.sqn(),
+        view.profile(),
+        view.barred(),
+        view.staticAddresses(),
+        null);
+  }
+
+  private record Place(int partition, @Nullable String cursor) {}
 
   private interface Source {
     void copyTo(RowWriter rows) throws IOException;
@@ -144,5 +180,10 @@ public final class ExportCommand extends ApiCommand {
       target.commit();
     }
     say("Wrote %,d subscribers to %s.".formatted(written, file));
+    if (barred > 0 && (format == Format.VENDOR || format == Format.SRSRAN)) {
+      warn(
+          "This format has no place for bars: %,d barred subscribers are in the file as if they had service. A csv export lists them."
+              .formatted(barred));
+    }
   }
 }

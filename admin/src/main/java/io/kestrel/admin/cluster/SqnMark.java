@@ -1,0 +1,61 @@
+package io.kestrel.admin.cluster;
+
+import io.kestrel.api.Fields;
+import io.kestrel.api.SubscriberView;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The low bits of every SEQ bound that leaves this cluster, by which it knows one that comes back.
+ *
+ * <p>A bound lies far above what was issued, so taking it for a used SQN would spend the card's
+ * range at each edit. Yet a real SQN can lie below it, and another cluster's bound can equal it. So
+ * each cluster draws its own mark, which a rebuilt or restored one does not inherit.
+ */
+public record SqnMark(long bits) {
+  private static final long SEQS = 1 << 16;
+
+  /** The mark is the first claim on this key of the number directory. No digits pack to it. */
+  private static final long KEY = 1;
+
+  /** A claim that is never taken over cannot be stale, so the nearest copy will do. */
+  public static SqnMark of(Cluster cluster) {
+    long drawn = cluster.ask(new Request.FindNumber(KEY, false), Answer.Claim.class).imsi();
+    if (drawn == Digits.NONE) {
+      long offer = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+      drawn = cluster.ask(new Request.ClaimNumber(KEY, offer, 0), Answer.Claim.class).imsi();
+    }
+    return new SqnMark(drawn % SEQS);
+  }
+
+  /** Whether any cluster could have shown this SQN. A young card's never counts. */
+  public static boolean mayBeOn(@Nullable Long sqn) {
+    return sqn != null && Fields.seqOf(sqn) >= SEQS && sqn == Fields.sqnOf(Fields.seqOf(sqn));
+  }
+
+  public boolean isOn(@Nullable Long sqn) {
+    return sqn != null && mayBeOn(sqn) && Fields.seqOf(sqn) % SEQS == bits;
+  }
+
+  /** Whether the SQN is one that was shown for this subscriber, now or earlier. */
+  public boolean wasShown(@Nullable Long sqn, Subscriber stored) {
+    return sqn != null && isOn(sqn) && Fields.seqOf(sqn) <= above(stored.seq());
+  }
+
+  public SubscriberView view(SubscriberState state) {
+    return SubscriberView.of(state, above(state.subscriber().seq()));
+  }
+
+  public Subscriber putOn(Subscriber stored) {
+    return stored.withSeq(above(stored.seq()));
+  }
+
+  private long above(long boundSeq) {
+    return (boundSeq / SEQS + 1) * SEQS + bits;
+  }
+}

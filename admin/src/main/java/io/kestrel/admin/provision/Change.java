@@ -1,0 +1,31 @@
+package io.kestrel.admin.provision;
+
+import io.kestrel.api.SubscriberView;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Subscriber;
+import java.util.HexFormat;
+import java.util.Map;
+
+/** What the audit log keeps of a write: all but the keys. */
+record Change(
+    String imsi,
+    String msisdn,
+    String amf,
+    String profile,
+    boolean barred,
+    Map<String, String> staticAddresses,
+    boolean newKeys,
+    long seq) {
+
+  static Change to(Subscriber subscriber) {
+    return new Change(
+        Digits.unpack(subscriber.imsi()),
+        Digits.unpack(subscriber.msisdn()),
+        HexFormat.of().toHexDigits((short) subscriber.amf()),
+        subscriber.profile(),
+        subscriber.barred(),
+        SubscriberView.addressesOf(subscriber),
+        subscriber.keys().length > 0,
+        subscriber.seq());
+  }
+}

@@ -1,0 +1,40 @@
+package io.kestrel.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.admin.cluster.SqnMark;
+import io.kestrel.api.Fields;
+import io.kestrel.protocol.Subscriber;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SqnMarkTest {
+  private static final SqnMark OURS = new SqnMark(500);
+  private static final Subscriber STORED =
+      new Subscriber(1, 0, new byte[0], 0, 278_529, "default", false, List.of());
+
+  @Test
+  void aShownSqnIsABoundAndIsKnownAfterLaterEpochs() {
+    assertThat(OURS.putOn(STORED).seq()).isGreaterThan(STORED.seq());
+    assertThat(OURS.wasShown(shown(OURS, STORED), STORED)).isTrue();
+    assertThat(OURS.wasShown(shown(OURS, STORED), STORED.withSeq(9_000_001))).isTrue();
+  }
+
+  @Test
+  void anyOtherSqnIsReal() {
+    long shown = shown(OURS, STORED);
+    assertThat(
+            List.of(
+                Fields.sqnOf(OURS.bits()),
+                shown - 32,
+                shown - 1,
+                shown + 1,
+                shown(new SqnMark(499), STORED),
+                shown(OURS, STORED.withSeq(9_000_001))))
+        .noneMatch(sqn -> OURS.wasShown(sqn, STORED));
+  }
+
+  private static long shown(SqnMark mark, Subscriber stored) {
+    return Fields.sqnOf(mark.putOn(stored).seq());
+  }
+}

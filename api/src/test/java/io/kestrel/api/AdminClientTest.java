@@ -1,0 +1,27 @@
+package io.kestrel.api;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.URI;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Making a client opens no connection. */
+class AdminClientTest {
+  @Test
+  void plainHttpIsRefusedOffLoopback() {
+    for (String host :
+        List.of("192.0.2.1", "[2001:db8::1]", "agent.example", "localhost.example")) {
+      assertThatThrownBy(() -> open("http://" + host)).hasMessageContaining("use https://");
+      assertThatCode(() -> open("https://" + host)).doesNotThrowAnyException();
+    }
+    for (String host : List.of("127.0.0.1", "127.0.1.1", "[::1]", "localhost")) {
+      assertThatCode(() -> open("http://" + host)).doesNotThrowAnyException();
+    }
+  }
+
+  private static void open(String url) {
+    new AdminClient(URI.create(url + ":8080"), "token").close();
+  }
+}

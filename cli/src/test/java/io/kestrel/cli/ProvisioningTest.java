@@ -1,0 +1,175 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.aka.Sqn;
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.BulkResult;
+import io.kestrel.api.Existing;
+import io.kestrel.api.SubscriberView;
+import io.kestrel.api.SubscriberWrite;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What provisioning must not lose, spend or get wrong by default, on a lab of real processes. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ProvisioningTest {
+  private static final String K = "1".repeat(32);
+  private static final String OTHER_K = "2".repeat(32);
+
+  private Path work;
+  private OperatedLab lab;
+  private AdminClient api;
+  private AdminClient atB;
+
+  @BeforeAll
+  void start(@TempDir Path folder) throws Exception {
+    work = folder;
+    lab = new OperatedLab(work.resolve("lab"), 20);
+    api = lab.api();
+    atB = new AdminClient(lab.admin(1), lab.token());
+  }
+
+  @AfterAll
+  void stop() {
+    api.close();
+    atB.close();
+    lab.close();
+  }
+
+  @Test
+  void aShownSqnThatComesBackSpendsNothingButARealOneCounts() throws IOException {
+    String imsi = "001010000000001";
+    String path = AdminClient.subscriberPath(imsi);
+    SubscriberView before = api.get(imsi);
+    atB.call("PUT", path, before, JsonNode.class);
+    api.call("PATCH", path, before, JsonNode.class);
+    api.call("POST", "/v1/subscribers:bulk?existing=replace", before, BulkResult.class);
+    lab.ok("export", work.resolve("all.csv"));
+    lab.ok("import --update --sqn-base decimal", work.resolve("all.csv"));
+    lab.ok("import --update --sqn-base decimal", exportWithKeys("csv"));
+    assertThat(api.get(imsi)).isEqualTo(before);
+
+    for (long real : List.of(64_000L, before.sqn() - 32, before.sqn() + 1)) {
+      lab.ok("subscriber set " + imsi + " --sqn", real);
+      assertThat(api.get(imsi).state().nextSeq()).isGreaterThan(Sqn.seq(real));
+    }
+  }
+
+  @Test
+  void anImportRefusesOtherKeysForOneImsi() throws IOException {
+    String first = "imsi,ki,opc\n001017000000001,%s,%s\n".formatted(K, K);
+    String second = "001017000000001,%s,%s\n".formatted(K, OTHER_K);
+    Run run = lab.run("import", Files.writeString(work.resolve("twice.csv"), first + second));
+    assertThat(run.exitCode()).isOne();
+    assertThat(run.output())
+        .contains("twice.csv:3: 001017000000001 has other keys", "1 added", "1 refused")
+        .doesNotContain(K, OTHER_K);
+    assertThat(lab.ok("import", Files.writeString(work.resolve("once.csv"), first)))
+        .contains("1 already there");
+    assertThat(api.get("001017000000001").version()).isOne();
+  }
+
+  @Test
+  void aBulkBarIsLoggedOutlivesALaterRowAndIsMissedInAVendorFile() throws IOException {
+    String imsi = "001010000000002";
+    var bar =
+        new SubscriberWrite(
+            imsi,
+            null,
+            null,
+            null,
+            null,
+            "8001",
+            null,
+            null,
+            true,
+            Map.of("ims", "10.0.0.1"),
+            null);
+    api.bulk(List.of(bar).iterator(), Existing.MERGE);
+    api.call(
+        "POST", "/v1/subscribers:bulk", Map.of("imsi", imsi, "profile", "default"), JsonNode.class);
+    assertThat(api.get(imsi).barred()).isTrue();
+    assertThat(api.get(imsi).msisdn()).isEqualTo("999000000002");
+    assertThat(Files.readAllLines(lab.dir.resolve("data/a-agent1/audit.log")))
+        .filteredOn(line -> line.contains(imsi))
+        .singleElement()
+        .asString()
+        .contains("\"barred\":true", "\"amf\":\"8001\"", "10.0.0.1");
+
+    exportWithKeys("vendor");
+    assertThat(lab.printed).contains("no place for bars: 1 barred");
+  }
+
+  @Test
+  void otherUsersCannotReadTheData() throws IOException {
+    for (String name : List.of("a-agent1", "a-agent1/audit.log", "a-node1")) {
+      assertThat(
+              PosixFilePermissions.toString(
+                  Files.getPosixFilePermissions(lab.dir.resolve("data").resolve(name))))
+          .endsWith("------");
+    }
+  }
+
+  @Test
+  void racingProfileWritesLeaveOneWinnerEverywhere() {
+    for (int race = 1; race <= 30; race++) {
+      int timer = 100 * race;
+      var rival = CompletableFuture.supplyAsync(() -> putsProfile(atB, timer + 1));
+      assertThat(List.of(putsProfile(api, timer), rival.join())).contains(true);
+      assertThat(api.profiles().incomplete()).isEmpty();
+    }
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 1)
+  void aSiteThatIsCutOffPassesNothingOffAsCurrent() throws Exception {
+    String imsi = "001010000000003";
+    Path token = lab.dir.resolve("deployment/authority/monitor.token");
+    String atA = " --admin " + lab.admin(0) + " --token-file " + token;
+    lab.ok("lab split a b,c");
+    assertThatThrownBy(() -> api.list(null, 100)).hasMessageContaining("try again");
+    assertThat(Run.hss("export" + atA, work.resolve("stale.csv")).exitCode()).isOne();
+    assertThat(work.resolve("stale.csv")).doesNotExist();
+    Run show = Run.hss("subscriber show " + imsi + atA);
+    assertThat(show.exitCode()).isOne();
+    assertThat(show.output()).contains("may be out of date", "NEXT SEQ");
+    assertThat(atB.list(null, 100).subscribers()).extracting(SubscriberView::imsi).contains(imsi);
+  }
+
+  private static boolean putsProfile(AdminClient at, int timer) {
+    try {
+      at.call("PUT", "/v1/profiles/raced", Map.of("periodicUpdateSeconds", timer), JsonNode.class);
+      return true;
+    } catch (ApiException e) {
+      assertThat(e.status()).isEqualTo(ApiException.CONFLICT);
+      return false;
+    }
+  }
+
+  private Path exportWithKeys(String format) {
+    Path backup = work.resolve(format + ".backup");
+    Path file = work.resolve("keys." + format);
+    Path key = lab.dir.resolve("deployment/authority/backup.key");
+    lab.ok("backup", backup);
+    lab.ok("export --clear-keys --format", format, "--key", key, "--backup", backup, file);
+    return file;
+  }
+}
