@@ -57,3 +57,10 @@ groups:
         for: 0s
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot write its audit log"}
+      - alert: HssCertificateExpiring
+        expr: >
+          min by (site, node) (hss_shard_certificate_expiry_seconds) - time() < 30 * 86400
+          or hss_agent_certificate_expiry_seconds - time() < 30 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A process's certificate expires within 30 days"}

@@ -17,6 +17,7 @@ import io.kestrel.protocol.Topology;
 import java.io.IOException;
 import java.net.BindException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -93,6 +94,10 @@ public final class AdminServer implements AutoCloseable {
         throw new IllegalStateException("the admin API cannot use its new certificate", e);
       }
     }
+  }
+
+  public void reportCertificateExpiry(Instant expiry) {
+    metrics.setCertificateExpiry(expiry);
   }
 
   @Override

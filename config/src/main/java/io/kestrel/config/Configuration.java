@@ -4,8 +4,16 @@ import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.config.ProcessConfig.Access;
 import io.kestrel.wire.Endpoint;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 
@@ -83,6 +91,23 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
     return process.adminTokens().stream()
         .map(token -> new Token(token.name(), token.role(), Secrets.token(token.file())))
         .toList();
+  }
+
+  /** When the first of this process's own certificates expires, read now. */
+  public Instant certificateExpiry() throws IOException {
+    Instant first = Instant.MAX;
+    for (var tls : Arrays.asList(process.tls(), process.adminTls(), process.diameterTls())) {
+      if (tls != null) {
+        try (InputStream in = Files.newInputStream(tls.certificate())) {
+          var own =
+              (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+          first = Collections.min(List.of(first, own.getNotAfter().toInstant()));
+        } catch (CertificateException e) {
+          throw new IOException(tls.certificate() + " is not a certificate in PEM", e);
+        }
+      }
+    }
+    return first;
   }
 
   /** Refuses a reload that changes what a running process cannot follow. */

@@ -16,6 +16,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -48,6 +49,7 @@ final class AdminEndpoint implements Closeable {
     List<AgentThread> threads = new ArrayList<>();
     agents.forEach((thread, agent) -> threads.add(new AgentThread(agent, thread)));
     server = new AdminServer(settings, reactor, client, threads);
+    server.reportCertificateExpiry(configuration.certificateExpiry());
   }
 
   /** Reads all that a reload needs, and returns the step that applies it. */
@@ -55,9 +57,11 @@ final class AdminEndpoint implements Closeable {
     List<Token> tokens = tokens(next);
     Optional<SSLContext> tls = tls(next);
     Topology topology = next.cluster().topology();
+    Instant expiry = next.certificateExpiry();
     return () -> {
       reactor.execute(() -> client.reconfigure(topology));
       server.reconfigure(topology, tokens, tls);
+      server.reportCertificateExpiry(expiry);
     };
   }
 

@@ -48,6 +48,7 @@ final class NodeProcess implements Service {
   private final ClusterLinks links;
   private final Threads<Shard> shards = new Threads<>();
   private volatile Keyring currentKey;
+  private volatile Instant certificateExpiry;
 
   NodeProcess(Configuration configuration, boolean founding)
       throws IOException, InterruptedException {
@@ -57,6 +58,7 @@ final class NodeProcess implements Service {
     keys = new Keyring(masterKeys.getFirst(), masterKeys);
     currentKey = new Keyring(masterKeys.getFirst(), List.of());
     links = new ClusterLinks(configuration);
+    certificateExpiry = configuration.certificateExpiry();
     data =
         new DataFolder(
             configuration.process().dataDir(),
@@ -101,7 +103,9 @@ final class NodeProcess implements Service {
       throw new ConfigException(
           "masterKeys lacks an old key that files still need; put it back before the next start, and keep it until 'hss status' says that none does");
     }
+    Instant expiry = next.certificateExpiry();
     links.reload(next);
+    certificateExpiry = expiry;
     keys.replace(masterKeys.getFirst(), masterKeys);
     if (keys.currentId() != keyId) {
       currentKey = new Keyring(masterKeys.getFirst(), List.of());
@@ -139,7 +143,7 @@ final class NodeProcess implements Service {
 
   private void measure() {
     try {
-      vitals.measure(currentKey);
+      vitals.measure(currentKey, certificateExpiry);
     } catch (IOException e) {
       LOG.warn("Cannot measure the data folder: {}", e.toString());
     }

@@ -10,6 +10,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
@@ -30,7 +31,7 @@ final class Vitals {
   }
 
   /** Reads the header of every file, so keep it off the reactors. */
-  void measure(Keyring currentKey) throws IOException {
+  void measure(Keyring currentKey, Instant certificateExpiry) throws IOException {
     latest =
         List.of(
             new Counter("disk_free_bytes", disk.getUsableSpace()),
@@ -44,6 +45,7 @@ final class Vitals {
             new Counter(
                 "cpu_millis_total",
                 ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis()),
+            new Counter("certificate_expiry_seconds", certificateExpiry.getEpochSecond()),
             // Half of it, since Prometheus holds 53 bits.
             new Counter("master_key_id", currentKey.currentId() >>> Integer.SIZE),
             new Counter("old_key_needed", opensAll(currentKey) ? 0 : 1));

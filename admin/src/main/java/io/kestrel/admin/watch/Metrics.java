@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -54,6 +55,10 @@ public final class Metrics implements AutoCloseable {
           kind.name());
     }
     return registry.scrape();
+  }
+
+  public synchronized void setCertificateExpiry(Instant expiry) {
+    set("agent_certificate_expiry_seconds", expiry.getEpochSecond());
   }
 
   private void setShard(String site, ClusterStatus.Shard shard) {
