@@ -66,3 +66,13 @@ A reviewer then ran the real sockets over a delayed path, and found three wrong 
   with 500 ms to live came after up to 800 ms. Taking the least RTO off the timeout brought that to 651. The first retransmission
   cannot be prevented, nor can a frozen machine's, so the rest is a stated assumption. A longer wait before the next ULA would
   cover the first case alone, and delay every phone that returns quickly.
+
+### Probing all the time
+
+We had left one case as a limit: a connection on which we have nothing to ask. The audit then met it on real machines. One of its 48 held
+connections got no cancel in 28 s, and six subscribers were taken back. So the option that we rejected above is now the default: a DWR
+every second. RFC 3539's 6 s bounds the timer for failover, which is unchanged.
+
+The cost is that a script which reads only while it awaits an answer looks exactly like a stalled path. So a late DWA counts only against
+a peer that has once been prompt. Probing only connections that have carried a ULR would spare more scripts, but would miss the idle one that an MME
+fails over to, which is where the fault was first seen.

@@ -86,6 +86,17 @@ class NoticesTest {
     assertThat(countsAsRetransmitted()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, true", "2000, false"})
+  void anIdlePeerIsJudgedOnceItHasBeenPrompt(long firstDwaMillis, boolean judged) {
+    rig.advance((1050 + firstDwaMillis) * MS);
+    mme.write(mme.answer(mme.read(), Result.SUCCESS));
+    rig.advance(1000 * MS);
+    assertThat(mme.read().command()).isEqualTo(Command.DEVICE_WATCHDOG);
+    rig.advance(600 * MS);
+    assertThat(countsAsRetransmitted()).isEqualTo(judged);
+  }
+
   @Test
   void theBacklogBehindOurOwnPauseIsHeldUp() {
     mme.write(mme.air(IMSI).end().toBytes(), rig.nowNanos - 5000 * MS);
@@ -195,7 +206,7 @@ class NoticesTest {
     assertThat(at(rsr, Avp.USER_ID).text()).isEqualTo("00101");
     mme.write(mme.answer(rsr, Result.SUCCESS));
     rig.advance(12_000 * MS);
-    assertThat(second.read().command()).isEqualTo(Command.RESET);
+    assertThat(second.inbox).extracting(Message::command).containsOnlyOnce(Command.RESET);
     assertThat(reports).containsExactly(new Reset.Report(List.of(mme.host), List.of(second.host)));
   }
 

@@ -8,6 +8,7 @@ import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
@@ -267,7 +268,12 @@ class OverloadTest {
       }
       for (TestPeer mme : mmes) {
         while (!mme.inbox.isEmpty()) {
-          lastAnswer = mme.read();
+          Message message = mme.read();
+          if (message.command() == Command.DEVICE_WATCHDOG) {
+            mme.write(mme.answer(message, Result.SUCCESS));
+            continue;
+          }
+          lastAnswer = message;
           tally.merge(
               mme.host + " " + lastAnswer.command().abbreviation() + " " + Result.of(lastAnswer),
               1,

@@ -234,7 +234,9 @@ class RoutingTest {
     old.write(old.answer(cer, Result.SUCCESS).putApplication(Application.S6A));
     rig.advance(15_000 * MS);
     mme.write(mme.air(OLD_IMSI));
-    assertThat(old.inbox).hasSize(1);
+    assertThat(old.inbox)
+        .extracting(Message::command)
+        .containsExactly(Command.DEVICE_WATCHDOG, Command.AUTHENTICATION_INFORMATION);
     assertThat(dialled).hasSize(1);
     old.agent.onClose();
     rig.advance(100 * MS);

@@ -39,7 +39,7 @@ public record DiameterConfig(
             PeerRule.DEFAULT_FATE_UNKNOWN_CODE,
             false,
             0);
-    var limits = new LimitsEntry(null, null, null, null, null);
+    var limits = new LimitsEntry(null, null, null, null, null, null);
     return new DiameterConfig(List.of(peer), List.of(), List.of(), List.of(), List.of(), limits);
   }
 
@@ -87,7 +87,8 @@ public record DiameterConfig(
       @Nullable Integer maxInFlight,
       @Nullable Integer queueDelayMillis,
       @Nullable Integer defaultPriority,
-      @Nullable Integer watchdogSeconds)
+      @Nullable Integer watchdogSeconds,
+      @Nullable Integer probeMillis)
       implements Entry<Limits> {
     @Override
     public Limits toSetting() {
@@ -96,7 +97,8 @@ public record DiameterConfig(
           requireNonNullElse(maxInFlight, Limits.DEFAULT.maxInFlight()),
           requireNonNullElse(queueDelayMillis, Limits.DEFAULT.queueDelayMillis()),
           requireNonNullElse(defaultPriority, Limits.DEFAULT.defaultPriority()),
-          requireNonNullElse(watchdogSeconds, Limits.DEFAULT.watchdogSeconds()));
+          requireNonNullElse(watchdogSeconds, Limits.DEFAULT.watchdogSeconds()),
+          requireNonNullElse(probeMillis, Limits.DEFAULT.probeMillis()));
     }
   }
 

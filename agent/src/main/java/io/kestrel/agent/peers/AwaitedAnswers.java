@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Our open requests on one connection. Each ends exactly once: with its answer, or with null. */
 final class AwaitedAnswers {
   private static final int MAX_OPEN = 1 << 15;
-  private static final long SLOW_NANOS = 500_000_000;
+  static final long SLOW_NANOS = 500_000_000;
   private static final long PATIENCE_NANOS = 10_000_000_000L;
 
   /** An open request. */

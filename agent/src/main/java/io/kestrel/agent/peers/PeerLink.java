@@ -262,7 +262,12 @@ public final class PeerLink implements Peer.Handler {
       peers.log().add("Peer " + host() + (wasHeldUp ? " is held up" : " is prompt again"));
     }
     if (awaited.areSlow(peers.nowNanos())) {
-      peer.probe();
+      peer.watch();
+      peer.probe(AwaitedAnswers.SLOW_NANOS);
+    }
+    int probeMillis = peers.settings().limits().probeMillis();
+    if (probeMillis > 0) {
+      peer.probe(probeMillis * 1_000_000L);
     }
     awaited.expire(peers.nowNanos());
   }

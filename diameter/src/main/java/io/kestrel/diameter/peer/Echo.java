@@ -15,22 +15,24 @@ final class Echo {
   private boolean awaited;
   private boolean late;
 
+  /** Whether a late DWA means anything. A script may read only when it awaits an answer. */
+  private boolean watching;
+
   Echo(long nowNanos) {
-    sentNanos = nowNanos - PROMPT_NANOS;
+    sentNanos = nowNanos;
   }
 
   boolean isAwaited() {
     return awaited;
   }
 
-  /** Whether another DWR would not make a flood of them. */
-  boolean isRested(long nowNanos) {
-    return nowNanos - sentNanos >= PROMPT_NANOS;
+  long nanosSinceRequest(long nowNanos) {
+    return nowNanos - sentNanos;
   }
 
   /** Whether what arrives now may be of any age. */
   boolean isLost(long nowNanos) {
-    return awaited && nowNanos - sentNanos > LONGEST_NANOS;
+    return isOverdue(nowNanos, LONGEST_NANOS);
   }
 
   /** True from a sign of delay until a prompt DWA. */
@@ -38,10 +40,14 @@ final class Echo {
     return late;
   }
 
+  /** Judges the peer from now on, though it may never have been prompt. */
+  void watch() {
+    watching = true;
+  }
+
   void onMessage(long arrivedNanos, long nowNanos) {
     // If we are slow to read, our window may have closed. The sender's backlog then looks new.
-    late |=
-        nowNanos - arrivedNanos > PROMPT_NANOS || (awaited && nowNanos - sentNanos > PROMPT_NANOS);
+    late |= nowNanos - arrivedNanos > PROMPT_NANOS || isOverdue(nowNanos, PROMPT_NANOS);
   }
 
   void onRequest(int hopByHopId, long nowNanos) {
@@ -53,7 +59,13 @@ final class Echo {
   void onAnswer(int hopByHopId, long nowNanos) {
     if (awaited && hopByHopId == this.hopByHopId) {
       awaited = false;
-      late = nowNanos - sentNanos > PROMPT_NANOS;
+      boolean prompt = nanosSinceRequest(nowNanos) <= PROMPT_NANOS;
+      late &= !prompt;
+      watching |= prompt;
     }
+  }
+
+  private boolean isOverdue(long nowNanos, long limitNanos) {
+    return (watching || late) && awaited && nanosSinceRequest(nowNanos) > limitNanos;
   }
 }

@@ -126,11 +126,16 @@ public final class Peer implements Connection.Listener {
     return ++hopByHopId;
   }
 
-  /** Asks whether the peer's messages still get through, because an answer is slow to come. */
-  public void probe() {
-    if (echo.isRested(clock.getAsLong())) {
+  /** Asks whether the peer's messages still get through, unless it was asked within that time. */
+  public void probe(long gapNanos) {
+    if (echo.nanosSinceRequest(clock.getAsLong()) >= gapNanos) {
       sendWatchdog();
     }
+  }
+
+  /** A late DWA counts against a peer that has once been prompt, or from this call on. */
+  public void watch() {
+    echo.watch();
   }
 
   /** Whether the message in hand may have been sent long before it arrived. */

@@ -14,7 +14,7 @@ import io.kestrel.simulator.traffic.Port;
 import io.kestrel.simulator.traffic.Unchecked;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Peers that fail over late, throttle us, or die behind a relay. */
 class PeerTrapsTest {
@@ -47,15 +47,16 @@ class PeerTrapsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 20_000, 78_000})
-  void aUlrThatIsHeldUpBeforeTheAgentDoesNotWin(int millis) {
+  @CsvSource({"true, 0", "true, 78000", "false, 0", "false, 20000", "false, 78000"})
+  void aUlrThatIsHeldUpBeforeTheAgentDoesNotWin(boolean owedACancel, int millis) {
     tell(s -> {
       int bob = ALICE - 1;
       s.succeed(s.first.register(bob, A));
-      s.run(200);
+      s.run(1200);
       s.first.port().sockets(A).forEach(socket -> socket.setStalled(true));
-      // The MME hears Bob's cancel, so it has no reason to think the connection dead.
-      s.succeed(s.second.register(bob, B));
+      if (owedACancel) {
+        s.succeed(s.second.register(bob, B));
+      }
       s.assertFails(s.first.register(ALICE, A));
       s.succeed(s.second.register(ALICE, B));
       s.run(millis);
