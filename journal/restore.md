@@ -19,14 +19,40 @@ times that for a reboot. A phone's own tens of vectors a day are noise.
 | The sum of all earlier jumps + step + rate × age | Safe, but it doubles each time: a day-old backup passes Δ at its fifth restore. |
 | **As that, but an earlier restore of the same backup replaces the sum** | That restore began above everything before it, from the same base, so only later ones need adding. Repeats of one backup grow by one step each. |
 
-The step is 2^23 (30 reboots) and the rate 64 a second (20 reboots a day). A day-old backup then spends 5% of Δ, and
-backups up to 47 days old stay inside it. The ledger is a file beside the backups, because whatever saved the backup is
-the one thing known to survive. It is synced before the first row is sent. Without it the rule falls back to the clock
-alone, which the manual says, with the remedy.
+The step was at first 2^23 (30 reboots) and the rate 64 a second (20 reboots a day). A day-old backup then spent 5% of Δ, and
+backups up to 47 days old stayed inside it. The ledger is a file beside the backups, because whatever saved the backup is
+the one thing known to survive. It is synced before the first row is sent. With an old copy of it the rule falls back to the clock
+alone, which the manual says.
 
 `RestoreRuleTest` plays 20,000 random histories of backups and restores, with SEQs that rise at the assumed limit or not at
 all, and finds no overlap; the same check fails when the ledger is withheld. `OperatorTest` restores one backup into two
 new clusters in turn.
+
+## What a review of the defaults found
+
+Each was reproduced on a lab, by following the manual of 0.2.0.
+
+| What we had wrong | Result | Now |
+|---|---|---|
+| We sized the step by reboots and forgot the waiver, which is likeliest just before a total loss. It spends 1,041 epochs, and the step was 512. | Two SQNs repeated. | The step is 2^25: a waiver, a resynchronisation's lead and 29 reboots. A day-old backup spends 15% of Δ, and the limit is 42 days. A smaller waiver would have changed how a logged command is applied. |
+| We took a resynchronisation for a safe way out. But the card's SEQ + 1 is just what the old cluster gave out as a spare vector. | Two SQNs repeated. | Through the log it lands 2^22 to 2^23 above the card. |
+| "A new cluster" could have the old keys, and the master key is a disk's only identity. | One old disk, with higher terms, overwrote all three sites: 7 of 16 new subscribers vanished. | `hss init --restoring` works only in a new folder, and `hss restore` insists on it. |
+| "Keep the MMEs away" asked for what an operator cannot do: they redial. | 5001 for real subscribers. | The same option closes the agents until `hss cluster open`. |
+| A missing ledger read as an empty one. | A copied backup restored with nearly the same jump. | A backup writes its own line, and a restore needs that line. A mere file would not do: the next backup would make one. |
+
+**The lead** is chosen by the proposer, so the command and its application are unchanged. It is random because a card that never
+saw the old cluster's answer asks the new one from the same SEQ. It must stay below the step, or one resynchronisation after a
+backup would put the card beyond the jump; that ruled out a lead large enough to cover a waiver. It is 3% of L at most. A card
+inside its window gets none: sites' counters differ there all the time, and 32 leads in one split would put the cut-off site
+behind L. A lane that is cut off has no room for it either.
+
+**One mark for two faults.** We could have put the master keys' ids into the backup, but older backups lack them and the format
+would change. A mark that only founding can set proves new keys for any backup. The ledger also notes each cluster's key, in a
+fourth word that older releases skip, which catches a restore that is begun again on emptied disks.
+
+**Still open:** `--create` over emptied disks with the same keys, and no restore. Nothing on such a host remembers the first
+cluster. The cure is a cluster id that founding draws and recovery compares, which changes the wire and disk formats. Until
+then the manual and `--help` forbid it.
 
 ## Encryption
 

@@ -100,6 +100,11 @@ public final class AdminServer implements AutoCloseable {
     metrics.setCertificateExpiry(expiry);
   }
 
+  /** Whether the agent keeps its peers out for a restore, which the status then shows. */
+  public void setRestoring(boolean restoring) {
+    cluster.setRestoring(restoring);
+  }
+
   @Override
   public void close() throws IOException {
     http.stop();

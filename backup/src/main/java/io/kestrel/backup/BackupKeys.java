@@ -21,22 +21,23 @@ public final class BackupKeys {
 
   public static PublicKey readPublic(Path file) throws IOException {
     try {
-      return KeyFactory.getInstance(ALGORITHM).generatePublic(new X509EncodedKeySpec(der(file)));
+      return KeyFactory.getInstance(ALGORITHM)
+          .generatePublic(new X509EncodedKeySpec(der(Files.readString(file, ISO_8859_1))));
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException(file + " is not an X25519 public key in PEM", e);
     }
   }
 
-  public static PrivateKey readPrivate(Path file) throws IOException {
+  /** The caller reads the file, since it must also check who else can. */
+  public static PrivateKey parsePrivate(Path file, String pem) throws IOException {
     try {
-      return KeyFactory.getInstance(ALGORITHM).generatePrivate(new PKCS8EncodedKeySpec(der(file)));
+      return KeyFactory.getInstance(ALGORITHM).generatePrivate(new PKCS8EncodedKeySpec(der(pem)));
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException(file + " is not an X25519 private key in PEM", e);
     }
   }
 
-  private static byte[] der(Path file) throws IOException {
-    return Base64.getMimeDecoder()
-        .decode(Files.readString(file, ISO_8859_1).replaceAll("-----[A-Z ]+-----", ""));
+  private static byte[] der(String pem) {
+    return Base64.getMimeDecoder().decode(pem.replaceAll("-----[A-Z ]+-----", ""));
   }
 }

@@ -47,11 +47,11 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   }
 
   public String id() {
-    return envelope.id();
+    return Envelope.idOf(envelope.header());
   }
 
   public Instant taken() {
-    return envelope.taken();
+    return Envelope.takenOf(envelope.header());
   }
 
   /** Complete once every entry has been read. */

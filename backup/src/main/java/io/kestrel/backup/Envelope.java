@@ -64,8 +64,7 @@ final class Envelope {
         capsule.key());
   }
 
-  static Envelope open(InputStream in, PrivateKey recipient)
-      throws IOException, GeneralSecurityException {
+  static byte[] readHeader(InputStream in) throws IOException {
     byte[] header = in.readNBytes(HEADER_BYTES);
     if (header.length < HEADER_BYTES
         || !Arrays.equals(header, 0, MAGIC.length, MAGIC, 0, MAGIC.length)) {
@@ -76,6 +75,12 @@ final class Envelope {
       throw new IOException(
           "the backup has format " + version + ", and this release reads format " + VERSION);
     }
+    return header;
+  }
+
+  static Envelope open(InputStream in, PrivateKey recipient)
+      throws IOException, GeneralSecurityException {
+    byte[] header = readHeader(in);
     return new Envelope(
         header,
         KEM.getInstance("DHKEM")
@@ -87,11 +92,11 @@ final class Envelope {
     return header;
   }
 
-  String id() {
+  static String idOf(byte[] header) {
     return HexFormat.of().formatHex(header, CAPSULE_OFFSET, CAPSULE_OFFSET + Long.BYTES);
   }
 
-  Instant taken() {
+  static Instant takenOf(byte[] header) {
     return Instant.ofEpochSecond(ByteBuffer.wrap(header).getLong(TIME_OFFSET));
   }
 

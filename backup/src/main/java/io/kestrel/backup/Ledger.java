@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.backup.RestoreRule.Restore;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,11 +15,19 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The restores so far, one a line, in a file that lives with the backups and so outlives a cluster.
+ * The backups and restores so far, in a file that lives with the backups and so outlives a cluster.
+ *
+ * <pre>
+ * time | backup's id | jump, or 0 when the backup was taken | id of the cluster's master key
+ * </pre>
+ *
+ * <p>Releases up to 0.2.0 wrote only restores, without the key. They can read these lines too.
  */
 public final class Ledger {
   private static final String HEADING =
       "# Kestrel HSS restores, format 1: time, backup, SEQ jump. Keep it with the backups.";
+
+  private record Line(Restore restore, String masterKeyId) {}
 
   private final Path file;
 
@@ -26,38 +35,64 @@ public final class Ledger {
     this.file = file;
   }
 
-  public List<Restore> read() throws IOException {
-    if (Files.notExists(file)) {
-      return List.of();
+  public List<Restore> restores() throws IOException {
+    return read().stream().map(Line::restore).filter(each -> each.jump() != 0).toList();
+  }
+
+  /** If not, this is not the ledger in which that backup's restores were written. */
+  public boolean lists(String backupId) throws IOException {
+    return read().stream().anyMatch(line -> line.restore.backupId().equals(backupId));
+  }
+
+  /** Whether a cluster with this master key was ever backed up or restored into. */
+  public boolean listsCluster(String masterKeyId) throws IOException {
+    return read().stream().anyMatch(line -> line.masterKeyId.equals(masterKeyId));
+  }
+
+  /** Notes a new backup, so that its restore can tell this ledger from a lost one. */
+  public void appendBackup(Path backup, String masterKeyId) throws IOException {
+    try (InputStream in = Files.newInputStream(backup)) {
+      byte[] header = Envelope.readHeader(in);
+      append(new Restore(Envelope.takenOf(header), Envelope.idOf(header), 0), masterKeyId);
     }
-    List<String> lines = Files.readAllLines(file);
-    if (!lines.isEmpty() && !lines.getFirst().equals(HEADING)) {
-      throw new IOException(file + " is not a ledger of restores that this release can read");
-    }
-    List<Restore> restores = new ArrayList<>();
-    for (int i = 1; i < lines.size(); i++) {
-      String[] words = lines.get(i).split(" ", -1);
-      try {
-        restores.add(new Restore(Instant.parse(words[0]), words[1], Long.parseLong(words[2])));
-      } catch (DateTimeParseException | NumberFormatException | ArrayIndexOutOfBoundsException e) {
-        throw new IOException(
-            file + ":" + (i + 1) + ": expected a time, a backup's id and a jump", e);
-      }
-    }
-    return restores;
   }
 
   /** Puts the restore on disk. Nothing may be restored before this returns. */
-  public void append(Restore restore) throws IOException {
+  public void append(Restore restore, String masterKeyId) throws IOException {
     String heading = Files.exists(file) && Files.size(file) > 0 ? "" : HEADING + "\n";
     Files.writeString(
         file,
-        heading + restore.time() + " " + restore.backupId() + " " + restore.jump() + "\n",
+        heading
+            + String.join(
+                " ", "" + restore.time(), restore.backupId(), "" + restore.jump(), masterKeyId)
+            + "\n",
         StandardOpenOption.CREATE,
         StandardOpenOption.APPEND,
         StandardOpenOption.SYNC);
     try (var folder = FileChannel.open(requireNonNull(file.toAbsolutePath().getParent()))) {
       folder.force(true);
     }
+  }
+
+  private List<Line> read() throws IOException {
+    if (Files.notExists(file)) {
+      return List.of();
+    }
+    List<String> texts = Files.readAllLines(file);
+    if (!texts.isEmpty() && !texts.getFirst().equals(HEADING)) {
+      throw new IOException(file + " is not a ledger of restores that this release can read");
+    }
+    List<Line> lines = new ArrayList<>();
+    for (int i = 1; i < texts.size(); i++) {
+      String[] words = texts.get(i).split(" ", -1);
+      try {
+        var restore = new Restore(Instant.parse(words[0]), words[1], Long.parseLong(words[2]));
+        lines.add(new Line(restore, words.length > 3 ? words[3] : ""));
+      } catch (DateTimeParseException | NumberFormatException | ArrayIndexOutOfBoundsException e) {
+        throw new IOException(
+            file + ":" + (i + 1) + ": expected a time, a backup's id and a jump", e);
+      }
+    }
+    return lines;
   }
 }

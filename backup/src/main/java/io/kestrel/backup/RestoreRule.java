@@ -12,8 +12,11 @@ import java.util.List;
  * most its own jump above what had been issued by then, and one of this backup started above all.
  */
 public final class RestoreRule {
-  /** 512 epochs of 2^14: thirty reboots of a site, however quickly they came. */
-  public static final long STEP = 1L << 23;
+  /**
+   * 2,048 epochs of 2^14, for what can come at any speed: a waiver (1,041), the lead of one
+   * resynchronisation (512), and 29 reboots (17 each).
+   */
+  public static final long STEP = 1L << 25;
 
   /** An epoch every 256 seconds: twenty reboots a day, for ever. */
   public static final long SEQS_PER_SECOND = 64;

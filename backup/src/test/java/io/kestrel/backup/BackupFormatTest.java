@@ -98,10 +98,11 @@ class BackupFormatTest {
   @Test
   void readsFormatOne() throws IOException {
     Path fixtures = Path.of("src/test/resources");
+    Path key = fixtures.resolve("format-1.key");
 
     assertThat(BackupWriter.isFinished(fixtures.resolve("format-1.backup"))).isTrue();
     assertHoldsTheSample(
         Files.readAllBytes(fixtures.resolve("format-1.backup")),
-        BackupKeys.readPrivate(fixtures.resolve("format-1.key")));
+        BackupKeys.parsePrivate(key, Files.readString(key)));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.backup.RestoreRule.Restore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -64,19 +65,43 @@ class RestoreRuleTest {
   @Test
   void aStoppedClockStillGivesAStepEachTime(@TempDir Path folder) throws IOException {
     var ledger = new Ledger(folder.resolve("restores"));
-    for (int n = 1; n <= 30; n++) {
-      long jump = RestoreRule.jump("b", START, START, ledger.read());
+    for (int n = 1; n <= 7; n++) {
+      long jump = RestoreRule.jump("b", START, START, ledger.restores());
       assertThat(jump).isEqualTo(n * RestoreRule.STEP).isLessThan(DELTA);
-      ledger.append(new Restore(START, "b", jump));
+      ledger.append(new Restore(START, "b", jump), "0badc0de");
     }
   }
 
   @Test
   void withoutALedgerADayBetweenRestoresCoversNineteenReboots() {
-    long first = RestoreRule.jump("b", START, START.plus(Duration.ofDays(45)), List.of());
-    long second = RestoreRule.jump("b", START, START.plus(Duration.ofDays(46)), List.of());
+    long first = RestoreRule.jump("b", START, START.plus(Duration.ofDays(41)), List.of());
+    long second = RestoreRule.jump("b", START, START.plus(Duration.ofDays(42)), List.of());
     assertThat(second - first).isGreaterThan(19 * 17 * EPOCH);
     assertThat(second).isLessThan(DELTA);
+  }
+
+  @Test
+  void aFreshBackupCoversAWaiverAResynchronisationAndReboots() {
+    assertThat(RestoreRule.jump("b", START, START, List.of()))
+        .isGreaterThan((1041 + 512 + 29 * 17) * EPOCH);
+  }
+
+  @Test
+  void aLedgerOfAnEarlierReleaseCountsBesideNewLines(@TempDir Path folder) throws IOException {
+    var ledger =
+        new Ledger(
+            Files.writeString(
+                folder.resolve("restores"),
+                """
+                # Kestrel HSS restores, format 1: time, backup, SEQ jump. Keep it with the backups.
+                2027-01-01T00:00:00Z b 8391360
+                """));
+    ledger.appendBackup(Path.of("src/test/resources/format-1.backup"), "0badc0de");
+    assertThat(ledger.restores()).containsExactly(new Restore(START, "b", 8391360));
+    assertThat(ledger.lists("b")).isTrue();
+    assertThat(ledger.lists("c")).isFalse();
+    assertThat(ledger.listsCluster("0badc0de")).isTrue();
+    assertThat(ledger.listsCluster("0badc0df")).isFalse();
   }
 
   @Test

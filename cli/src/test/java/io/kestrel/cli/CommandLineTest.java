@@ -75,7 +75,8 @@ class CommandLineTest {
   void aNodeIsAddedButNotRemovedUntilTheClusterHasBeenAsked() throws Exception {
     Path file = Files.copy(Path.of("../packaging/cluster.yaml"), dir.resolve("cluster.yaml"));
     Object[] files = {"--cluster", file, "--out", dir.resolve("out")};
-    assertThat(hss("init", files).exitCode()).isZero();
+    assertThat(hss("init", files).output()).contains("Founded a NEW cluster");
+    assertThat(hss("init", files).output()).contains("keys are unchanged").doesNotContain("NEW");
     assertThat(hss("cluster add-node b --host 192.0.2.22", files).output())
         .contains("b-node2.yaml");
     assertThat(hss("cluster remove-node b-node2", files).exitCode()).isZero();

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.SubscriberView;
+import io.kestrel.config.ProcessConfig;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
@@ -50,8 +52,9 @@ class EarlierReleaseTest {
         lab.ok("lab reboot", node);
       }
       unzip(files.resolve("data.zip"), lab.dir.resolve("data"));
+      Path nodeFile = lab.dir.resolve("deployment/hosts/127.0.0.1/a-node1.yaml");
       Files.write(
-          lab.dir.resolve("deployment/hosts/127.0.0.1/master-1.key"),
+          ProcessConfig.read(nodeFile).masterKeys().getFirst(),
           Files.readAllBytes(files.resolve("master.key")));
       Run up = Run.hss("lab up --dir", lab.dir);
       assertThat(up.exitCode()).as(up.output()).isZero();
@@ -76,13 +79,12 @@ class EarlierReleaseTest {
   @Test
   void itsBackupGivesEveryCardBack() throws Exception {
     Path cards = work.resolve("cards.csv");
-    Run export =
-        Run.hss(
-            "export --clear-keys --key",
-            files.resolve("backup.key"),
-            "--backup",
-            files.resolve("subscribers.backup"),
-            cards);
+    Path key = Files.copy(files.resolve("backup.key"), work.resolve("backup.key"));
+    Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-r--r--"));
+    Path backup = files.resolve("subscribers.backup");
+    assertThat(Run.hss("restore --dry-run --key", key, backup).output()).contains("chmod 600");
+    Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-------"));
+    Run export = Run.hss("export --clear-keys --key", key, "--backup", backup, cards);
     assertThat(export.output()).contains("99 subscribers");
     byte[] keys = MessageDigest.getInstance("SHA-256").digest(("1:" + CHANGED).getBytes(US_ASCII));
     assertThat(Files.readAllLines(cards))

@@ -83,7 +83,7 @@ class LabTest {
     succeed("lab down");
     for (Member member : deployment.cluster().members()) {
       Path file = deployment.processFile(member);
-      Files.writeString(file, Files.readString(file).replaceAll(" *- master-1.key\n", ""));
+      Files.writeString(file, Files.readString(file).replaceAll(" *- master-1-.*\n", ""));
       assertThat(file).content().doesNotContain("master-1");
     }
     succeed("lab up");

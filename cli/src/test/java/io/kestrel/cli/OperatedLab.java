@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.Json;
+import io.kestrel.config.Member;
+import io.kestrel.config.setup.Deployment;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.concurrent.Callable;
@@ -54,6 +58,35 @@ final class OperatedLab implements AutoCloseable {
     Run run = run(words, rest);
     assertThat(run.exitCode()).as(words + ": " + run.output()).isZero();
     return run.output();
+  }
+
+  /** Closes the agents as 'hss init --restoring' would have. A lab's keys are always new. */
+  void closeForRestore() throws Exception {
+    Deployment deployment = new Deployment(dir.resolve("deployment"));
+    for (Member member : deployment.cluster().members()) {
+      if (!member.isNode()) {
+        Files.writeString(
+            deployment.processFile(member), "restoring: true\n", StandardOpenOption.APPEND);
+      }
+    }
+    awaitAgents(true);
+  }
+
+  void open() throws Exception {
+    assertThat(Run.hss("cluster open --out", dir.resolve("deployment")).exitCode()).isZero();
+    awaitAgents(false);
+  }
+
+  private void awaitAgents(boolean restoring) throws Exception {
+    for (JsonNode site : description().path("sites")) {
+      try (var agent = new AdminClient(URI.create(site.path("admin").asText()), token())) {
+        await(
+            "the agent has reloaded",
+            () ->
+                agent.status().alarms().stream().anyMatch(each -> each.name().equals("RESTORING"))
+                    == restoring);
+      }
+    }
   }
 
   URI admin() throws IOException {

@@ -264,7 +264,14 @@ class OperatorTest {
     for (int life = 1; life <= 2; life++) {
       try (var empty = new OperatedLab(work.resolve("life" + life), 0);
           AdminClient restored = empty.api()) {
+        assertThat(empty.run("restore --overwrite --key", backupKey, backup).output())
+            .contains("hss init --restoring");
+        empty.closeForRestore();
+        if (life == 1) {
+          assertRefusesWhatCouldRepeatTheLostCluster(empty, backup);
+        }
         empty.ok("restore --key", backupKey, backup);
+        empty.open();
         assertThat(Sqn.of(restored.get(FIRST).state().nextSeq(), 0)).isGreaterThan(passed);
         OperatedLab.await("all are counted", () -> restored.status().subscribers() == subscribers);
         Run load = empty.play(1, SUBSCRIBERS).get();
@@ -274,6 +281,19 @@ class OperatorTest {
         assertThat(restored.get(deleted).state().nextSeq()).isGreaterThan(Sqn.seq(1L << 40));
       }
     }
+  }
+
+  private void assertRefusesWhatCouldRepeatTheLostCluster(OperatedLab empty, Path backup)
+      throws Exception {
+    Path copy = Files.copy(backup, Files.createDirectory(work.resolve("copies")).resolve("first"));
+    assertThat(empty.run("restore --key", backupKey, copy).output()).contains("--extra-jump");
+    assertThat(empty.ok("restore --dry-run --extra-jump 0 --key", backupKey, copy))
+        .doesNotContain("--extra-jump");
+    // A ledger appears beside the copy. It knows this cluster's key, but not that backup.
+    empty.ok("backup", copy.resolveSibling("second"));
+    assertThat(empty.ok("restore --dry-run --key", backupKey, copy)).contains("--extra-jump");
+    assertThat(empty.run("restore --extra-jump 0 --key", backupKey, copy).output())
+        .contains("master key was in use before");
   }
 
   /** The files that hold K or OPc, as bytes, hex or Base64. */

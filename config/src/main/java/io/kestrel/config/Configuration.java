@@ -67,7 +67,10 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
   /** What this agent's cores are told about Diameter. */
   public AgentSettings agentSettings() {
     String peerHost = Objects.requireNonNullElse(agent().peerHost(), cluster.hssHost());
-    return cluster.diameter().settings(cluster.hssHost(), peerHost, cluster.realm());
+    AgentSettings settings =
+        cluster.diameter().settings(cluster.hssHost(), peerHost, cluster.realm());
+    // A subscriber who is not restored yet is unknown, and a phone that is told so gives up.
+    return process.awaitsRestore() ? settings.withoutPeers() : settings;
   }
 
   /** Where this process dials a shard. */

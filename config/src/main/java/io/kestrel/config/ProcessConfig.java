@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param tls for links between processes
  * @param masterKeys a node's key files: the first encrypts, and all decrypt
  * @param backupKey the public key to which an agent encrypts backups
+ * @param restoring set while an agent of a cluster that was founded for a restore admits no peer
  * @param via by site name, a host to dial in place of that site's nodes, on their own ports
  */
 public record ProcessConfig(
@@ -24,6 +25,7 @@ public record ProcessConfig(
     @Default("[]") List<Path> masterKeys,
     @Default("[]") List<TokenFile> adminTokens,
     @Nullable Path backupKey,
+    @Nullable Boolean restoring,
     @Nullable Tls adminTls,
     @Nullable Tls diameterTls,
     @Default("{}") Map<String, String> via) {
@@ -38,6 +40,10 @@ public record ProcessConfig(
   public enum Access {
     READ_ONLY,
     READ_WRITE
+  }
+
+  public boolean awaitsRestore() {
+    return Boolean.TRUE.equals(restoring);
   }
 
   /** Reads the file alone, without what it refers to. */

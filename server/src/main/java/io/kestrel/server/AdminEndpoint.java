@@ -50,6 +50,7 @@ final class AdminEndpoint implements Closeable {
     agents.forEach((thread, agent) -> threads.add(new AgentThread(agent, thread)));
     server = new AdminServer(settings, reactor, client, threads);
     server.reportCertificateExpiry(configuration.certificateExpiry());
+    server.setRestoring(configuration.process().awaitsRestore());
   }
 
   /** Reads all that a reload needs, and returns the step that applies it. */
@@ -62,6 +63,7 @@ final class AdminEndpoint implements Closeable {
       reactor.execute(() -> client.reconfigure(topology));
       server.reconfigure(topology, tokens, tls);
       server.reportCertificateExpiry(expiry);
+      server.setRestoring(next.process().awaitsRestore());
     };
   }
 

@@ -60,7 +60,7 @@ public final class Keyring {
     SecretKey master = keys.byId().get(header.keyId());
     if (master == null) {
       throw new UnreadableException(
-          "%s needs the master key with id %016x, but the current key is %016x: supply the key that this data was written with"
+          "%s needs the master key with id %016x, but the current key is %016x: supply the key if it was this cluster's, or else empty the folder, since another cluster's disk must never join"
               .formatted(name, header.keyId(), currentId()));
     }
     return new SecretKeySpec(hmac(master, header.toBytes()), "AES");

@@ -35,6 +35,7 @@ public final class Cluster {
   private final List<String> siteNames;
   private final int site;
   private volatile Topology topology;
+  private volatile boolean restoring;
 
   public Cluster(
       Executor reactor, NodeClient client, List<String> siteNames, int site, Topology topology) {
@@ -48,6 +49,14 @@ public final class Cluster {
 
   public void reconfigure(Topology topology) {
     this.topology = topology;
+  }
+
+  public void setRestoring(boolean restoring) {
+    this.restoring = restoring;
+  }
+
+  public boolean isRestoring() {
+    return restoring;
   }
 
   public Topology topology() {

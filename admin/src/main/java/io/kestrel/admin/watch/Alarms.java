@@ -28,7 +28,8 @@ final class Alarms {
     EPOCHS_LOW,
     DISK_STALLED,
     DISK_FILLING,
-    SITE_DRAINED
+    SITE_DRAINED,
+    RESTORING
   }
 
   private static final long MAX_LAG_ENTRIES = 500_000;
@@ -46,6 +47,11 @@ final class Alarms {
   static List<Alarm> of(
       Survey survey, List<Site> sites, List<SiteLink> links, List<Integer> owners) {
     var alarms = new Alarms();
+    alarms.raiseIf(
+        survey.isRestoring(),
+        Kind.RESTORING,
+        "",
+        "this agent admits no Diameter peer: after `hss restore`, run `hss cluster open`");
     int unowned = Collections.frequency(owners, -1);
     alarms.raiseIf(
         unowned > 0,

@@ -25,16 +25,19 @@ public final class Survey {
   private final int seenFrom;
   private final Topology topology;
   private final Map<Endpoint, Answer.Status> reports;
+  private final boolean restoring;
 
   Survey(
       List<String> siteNames,
       int seenFrom,
       Topology topology,
-      Map<Endpoint, Answer.Status> reports) {
+      Map<Endpoint, Answer.Status> reports,
+      boolean restoring) {
     this.siteNames = siteNames;
     this.seenFrom = seenFrom;
     this.topology = topology;
     this.reports = reports;
+    this.restoring = restoring;
   }
 
   public static Survey take(Cluster cluster) {
@@ -51,7 +54,8 @@ public final class Survey {
         reports.put(shards.get(i), status);
       }
     }
-    return new Survey(cluster.siteNames(), cluster.site(), topology, reports);
+    return new Survey(
+        cluster.siteNames(), cluster.site(), topology, reports, cluster.isRestoring());
   }
 
   public ClusterStatus status() {
@@ -72,6 +76,10 @@ public final class Survey {
         links,
         owners,
         Alarms.of(this, sites, links, owners));
+  }
+
+  boolean isRestoring() {
+    return restoring;
   }
 
   List<ReplicaStatus> replicas(int site) {

@@ -288,7 +288,9 @@ public final class PeerLink implements Peer.Handler {
     PeerRule rule = peers.settings().ruleFor(host);
     List<String> certified = connection.certifiedNames();
     if (rule == null) {
-      return "it is not on the allow list";
+      return peers.settings().peers().isEmpty()
+          ? "the cluster is closed for a restore"
+          : "it is not on the allow list";
     }
     if (!expectedHost.isEmpty() && !expectedHost.equalsIgnoreCase(host)) {
       return "we dialled " + expectedHost;

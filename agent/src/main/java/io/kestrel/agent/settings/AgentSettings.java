@@ -57,6 +57,12 @@ public record AgentSettings(
         hssHost, hssHost, realm, List.of(), List.of(), peers, List.of(), List.of(), Limits.DEFAULT);
   }
 
+  /** The same names and limits, with nobody admitted or dialled. */
+  public AgentSettings withoutPeers() {
+    return new AgentSettings(
+        hssHost, peerHost, realm, otherRealms, homePlmns, List.of(), List.of(), List.of(), limits);
+  }
+
   public @Nullable PeerRule ruleFor(String host) {
     return ruleFor(peers, host);
   }

@@ -13,8 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
-import java.security.KeyPairGenerator;
+import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -27,7 +28,8 @@ import java.util.stream.Stream;
  * its own subfolder alone.
  *
  * <pre>
- * authority/     ca.pem, ca-key.pem, master-N.key, backup.key, backup.pub, *.token, cluster.yaml
+ * authority/     ca.pem, ca-key.pem, master-N-RANDOM.key, backup.key, backup.pub, *.token,
+ *                cluster.yaml, and 'restoring' until a cluster that was founded for that is opened
  * hosts/HOST/    cluster.yaml, ca.pem, and for each process NAME.yaml, NAME.pem, NAME-key.pem,
  *                with the master keys for a node, and the tokens and backup.pub for an agent
  * </pre>
@@ -38,6 +40,11 @@ public final class Deployment {
   private static final Path CA_KEY = Path.of("ca-key.pem");
   private static final Path BACKUP_PUBLIC = Path.of("backup.pub");
   private static final Path BACKUP_PRIVATE = Path.of("backup.key");
+  private static final Path RESTORING = Path.of("restoring");
+
+  /** Releases up to 0.2.0 gave the number alone. */
+  private static final Pattern MASTER_KEY = Pattern.compile("master-(\\d{1,9})(-\\w+)?\\.key");
+
   private static final TokenFile ADMIN =
       new TokenFile("admin", Access.READ_WRITE, Path.of("admin.token"));
   private static final TokenFile MONITOR =
@@ -69,12 +76,12 @@ public final class Deployment {
       throws IOException, GeneralSecurityException {
     String text = YamlFile.textOf(clusterFile);
     ClusterConfig cluster = ClusterConfig.parse(clusterFile, text);
-    if (Files.exists(authority.resolve(CLUSTER))) {
+    if (isFounded()) {
       cluster.checkSuccessorOf(cluster());
+      PrivateFiles.write(authority.resolve(CLUSTER), text);
     } else {
-      found();
+      found(text, BackupPair.generate(), false);
     }
-    PrivateFiles.write(authority.resolve(CLUSTER), text);
     List<Member> added = new ArrayList<>();
     for (Member member : cluster.members()) {
       if (!Files.exists(processFile(member))) {
@@ -88,9 +95,41 @@ public final class Deployment {
     return added;
   }
 
+  public boolean isFounded() {
+    return Files.exists(authority.resolve(CLUSTER));
+  }
+
+  /**
+   * Founds a cluster that admits no peer until {@link #open}. All its keys are new but the backup
+   * key, so that no disk or process of the lost cluster can join it. {@link #update} comes next.
+   */
+  public void foundForRestore(Path clusterFile, Path backupKey)
+      throws IOException, GeneralSecurityException {
+    if (isFounded()) {
+      throw new ConfigException(
+          root
+              + " already holds a cluster's keys, and a restore needs new ones; name a new folder with --out");
+    }
+    String text = YamlFile.textOf(clusterFile);
+    ClusterConfig.parse(clusterFile, text);
+    found(text, BackupPair.read(backupKey), true);
+  }
+
+  /** Ends a restore: the agents will admit their peers. */
+  public void open() throws IOException {
+    for (Member member : cluster().members()) {
+      if (ProcessConfig.read(processFile(member)).awaitsRestore()) {
+        var document = new YamlDocument(YamlFile.textOf(processFile(member)));
+        document.set("restoring", false);
+        PrivateFiles.write(processFile(member), document.text());
+      }
+    }
+    Files.deleteIfExists(authority.resolve(RESTORING));
+  }
+
   /** The cluster as of the last update. */
   public ClusterConfig cluster() {
-    if (!Files.exists(authority.resolve(CLUSTER))) {
+    if (!isFounded()) {
       throw new ConfigException(root + " was not made by 'hss init'; name the folder that was");
     }
     return ClusterConfig.read(authority.resolve(CLUSTER));
@@ -132,8 +171,7 @@ public final class Deployment {
   /** Puts a new master key first in every node's list. The old ones stay, to read older files. */
   public Path addMasterKey() throws IOException {
     List<Member> nodes = cluster().members().stream().filter(Member::isNode).toList();
-    Path key = masterKey(masterKeys().size() + 1);
-    PrivateFiles.write(authority.resolve(key), Secrets.generate() + "\n");
+    Path key = newMasterKey();
     for (Member node : nodes) {
       handOut(node, authority, List.of(key));
       var document = new YamlDocument(YamlFile.textOf(processFile(node)));
@@ -143,19 +181,24 @@ public final class Deployment {
     return authority.resolve(key);
   }
 
-  private void found() throws IOException, GeneralSecurityException {
+  private void found(String clusterText, KeyPair backup, boolean restoring)
+      throws IOException, GeneralSecurityException {
     if (Files.exists(root.resolve("hosts"))) {
       // New keys would lock the existing hosts out, and their data with them.
       throw new ConfigException(
           authority.resolve(CLUSTER) + " is missing; restore that folder, or use an empty one");
     }
     Authority.create(authority.resolve(CA), authority.resolve(CA_KEY));
-    KeyPair backup = KeyPairGenerator.getInstance("X25519").generateKeyPair();
     Pem.write(authority.resolve(BACKUP_PUBLIC), backup.getPublic());
     Pem.write(authority.resolve(BACKUP_PRIVATE), backup.getPrivate());
-    for (Path secret : List.of(masterKey(1), ADMIN.file(), MONITOR.file())) {
+    newMasterKey();
+    for (Path secret : List.of(ADMIN.file(), MONITOR.file())) {
       PrivateFiles.write(authority.resolve(secret), Secrets.generate() + "\n");
     }
+    if (restoring) {
+      PrivateFiles.write(authority.resolve(RESTORING), "");
+    }
+    PrivateFiles.write(authority.resolve(CLUSTER), clusterText);
   }
 
   private void add(Member member, ClusterConfig cluster, Layout layout)
@@ -175,6 +218,7 @@ public final class Deployment {
             secrets.masterKeys(),
             secrets.tokens(),
             secrets.backupKey(),
+            agent != null && Files.exists(authority.resolve(RESTORING)) ? true : null,
             agent != null && !agent.admin().onLoopback() ? tls : null,
             agent != null && agent.diameterTls() != null ? tls : null,
             layout.via.apply(member));
@@ -182,7 +226,7 @@ public final class Deployment {
   }
 
   /** Those of a process of the same role, if there is one: the first ones may have been retired. */
-  private SecretFiles secretsFor(Member member, ClusterConfig cluster) {
+  private SecretFiles secretsFor(Member member, ClusterConfig cluster) throws IOException {
     for (Member other : cluster.members()) {
       if (other.isNode() == member.isNode() && Files.exists(processFile(other))) {
         return SecretFiles.namedIn(processFile(other));
@@ -218,15 +262,28 @@ public final class Deployment {
   }
 
   /** The newest first. */
-  private List<Path> masterKeys() {
-    List<Path> keys = new ArrayList<>();
-    do {
-      keys.addFirst(masterKey(keys.size() + 1));
-    } while (Files.exists(authority.resolve(masterKey(keys.size() + 1))));
-    return keys;
+  private List<Path> masterKeys() throws IOException {
+    try (Stream<Path> files = Files.list(authority)) {
+      return files
+          .map(authority::relativize)
+          .filter(file -> numberOf(file) > 0)
+          .sorted(Comparator.comparingInt(Deployment::numberOf).reversed())
+          .toList();
+    }
   }
 
-  private static Path masterKey(int number) {
-    return Path.of("master-" + number + ".key");
+  /** Its name is unique, so that copying another cluster's folder to a host replaces no key. */
+  private Path newMasterKey() throws IOException {
+    int number = masterKeys().stream().mapToInt(Deployment::numberOf).max().orElse(0) + 1;
+    Path key =
+        Path.of("master-%d-%012x.key".formatted(number, new SecureRandom().nextLong(1L << 48)));
+    PrivateFiles.write(authority.resolve(key), Secrets.generate() + "\n");
+    return key;
+  }
+
+  /** Zero for a file that is no master key. */
+  private static int numberOf(Path file) {
+    Matcher name = MASTER_KEY.matcher(file.toString());
+    return name.matches() ? Integer.parseInt(name.group(1)) : 0;
   }
 }

@@ -39,6 +39,10 @@ final class YamlDocument {
     return ((SequenceNode) node).getValue();
   }
 
+  void set(String name, Object value) {
+    set(root, name, value);
+  }
+
   void set(Node mapping, String name, Object value) {
     int index = indexOf(mapping, name);
     var setting = new NodeTuple(nodeOf(name), nodeOf(value));

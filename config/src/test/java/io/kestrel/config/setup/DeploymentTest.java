@@ -69,8 +69,8 @@ class DeploymentTest {
     assertThat(update()).extracting(Member::name).containsExactly("a-node2");
     assertThat(host.resolve("a-node1-key.pem")).hasContent(key);
     assertThat(node().cluster().topology().nodes()).hasSize(4);
-    assertThat(dir.resolve("out/hosts/192.0.2.12/master-1.key"))
-        .hasSameTextualContentAs(host.resolve("master-1.key"));
+    assertThat(dir.resolve("out/hosts/192.0.2.12").resolve(masterKey().getFileName()))
+        .hasSameTextualContentAs(masterKey());
   }
 
   @Test
@@ -99,14 +99,15 @@ class DeploymentTest {
 
   @Test
   void aNewNodeGetsNoRetiredMasterKey() throws Exception {
-    deployment.addMasterKey();
-    edit("a-node1.yaml", "(?m)^.*master-1.key.*\n", "");
+    Path retired = masterKey().getFileName();
+    Path key = deployment.addMasterKey().getFileName();
+    edit("a-node1.yaml", "(?m)^.*master-1-.*\n", "");
     new ClusterEditor(clusterFile).add(0, new ClusterConfig.Node(2, "192.0.2.12", 7400, 4, false));
     update();
     Path added = dir.resolve("out/hosts/192.0.2.12");
-    assertThat(added.resolve("master-1.key")).doesNotExist();
+    assertThat(added.resolve(retired)).doesNotExist();
     assertThat(ProcessConfig.read(added.resolve("a-node2.yaml")).masterKeys())
-        .containsExactly(added.resolve("master-2.key"));
+        .containsExactly(added.resolve(key));
   }
 
   @Test
@@ -134,6 +135,43 @@ class DeploymentTest {
   }
 
   @Test
+  void aKeyWithTheNameOfAnEarlierReleaseIsKeptAndCounted() throws Exception {
+    Path key = masterKey().getFileName();
+    for (Path folder : List.of(host, dir.resolve("out/authority"))) {
+      Files.move(folder.resolve(key), folder.resolve("master-1.key"));
+    }
+    edit("a-node1.yaml", key.toString(), "master-1.key");
+    assertThat(deployment.addMasterKey().getFileName().toString()).startsWith("master-2-");
+    assertThat(node().process().masterKeys()).hasSize(2).endsWith(host.resolve("master-1.key"));
+  }
+
+  @Test
+  void aClusterForARestoreSharesOnlyTheBackupKeyAndAdmitsNobodyUntilItIsOpened() throws Exception {
+    Path backupKey = dir.resolve("out/authority/backup.key");
+    assertThatThrownBy(() -> deployment.foundForRestore(clusterFile, backupKey))
+        .hasMessageContaining("name a new folder");
+    Path oldHost = host;
+    Path oldKey = masterKey();
+    deployment = new Deployment(dir.resolve("new"));
+    host = dir.resolve("new/hosts/192.0.2.11");
+    assertThatThrownBy(() -> deployment.foundForRestore(clusterFile, oldKey))
+        .hasMessageContaining("not an X25519 private key");
+    deployment.foundForRestore(clusterFile, backupKey);
+    update();
+
+    assertThat(host.resolve(oldKey.getFileName())).doesNotExist();
+    assertThat(masterKey()).content().isNotEqualTo(Files.readString(oldKey));
+    assertThat(host.resolve("backup.pub")).hasSameTextualContentAs(oldHost.resolve("backup.pub"));
+    assertThat(dir.resolve("new/authority/backup.key")).hasSameTextualContentAs(backupKey);
+    assertThat(agent().agentSettings().peers()).isEmpty();
+    deployment.open();
+    assertThat(agent().agentSettings().peers()).isNotEmpty();
+    Files.delete(host.resolve("a-agent1.yaml"));
+    update();
+    assertThat(agent().agentSettings().peers()).isNotEmpty();
+  }
+
+  @Test
   void aLostAuthorityIsNotReplaced() throws Exception {
     Files.move(dir.resolve("out/authority"), dir.resolve("elsewhere"));
     assertThatThrownBy(this::update).hasMessageContaining("restore that folder");
@@ -141,8 +179,7 @@ class DeploymentTest {
 
   @Test
   void aSecretThatOthersCanReadIsRefused() throws Exception {
-    Files.setPosixFilePermissions(
-        host.resolve("master-1.key"), PosixFilePermissions.fromString("rw-r-----"));
+    Files.setPosixFilePermissions(masterKey(), PosixFilePermissions.fromString("rw-r-----"));
     assertThatThrownBy(this::node).hasMessageMatching(".*a-node1.yaml:\\d+: .*chmod 600.*");
   }
 
@@ -173,6 +210,10 @@ class DeploymentTest {
     return deployment.update(
         clusterFile,
         new Deployment.Layout(dir.resolve("data"), dir.resolve("run"), _ -> Map.of("b", "gate")));
+  }
+
+  private Path masterKey() {
+    return node().process().masterKeys().getFirst();
   }
 
   private Configuration node() {

@@ -25,6 +25,9 @@ public final class Authentication {
   /** Keeps the walk counter in the low bits of its SEQs, which makes each of them new. */
   private static final long WALK_STRIDE = 1 << 16;
 
+  /** A resynchronisation through the log lands one to two times this far above the card. */
+  private static final long LEAD_SEQS = 1 << 22;
+
   private record Call(
       Request.Authenticate request, long arrivedNanos, Consumer<Answer> reply, int tries) {
     int vectors() {
@@ -100,7 +103,7 @@ public final class Authentication {
     } else if (cardSeq >= 0 && seq + count - 1 - cardSeq > Sqn.DELTA) {
       viaLog(call, () -> walkUp(call, cardSeq));
     } else if (room < 0) {
-      viaLog(call, () -> makeRoom(call, seq));
+      viaLog(call, () -> makeRoom(call, seq, seq == cardSeq + 1 ? leadAbove(seq) : 0));
     } else {
       answer(
           call,
@@ -126,11 +129,20 @@ public final class Authentication {
     return sqn < 0 ? -1 : Sqn.seq(sqn);
   }
 
-  /** Moves the window up through the log or, in a split, by the lane's own epochs. */
-  private void makeRoom(Call call, long seq) {
+  /**
+   * Whoever took a card ahead, such as this cluster before a restore, has also issued vectors that
+   * the card has not seen. The lead passes those. It is random, since an earlier life may have
+   * answered this same card from the same SEQ.
+   */
+  private long leadAbove(long seq) {
+    return Math.min(context.random.nextLong(LEAD_SEQS, 2 * LEAD_SEQS), (Sqn.MAX_SEQ - seq) / 2);
+  }
+
+  /** Moves the window up through the log or, in a split and with no lead, by the lane's epochs. */
+  private void makeRoom(Call call, long seq, long lead) {
     raiseOffset(
         call.request.imsi(),
-        seq,
+        seq + lead,
         call.arrivedNanos,
         answer -> {
           PartitionState state = log.state();

@@ -11,7 +11,9 @@ import java.util.Arrays;
  * times the window size. No lane ever passes the ceiling, and both values only rise.
  */
 public final class Epochs {
-  /** Covers what a waived site may have committed without our knowing. */
+  /**
+   * Covers what a waived site may have committed unseen. A restore's step must cover it in turn.
+   */
   private static final long WAIVER_EPOCHS = 1024;
 
   /**

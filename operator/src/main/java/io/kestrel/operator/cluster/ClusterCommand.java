@@ -101,6 +101,12 @@ public final class ClusterCommand {
     files.adviseCopy();
   }
 
+  @Command(name = "open", description = "Admit Diameter peers, once a restore is complete.")
+  void open(@Mixin DeploymentOptions files) throws Exception {
+    files.deployment().open();
+    files.adviseCopy();
+  }
+
   private static void requireLeft(Member node, Connection connection) throws IOException {
     try (AdminClient admin = connection.open()) {
       if (!ClusterEditor.hasLeft(node, admin.status())) {

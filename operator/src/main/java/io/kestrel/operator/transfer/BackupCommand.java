@@ -2,6 +2,7 @@ package io.kestrel.operator.transfer;
 
 import io.kestrel.api.AdminClient;
 import io.kestrel.backup.BackupWriter;
+import io.kestrel.backup.Ledger;
 import io.kestrel.operator.ApiCommand;
 import io.kestrel.operator.PrivateFile;
 import io.kestrel.operator.Progress;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code hss backup}. */
@@ -17,9 +19,12 @@ public final class BackupCommand extends ApiCommand {
   @Parameters(paramLabel = "FILE", description = "A new file.")
   Path file = Path.of("");
 
+  @Mixin LedgerOption ledger = new LedgerOption();
+
   @Override
   protected void run(AdminClient api) throws IOException {
     long began = System.nanoTime();
+    String masterKeyId = LedgerOption.masterKeyId(api.status());
     try (var backup = PrivateFile.createNew(file);
         Progress progress = Progress.ofBytes("Backup", -1);
         InputStream in = api.download("POST", "/v1/backup", null)) {
@@ -28,10 +33,11 @@ public final class BackupCommand extends ApiCommand {
         throw new IOException(
             "the backup broke off, so nothing was kept: see 'hss status' and try again");
       }
+      new Ledger(ledger.fileFor(file)).appendBackup(backup.draft(), masterKeyId);
       backup.commit();
       say(
-          "Wrote %s, %,d bytes, in %.1f s."
-              .formatted(file, bytes, (System.nanoTime() - began) / 1e9));
+          "Wrote %s, %,d bytes, in %.1f s. Keep %s with it."
+              .formatted(file, bytes, (System.nanoTime() - began) / 1e9, ledger.fileFor(file)));
     }
   }
 }

@@ -2,6 +2,7 @@ package io.kestrel.operator.transfer;
 
 import io.kestrel.backup.BackupKeys;
 import io.kestrel.backup.BackupReader;
+import io.kestrel.config.Secrets;
 import io.kestrel.operator.Progress;
 import io.kestrel.protocol.Profile;
 import java.io.IOException;
@@ -26,7 +27,7 @@ record BackupFile(
   }
 
   static BackupFile verify(Path file, Path keyFile) throws IOException {
-    PrivateKey key = BackupKeys.readPrivate(keyFile);
+    PrivateKey key = BackupKeys.parsePrivate(keyFile, Secrets.read(keyFile));
     return read(
         file,
         key,

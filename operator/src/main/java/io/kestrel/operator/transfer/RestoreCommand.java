@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.kestrel.aka.Sqn;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
+import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.Fields;
 import io.kestrel.backup.Ledger;
 import io.kestrel.backup.RestoreRule;
@@ -15,16 +16,24 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code hss restore}. The private key stays on the operator's machine. */
 @Command(
     name = "restore",
-    description = "Loads a backup, with every SQN raised above any issued since.")
+    description = {
+      "Loads a backup into a cluster that 'hss init --restoring' has founded.",
+      "Every SQN jumps past what a cluster normally issues in the backup's age. docs/backup.md has the limits."
+    })
 public final class RestoreCommand extends ApiCommand {
+  private static final String FOUND_ANOTHER =
+      "found a new cluster with 'hss init --restoring BACKUP_KEY --out NEW_FOLDER'";
+
   @Parameters(paramLabel = "FILE")
   Path file = Path.of("");
 
@@ -46,52 +55,90 @@ public final class RestoreCommand extends ApiCommand {
           "Allow a cluster that has subscribers. Those in the backup are put back as they were.")
   boolean overwrite;
 
-  @Option(
-      names = "--ledger",
-      paramLabel = "FILE",
-      description = "The record of restores (default: restores.ledger beside the backup).")
-  @Nullable Path ledgerFile;
+  @Mixin LedgerOption ledger = new LedgerOption();
 
   @Option(
       names = "--extra-jump",
       paramLabel = "SEQS",
-      description = "Jump this much further, as when the ledger was lost.")
-  long extraJump;
+      description = "Jump this much further. Needed when the ledger does not list the backup.")
+  @Nullable Long extraJump;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (!dryRun) {
       return super.call();
     }
-    plan(BackupFile.verify(file, keyFile));
+    BackupFile backup = BackupFile.verify(file, keyFile);
+    plan(backup);
+    objectionToLedger(backup).ifPresent(this::warn);
     return exitCode();
   }
 
   @Override
   protected void run(AdminClient api) throws IOException {
     long began = System.nanoTime();
-    if (!overwrite && !api.list(null, 1).subscribers().isEmpty()) {
-      throw new ApiException(
-          ApiException.CONFLICT,
-          "the cluster has subscribers: to put the backup's versions over them, or to finish an interrupted restore, add --overwrite");
-    }
+    ClusterStatus status = api.status();
+    String masterKeyId = LedgerOption.masterKeyId(status);
+    boolean restoring =
+        status.alarms().stream().anyMatch(alarm -> alarm.name().equals("RESTORING"));
+    checkCluster(api.list(null, 1).subscribers().isEmpty(), restoring, masterKeyId);
     BackupFile backup = BackupFile.verify(file, keyFile);
+    objectionToLedger(backup).ifPresent(RestoreCommand::refuse);
     Restore restore = plan(backup);
-    new Ledger(ledgerPath()).append(restore);
+    ledger().append(restore, masterKeyId);
     if (!new Restorer(api, backup, restore.jump(), this::warn).run()) {
       fail();
     }
     say(
-        "Restored in %.1f s. Keep %s with the backups. Connect the MMEs, then run 'hss reset'."
-            .formatted((System.nanoTime() - began) / 1e9, ledgerPath()));
+        "Restored in %.1f s. Keep %s with the backups."
+            .formatted((System.nanoTime() - began) / 1e9, ledger.fileFor(file)));
+    if (restoring) {
+      say("Import any later subscribers. Then run 'hss cluster open', and 'hss reset'.");
+    }
+  }
+
+  /**
+   * Only the master key tells one cluster's disks from another's. So a cluster that begins again
+   * from nothing needs new keys, or a disk of its earlier life could overwrite it.
+   */
+  private void checkCluster(boolean empty, boolean restoring, String masterKeyId)
+      throws IOException {
+    if (empty && !restoring) {
+      refuse(
+          "this cluster was not founded for a restore, so it tells phones that they are unknown, and old disks may have its keys: "
+              + FOUND_ANOTHER);
+    }
+    if (overwrite) {
+      return;
+    }
+    if (!empty) {
+      refuse(
+          "the cluster has subscribers: to put the backup's versions over them, or to finish an interrupted restore, add --overwrite");
+    }
+    if (ledger().listsCluster(masterKeyId)) {
+      refuse(
+          "the ledger shows that this cluster's master key was in use before. If its disks were emptied since, "
+              + FOUND_ANOTHER
+              + ". If a restore broke off before its first subscriber, add --overwrite");
+    }
+  }
+
+  private Optional<String> objectionToLedger(BackupFile backup) throws IOException {
+    if (extraJump != null || ledger().lists(backup.id())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ledger.fileFor(file)
+            + " is missing or does not list this backup, so earlier restores are unknown and SQNs could repeat."
+            + " Name its ledger with --ledger, or give --extra-jump: the sum of the jumps that the ledger lacks, or 0 if it lacks none");
   }
 
   private Restore plan(BackupFile backup) throws IOException {
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
-    List<Restore> earlier = new Ledger(ledgerPath()).read();
+    List<Restore> earlier = ledger().restores();
     long jump =
         RestoreRule.jump(backup.id(), backup.taken(), now, earlier)
-            + Fields.inRange("--extra-jump", extraJump, 0, 16 * Sqn.DELTA);
+            + Fields.inRange("--extra-jump", requireNonNullElse(extraJump, 0L), 0, 16 * Sqn.DELTA);
     say(backup.toString());
     say(
         "SEQ jump: %d, which is %.0f%% of what a SIM accepts at once. Earlier restores in the ledger: %d."
@@ -102,7 +149,11 @@ public final class RestoreCommand extends ApiCommand {
     return new Restore(now, backup.id(), jump);
   }
 
-  private Path ledgerPath() {
-    return requireNonNullElse(ledgerFile, file.resolveSibling("restores.ledger"));
+  private Ledger ledger() {
+    return new Ledger(ledger.fileFor(file));
+  }
+
+  private static void refuse(String reason) {
+    throw new ApiException(ApiException.CONFLICT, reason);
   }
 }

@@ -160,6 +160,19 @@ class LaneTrapsTest {
     });
   }
 
+  /** Before a restore, the cluster gave MMEs the SEQs that follow the card's. */
+  @Test
+  void aResynchronisationPassesTheVectorsThatTheCardHasNotSeen() {
+    long card = 50_000_000;
+    tell(s -> {
+      s.clients.phones().advance(ALICE, card);
+      long answered = Sqn.seq(s.succeed(s.first.authenticate(ALICE, B, 1)).value());
+      assertThat(answered - card).isBetween(1L << 22, (1L << 23) + 20 * WINDOW);
+      s.run(500);
+      assertThat(s.seqFrom(C)).isGreaterThan(card + (1L << 22));
+    });
+  }
+
   @Test
   void aSubscriberThatIsCreatedAgainKeepsItsCount() {
     tell(s -> {
