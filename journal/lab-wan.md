@@ -52,3 +52,6 @@ real-time priority removes. No byte came early in any run.
 **A failure.** With real-time priority for the event loops alone, 2 of 18 cold starts stalled for 280 and 440 ms, long
 enough to disturb a cluster. We suspect that a loop spun on a JVM thread that it kept off their core. With the priority
 on every thread, the worst of 28 starts was 19 ms, as without any.
+
+**Taken back.** The probe measured only the proxy. On slower hosts its priority
+[tripled the sites' own p99](tuning.md#the-tail-on-slower-hosts), so it now naps at ordinary priority.

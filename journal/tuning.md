@@ -81,6 +81,68 @@ alternating runs:
 | Today's | 89, 116, 104 | 47, 46, 31 |
 | Today's, without stretched turns, just restarted | 139, 119, 230 | |
 
-The baseline's generator always ran first, on colder servers. So the cause is in the servers or the lab, and is not the stretching.
-The generator itself ran about twice as late beside today's processes, which points at something that takes the whole machine.
-Not yet tried: the WAN proxy without real-time priority, the JVM with its traps back, and a bisection.
+The baseline's generator always ran first, on colder servers. So the cause was in the servers or the lab, and was not the
+stretching. The generator itself ran about twice as late beside today's processes, which pointed at the whole machine.
+
+### The cause: the WAN proxy's real-time priority
+
+We suspected that priority, the JVM's flags, first touches of memory, and the disk. Each row is one run of the same load, in which
+`chrt` switched the proxy's priority every 6 s. The ranges cover each second's AIR p99, without the first after a switch.
+
+| Servers | Ordinary priority, ms | Real-time, ms |
+|---|---|---|
+| The baseline | 10 to 19 | 77 to 157 |
+| The baseline, without uncommon traps | 10 to 30 | 104 to 220 |
+| Today's | 8 to 28 | 33 to 127 |
+| Today's, with traps | 8 to 15 | 20 to 36 |
+| Today's, with the baseline's heap flags | 9 to 16 | 31 to 96 |
+| Today's, with both | 7 to 37 | 18 to 60 |
+
+The tail followed all 18 switches, and the baseline got it too. The other guesses were wrong: the compilers used at most 0.3 of a
+core, there were at most 6,000 page faults a second, and today's servers wrote 110 MB a second against the baseline's 150 or more.
+
+With the priority, the agents' threads waited about twice as long for a core, although 6 to 9 cores were idle. Probably a real-time
+thread keeps taking its core from a busy thread that the kernel is slow to move; we did not trace that. These hosts ran Linux 6.18,
+and the fast one 7.3, so the kernel may matter as much as the speed.
+
+The proxy now has ordinary priority, and is 0.4 to 1.1 ms late at p99. Three alternating runs each of
+`hss bench --subscribers 40000000 --scale 3 --warm-up 30s --kill-after 30s --duration 90s`:
+
+| | The baseline | Real-time, on other hosts of the kind | Ordinary priority |
+|---|---|---|---|
+| Three sites: AIR p99, ms | 22.7, 27.4, 36.1 | 46 to 92 | 9.7, 10.1, 10.4 |
+| A site dead: AIR p99, ms | 10.2, 8.4, 10.3 | 21 to 26 | 9.0, 9.9, 6.9 |
+| AIR p50, ms | 2.7, 2.7, 2.8 | | 3.6, 3.9, 3.2 |
+| ULR p99, ms | 78.8, 74.8, 76.3 | 100 to 118 | 75.3, 76.8, 72.7 |
+| Registration resumes, s | 0.53, 0.54, 0.55 | | 0.49, 0.52, 0.50 |
+
+Lesson: the priority had been judged by the proxy's own lateness. Judge a change to the lab by the waits of what it measures.
+
+With the priority, 4 of 15 runs had reported that registration resumed after 8 to 10 s. That figure runs to the last 50 ms, within
+10 s of the kill, in which 2% of ULRs took over 200 ms. The priority's stalls are the likely cause. Three runs cannot show that.
+
+### What still misses the goals there
+
+With a site dead, the busiest agent thread is 70 to 83% busy, so it stretches its turns, and the generator adds over 1 ms each way
+at p99. Stretching from 70% or 85% was switched every 5 s under the storm, with 4 million subscribers. Each figure is one run's
+median of the seconds' AIR p99s.
+
+| Agent threads, generator threads | From 70%, ms | Agents' cores | From 85%, ms | Agents' cores |
+|---|---|---|---|---|
+| **3, 10** (the first run was on a contended host) | 10.9, 6.9, 8.2 | 4.1 to 4.3 | 14, 5.9, 7.2 | 4.5 to 4.9 |
+| 4, 10 | 6.9, 6.1, 7.5 | 5.3 to 5.4 | 5.2, 6.4, 6.6 | 5.7 to 6.1 |
+| 4, 7 | 5.1, 6.6, 6.0 | 5.2 to 5.3 | 4.5, 6.0, 5.7 | 5.6 to 5.9 |
+
+These were tried with 8 million, for 4 s at a time, where the defaults gave 7.7 to 13:
+
+| Tried | AIR p99, ms |
+|---|---|
+| A core of its own for each busy thread | 8.0, 8.7, 8.8. With three sites and 4 agent threads it starved the generator. |
+| No stretching | 8.3, 6.4, with an agent thread 95% busy |
+| The same, pinned; or at a pace of 200 µs | 13, 10; 16 |
+| `SCHED_BATCH` for all other threads | 8.2 |
+| Generational Shenandoah with huge pages | 9.2, 9.9 |
+| 5 shards and 4 agent threads, on a contended host | 11 |
+
+Nothing held 5 ms from run to run, and no variant's ULR p99 was below 71 ms. A fourth agent thread or later stretching each buy about a
+millisecond, for a quarter or a tenth more of the agents' CPU. The defaults stay.
