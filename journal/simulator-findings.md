@@ -226,6 +226,18 @@ shows the leftover that it has a successor, and a copy with an empty log gives w
 copy's own generation, so a second reboot before any report arrives can hide the successor. The operator then takes the newest node
 out of the cluster file again.
 
+## An old waiver empties a good disk
+
+Seed 395384 of `e1cb89d`, in a sweep of 200,000, lost acknowledged registrations. Site a had been waived, and had come back. With c down,
+a and b committed. Then b returned on a disk from the time of the waiver, and a rebooted. Told by b that it was waived, a threw away the only
+copy. One disk was lost, which the promise covers. A waiver now counts only if it is above the generation on the replica's own disk.
+
+The bug was in the released code, and the earlier sweeps, of well over 300,000 seeds, had missed it. Every other use of a generation
+already compared it. Lesson: after 100,000 clean seeds, run more.
+
+Seed 241975 of that sweep failed the split check, and is a stated limit: a site restarted 25 times while a partition could commit nothing,
+and its lane reached the ceiling. The checker excuses that only under shrunken windows, and was left as strict.
+
 ## The audit's excuse for an AIR that failed over
 
 The audit counted an AIR at its own site whenever another site served it, and at every site if it got no answer. The promise counts

@@ -136,7 +136,10 @@ final class Recovery {
         highestTerm = Math.max(highestTerm, envelope.term());
         finishIfReported();
       }
-    } else if (Generation.isWaiver(known) && ledger.log.lastIndex() > 0) {
+    } else if (Generation.isWaiver(known)
+        && known > inheritedGeneration
+        && ledger.log.lastIndex() > 0) {
+      // A lower waiver is one that we have come back from, and only an old disk remembers.
       env.onSuperseded(true);
     } else if (known > inheritedGeneration && !taken.contains(known) && !env.isPlacedHere()) {
       env.onSuperseded(false);

@@ -90,6 +90,31 @@ class ReplicaTest {
         .allSatisfy(site -> assertThat(site.values).containsExactly(kept.value, later.value));
   }
 
+  @Test
+  void aWaiverThatAnOldDiskRemembersDoesNotEmptyASiteThatHasReturned() {
+    Trio trio = new Trio(1);
+    trio.cutOff[2] = true;
+    trio.restart(0, 0, false);
+    trio.run(2000 * MS);
+    trio.sites[0].replica.waive(2);
+    trio.run(3000 * MS);
+    int duringWaiver = trio.sites[1].disk.size();
+    trio.cutOff[2] = false;
+    trio.run(5000 * MS);
+
+    trio.cutOff[0] = true;
+    trio.run(2000 * MS);
+    Trio.Fate atTwoSites = trio.propose(2);
+    trio.run(500 * MS);
+    assertThat(atTwoSites.applied).isTrue();
+    trio.restart(1, duringWaiver, false);
+    trio.restart(2, trio.sites[2].disk.size(), false);
+    trio.run(1000 * MS);
+    trio.cutOff[0] = false;
+    trio.run(5000 * MS);
+    assertThat(trio.sites).allSatisfy(site -> assertThat(site.values).contains(atTwoSites.value));
+  }
+
   @Property(tries = 300, seed = "1")
   void noFaultLosesOrInventsAChangeOrShowsAStaleOne(@ForAll long seed) {
     Trio trio = new Trio(seed);
