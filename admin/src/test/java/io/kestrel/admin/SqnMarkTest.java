@@ -30,6 +30,10 @@ class SqnMarkTest {
                 shown - 1,
                 shown + 1,
                 shown(new SqnMark(499), STORED),
+                shown(
+                    OURS,
+                    new Subscriber(
+                        2, 0, new byte[0], 0, STORED.seq(), "default", false, List.of())),
                 shown(OURS, STORED.withSeq(9_000_001))))
         .noneMatch(sqn -> OURS.wasShown(sqn, STORED));
   }

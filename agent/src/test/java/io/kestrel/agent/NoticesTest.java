@@ -65,7 +65,7 @@ class NoticesTest {
   void aUlrCountsAsRetransmittedFromAnOverdueDwaUntilAPromptOne() {
     Message first = probeAfterSilentCancel();
     assertThat(countsAsRetransmitted()).isFalse();
-    rig.advance(5000 * MS);
+    rig.advance(4000 * MS);
     assertThat(countsAsRetransmitted()).isTrue();
     assertThat(mme.inbox).as("one DWR at a time").isEmpty();
     mme.write(mme.answer(first, Result.SUCCESS));
@@ -95,6 +95,23 @@ class NoticesTest {
     assertThat(mme.read().command()).isEqualTo(Command.DEVICE_WATCHDOG);
     rig.advance(600 * MS);
     assertThat(countsAsRetransmitted()).isEqualTo(judged);
+  }
+
+  @Test
+  void aDroppedDwrIsRepeatedToAPeerThatIsStillHeard() {
+    probeAfterSilentCancel();
+    rig.advance(5100 * MS);
+    mme.write(mme.base(Command.DEVICE_WATCHDOG));
+    assertThat(mme.result()).isEqualTo(Result.SUCCESS);
+    mme.write(mme.answer(mme.read(), Result.SUCCESS));
+    assertThat(countsAsRetransmitted()).isFalse();
+  }
+
+  @Test
+  void whatArrivesJustAfterOurMachineWasFrozenIsHeldUp() {
+    rig.nowNanos += 10_000 * MS;
+    rig.advance(5 * MS);
+    assertThat(countsAsRetransmitted()).isTrue();
   }
 
   @Test
@@ -145,6 +162,7 @@ class NoticesTest {
         .extracting(ToNode.Delivered::ticket)
         .containsExactly(2001L, 5001L);
     assertThat(rig.agent.metrics().total(AgentMetrics.Event.NOTICE_REJECTED)).isEqualTo(1);
+    assertThat(mme.inbox).extracting(Message::command).containsOnly(Command.DEVICE_WATCHDOG);
     assertThat(mme.closed).isFalse();
   }
 
@@ -206,7 +224,9 @@ class NoticesTest {
     assertThat(at(rsr, Avp.USER_ID).text()).isEqualTo("00101");
     mme.write(mme.answer(rsr, Result.SUCCESS));
     rig.advance(12_000 * MS);
-    assertThat(second.inbox).extracting(Message::command).containsOnlyOnce(Command.RESET);
+    assertThat(second.inbox)
+        .extracting(Message::command)
+        .containsExactlyInAnyOrder(Command.RESET, Command.DEVICE_WATCHDOG);
     assertThat(reports).containsExactly(new Reset.Report(List.of(mme.host), List.of(second.host)));
   }
 

@@ -93,7 +93,7 @@ final class Partition implements Checkpoints.Subject {
     deliveries.tick();
     doChores();
     move.tick(recovering);
-    // Its own generation may have risen above any that a peer reports.
+    // Its own generation may be above any that a peer reports, if it once asked in vain.
     superseded |=
         recovering && !shard.placement.isHere(id) && shard.neighbours.servesAt(context.site(), id);
     Readiness readiness = readiness();

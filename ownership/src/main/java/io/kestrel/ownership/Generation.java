@@ -20,6 +20,11 @@ final class Generation {
     return ((generation >>> 32) + WAIVER_STEP) << 32;
   }
 
+  /** Whether a waiver came after the earlier generation, and the later one is it or follows it. */
+  static boolean isWaivedBetween(long earlier, long later) {
+    return (later >>> 32) - (earlier >>> 32) > WAIVER_STEP / 2;
+  }
+
   static boolean isWaiver(long generation) {
     return generation != 0 && (int) generation == 0;
   }

@@ -49,7 +49,7 @@ final class Recovery {
     ledger.setRecoveryNote(true);
     inheritedGeneration = ledger.generation(peers.self);
     Arrays.fill(replacedGenerations, inheritedGeneration);
-    takeGenerationAbove(ledger.generation(peers.self));
+    ask();
   }
 
   /** While it asks, a replica takes no part in anything else. */
@@ -106,7 +106,8 @@ final class Recovery {
       learn(envelope.from(), envelope.fromGeneration());
     }
     int third = peers.third(envelope.from());
-    if (Generation.isWaiver(ask.generations().get(third))) {
+    if (ask.replacedGeneration() != NO_GENERATION
+        && Generation.isWaiver(ask.generations().get(third))) {
       learn(third, ask.generations().get(third));
     }
     List<Long> granted = new ArrayList<>(ledger.generations());
@@ -130,16 +131,14 @@ final class Recovery {
     for (int peer : peers.sites) {
       learn(peer, report.generations().get(peer));
     }
-    if (known == own) {
+    if (known == own && !taken.isEmpty()) {
       if (envelope.fromGeneration() == ledger.generation(site)) {
         reports[site] = report.last();
         highestTerm = Math.max(highestTerm, envelope.term());
         finishIfReported();
       }
-    } else if (Generation.isWaiver(known)
-        && known > inheritedGeneration
+    } else if (Generation.isWaivedBetween(inheritedGeneration, known)
         && ledger.log.lastIndex() > 0) {
-      // A lower waiver is one that we have come back from, and only an old disk remembers.
       env.onSuperseded(true);
     } else if (known > inheritedGeneration && !taken.contains(known) && !env.isPlacedHere()) {
       env.onSuperseded(false);
@@ -181,6 +180,11 @@ final class Recovery {
   }
 
   private void ask() {
+    // A moved replica takes none, or its starts would raise it past its successor's.
+    if (taken.isEmpty() && !env.mayHaveMoved()) {
+      takeGenerationAbove(inheritedGeneration);
+      return;
+    }
     askNanos = env.nowNanos();
     for (int site : peers.sites) {
       // A peer with an old disk would grant a moved replica's request, and so fence its successor.

@@ -115,6 +115,34 @@ class ReplicaTest {
     assertThat(trio.sites).allSatisfy(site -> assertThat(site.values).contains(atTwoSites.value));
   }
 
+  @Test
+  void aDiskFromBeforeAWaiverIsEmptiedEvenIfItsSiteHasSinceReturned() {
+    Trio trio = new Trio(1);
+    trio.cutOff[1] = true;
+    trio.run(2000 * MS);
+    for (int i = 0; i < 7; i++) {
+      trio.propose(2);
+      trio.run(300 * MS);
+    }
+    var beforeWaiver = List.copyOf(trio.sites[2].disk);
+    trio.cutOff[2] = true;
+    trio.restart(0, 0, false);
+    trio.cutOff[1] = false;
+    trio.run(2000 * MS);
+    trio.sites[0].replica.waive(2);
+    trio.run(5000 * MS);
+    Trio.Fate kept = trio.propose(0);
+    trio.restart(2, 0, false);
+    trio.cutOff[2] = false;
+    trio.run(6000 * MS);
+
+    trio.sites[2].disk.clear();
+    trio.sites[2].disk.addAll(beforeWaiver);
+    trio.restart(2, beforeWaiver.size(), false);
+    trio.run(6000 * MS);
+    assertThat(trio.sites).allSatisfy(site -> assertThat(site.values).containsExactly(kept.value));
+  }
+
   @Property(tries = 300, seed = "1")
   void noFaultLosesOrInventsAChangeOrShowsAStaleOne(@ForAll long seed) {
     Trio trio = new Trio(seed);

@@ -131,7 +131,13 @@ public final class Store {
     // The last run may have been killed before a sync, and what was replayed now counts.
     folder.syncNames();
     if (!scan.segments().isEmpty()) {
-      folder.sync(scan.segments().getLast().name());
+      // A sync that fails may succeed at the next start, with nothing written.
+      try {
+        folder.sync(scan.segments().getLast().name());
+      } catch (IOException e) {
+        witness.set(Slot.ID, 0);
+        throw e;
+      }
     }
     long position = scan.lastValid();
     for (StoredFile snapshot : scan.snapshots()) {

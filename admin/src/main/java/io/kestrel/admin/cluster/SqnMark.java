@@ -4,6 +4,7 @@ import io.kestrel.api.Fields;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
@@ -38,24 +39,29 @@ public record SqnMark(long bits) {
     return sqn != null && Fields.seqOf(sqn) >= SEQS && sqn == Fields.sqnOf(Fields.seqOf(sqn));
   }
 
-  public boolean isOn(@Nullable Long sqn) {
-    return sqn != null && mayBeOn(sqn) && Fields.seqOf(sqn) % SEQS == bits;
+  public boolean isOn(@Nullable Long sqn, long imsi) {
+    return sqn != null && mayBeOn(sqn) && Fields.seqOf(sqn) % SEQS == bitsFor(imsi);
   }
 
   /** Whether the SQN is one that was shown for this subscriber, now or earlier. */
   public boolean wasShown(@Nullable Long sqn, Subscriber stored) {
-    return sqn != null && isOn(sqn) && Fields.seqOf(sqn) <= above(stored.seq());
+    return sqn != null && isOn(sqn, stored.imsi()) && Fields.seqOf(sqn) <= above(stored);
   }
 
   public SubscriberView view(SubscriberState state) {
-    return SubscriberView.of(state, above(state.subscriber().seq()));
+    return SubscriberView.of(state, above(state.subscriber()));
   }
 
   public Subscriber putOn(Subscriber stored) {
-    return stored.withSeq(above(stored.seq()));
+    return stored.withSeq(above(stored));
   }
 
-  private long above(long boundSeq) {
-    return (boundSeq / SEQS + 1) * SEQS + bits;
+  private long above(Subscriber stored) {
+    return (stored.seq() / SEQS + 1) * SEQS + bitsFor(stored.imsi());
+  }
+
+  /** A bound that is copied to another subscriber, with its card's keys, must count there. */
+  private long bitsFor(long imsi) {
+    return Math.floorMod(bits + Hashes.mix(imsi), SEQS);
   }
 }

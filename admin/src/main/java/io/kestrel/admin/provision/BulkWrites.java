@@ -40,7 +40,7 @@ final class BulkWrites {
   Cluster.Operation of(SubscriberWrite row, Subscriber subscriber) {
     return switch (existing) {
       case REPLACE ->
-          mark.isOn(row.sqn())
+          mark.isOn(row.sqn(), subscriber.imsi())
               ? done -> update(row, subscriber, _ -> subscriber, done)
               : done ->
                   cluster.provisioning().putLikelyNew(subscriber, audited(subscriber, null, done));

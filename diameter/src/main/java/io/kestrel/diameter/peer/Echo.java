@@ -10,7 +10,12 @@ final class Echo {
   /** A message is at most two such waits old, which is within the age of a retransmission. */
   private static final long LONGEST_NANOS = 30_000_000_000L;
 
+  /** A peer that is heard, yet leaves a DWR unanswered for this long, may have dropped it. */
+  private static final long REPEAT_NANOS = 5_000_000_000L;
+
   private int hopByHopId;
+  private long awaitedSinceNanos;
+  private long polledNanos;
   private long sentNanos;
   private boolean awaited;
   private boolean late;
@@ -20,6 +25,7 @@ final class Echo {
 
   Echo(long nowNanos) {
     sentNanos = nowNanos;
+    polledNanos = nowNanos;
   }
 
   boolean isAwaited() {
@@ -28,6 +34,10 @@ final class Echo {
 
   long nanosSinceRequest(long nowNanos) {
     return nowNanos - sentNanos;
+  }
+
+  boolean mayBeDropped(long nowNanos) {
+    return nanosSinceRequest(nowNanos) > REPEAT_NANOS;
   }
 
   /** Whether what arrives now may be of any age. */
@@ -45,12 +55,19 @@ final class Echo {
     watching = true;
   }
 
+  /** While our machine was frozen, the sender's TCP may have backed off. */
+  void onPoll(long nowNanos) {
+    late |= nowNanos - polledNanos > PROMPT_NANOS;
+    polledNanos = nowNanos;
+  }
+
   void onMessage(long arrivedNanos, long nowNanos) {
     // If we are slow to read, our window may have closed. The sender's backlog then looks new.
     late |= nowNanos - arrivedNanos > PROMPT_NANOS || isOverdue(nowNanos, PROMPT_NANOS);
   }
 
   void onRequest(int hopByHopId, long nowNanos) {
+    awaitedSinceNanos = awaited ? awaitedSinceNanos : nowNanos;
     awaited = true;
     this.hopByHopId = hopByHopId;
     sentNanos = nowNanos;
@@ -66,6 +83,6 @@ final class Echo {
   }
 
   private boolean isOverdue(long nowNanos, long limitNanos) {
-    return (watching || late) && awaited && nanosSinceRequest(nowNanos) > limitNanos;
+    return (watching || late) && awaited && nowNanos - awaitedSinceNanos > limitNanos;
   }
 }

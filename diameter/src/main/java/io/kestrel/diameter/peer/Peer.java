@@ -146,6 +146,10 @@ public final class Peer implements Connection.Listener {
   /** Runs the timers. Call it several times a second. */
   public void poll() {
     long nowNanos = clock.getAsLong();
+    echo.onPoll(nowNanos);
+    if (echo.isLate()) {
+      sendWatchdog();
+    }
     if (state == State.OPEN) {
       switch (watchdog.poll(nowNanos)) {
         case NONE -> {}
@@ -212,8 +216,10 @@ public final class Peer implements Connection.Listener {
         close();
       }
     }
-    if (echo.isLate()) {
-      sendWatchdog();
+    if (echo.isLate()
+        && state == State.OPEN
+        && (!echo.isAwaited() || echo.mayBeDropped(clock.getAsLong()))) {
+      writeWatchdog();
     }
   }
 
@@ -315,10 +321,14 @@ public final class Peer implements Connection.Listener {
   private void sendWatchdog() {
     // RFC 3539 3.4.1: one at a time.
     if (state == State.OPEN && !echo.isAwaited()) {
-      beginRequest(Command.DEVICE_WATCHDOG);
-      echo.onRequest(hopByHopId, clock.getAsLong());
-      send();
+      writeWatchdog();
     }
+  }
+
+  private void writeWatchdog() {
+    beginRequest(Command.DEVICE_WATCHDOG);
+    echo.onRequest(hopByHopId, clock.getAsLong());
+    send();
   }
 
   private MessageWriter beginRequest(Command command) {

@@ -179,6 +179,11 @@ class RecoveryTrapsTest {
       s.runUpTo(millis);
       s.cluster.nodes().forEach(NodeHost::losePower);
       moveToNewNode(s, C);
+      for (int reboots = s.world.between(0, 2); reboots > 0; reboots--) {
+        old.start();
+        s.run(1000);
+        old.losePower();
+      }
       s.assertRegisteredAt(s.first);
     });
   }
