@@ -222,9 +222,9 @@ sees the other, so neither asks for a generation. The third node waits for a rel
 
 Letting both ask is what the silence was there to prevent: a peer with an old disk would grant the leftover, and both could be dropped.
 Starting the third node empty would throw the site's copy away. Such a copy now sends an ask that can never be granted. The report
-shows the leftover that it has a successor, and a copy with an empty log gives way. One case is left by reasoning: each start raises a
-copy's own generation, so a second reboot before any report arrives can hide the successor. The operator then takes the newest node
-out of the cluster file again.
+shows the leftover that it has a successor, and a copy with an empty log gives way. We left one case as too rare: each start raised a
+copy's own generation, so a second reboot could hide the successor. A reviewer reproduced it with three more lines. Such a copy now takes no generation
+until it may really ask.
 
 ## An old waiver empties a good disk
 
@@ -235,8 +235,22 @@ copy. One disk was lost, which the promise covers. A waiver now counts only if i
 The bug was in the released code, and the earlier sweeps, of well over 300,000 seeds, had missed it. Every other use of a generation
 already compared it. Lesson: after 100,000 clean seeds, run more.
 
+Asked where else a waiver was believed or missed, a reviewer found the opposite fault. A disk from *before* a waiver, put back after its
+site had returned, was told an ordinary generation, kept its void entries, and served without an acknowledged change. The test is now
+whether a waiver's step lies between the disk's generation and the reported one.
+
 Seed 241975 of that sweep failed the split check, and is a stated limit: a site restarted 25 times while a partition could commit nothing,
 and its lane reached the ceiling. The checker excuses that only under shrunken windows, and was left as strict.
+
+## An update that outlives a purge
+
+In seed 564655 of a later sweep, an MME was left with an old bit rate. An IDR was stalled on its way, the phone was purged, the profile changed,
+and the phone attached again. A purged subscriber is owed no new update, so the old one never ended, and nothing held the ULA back. Ending
+it at the purge would change how entries are applied, and replicas of two releases would then differ. So a ULA now waits out a notice's
+deadline whenever an update is still owed to its MME.
+
+Seed 532558 failed the split check with one AIR shed. Its windows were of 35 SEQs, so many AIRs were waiting for the log, and the agent
+took that for overload. The checker was left as strict.
 
 ## The audit's excuse for an AIR that failed over
 

@@ -75,8 +75,19 @@ public final class Deliveries implements PartitionMachine.Listener {
     }
   }
 
-  /** From when no copy of an ended notice can reach the MME. It may be in the past. */
-  public long quietNanos(long imsi, long hostKey) {
+  /** From when a ULA may go to the MME, with nothing older behind it. It may be in the past. */
+  public long answerableNanos(long imsi, long hostKey) {
+    for (Owed owed : log().state().notices.of(imsi)) {
+      // An update outlives a purge, and a change meanwhile does not replace it.
+      if (owed.kind() == Owed.Kind.UPDATE && owed.target().key() == hostKey) {
+        return context.nowNanos() + context.timings.noticeNanos();
+      }
+    }
+    return quietNanos(imsi, hostKey);
+  }
+
+  /** From when no copy of an ended notice can reach the MME. */
+  private long quietNanos(long imsi, long hostKey) {
     long nanos = courier.quietTimes.quietNanos(imsi, hostKey);
     return blindUntilNanos - nanos > 0 ? blindUntilNanos : nanos;
   }

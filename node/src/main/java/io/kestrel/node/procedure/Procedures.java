@@ -120,7 +120,7 @@ public final class Procedures {
   /** A copy of an earlier cancel may still reach this MME. The ULA must come after it. */
   private void acknowledge(
       Request.UpdateLocation request, long arrivedNanos, Consumer<Answer> reply) {
-    long quietNanos = deliveries.quietNanos(request.imsi(), request.mme().host().key());
+    long quietNanos = deliveries.answerableNanos(request.imsi(), request.mme().host().key());
     if (context.nanosSince(quietNanos) >= 0) {
       reply.accept(registered(request));
     } else if (quietNanos - arrivedNanos > context.timings.callNanos()) {

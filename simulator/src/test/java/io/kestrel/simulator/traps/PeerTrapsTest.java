@@ -67,6 +67,27 @@ class PeerTrapsTest {
   }
 
   @Test
+  void anUpdateFromBeforeAPurgeDoesNotFollowTheNextUla() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      s.run(3000);
+      s.stallTo(s.first, A);
+      s.operator.setUplink(0, A, 1000);
+      while (s.replica(A).noticesOwed() == 0) {
+        s.run(1);
+      }
+      s.first.purge(ALICE, B);
+      s.run(35);
+      s.succeed(s.operator.setUplink(0, A, 2000));
+      s.run(180);
+      var ulr = s.first.register(ALICE, B);
+      s.run(90);
+      s.heal();
+      s.succeed(ulr);
+    });
+  }
+
+  @Test
   void aCancelThatIsThrottledIsSentAgain() {
     tell(s -> {
       s.succeed(s.first.register(ALICE, A));
