@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Opens the files that each release wrote. Their README says what is in them. */
 @ParameterizedClass
-@CsvSource({"0.1.0, 27", "0.2.0, 20"})
+@CsvSource({"0.1.0, 27, mme-0", "0.2.0, 20, mme-0", "0.3.0, 27, mme-0"})
 @Timeout(value = 4, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EarlierReleaseTest {
 
@@ -35,10 +35,12 @@ class EarlierReleaseTest {
 
   private final Path files;
   private final long highestSeqIssued;
+  private final String mme;
 
   @TempDir Path work;
 
-  EarlierReleaseTest(String release, long highestSeqIssued) {
+  EarlierReleaseTest(String release, long highestSeqIssued, String mme) {
+    this.mme = mme;
     files = Path.of("src/test/fixtures", release);
     this.highestSeqIssued = highestSeqIssued;
   }
@@ -60,7 +62,7 @@ class EarlierReleaseTest {
       assertThat(up.exitCode()).as(up.output()).isZero();
 
       try (AdminClient api = lab.api()) {
-        assertThat(api.get(ATTACHED).state().mme()).startsWith("mme-0.");
+        assertThat(api.get(ATTACHED).state().mme()).startsWith(mme + ".");
         assertThat(api.get(ATTACHED).state().nextSeq()).isGreaterThan(highestSeqIssued);
         assertThat(api.get(CHANGED))
             .extracting(SubscriberView::msisdn, SubscriberView::profile, SubscriberView::barred)

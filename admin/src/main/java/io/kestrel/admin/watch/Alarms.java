@@ -51,7 +51,7 @@ final class Alarms {
         survey.isRestoring(),
         Kind.RESTORING,
         "",
-        "this agent admits no Diameter peer: after `hss restore`, run `hss cluster open`");
+        "this agent admits no Diameter peer: after `hss restore`, run `hss cluster open --out FOLDER`");
     int unowned = Collections.frequency(owners, -1);
     alarms.raiseIf(
         unowned > 0,

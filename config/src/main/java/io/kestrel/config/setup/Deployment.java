@@ -117,12 +117,19 @@ public final class Deployment {
 
   /** Ends a restore: the agents will admit their peers. */
   public void open() throws IOException {
-    for (Member member : cluster().members()) {
-      if (ProcessConfig.read(processFile(member)).awaitsRestore()) {
-        var document = new YamlDocument(YamlFile.textOf(processFile(member)));
-        document.set("restoring", false);
-        PrivateFiles.write(processFile(member), document.text());
-      }
+    List<Path> closed =
+        cluster().members().stream()
+            .map(this::processFile)
+            .filter(file -> ProcessConfig.read(file).awaitsRestore())
+            .toList();
+    if (closed.isEmpty() && Files.notExists(authority.resolve(RESTORING))) {
+      throw new ConfigException(
+          "this deployment is open already; give the restored one's folder as --out");
+    }
+    for (Path file : closed) {
+      var document = new YamlDocument(YamlFile.textOf(file));
+      document.set("restoring", false);
+      PrivateFiles.write(file, document.text());
     }
     Files.deleteIfExists(authority.resolve(RESTORING));
   }

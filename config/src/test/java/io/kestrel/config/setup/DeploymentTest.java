@@ -165,6 +165,7 @@ class DeploymentTest {
     assertThat(dir.resolve("new/authority/backup.key")).hasSameTextualContentAs(backupKey);
     assertThat(agent().agentSettings().peers()).isEmpty();
     deployment.open();
+    assertThatThrownBy(deployment::open).hasMessageContaining("open already");
     assertThat(agent().agentSettings().peers()).isNotEmpty();
     Files.delete(host.resolve("a-agent1.yaml"));
     update();

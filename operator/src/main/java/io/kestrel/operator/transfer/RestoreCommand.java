@@ -93,7 +93,8 @@ public final class RestoreCommand extends ApiCommand {
         "Restored in %.1f s. Keep %s with the backups."
             .formatted((System.nanoTime() - began) / 1e9, ledger.fileFor(file)));
     if (restoring) {
-      say("Import any later subscribers. Then run 'hss cluster open', and 'hss reset'.");
+      say(
+          "Import any later subscribers. Then run 'hss cluster open --out FOLDER', and 'hss reset'.");
     }
   }
 
