@@ -124,6 +124,9 @@ final class Routes {
       throw new ApiException(
           ApiException.UNAVAILABLE, "some partitions are not served at this site");
     }
+    if (cluster.isRestoring()) {
+      throw new ApiException(ApiException.UNAVAILABLE, "no peer is admitted during a restore");
+    }
     request.json(Map.of("ready", true));
   }
 

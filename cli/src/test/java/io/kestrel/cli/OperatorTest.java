@@ -271,6 +271,7 @@ class OperatorTest {
           assertRefusesWhatCouldRepeatTheLostCluster(empty, backup);
         }
         empty.ok("restore --key", backupKey, backup);
+        assertThat(restored.isReady()).isFalse();
         empty.open();
         assertThat(Sqn.of(restored.get(FIRST).state().nextSeq(), 0)).isGreaterThan(passed);
         OperatedLab.await("all are counted", () -> restored.status().subscribers() == subscribers);
