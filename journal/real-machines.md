@@ -180,3 +180,83 @@ lost, against about 60 a second before. The fit site owned 207 of 256 partitions
 ULRs and 309,639 of its SRRs failed, against 1,115,369 and 309,136. The audit's registrations took 6.2 s at the median and up to 21 s,
 and one was given up after 30 tries. Mean flushes grew from 0.9 to 2.1 s, and most ULRs failed while they were still near 1 s.
 A query waits for all that the owner has sent, and so for the same flushes. Promise 4 excepts only changes.
+
+## Fifth and sixth runs, with requests held up
+
+Commits `8972502` (fifth) and `dc95553` (sixth), with the same shape, load and faults. The agents' counters were also read every 3 s.
+Each commit had one run of that plan, and one of 180 s with two new faults. The short run with two slow disks was not repeated.
+
+- **Data held up,** at one site and later at another. For 20 s, its machines dropped packets of 128 bytes or more to the Diameter port,
+  from the audit and half of the load. Bare ACKs and the other direction still flowed. TCP's backoff delivered the data after about 28 s.
+- **One agent paused** for 5 s, while its MMEs kept sending.
+
+**Both checkers passed both runs of `dc95553`. The audit failed both runs of `8972502`.** The table adds up each commit's two runs.
+
+| Promise | Check | Fifth: the audit's checks | Violations | Sixth: the audit's checks | Violations |
+|---|---|---|---|---|---|
+| 1 | Unique SQN | 853,940 | 0 | 848,761 | 0 |
+| 1 | Right answer | 847,916 | 0 | 847,631 | 0 |
+| 1 | Order of vectors | 228,920 | 0 | 227,830 | 0 |
+| 1 | Fresh | 238,528 | 0 | 236,754 | 0 |
+| 1 | Resynchronisation | 3,638 | 0 | 3,462 | 0 |
+| 2 | Latest MME | 366,712 | **3** | 366,630 | 0 |
+| 2 | Take-back | 203,127 | **3** | 204,671 | 0 |
+| 2 | Cancels | 76,054 | 0 | 75,998 | 0 |
+| 3 | Durable | 70,558 | 0 | 70,636 | 0 |
+| 3 | Provisioning | 67,559 | 0 | 66,533 | 0 |
+| 3 | One holder | 30,432 | 0 | 31,979 | 0 |
+| 4 | Known | 836,016 | 0 | 836,520 | 0 |
+| 4 | Busy | 43,725 | 0 | 45,568 | 0 |
+| 4 | Split | 19,198 | 0 | 19,398 | 0 |
+| 4 | Alone | 49,675 | 0 | 51,102 | 0 |
+| 4 | Resumption | 17 | **1** | 17 | 0 |
+
+For each commit, the load found no violation in 290 million SQNs, 24 million queries, 41 million cancels and 100,000 checks of take-backs.
+It did not test splits, resynchronisation or the holders of numbers.
+
+| Fault | Fifth: the audit's longest registration at a healthy site, s | Sixth |
+|---|---|---|
+| Power loss at one site | 0.63 | 0.66 |
+| A killed node; a killed agent | 0.15; 0.12 | 0.56; 0.12 |
+| A paused site | 0.63 | 0.73 |
+| A site cut off, twice | 0.77; 0.68 | 0.86; 0.82 |
+| One link cut | 0.35 | 0.43 |
+| A site that can hear but not send | 0.79 | 0.81 |
+| All three apart: after the repair | 1.37 | 1.52 |
+| A node restarted inside a site that is cut off | 0.13 | 0.24 |
+| A site's disks held to 20 operations a second | 0.77, and **4.87** at the slow site | 0.67, and 0.73 at the slow site |
+| A site's clocks stepped | 0.15 | 0.13 |
+| Power loss at all three: from their start until all served | 10.4 | 12.4 |
+| A site's disks wiped | 0.74 | 0.73 |
+| A site destroyed, with 77 and 51 of the audit's ULRs acknowledged in its last second | 0.65 | 0.76 |
+| Data held up, twice | 0.15; 0.13 | 0.13; 0.13 |
+| One agent paused | 0.10 | 0.12 |
+
+**In the fifth run, held-up ULRs took 6 subscribers back.** All came on one of the audit's 48 held connections. It had carried no CLR for
+those 28 s, so the agent had sent no DWR and suspected nothing. Promise 2 then stated that exception. `dc95553` sends a DWR every second.
+In its run 9 of the 48 carried no CLR, and none took a subscriber back.
+
+**A stall like the third run's came by itself in the sixth, and the bytes waited in the MME's kernel.** When a site was wiped, one MME moved
+its requests to another. For 52 s that connection sent nothing, with up to 3.9 MB unsent, while the agent's messages still arrived. The peer's
+window stood at 57,344 bytes, just under the segment size of 57,856. That points to these machines' MTU of 60,000; the agent's end was not
+captured. 1,638 of the load's ULRs failed, and no answer was wrong. The agent logged only that the peer was down, with no reason, and counted
+nothing as held up. That fits the reset of a connection whose DWR has waited 30 s.
+
+What the agents showed. Counts of lines are lower bounds, since a thread logs at most 20 in 10 s.
+
+| | Fifth | Sixth |
+|---|---|---|
+| `held_up`, for the two holds | 235,824; 203,956 | 238,020; 201,562 |
+| `held_up`, for the paused agent; the paused site | 3,027; 30,634 | 12,664; 38,582 |
+| Resets at healthy sites for "it did not take our messages in time", 3.4 to 4.2 s into the two pauses | 5; 9 | 3; 12 |
+| The load's AIRs that failed in those pauses | 8,316; 3,678 | 3,631; 12,612 |
+| The load's peers logged as held up at a healthy site | 1, for 0.25 s as another site was cut off | 0 |
+| The audit's peers logged as held up with no fault on their path | 0 | 460 times |
+
+- The log and the counter show a hold only when its data arrives, and never while it lasts.
+- The 460 all came while the audit read everything back, when its own loop stalled for up to 0.95 s.
+- Each site's pause also ended one connection elsewhere with "Connection timed out". Two and one connections were reset for the deadline as a
+  hold's backlog arrived.
+
+**Unexplained: the fifth run's slow disk.** One registration at the slow site got 3002 three times, each after 1.5 s, and two others took 1.7 and 2.0 s.
+692 of the load's ULRs failed, up to 7 s into the fault. The logs have no line in those seconds. It did not recur in the sixth run, which is no proof of a fix.
