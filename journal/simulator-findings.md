@@ -249,6 +249,8 @@ and the phone attached again. A purged subscriber is owed no new update, so the 
 it at the purge would change how entries are applied, and replicas of two releases would then differ. So a ULA now waits out a notice's
 deadline whenever an update is still owed to its MME.
 
+On `dc95553`, with all of these fixed, seeds 1 to 200,000 had one failure, 139941: the lane's ceiling again.
+
 Seed 532558 failed the split check with one AIR shed. Its windows were of 35 SEQs, so many AIRs were waiting for the log, and the agent
 took that for overload. The checker was left as strict.
 
