@@ -146,3 +146,9 @@ These were tried with 8 million, for 4 s at a time, where the defaults gave 7.7 
 
 Nothing held 5 ms from run to run, and no variant's ULR p99 was below 71 ms. A fourth agent thread or later stretching each buy about a
 millisecond, for a quarter or a tenth more of the agents' CPU. The defaults stay.
+
+## The fast host was luck
+
+The machine that had met the goals for waits later took 36 µs a request in the storm instead of 26, and 75 s to load instead of 52. AIR p99 was
+11 ms, and at ten times the peak 35% of attaches were on time. We suspected the changes since. But on the slower hosts, the builds before and
+after them took the same CPU, 34 to 35 µs. So the published figures are now the slower ones, with the fast host's beside them.
