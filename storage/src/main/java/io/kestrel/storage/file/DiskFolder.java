@@ -93,7 +93,6 @@ public final class DiskFolder implements Folder, Closeable {
     Path parent = directory.getParent();
     if (parent != null && !Files.isDirectory(directory)) {
       createDurably(parent);
-      // Only the keys are encrypted: IMSIs and numbers are not.
       Files.createDirectories(
           directory,
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
