@@ -91,7 +91,8 @@ final class Rig implements Link {
         rules,
         dial,
         routes,
-        Limits.DEFAULT);
+        Limits.DEFAULT,
+        false);
   }
 
   static Answer registered() {

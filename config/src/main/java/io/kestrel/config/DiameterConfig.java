@@ -119,7 +119,8 @@ public record DiameterConfig(
                 convert("peers", peers),
                 convert("dial", dial),
                 convert("routes", routes),
-                InvalidSetting.at("limits", limits::toSetting)));
+                InvalidSetting.at("limits", limits::toSetting),
+                false));
   }
 
   private static <T> List<T> convert(String name, List<? extends Entry<T>> entries) {

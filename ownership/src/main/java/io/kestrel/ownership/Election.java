@@ -110,10 +110,7 @@ final class Election {
 
   private void sound() {
     if (mayStand()) {
-      if (!founding.hasId()) {
-        founding.drawId();
-      }
-
+      founding.drawId();
       canvass(Stage.SOUNDING);
     } else {
       postpone(Ledger.NOBODY);

@@ -1,10 +1,18 @@
 package io.kestrel.ownership;
 
+import io.kestrel.wire.Decoder;
+
 /** Whether a replica could be the owner. The order is on the wire, where any but 0 was once fit. */
 public enum Fitness {
   UNFIT,
   FIT,
 
   /** It can stand in for an owner that must go, but its disk would delay every site's changes. */
-  SLOW
+  SLOW;
+
+  private static final Fitness[] ALL = values();
+
+  static Fitness decode(Decoder in) {
+    return in.getEnum(ALL);
+  }
 }

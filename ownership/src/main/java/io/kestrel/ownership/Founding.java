@@ -35,10 +35,11 @@ final class Founding {
     return ledger.term() != 0;
   }
 
-  /** Only the first site in line draws, since two ids could never be brought together. */
+  /** Only the first site in line draws, and only once, since two ids could never be joined. */
   void drawId() {
-    if (peers.sites.stream()
-        .allMatch(site -> peers.rank(site) > peers.rank(peers.self) || isWaived.test(site))) {
+    if (!hasId()
+        && peers.sites.stream()
+            .allMatch(site -> peers.rank(site) > peers.rank(peers.self) || isWaived.test(site))) {
       ledger.vote(env.random().nextLong(1, IDS) << COUNT_BITS, Ledger.NOBODY);
     }
   }

@@ -198,7 +198,7 @@ public sealed interface Message extends Encodable {
               in.getLong(),
               in.getLong(),
               in.getLong());
-      case 2 -> new Accepted(in.getLong(), in.getEnum(Fitness.values()));
+      case 2 -> new Accepted(in.getLong(), Fitness.decode(in));
       case 3 -> new Rejected(in.getInt(), in.getLong());
       case 4 -> new Forward(in.getLong(), in.getLong(), in.getBoolean(), in.getBytes());
       case 5 -> new Declined(in.getLong());

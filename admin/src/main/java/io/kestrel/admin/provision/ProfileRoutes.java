@@ -18,8 +18,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Profiles and their APNs. Each partition has a copy, so a change is complete when all have it. */
@@ -67,29 +67,12 @@ public final class ProfileRoutes {
     if (apn.name() != null && !apn.name().equals(http.pathParam("apn"))) {
       throw ApiException.invalid("name differs from the one in the path");
     }
-    change(lease ->
-        editApns(
-            lease,
-            http,
-            (apns, index) -> {
-              if (index >= 0) {
-                apns.remove((int) index);
-              }
-              apns.add(index < 0 ? apns.size() : index, apn.named(http.pathParam("apn")));
-            }));
+    change(lease -> replaceApn(lease, http, List.of(apn.named(http.pathParam("apn")))));
   }
 
   public void deleteApn(Context http) {
     // The write goes ahead without the APN too, since it may complete an interrupted one.
-    change(lease ->
-        editApns(
-            lease,
-            http,
-            (apns, index) -> {
-              if (index >= 0) {
-                apns.remove((int) index);
-              }
-            }));
+    change(lease -> replaceApn(lease, http, List.of()));
   }
 
   /** This agent's requests queue here, so that one at most polls for the lease. */
@@ -120,15 +103,14 @@ public final class ProfileRoutes {
     http.json(Map.of("deleted", profile.name()));
   }
 
-  private void editApns(ProfileLease lease, Context http, BiConsumer<List<ApnSpec>, Integer> edit) {
+  /** Puts one APN or none in the place of the one that the path names, or else at the end. */
+  private void replaceApn(ProfileLease lease, Context http, List<ApnSpec> replacement) {
     Profile profile = existing(http);
+    Predicate<ApnSpec> named = apn -> http.pathParam("apn").equalsIgnoreCase(apn.name());
     List<ApnSpec> apns = new ArrayList<>(profile.apns().stream().map(ApnSpec::of).toList());
-    edit.accept(
-        apns,
-        IntStream.range(0, apns.size())
-            .filter(i -> http.pathParam("apn").equalsIgnoreCase(apns.get(i).name()))
-            .findFirst()
-            .orElse(-1));
+    int place = (int) apns.stream().takeWhile(named.negate()).count();
+    apns.removeIf(named);
+    apns.addAll(place, replacement);
     store(lease, http, ProfileSpec.of(profile).withApns(apns), profile.apns());
   }
 

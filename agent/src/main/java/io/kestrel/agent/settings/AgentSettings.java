@@ -53,24 +53,19 @@ public record AgentSettings(
     }
   }
 
-  /** For a cluster that is open. */
-  public AgentSettings(
-      String hssHost,
-      String peerHost,
-      String realm,
-      List<String> otherRealms,
-      List<String> homePlmns,
-      List<PeerRule> peers,
-      List<DialledPeer> dial,
-      List<Route> routes,
-      Limits limits) {
-    this(hssHost, peerHost, realm, otherRealms, homePlmns, peers, dial, routes, limits, false);
-  }
-
   /** One name, an allow list, and defaults for the rest. */
   public static AgentSettings of(String hssHost, String realm, List<PeerRule> peers) {
     return new AgentSettings(
-        hssHost, hssHost, realm, List.of(), List.of(), peers, List.of(), List.of(), Limits.DEFAULT);
+        hssHost,
+        hssHost,
+        realm,
+        List.of(),
+        List.of(),
+        peers,
+        List.of(),
+        List.of(),
+        Limits.DEFAULT,
+        false);
   }
 
   /** The same names and limits, with nobody admitted or dialled. */

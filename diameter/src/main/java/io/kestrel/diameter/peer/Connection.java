@@ -7,6 +7,8 @@ import java.util.Optional;
 
 /** An ordered stream of messages to one peer. Sockets and the simulator implement it. */
 public interface Connection {
+  String UNKNOWN_ADDRESS = "an unknown address";
+
   /** A connection's events, on the thread that owns it. */
   interface Listener {
     /**
@@ -25,7 +27,7 @@ public interface Connection {
 
   /** Where the peer is, for the log. */
   default String remoteAddress() {
-    return "an unknown address";
+    return UNKNOWN_ADDRESS;
   }
 
   /** The DNS names in the peer's verified certificate; none without TLS. */

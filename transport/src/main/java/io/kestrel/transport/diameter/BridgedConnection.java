@@ -11,7 +11,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
-import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -42,11 +41,8 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
   private BridgedConnection(Channel channel, Reactor reactor) {
     this.channel = channel;
     this.reactor = reactor;
-    localAddress = ((InetSocketAddress) channel.localAddress()).getAddress().getAddress();
-    remoteAddress =
-        channel.remoteAddress() instanceof InetSocketAddress remote
-            ? remote.getHostString()
-            : Connection.super.remoteAddress();
+    localAddress = Addresses.local(channel);
+    remoteAddress = Addresses.remote(channel);
   }
 
   /** Call it on the channel's thread, before the first read. */

@@ -16,7 +16,6 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -64,14 +63,8 @@ final class SocketConnection implements Connection {
     this.reactor = sockets.reactor();
     this.channel = channel;
     this.accepted = accepted;
-    localAddress =
-        channel.localAddress() instanceof InetSocketAddress local
-            ? local.getAddress().getAddress()
-            : new byte[4];
-    remoteAddress =
-        channel.remoteAddress() instanceof InetSocketAddress remote
-            ? remote.getHostString()
-            : Connection.super.remoteAddress();
+    localAddress = Addresses.local(channel);
+    remoteAddress = Addresses.remote(channel);
     arrivals = new ArrivalClock(sinceNanos, System.nanoTime());
   }
 
