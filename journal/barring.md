@@ -47,3 +47,23 @@ leave every barred phone registered at an MME that had dropped it.
 
 That leftover remains for about 2% of the fuzz's phones, whose bars flip within seconds. Purging when an IDA says 5001 nearly removed it, but purged a live
 registration in 3 of 12,000 random runs. An SMS to such a phone fails as it does to one that is switched off, so we kept the leftover.
+
+## Ending the registration in the log
+
+We had kept that leftover as an exception to promise 2, and it is not ours to make: the registered MME must not have been cancelled. The cause is that the CLR and the
+purge are two steps, so whichever goes first, the other can fail to follow.
+
+| Option | Verdict |
+|---|---|
+| Purge first, and deliver a purged subscriber's update as a CLR | A bar that is lifted while the purge is on its way replaces the update. The phone is then served but purged, which is worse. |
+| Purge whenever an IDA says 5001, with more care over ULAs under way | It needs no new entry. But one MME that gives 5001 for a reason of its own would lose its phones their texts at each change of profile. |
+| **A new entry: if the subscriber is still barred and at that MME, end the registration and owe a withdrawal** | Chosen. |
+
+The entry rests on the state alone, so it needs no date, and its CLR is an ordinary cancel. The agent lost its own CLR, its purges and its memory of MMEs that ignore bars.
+A node also commits the entry before it gives 5004 to the registered MME, which would drop the phone.
+
+`BarTrapsTest` now demands that a registered MME serves, unless its ULR got 3002. Release 0.4.0 fails three of its four cases in the first telling. The new code passes all 48.
+
+The price is wire and file version 3. A replica stops at an entry that it cannot read, so an order of upgrade in the changelog would not do: ignoring it could stop two sites.
+An agent sends the request only down a link of version 3, and a node proposes it only while all its links to other nodes are. An old node that is down or cut off just then
+stops when it meets the entry, until it is upgraded.

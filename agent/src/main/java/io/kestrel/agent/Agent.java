@@ -85,7 +85,7 @@ public final class Agent implements Core {
             .toBytes();
     SubscriptionEncoder subscriptions = new SubscriptionEncoder();
     requests = new RequestEncoder(self, settings.hssHost(), origin, subscriptions, random);
-    notices = new Notices(peers, client, requests, timings);
+    notices = new Notices(peers, client, requests);
     Transactions transactions =
         new Transactions(
             peers, client, admission, new AnswerEncoder(origin, subscriptions), timings);

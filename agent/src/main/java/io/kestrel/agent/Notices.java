@@ -12,21 +12,13 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
-import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Notice;
-import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Writes the CLRs, IDRs, DSRs and ALRs that nodes ask for, and reports those that are answered.
- *
- * <p>An MME that does not enforce a bar gets a CLR for it (TS 29.272 7.3.10), and the subscriber
- * then counts as purged. That CLR has the update's deadline, so no later ULA can overtake it.
- */
+/** Writes the CLRs, IDRs, DSRs and ALRs that nodes ask for, and reports those that are answered. */
 final class Notices {
   /** A message with less time left is not written: it would risk the reset of its connection. */
   static final long DELIVERY_NANOS = 150_000_000;
@@ -35,13 +27,11 @@ final class Notices {
   private final Peers peers;
   private final NodeClient client;
   private final RequestEncoder requests;
-  private final Timings timings;
 
-  Notices(Peers peers, NodeClient client, RequestEncoder requests, Timings timings) {
+  Notices(Peers peers, NodeClient client, RequestEncoder requests) {
     this.peers = peers;
     this.client = client;
     this.requests = requests;
-    this.timings = timings;
   }
 
   void deliver(ToAgent.Deliver deliver) {
@@ -60,8 +50,6 @@ final class Notices {
           copy.send(requests.cancelLocation(link.nextHopByHopId(), target, imsi, cancel));
       case Notice.Alert alert ->
           copy.send(requests.alert(link.nextHopByHopId(), target, imsi, alert));
-      case Notice.Update _ when copy.mayCancelForBar() && link.ignoresBars(target.key()) ->
-          copy.cancelForBar();
       case Notice.Update update -> {
         // The IDR first: an MME refuses to delete the APN that is still its default.
         copy.send(requests.insertData(link.nextHopByHopId(), target, imsi, update));
@@ -92,7 +80,6 @@ final class Notices {
     private final PeerLink link;
     private final ToAgent.Deliver deliver;
     private int unsettled;
-    private boolean cancelledForBar;
 
     Copy(PeerLink link, ToAgent.Deliver deliver) {
       this.link = link;
@@ -105,34 +92,18 @@ final class Notices {
       link.connection().sendBy(request, deliver.deadlineNanos());
     }
 
-    /** A copy with no ticket may overtake a ULA. It settles nothing, and another follows. */
-    boolean mayCancelForBar() {
-      return deliver.ticket() != 0
-          && deliver.notice() instanceof Notice.Update update
-          && update.subscription().barred();
-    }
-
-    void cancelForBar() {
-      cancelledForBar = true;
-      send(
-          requests.cancelLocation(
-              link.nextHopByHopId(), deliver.target(), deliver.imsi(), new Notice.Cancel(true)));
-    }
-
     private void onAnswer(@Nullable Message answer) {
       if (answer == null) {
         return;
       }
       Result result = Result.of(answer);
       if (answer.command() == Command.INSERT_SUBSCRIBER_DATA
-          && mayCancelForBar()
+          && deliver.notice() instanceof Notice.Update update
+          && update.subscription().barred()
           && ignoresBar(answer, result)) {
-        // If the IDA has left no time, the next copy starts with the CLR.
-        link.noteIgnoresBars(deliver.target().key());
-        if (canSend(link, Application.S6A, deliver)) {
-          unsettled--;
-          cancelForBar();
-        }
+        // A cancel takes the update's place. If this call fails, the update's next copy repeats it.
+        var bar = new Request.EnforceBar(deliver.imsi(), deliver.target().key());
+        client.call(bar, client.nowNanos(), _ -> {});
         return;
       }
       // An MME that does not know the subscriber has nothing left to cancel or update.
@@ -144,28 +115,6 @@ final class Notices {
             !result.equals(Result.UNABLE_TO_COMPLY) && answer.command() != Command.CANCEL_LOCATION;
       }
       if (done && --unsettled == 0) {
-        if (cancelledForBar) {
-          purge();
-        } else {
-          client.delivered(deliver.ticket());
-        }
-      }
-    }
-
-    /** The purge dates from before the CLR, so that it yields to any registration that followed. */
-    private void purge() {
-      var purge = new Request.Purge(deliver.imsi(), deliver.target().key());
-      long owedNanos = deliver.deadlineNanos() - timings.noticeNanos();
-      if (client.nowNanos() - owedNanos < timings.callNanos() / 2) {
-        client.call(purge, owedNanos, this::onPurged);
-      } else {
-        // A call that old would expire. This one yields to every recent registration instead.
-        client.call(new Request.Retransmitted(purge), client.nowNanos(), this::onPurged);
-      }
-    }
-
-    private void onPurged(Answer answer) {
-      if (!Refusal.BUSY.matches(answer) && !Refusal.FATE_UNKNOWN.matches(answer)) {
         client.delivered(deliver.ticket());
       }
     }

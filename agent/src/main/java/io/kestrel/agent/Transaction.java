@@ -33,7 +33,6 @@ final class Transaction {
   /** Also set for a request that was held up: its sender may have repeated it another way. */
   final boolean retransmitted;
 
-  final boolean enforcesBars;
   final boolean doic;
   final boolean hostRouted;
   final long arrivedNanos;
@@ -61,7 +60,6 @@ final class Transaction {
     this.asked = Asked.of(request.command(), fields);
     this.subscriber = fields.subscriber();
     this.retransmitted = request.isRetransmitted() || link.isHeldUp();
-    this.enforcesBars = fields.enforcesBars();
     this.doic = Admission.speaksDoic(request.command(), fields);
     this.hostRouted = fields.has(Avp.DESTINATION_HOST);
     this.arrivedNanos = arrivedNanos;

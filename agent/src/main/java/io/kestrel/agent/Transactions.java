@@ -22,7 +22,6 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.Timings;
 import java.util.function.LongFunction;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -184,14 +183,6 @@ final class Transactions {
     original.link.end();
     if (original.isUpdate()) {
       updates.remove(joinKey(original));
-    }
-    if (answer instanceof Answer.Registered(Subscription subscription)
-        && subscription.barred()
-        && !original.enforcesBars) {
-      // The bar has overtaken the node's check, or the node is of release 0.3.0 and has none.
-      answer = Refusal.BARRED.answer();
-      client.call(
-          new Request.Purge(original.subscriber, original.origin.hostKey()), nowNanos, _ -> {});
     }
     long deadlineNanos = original.arrivedNanos + timings.answerNanos();
     if (answer instanceof Answer.Registered && deadlineNanos - nowNanos < Notices.DELIVERY_NANOS) {

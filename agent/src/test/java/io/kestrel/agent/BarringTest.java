@@ -7,7 +7,6 @@ import static io.kestrel.agent.TestPeer.withFeatures;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.diameter.Avp;
-import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
 import io.kestrel.diameter.Vendor;
@@ -34,8 +33,8 @@ class BarringTest {
 
   private final Rig rig = new Rig();
   private final TestPeer mme = rig.open("mme1");
-  private final Request.Purge purge =
-      new Request.Purge(Digits.pack(IMSI), Hashes.hostKey(mme.host));
+  private final Request enforce =
+      new Request.EnforceBar(Digits.pack(IMSI), Hashes.hostKey(mme.host));
 
   @ParameterizedTest
   @CsvSource({"10415, 1, 1, false", "10415, 1, 6, true", "10415, 2, 1, true", "193, 1, 1, true"})
@@ -63,14 +62,6 @@ class BarringTest {
   }
 
   @Test
-  void aRegistrationThatSlippedPastTheNodeIsRefusedAndPurged() {
-    mme.write(mme.ulr(IMSI));
-    rig.reply(new Answer.Registered(BARRED));
-    assertRefusedForBar(mme.read());
-    assertThat(rig.reply(Answer.DONE)).isEqualTo(purge);
-  }
-
-  @Test
   void anMmeThatEnforcesBarsIsLeftToIt() {
     mme.write(withFeatures(mme.ulr(IMSI), Vendor.TGPP, 1, 1));
     rig.reply(new Answer.Registered(BARRED));
@@ -87,58 +78,20 @@ class BarringTest {
 
   @ParameterizedTest
   @CsvSource({"2001", "3001", "5012"})
-  void anyOtherIsCancelledAndThenPurged(int code) {
-    long deadlineNanos = rig.nowNanos + 400 * MS;
-    rig.deliver(1, mme, 400 * MS, BAR);
-    mme.write(mme.answer(mme.read(), Result.base(code)));
-    assertThat(rig.calls).isEmpty();
-    acceptCancel();
-    assertThat(mme.deadlines).containsExactly(deadlineNanos, deadlineNanos);
-    assertThat(rig.told(ToNode.Delivered.class)).isEmpty();
-    assertThat(rig.calls.element().arrivedNanos())
-        .isEqualTo(deadlineNanos - Rig.TIMINGS.noticeNanos());
-    assertThat(rig.reply(Answer.DONE)).isEqualTo(purge);
-    assertThat(rig.told(ToNode.Delivered.class)).hasSize(1);
-  }
-
-  @Test
-  void theBarStaysOwedUntilTheCancelAndThePurgeAreDone() {
-    rig.deliver(1, mme, 400 * MS, BAR);
-    mme.write(mme.answer(mme.read(), Result.SUCCESS));
-    mme.write(mme.answer(mme.read(), Result.AUTHORIZATION_REJECTED));
-    assertThat(rig.calls).isEmpty();
-    rig.deliver(1, mme, 400 * MS, BAR);
-    acceptCancel();
-    rig.reply(Refusal.BUSY.answer());
-    assertThat(rig.told(ToNode.Delivered.class)).isEmpty();
-  }
-
-  @Test
-  void aSlowMmeGetsItsCancelWithTheNextCopy() {
-    rig.deliver(1, mme, 400 * MS, BAR);
-    rig.advance(300 * MS);
-    mme.write(mme.answer(mme.read(), Result.SUCCESS));
-    assertThat(mme.inbox).isEmpty();
-    assertThat(rig.told(ToNode.Delivered.class)).isEmpty();
+  void anyOtherIsReportedAndItsUpdateStaysOwed(int code) {
     rig.deliver(1, mme, 400 * MS, BAR);
     rig.advance(2000 * MS);
-    acceptCancel();
-    assertThat(rig.reply(Answer.DONE)).isEqualTo(new Request.Retransmitted(purge));
-    assertThat(rig.told(ToNode.Delivered.class)).hasSize(1);
+    mme.write(mme.answer(mme.read(), Result.base(code)));
+    assertThat(rig.reply(Refusal.BUSY.answer())).isEqualTo(enforce);
+    assertThat(rig.told(ToNode.Delivered.class)).isEmpty();
   }
 
   @Test
-  void aCopyThatMayOvertakeAUlaCancelsNothing() {
-    rig.deliver(0, mme, 400 * MS, BAR);
-    mme.write(mme.answer(mme.read(), Result.SUCCESS));
-    assertThat(mme.inbox).isEmpty();
-  }
-
-  private void acceptCancel() {
-    Message clr = mme.read();
-    assertThat(clr.command()).isEqualTo(Command.CANCEL_LOCATION);
-    assertThat(at(clr, Avp.CANCELLATION_TYPE).int32()).isEqualTo(2);
-    mme.write(mme.answer(clr, Result.SUCCESS));
+  void anMmeThatDoesNotKnowTheSubscriberHasNothingToEnforce() {
+    rig.deliver(1, mme, 400 * MS, BAR);
+    mme.write(mme.answer(mme.read(), Result.USER_UNKNOWN));
+    assertThat(rig.calls).isEmpty();
+    assertThat(rig.told(ToNode.Delivered.class)).hasSize(1);
   }
 
   private static void assertRefusedForBar(Message ula) {

@@ -25,7 +25,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Opens the files that each release wrote. Their README says what is in them. */
 @ParameterizedClass
-@CsvSource({"0.1.0, 27, mme-0", "0.2.0, 20, mme-0", "0.3.0, 27, mme-0", "0.4.0, 43, mme-2"})
+@CsvSource({
+  "0.1.0, 27, mme-0, 001010000000097",
+  "0.2.0, 20, mme-0, 001010000000097",
+  "0.3.0, 27, mme-0, 001010000000097",
+  "0.4.0, 43, mme-2, 001010000000097",
+  "0.5.0, 65, mme-0, 001010000000002"
+})
 @Timeout(value = 4, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EarlierReleaseTest {
 
@@ -36,11 +42,13 @@ class EarlierReleaseTest {
   private final Path files;
   private final long highestSeqIssued;
   private final String mme;
+  private final String unregistered;
 
   @TempDir Path work;
 
-  EarlierReleaseTest(String release, long highestSeqIssued, String mme) {
+  EarlierReleaseTest(String release, long highestSeqIssued, String mme, String unregistered) {
     this.mme = mme;
+    this.unregistered = unregistered;
     files = Path.of("src/test/fixtures", release);
     this.highestSeqIssued = highestSeqIssued;
   }
@@ -64,6 +72,7 @@ class EarlierReleaseTest {
       try (AdminClient api = lab.api()) {
         assertThat(api.get(ATTACHED).state().mme()).startsWith(mme + ".");
         assertThat(api.get(ATTACHED).state().nextSeq()).isGreaterThan(highestSeqIssued);
+        assertThat(api.get(unregistered).state().mme()).isNull();
         assertThat(api.get(CHANGED))
             .extracting(SubscriberView::msisdn, SubscriberView::profile, SubscriberView::barred)
             .containsExactly("4477", "gold", true);

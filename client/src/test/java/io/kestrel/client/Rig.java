@@ -59,6 +59,7 @@ final class Rig {
     private final Endpoint endpoint;
     boolean beating = true;
     boolean writable = true;
+    int version = VERSION;
 
     Shard(Endpoint endpoint) {
       this.endpoint = endpoint;
@@ -86,6 +87,11 @@ final class Rig {
     @Override
     public Endpoint peer() {
       return endpoint;
+    }
+
+    @Override
+    public int version() {
+      return version;
     }
 
     @Override

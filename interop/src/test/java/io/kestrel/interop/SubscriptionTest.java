@@ -13,7 +13,6 @@ import io.kestrel.interop.rig.Needs;
 import io.kestrel.interop.rig.OtpPeer;
 import io.kestrel.interop.rig.Phone;
 import io.kestrel.interop.rig.Request;
-import io.kestrel.interop.rig.TestLab;
 import io.kestrel.lab.LabShape;
 import java.io.IOException;
 import java.util.HashMap;
@@ -133,8 +132,6 @@ class SubscriptionTest extends LabTest {
     mme.get(ulr(phone));
     lab.admin("b", "PATCH", phone.path(), "barred: true");
     assertThat(mme.await("CLR").number("Cancellation-Type")).isEqualTo(2);
-    TestLab.await(
-        "the purge", () -> lab.admin("c", "GET", phone.path(), "").at("/state/purged").asBoolean());
     assertThat(mme.ask(ulr(phone)).result()).isEqualTo("E5004");
 
     lab.admin("c", "PATCH", phone.path(), "barred: false");

@@ -116,6 +116,25 @@ public sealed interface Request extends Encodable {
     }
   }
 
+  /**
+   * Cancels a barred subscriber at an MME that would go on serving it (TS 29.272 7.3.10). Answered
+   * with {@link Answer.Done}, or refused as a conflict if the subscriber is not barred.
+   */
+  record EnforceBar(long imsi, long hostKey) implements Keyed {
+    /** The first wire version that has it. */
+    public static final int VERSION = 3;
+
+    @Override
+    public long key() {
+      return imsi;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(22).putLong(imsi).putLong(hostKey);
+    }
+  }
+
   /** NOR. Answered with {@link Answer.Done}. */
   record Notify(
       long imsi,
@@ -420,6 +439,7 @@ public sealed interface Request extends Encodable {
         throw new MalformedException("only a subscriber's request is retransmitted");
       }
       case 21 -> new Forget(in.getShort(), in.getLong());
+      case 22 -> new EnforceBar(in.getLong(), in.getLong());
       default -> throw MalformedException.unknown("Request", tag);
     };
   }

@@ -41,7 +41,6 @@ public final class PeerLink implements Peer.Handler {
   private final AwaitedAnswers awaited = new AwaitedAnswers();
   private final Map<Long, Origin> origins = new LinkedHashMap<>();
   private final Set<Long> mmes = new HashSet<>();
-  private final Set<Long> ignoringBars = new HashSet<>();
   private @Nullable Opened opened;
   private @Nullable Origin lastOrigin;
   private long lastMmeKey;
@@ -159,18 +158,6 @@ public final class PeerLink implements Peer.Handler {
       lastMmeKey = origin.hostKey();
       mmes.add(origin.hostKey());
     }
-  }
-
-  /** Whether this host has been sent a bar here, and did not say that it enforces it. */
-  public boolean ignoresBars(long hostKey) {
-    return ignoringBars.contains(hostKey);
-  }
-
-  public void noteIgnoresBars(long hostKey) {
-    if (ignoringBars.size() >= MAX_ORIGINS) {
-      ignoringBars.clear();
-    }
-    ignoringBars.add(hostKey);
   }
 
   /** The MMEs here: those that have sent a ULR, and the peer if it speaks S6a and is no relay. */

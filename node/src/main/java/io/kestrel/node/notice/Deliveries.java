@@ -206,8 +206,6 @@ public final class Deliveries implements PartitionMachine.Listener {
         nanosUntilAnyWaySettles(delivery) <= 0
             || (Carrier.site(owed.carrier()) == context.site()
                 && Carrier.connection(owed.carrier()) == route.connection());
-    // An agent may follow a bar with a CLR and a purge, but only if the copy has a ticket.
-    settles &= !log().barMayOvertakeAnswer(owed);
     context.count(settles ? Stat.NOTICES_SENT : Stat.NOTICES_SENT_EARLY);
     route.deliver(
         settles ? courier.ticketFor(delivery) : 0,

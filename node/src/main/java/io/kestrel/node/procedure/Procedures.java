@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 
@@ -28,19 +29,23 @@ public final class Procedures {
   private final PartitionLog log;
   private final Authentication authentication;
   private final Deliveries deliveries;
+  private final IntPredicate allSpeak;
   private final IntToLongFunction nextSeq;
   private final List<Held> held = new ArrayList<>();
 
+  /** {@code allSpeak} tells whether the other replicas can read entries of a wire version. */
   public Procedures(
       Context context,
       PartitionLog log,
       Lane lane,
       Authentication authentication,
-      Deliveries deliveries) {
+      Deliveries deliveries,
+      IntPredicate allSpeak) {
     this.context = context;
     this.log = log;
     this.authentication = authentication;
     this.deliveries = deliveries;
+    this.allSpeak = allSpeak;
     nextSeq = row -> lane.shownSeq(row, log.state().subscribers.offset(row), log.state().epochs);
   }
 
@@ -49,6 +54,7 @@ public final class Procedures {
       case Request.Authenticate air -> authentication.serve(air, arrivedNanos, reply);
       case Request.UpdateLocation ulr -> registerUnlessBarred(ulr, arrivedNanos, reply);
       case Request.Purge pur -> purge(pur, arrivedNanos, reply);
+      case Request.EnforceBar bar -> enforceBar(bar, arrivedNanos, reply);
       case Request.RouteSms srr -> routeSms(srr, arrivedNanos, reply);
       case Request.FindNumber find ->
           read(find.fresh(), arrivedNanos, reply, () -> log.state().numbers.find(find.msisdn()));
@@ -111,11 +117,35 @@ public final class Procedures {
           if (!current) {
             reply.accept(Refusal.BUSY.answer());
           } else if (log.state().registrations.isBarred(request)) {
-            reply.accept(Refusal.BARRED.answer());
+            refuseForBar(request, arrivedNanos, reply);
           } else {
             register(request, arrivedNanos, reply);
           }
         });
+  }
+
+  /** An MME drops a phone that is refused, so its registration must end first. */
+  private void refuseForBar(
+      Request.UpdateLocation request, long arrivedNanos, Consumer<Answer> reply) {
+    var bar = new Request.EnforceBar(request.imsi(), request.mme().host().key());
+    if (!log.state().registrations.isRegisteredAt(bar.imsi(), bar.hostKey())) {
+      reply.accept(Refusal.BARRED.answer());
+      return;
+    }
+    enforceBar(
+        bar,
+        arrivedNanos,
+        outcome ->
+            reply.accept(
+                (outcome instanceof Answer.Done ? Refusal.BARRED : Refusal.FATE_UNKNOWN).answer()));
+  }
+
+  private void enforceBar(Request.EnforceBar bar, long arrivedNanos, Consumer<Answer> reply) {
+    if (allSpeak.test(Request.EnforceBar.VERSION)) {
+      change(bar, arrivedNanos, reply);
+    } else {
+      reply.accept(Refusal.BUSY.answer());
+    }
   }
 
   private void register(Request.UpdateLocation request, long arrivedNanos, Consumer<Answer> reply) {
@@ -148,22 +178,26 @@ public final class Procedures {
       Request.UpdateLocation request, long arrivedNanos, Consumer<Answer> reply) {
     long quietNanos = deliveries.answerableNanos(request.imsi(), request.mme().host().key());
     if (context.nanosSince(quietNanos) >= 0) {
-      reply.accept(registered(request));
+      confirm(request, arrivedNanos, reply);
     } else if (quietNanos - arrivedNanos > context.timings.callNanos()) {
       reply.accept(Refusal.FATE_UNKNOWN.answer());
     } else {
       context.count(Stat.ANSWERS_HELD);
-      held.add(new Held(quietNanos, () -> false, () -> reply.accept(registered(request))));
+      held.add(new Held(quietNanos, () -> false, () -> confirm(request, arrivedNanos, reply)));
     }
   }
 
-  /** Success, unless the registration was superseded while its answer was held. */
-  private Answer registered(Request.UpdateLocation request) {
+  /** Success, unless the registration has been superseded, or has crossed a bar. */
+  private void confirm(Request.UpdateLocation request, long arrivedNanos, Consumer<Answer> reply) {
     PartitionState state = log.state();
     int row = state.subscribers.find(request.imsi());
-    return row != SubscriberTable.NO_ROW && state.registrations.isLatest(row, request)
-        ? new Answer.Registered(state.records.subscription(row))
-        : Refusal.FATE_UNKNOWN.answer();
+    if (row == SubscriberTable.NO_ROW || !state.registrations.isLatest(row, request)) {
+      reply.accept(Refusal.FATE_UNKNOWN.answer());
+    } else if (state.registrations.ignoresBar(row, request)) {
+      refuseForBar(request, arrivedNanos, reply);
+    } else {
+      reply.accept(new Answer.Registered(state.records.subscription(row)));
+    }
   }
 
   /** A PUR yields to any registration since its arrival, so that must be known closely. */

@@ -37,10 +37,6 @@ public final class PartitionLog {
     return everCurrent ? context.nanosSince(currentNanos) : Long.MAX_VALUE;
   }
 
-  public boolean barMayOvertakeAnswer(Owed owed) {
-    return machine.barMayOvertakeAnswer(owed);
-  }
-
   public long appliedIndex() {
     return replica.appliedIndex();
   }

@@ -51,17 +51,6 @@ public final class PartitionMachine implements Machine<Answer> {
     timeline.mark(context.nowNanos(), appliedIndex);
   }
 
-  /** Whether this is a bar, and a ULA may still be held or on its way. It may be a later one. */
-  boolean barMayOvertakeAnswer(Owed owed) {
-    if (owed.kind() != Owed.Kind.UPDATE) {
-      return false;
-    }
-    SubscriberTable table = state.subscribers;
-    int row = table.find(owed.imsi());
-    return table.has(row, SubscriberTable.Flag.BARRED)
-        && table.registeredIndex(row) > timeline.quietIndex();
-  }
-
   public void close() {
     state.close();
   }
@@ -147,6 +136,7 @@ public final class PartitionMachine implements Machine<Answer> {
       case Request.UpdateLocation update ->
           state.registrations.updateLocation(index, horizons, site, update);
       case Request.Purge purge -> state.registrations.purge(index, horizons, purge);
+      case Request.EnforceBar bar -> state.registrations.enforceBar(index, horizons, bar);
       case Request.Notify notify -> state.registrations.notify(horizons, site, notify);
       case Request.RouteSms route -> state.messageWaiting.routeOrStore(route);
       case Request.ReportDelivery report ->

@@ -30,13 +30,22 @@ public final class Registrations {
    * an entry never asks this, since replicas of different releases must apply it alike.
    */
   public boolean isBarred(Request.UpdateLocation request) {
-    if ((request.ratRestriction() & Request.UpdateLocation.IGNORES_BARS) == 0) {
-      return false;
-    }
     int row = state.subscribers.find(request.imsi());
     return row != SubscriberTable.NO_ROW
-        && state.subscribers.has(row, Flag.BARRED)
+        && ignoresBar(row, request)
         && profileRefusal(row, request) == null;
+  }
+
+  /** Whether the subscriber is barred, and this ULR's MME would serve it all the same. */
+  public boolean ignoresBar(int row, Request.UpdateLocation request) {
+    return (request.ratRestriction() & Request.UpdateLocation.IGNORES_BARS) != 0
+        && state.subscribers.has(row, Flag.BARRED);
+  }
+
+  public boolean isRegisteredAt(long imsi, long hostKey) {
+    int row = state.subscribers.find(imsi);
+    ServingNode mme = row == SubscriberTable.NO_ROW ? null : mme(row);
+    return mme != null && mme.host().key() == hostKey;
   }
 
   /** The shortest command for a ULR that this site has taken. */
@@ -114,6 +123,18 @@ public final class Registrations {
     return Answer.DONE;
   }
 
+  /** It rests on the state alone, so it is right however late it comes. */
+  Answer enforceBar(long index, Horizons horizons, Request.EnforceBar request) {
+    int row = state.subscribers.find(request.imsi());
+    if (row == SubscriberTable.NO_ROW || !state.subscribers.has(row, Flag.BARRED)) {
+      return Refusal.CONFLICT.answer();
+    }
+    if (isRegisteredAt(request.imsi(), request.hostKey())) {
+      withdraw(row, index, horizons);
+    }
+    return Answer.DONE;
+  }
+
   Answer notify(Horizons horizons, int site, Request.Notify request) {
     int row = state.subscribers.find(request.imsi());
     Refusal refusal = refusalUnlessServing(row, request.hostKey(), horizons);
@@ -132,7 +153,7 @@ public final class Registrations {
     return Answer.DONE;
   }
 
-  /** Ends the registration, because the subscription is gone. */
+  /** Ends the registration, because the subscriber may no longer be served. */
   void withdraw(int row, long index, Horizons horizons) {
     cancel(row, horizons, Owed.Kind.WITHDRAWAL);
     setMme(row, Catalogue.NONE);

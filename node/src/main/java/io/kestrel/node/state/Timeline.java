@@ -34,10 +34,6 @@ final class Timeline {
     return new Horizons(indexAt(bornNanos), stale, retransmissionIndex, quietIndex);
   }
 
-  long quietIndex() {
-    return quietIndex;
-  }
-
   /** An index that was committed by the given time. Too low is always safe. */
   private long indexAt(long nanos) {
     long found = 0;

@@ -31,6 +31,7 @@ public final class BarredPhones {
   private final List<Mme> mmes;
   private final boolean featuresInUlr;
   private final Set<Visit> served = new HashSet<>();
+  private final Set<Visit> inDoubt = new HashSet<>();
   private final Set<Visit> asking = new HashSet<>();
 
   public BarredPhones(
@@ -78,20 +79,27 @@ public final class BarredPhones {
         Mme.PATIENT_NANOS,
         answer -> {
           asking.remove(visit);
-          if (answer != null && Result.of(answer).isSuccess()) {
+          Result result = answer == null ? Result.UNABLE_TO_DELIVER : Result.of(answer);
+          if (result.isSuccess()) {
             served.add(visit);
-          } else {
+            inDoubt.remove(visit);
+          } else if (!result.equals(Result.TOO_BUSY)) {
             served.remove(visit);
+          }
+          if (result.equals(Result.UNABLE_TO_DELIVER)) {
+            inDoubt.add(visit);
           }
         });
   }
 
   /** The MMEs that believe that they serve the phone. */
   public List<String> servers(int phone) {
-    return served.stream()
-        .filter(visit -> visit.phone == phone)
-        .map(visit -> Mme.host(visit.mme))
-        .toList();
+    return hosts(served, phone);
+  }
+
+  /** The MMEs that have had 3002 or no answer to a ULR since their last success. */
+  public List<String> doubters(int phone) {
+    return hosts(inDoubt, phone);
   }
 
   public SubscriberState read(int phone) {
@@ -104,6 +112,13 @@ public final class BarredPhones {
       world.run(10 * World.MS);
     }
     return ((Answer.Found) answers.getFirst()).state();
+  }
+
+  private static List<String> hosts(Set<Visit> visits, int phone) {
+    return visits.stream()
+        .filter(visit -> visit.phone == phone)
+        .map(visit -> Mme.host(visit.mme))
+        .toList();
   }
 
   private Result onRequest(Mme mme, Message request) {

@@ -18,7 +18,7 @@ class BarTrapsTest {
 
   @ParameterizedTest
   @CsvSource({"false, 0", "false, 1200", "true, 400", "true, 1200"})
-  void onlyTheRegisteredMmeServesAndNotABarredPhone(boolean featuresInUlr, int delayMillis) {
+  void theRegisteredMmeAloneServesAndNotABarredPhone(boolean featuresInUlr, int delayMillis) {
     tell(s -> {
       var phones =
           new BarredPhones(s.world, s.cluster, s.clients.mmes(), featuresInUlr, delayMillis * MS);
@@ -27,7 +27,7 @@ class BarTrapsTest {
       IntStream.of(PHONES).forEach(phone -> phones.register(phone, phone % 3, anyOfThree(s)));
       s.run(3000);
       IntStream.of(PHONES).forEach(phone -> scheduleRaces(s, phones, phone));
-      s.run(100_000); // A late purge yields to any registration of the last 70 s.
+      s.run(100_000);
 
       for (int phone : PHONES) {
         SubscriberState state = phones.read(phone);
@@ -38,6 +38,12 @@ class BarTrapsTest {
         assertThat(phones.servers(phone))
             .as("phone %d", phone)
             .allMatch(mme -> mayBeServed && registered.contains(mme));
+        if (!state.purged()) {
+          assertThat(registered)
+              .as("the registration of phone %d", phone)
+              .allMatch(mme ->
+                  phones.servers(phone).contains(mme) || phones.doubters(phone).contains(mme));
+        }
       }
     });
   }

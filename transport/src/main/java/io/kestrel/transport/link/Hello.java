@@ -4,6 +4,7 @@ import io.kestrel.wire.Decoder;
 import io.kestrel.wire.Encodable;
 import io.kestrel.wire.Encoder;
 import io.kestrel.wire.Endpoint;
+import io.kestrel.wire.Link;
 import io.kestrel.wire.MalformedException;
 
 /**
@@ -22,12 +23,11 @@ record Hello(
     boolean knowsPeer)
     implements Encodable {
   static final int MIN_VERSION = 2;
-  static final int MAX_VERSION = 2;
 
   static Hello of(Endpoint from, Endpoint to, LinkSettings settings) {
     return new Hello(
         MIN_VERSION,
-        MAX_VERSION,
+        Link.VERSION,
         from,
         to,
         settings.partitions(),

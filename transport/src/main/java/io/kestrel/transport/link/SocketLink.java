@@ -37,6 +37,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   private final Frames frames = new Frames();
   private Encoder batch = new Encoder(USUAL_BATCH_BYTES);
   private @Nullable Endpoint peer;
+  private int version;
   private boolean greeted;
   private boolean closed;
   private int silentSweeps;
@@ -60,6 +61,11 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   @Override
   public Endpoint peer() {
     return requireNonNull(peer);
+  }
+
+  @Override
+  public int version() {
+    return version;
   }
 
   @Override
@@ -195,6 +201,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
           .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
           .maxMessagesPerRead(1);
     }
+    version = Math.min(VERSION, theirs.maxVersion());
     greeted = true;
     links.open(this);
   }
