@@ -164,6 +164,59 @@ FLAWS = {
 }
 
 
+def scripted(script: str, run: int = 0) -> Story:
+    """What site a does for one phone, and nothing else.
+
+    `p3` is a fetch by MME p on IND 3, and H is the holder; h is too, but
+    uses that vector first. `x:slow` is an AIR to b that c answers late. `+1` and `jump` skip SEQs. At `use`, or else
+    at the end, the card gets the others' vectors and then the held one.
+    """
+    story, seq = Story(), run * 10**7
+    story.events = [event for event in story.events if event[0] in ("run", "open")]
+    held: list[tuple[str, d.Vector]] = []
+    others, words = held.copy(), script.split()
+    faults = {
+        "kill": Fault("kill", 0, 0, stopped="a", restarted="a"),
+        "move": Fault("move", 0, 0, restarted="a"),
+        "wipe": Fault("wipe", 0, 0, stopped="a", rebuilt="a"),
+        "old": Fault("old_disk", 0, 0, stopped="a", rebuilt="a"),
+    }
+    for word, _, how in (word.partition(":") for word in words + ["use"] * ("use" not in words)):
+        if word in faults:
+            start = story.time + {"now": 0.01, "began": -0.5, "": 0.03}[how]
+            story.time += 2
+            story.note("fault", asdict(faults[word]) | {"start": start, "sure": start + 0.1, "until": story.time})
+            seq += 2**14
+        elif word == "split":
+            story.note("fault", asdict(Fault("isolate", story.time, story.time + 60, story.time, alone="a")))
+        elif word == "wait":
+            story.time += 20
+        elif word == "jump" or word[0] == "+":
+            seq += 17 * 2**14 if word == "jump" else int(word)
+        elif word == "use":
+            for host, vector in others + held:
+                story.use(host, vector)
+        else:
+            host, site = f"{word[0].lower()}.example", int(how in ("slow", "spare", "3002"))
+            if (host, site) not in story.connections:
+                story.connections[host, site] = len(story.connections)
+                story.note("open", story.connections[host, site], host, site)
+            if how == "3002":
+                story.call(host, site, d.AIR, d.air(sim.imsi_of(PHONE), 1), 3002)
+                continue
+            if site:
+                story.fetch(host, site, next(story.ids), 24 if how == "slow" else 30)
+                story.events[-1][1] = story.time = story.time + 0.3
+                continue
+            seq += 1
+            vector = story.fetch(host, site, seq, int(word[1]), bytes(30) if how == "auts" else b"")
+            if word[0] == "H":
+                held = [(host, vector)]
+            else:
+                others.append((host, vector))
+    return story
+
+
 def verdicts_on(*stories: Story) -> Verdicts:
     return judge((f"run {n}", History(story.events)) for n, story in enumerate(stories))
 
@@ -264,6 +317,90 @@ class ChecksTest(unittest.TestCase):
             story.use(A, held)
             with self.subTest(name):
                 self.assertEqual(set(verdicts_on(story).broken), set() if excused else {"fresh"})
+
+    def hold(self, cases: dict[str, tuple[str, str]]) -> None:
+        """Each script's held vector is refused: with an excuse that has these words, or else as a violation."""
+        for name, (script, words) in cases.items():
+            with self.subTest(name):
+                verdicts = verdicts_on(*(scripted(run, n) for n, run in enumerate(script.split("|"))))
+                excuses = [excuse for excuse in verdicts.excused if "held" in excuse]
+                self.assertEqual("fresh" in verdicts.broken, not words)
+                self.assertEqual([words in excuse for excuse in excuses], [True] if words else [])
+
+    def test_only_a_gap_that_a_further_mme_fills_exactly_shows_an_unseen_fetch(self) -> None:
+        self.hold(
+            {
+                "its own gap": ("H4 p3 q2 r1 x:slow +1 s4", "over 4"),
+                "one that got 3002": ("H4 p3 q2 r1 x:3002 +1 s4", "over 4"),
+                "served on a spare IND": ("H4 p3 q2 r1 x:spare +1 s4", ""),
+                "too large a gap": ("H4 p3 q2 r1 x:slow +2 s4", ""),
+                "a gap before the AIR": ("H4 +1 p3 q2 r1 x:slow s4", ""),
+                "a gap long after the AIR": ("H4 x:slow wait p3 q2 r1 +1 s4", ""),
+                "an AIR before the hold": ("x:slow H4 +1 p3 q2 r1 s4", ""),
+                "an AIR after the refusal": ("H4 p3 q2 r1 s4 use x:slow +1 s4", ""),
+                "a gap that a known MME may have left": ("H4 p3 q2 r1 x:slow p:slow +1 s4", ""),
+                "a card that was a little ahead": ("H4 p3 q2 r1 x:slow +1 s4:auts", ""),
+            }
+        )
+
+    def test_behind_a_jump_only_the_later_inds_show_an_unseen_fetch(self) -> None:
+        self.hold(
+            {
+                "nothing follows": ("H4 p3 q2 r1 x:slow jump s4", ""),
+                "the unused IND is passed over again": ("H4 p3 q2 r1 x:slow jump s4 use t3 x0", "later INDs"),
+                "the unused IND is given next": ("H4 p3 q2 r1 x:slow jump s4 use t0", ""),
+                "the next is not the oldest": ("H4 p3 q2 r1 x:slow jump s4 use t2 x0", ""),
+                "an MME loses its IND": ("H4 p3 q2 r1 x:slow jump s4 use q3 x0", ""),
+                "the unused IND never has its turn": ("H4 p3 q2 r1 x:slow jump s4 use t3 u2 v1 w4", ""),
+                "another IND changed hands": ("H4 p3 q2 r1 h4 x:slow jump s3 use t2 x0", ""),
+                "no AIR to explain it": ("H4 p3 q2 r1 jump s4 use t3 x0", ""),
+                "no room in the SEQs": ("H4 p3 q2 r1 x:slow s4 use t3 x0", ""),
+                "an AIR before the hold": ("x:slow H4 jump p3 q2 r1 s4 use t0 u3", ""),
+            }
+        )
+
+    def test_the_report_names_an_air_that_a_jump_may_hide(self) -> None:
+        report = verdicts_on(scripted("H4 p3 q2 r1 x:slow jump s4")).report()
+        self.assertRegex(report, "may also have served .* at b AIR 5 x ")
+
+    def test_a_restart_and_an_empty_disk_leave_4_other_mmes_in_all(self) -> None:
+        self.hold(
+            {
+                "4": ("p0 H1 q2 kill wipe r4 s1", ""),
+                "5": ("p0 H1 q2 kill wipe r4 s3 t1", "in all"),
+                "5, the loss first": ("p0 H1 q2 wipe kill r4 s3 t1", "in all"),
+                "one on both sides counts twice": ("p0 H1 q2 kill wipe p4 q3 r1", "in all"),
+                "one that fetches twice on one side does not": ("p0 H1 p0 q2 kill wipe r4 r4 s1", ""),
+                "the holder does not count": ("H1 p0 H1 q2 kill wipe r4 s1", ""),
+                "one is unseen": ("p0 x:slow +1 H1 q2 kill wipe r4 s1", "in all"),
+                "one was before the last empty disk": ("t0 wipe p0 H1 q2 kill wipe r4 s1", ""),
+                "one was in an earlier run": ("t0 | p0 H1 q2 kill wipe r4 s1", "in all"),
+                "one was in an earlier run, on an earlier disk": ("t0 wipe | p0 H1 q2 kill wipe r4 s1", ""),
+                "no restart besides": ("p0 H1 q2 wipe r4 s3 t1", ""),
+                "no disk lost": ("p0 H1 q2 kill kill r4 s3 t1", ""),
+                "a restart that nobody heard of": ("kill split p0 H1 q2 wipe r4 s3 t1", "in all"),
+                "a restart that was heard of": ("kill wait split p0 H1 q2 wipe r4 s3 t1", ""),
+            }
+        )
+
+    def test_only_two_rows_promise_nothing(self) -> None:
+        self.hold(
+            {
+                "two lost disks": ("H1 wipe wipe p1", "two lost disks"),
+                "one before the vector": ("wipe wait H1 kill wipe p1", ""),
+                "one that nobody heard of": ("wipe split H1 wipe p1", "two lost disks"),
+                "an old disk and a restart": ("H1 kill old p1", "back in time"),
+                "an old disk alone": ("H1 old p1", ""),
+                "a disk that was once old": ("old wait H1 kill kill p1", "back in time"),
+                "in an earlier run": ("old | H1 kill kill p1", "back in time"),
+                "and has been replaced": ("old wipe wait H1 kill kill p1", ""),
+                "a crash at once, and a restart": ("H1 kill:now kill p1", "a crash just after"),
+                "a crash at once, alone": ("H1 kill:now p1", ""),
+                "a crash a little later": ("H1 kill kill p1", ""),
+                "a crash just before the vector": ("H1 kill:began kill p1", ""),
+                "a move at once": ("H1 move:now kill p1", ""),
+            }
+        )
 
     def test_milenage_matches_ts_35_208_set_1(self) -> None:
         k, opc = bytes.fromhex("465b5ce8b199b49faa5f0a2ee238a6bc"), bytes.fromhex("cd63cb71954a9f4e48a5994e37a02baf")
