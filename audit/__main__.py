@@ -11,6 +11,7 @@ from pathlib import Path
 
 from . import record
 from .campaign import HSS, KINDS
+from .checks import load
 from .checks.judge import judge
 from .history import History
 from .run import run
@@ -69,6 +70,10 @@ def _check(folder: Path, marks: Path | None) -> int:
     verdicts = judge(_histories(folder, marks))
     if not verdicts.checked:
         raise RuntimeError(f"{folder} holds no recorded request")
+    for log in map(record.load_log_of, record.records_in(folder)):
+        if log.exists():
+            verdicts.run = log.name
+            load.check(log, verdicts)
     print(verdicts.report())
     return 1 if verdicts.broken else 0
 
@@ -85,7 +90,7 @@ def _record(options: argparse.Namespace) -> None:
     asyncio.run(run(options, None))
 
 
-def _record_in_lab(options: argparse.Namespace) -> None:
+def _audit_a_lab(options: argparse.Namespace) -> int:
     if unknown := set(options.faults.split(",")) - set(KINDS):
         raise RuntimeError(f"no such fault: {', '.join(unknown)}")
     lab, options.records = options.dir.resolve() / "lab", options.dir / "records"
@@ -98,15 +103,23 @@ def _record_in_lab(options: argparse.Namespace) -> None:
     options.token, options.ca = described["adminToken"], None
     rates = f"--air {options.load * 12 // 19} --ulr {options.load * 5 // 19} --srr {options.load * 2 // 19}"
     words = f"--subscribers {options.first} --seconds 3600 --threads 2 {rates}".split()
-    load = subprocess.Popen([HSS, "load", "--dir", lab, *words], stdout=subprocess.DEVNULL) if options.load else None
+    options.records.mkdir(exist_ok=True)
+    log, background = record.load_log_of(record.next_record_in(options.records)), None
     try:
+        if options.load:
+            with log.open("w") as output:
+                background = subprocess.Popen([HSS, "load", "--dir", lab, *words], stdout=output, stderr=output)
         asyncio.run(run(options, lab))
-        if load and load.poll() is not None:
-            raise RuntimeError("the background load ended early")
+        ended_early = background and background.poll() is not None
     finally:
-        if load:
-            load.kill()
+        if background:
+            background.kill()
+            background.wait()
         subprocess.run([HSS, "lab", "down", "--dir", lab], check=True)
+    status = _check(options.records, None)
+    if ended_early and not status:
+        raise RuntimeError(f"the background load ended early; see {log}")
+    return status
 
 
 def main() -> int:
@@ -121,8 +134,7 @@ def main() -> int:
         if options.command == "record":
             _record(options)
             return 0
-        _record_in_lab(options)
-        return _check(options.records, None)
+        return _audit_a_lab(options)
     except (OSError, RuntimeError, ValueError, subprocess.CalledProcessError) as error:
         print(f"audit: {error}", file=sys.stderr)
         return 2

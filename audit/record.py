@@ -76,6 +76,15 @@ def records_in(folder: Path) -> list[Path]:
     return sorted(folder.glob("run-*.jsonl.gz"))
 
 
+def next_record_in(folder: Path) -> Path:
+    return folder / f"run-{len(records_in(folder)) + 1:03}.jsonl.gz"
+
+
+def load_log_of(path: Path) -> Path:
+    """Where the output of the background load lies, for a record from a lab."""
+    return path.with_name(path.name.replace(".jsonl.gz", ".load.log"))
+
+
 def read(path: Path, *kinds: str) -> Iterator[Event]:
     """The events of these kinds, or all. A run that was killed is read as far as it goes."""
     prefixes = tuple(f'["{kind}"' for kind in kinds) or ("[",)

@@ -43,7 +43,7 @@ async def run(options: Namespace, lab: Path | None) -> None:
     cards = _cards_after(earlier, options.key_seed)
     scratch = 800_000_000 + int(time.time()) // 10 % 900 * 100_000
     plan = record.Plan(options.key_seed, options.first, options.count, scratch)
-    recorder = record.Recorder(options.records / f"run-{len(earlier) + 1:03}.jsonl.gz")
+    recorder = record.Recorder(record.next_record_in(options.records))
     recorder.note("run", record.FORMAT, time.time(), asdict(plan))
     rng = random.Random(options.seed)
     mmes = [Peer(recorder, f"{options.names}-mme{n}", f"9980000{n}", rng) for n in range(1, MMES + 1)]

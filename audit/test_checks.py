@@ -1,11 +1,16 @@
 """A correct record passes, and each check catches the same record once it is doctored."""
 
+import gzip
 import itertools
 import json
 import math
 import random
+import subprocess
+import sys
+import tempfile
 import unittest
 from dataclasses import asdict
+from pathlib import Path
 
 from . import diameter as d
 from . import sim
@@ -247,10 +252,10 @@ class ChecksTest(unittest.TestCase):
     def test_a_correct_record_passes_every_check(self) -> None:
         verdicts = verdicts_on(Story())
         self.assertEqual(verdicts.broken, {})
-        self.assertEqual(set(+verdicts.checked), set(PROMISES))
+        self.assertEqual(set(+verdicts.checked), set(PROMISES) - {"load"})
 
     def test_each_flaw_is_caught_by_its_own_check(self) -> None:
-        self.assertEqual(set[str]().union(*FLAWS.values()), set(PROMISES))
+        self.assertEqual(set[str]().union(*FLAWS.values()), set(PROMISES) - {"load"})
         for flaw, promises in FLAWS.items():
             with self.subTest(flaw):
                 self.assertEqual(set(verdicts_on(Story(flaw)).broken), promises)
@@ -401,6 +406,18 @@ class ChecksTest(unittest.TestCase):
                 "a move at once": ("H1 move:now kill p1", ""),
             }
         )
+
+    def test_a_violation_that_the_background_load_finds_fails_the_check(self) -> None:
+        second = "  12 s  AIR   3,158/s p99    3.1 ms  on time 100.00%  failed 0"
+        for count, status, word in ("", 0, "held"), ("  VIOLATIONS 2", 1, "BROKEN"):
+            with self.subTest(word), tempfile.TemporaryDirectory() as folder:
+                with gzip.open(Path(folder, "run-001.jsonl.gz"), "wt") as file:
+                    file.writelines(json.dumps(event) + "\n" for event in Story().events)
+                Path(folder, "run-001.load.log").write_text(f"starting\n{second}\n{second}{count}\n{second}{count}\n")
+                command = sys.executable, "-m", "audit", "check", folder
+                done = subprocess.run(command, capture_output=True, text=True, check=False)
+                self.assertEqual(done.returncode, status)
+                self.assertIn(f"{word:9}{PROMISES['load']}: {status} violations in 3 checks", done.stdout)
 
     def test_milenage_matches_ts_35_208_set_1(self) -> None:
         k, opc = bytes.fromhex("465b5ce8b199b49faa5f0a2ee238a6bc"), bytes.fromhex("cd63cb71954a9f4e48a5994e37a02baf")

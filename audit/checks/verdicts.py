@@ -19,6 +19,7 @@ PROMISES = {
     "split": "every site authenticates in a split",
     "alone": "a site that is alone registers and routes nothing",
     "resumes": "registration resumes within 1 s",
+    "load": "the lab's background load finds no violation",
 }
 
 
