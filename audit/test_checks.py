@@ -360,9 +360,20 @@ class ChecksTest(unittest.TestCase):
                 "another IND changed hands": ("H4 p3 q2 r1 h4 x:slow jump s3 use t2 x0", ""),
                 "no AIR to explain it": ("H4 p3 q2 r1 jump s4 use t3 x0", ""),
                 "no room in the SEQs": ("H4 p3 q2 r1 x:slow s4 use t3 x0", ""),
+                "room for one of two": ("H4 p3 q2 x:3002 y:3002 +1 s4 use t3 u2 x1 y0", ""),
+                "room for both": ("H4 p3 q2 x:3002 y:3002 +3 s4 use t3 u2 x1 y0", "later INDs"),
+                "the fifth IND is never seen": ("H4 p3 q2 r1 x:slow jump s4 use t3 u2 v1", ""),
                 "an AIR before the hold": ("x:slow H4 jump p3 q2 r1 s4 use t0 u3", ""),
             }
         )
+
+    def test_the_seqs_of_an_air_that_was_sent_after_the_refusal_are_no_gap(self) -> None:
+        story = scripted("H4 p3 q2 r1 s4 x:3002 use z0 p3")
+        overtaken = story.events.pop(-2)
+        refusal = max(n for n, event in enumerate(story.events) if event[0] == "challenge")
+        overtaken[1] = story.events[refusal][1] - 0.001
+        story.events.insert(refusal, overtaken)
+        self.assertEqual(set(verdicts_on(story).broken), {"fresh"})
 
     def test_the_report_names_an_air_that_a_jump_may_hide(self) -> None:
         report = verdicts_on(scripted("H4 p3 q2 r1 x:slow jump s4")).report()

@@ -56,6 +56,17 @@ def _given(table: Table, host: str, ind: int) -> Table:
     return (host, ind), *(entry for entry in table if entry[0] != host and entry[1] != ind)
 
 
+def _after_unseen(tables: set[Table], suspects: list[Call], room: int, half: set[int]) -> set[Table]:
+    """The tables that any of these AIRs can leave, if together they take no more SEQs than there is room for."""
+    least_spent = dict.fromkeys(tables, 0)
+    for c in suspects:
+        for table, spent in list(least_spent.items()):
+            if spent + c.wanted <= room:
+                for after in (_given(table, c.host, due) for due in _due(table, c.host, half)):
+                    least_spent[after] = min(spent + c.wanted, least_spent.get(after, room))
+    return set(least_spent)
+
+
 @dataclass
 class Stretch:
     """One site's answers for one subscriber, in the order of issue, and the AIRs that it may have served unseen."""
@@ -71,8 +82,12 @@ class Stretch:
 
     @classmethod
     def since(cls, fetches: list[Call], held: Call, end: float) -> "Stretch":
-        whole = cls.of(fetches, issuer(held.sqns[0]), held.sent, end)
-        return cls([c for c in whole.answers if c.sqns[0] >= held.sqns[0]], whole.suspects)
+        first, site = held.sqns[0], issuer(held.sqns[0])
+        whole = cls.of(fetches, site, held.sent, end)
+        # An answer that a later AIR overtook was issued after the end, and that AIR's SEQs would look like a gap.
+        too_late = (c.sqns[0] for c in fetches if c.sent > end and c.sqns and issuer(c.sqns[0]) == site)
+        limit = min((sqn for sqn in too_late if sqn > first), default=inf)
+        return cls([c for c in whole.answers if first <= c.sqns[0] < limit], whole.suspects)
 
     def gaps(self) -> Iterator[tuple[int, list[Call], Call]]:
         """For each answer but the first: how many SEQs are missing before it, and the suspects that fit in there."""
@@ -104,10 +119,9 @@ class Stretch:
         half = set(range(lowest, lowest + INDS_PER_HALF))
         seen: Table = ((held.host, _ind(held)),)
         tables, unused, out_of_turn, taken = {seen}, half - {_ind(held)}, 0, False
-        for _, suspects, answer in self.gaps():
+        for size, suspects, answer in self.gaps():
             host, ind = answer.host, _ind(answer)
-            for c in suspects:
-                tables |= {_given(table, c.host, due) for table in tables for due in _due(table, c.host, half)}
+            tables = _after_unseen(tables, suspects, size, half)
             if ind not in half:
                 continue
             tables = {_given(table, host, ind) for table in tables if ind in _due(table, host, half)}
@@ -117,7 +131,7 @@ class Stretch:
             unused.discard(ind)
             if not unused:
                 break
-        return bool(tables) and taken and out_of_turn > 1
+        return bool(tables) and not unused and taken and out_of_turn > 1
 
 
 @dataclass
