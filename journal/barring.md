@@ -60,10 +60,20 @@ purge are two steps, so whichever goes first, the other can fail to follow.
 | **A new entry: if the subscriber is still barred and at that MME, end the registration and owe a withdrawal** | Chosen. |
 
 The entry rests on the state alone, so it needs no date, and its CLR is an ordinary cancel. The agent lost its own CLR, its purges and its memory of MMEs that ignore bars.
-A node also commits the entry before it gives 5004 to the registered MME, which would drop the phone.
 
 `BarTrapsTest` now demands that a registered MME serves, unless its ULR got 3002. Release 0.4.0 fails three of its four cases in the first telling. The new code passes all 48.
 
-The price is wire and file version 3. A replica stops at an entry that it cannot read, so an order of upgrade in the changelog would not do: ignoring it could stop two sites.
-An agent sends the request only down a link of version 3, and a node proposes it only while all its links to other nodes are. An old node that is down or cut off just then
-stops when it meets the entry, until it is upgraded.
+### The upgrade
+
+A replica stops at an entry that it cannot read. We first kept the rolling upgrade, and sent the entry only where every link was of version 3. A reviewer found five faults:
+
+| Fault | Seen | Cure |
+|---|---|---|
+| An IDA that ignores a bar did not count as an answer, so its MME seemed deaf, and parked bars left at one a second. | 319 of 400 phones still served after 30 s | It counts. |
+| A new agent with an old node admitted a ULR that crossed the bar. | 53 of 200 racing phones | No mixed releases |
+| An old agent with a new node sent the CLR that overtakes a ULA. | 17 of 60,000 phones | The same |
+| An old node behind one cut link met the entry, and stopped. | Once, on purpose | The same |
+| A returning MME's ULR crossed the bar and removed its owed cancel. If the entry then failed, the MME kept the phone. Release 0.4.0 had this too. | 19 of 360,000 phones | The ULR is refused as it is applied. |
+
+Curing the middle three would have kept both old mechanisms beside the new one, for the length of one upgrade. So links now speak version 3 alone, and sites are upgraded one at a time,
+which the MMEs see as a split. That also allowed the exact option that we had turned down above. The refusal needs no query, and hangs on a new flag, so that old entries replay as they did.

@@ -41,8 +41,7 @@ class BarringTest {
   void theNodeIsToldWhetherTheMmeEnforcesBars(int vendor, int listId, int list, boolean ignores) {
     mme.write(withFeatures(withFeatures(mme.ulr(IMSI), vendor, listId, list), Vendor.TGPP, 2, 0));
     var ulr = (Request.UpdateLocation) rig.reply(Rig.registered());
-    assertThat((ulr.ratRestriction() & Request.UpdateLocation.IGNORES_BARS) != 0)
-        .isEqualTo(ignores);
+    assertThat(ulr.ignoresBars()).isEqualTo(ignores);
     assertThat(mme.result()).isEqualTo(Result.SUCCESS);
   }
 

@@ -108,8 +108,7 @@ class S6aTest {
 
   @Test
   void aUlrSaysWhetherItRoamsAndWhatBarsItsRadio() {
-    assertThat(asked(mme.ulr(IMSI, 0x00f110, 1005, 2)).ratRestriction())
-        .isEqualTo(1 << 6 | Request.UpdateLocation.IGNORES_BARS);
+    assertThat(asked(mme.ulr(IMSI, 0x00f110, 1005, 2)).ratRestriction()).isEqualTo(1 << 6);
     assertThat(asked(mme.ulr(IMSI, 0x00f110, 1004, 2)).roaming()).isFalse();
     assertThat(asked(mme.ulr(IMSI, 0x001100, 1004, 2)).roaming()).isTrue();
     assertThat(asked(mme.ulr(IMSI, 0x02f810, 1004, 2)).roaming()).isFalse();

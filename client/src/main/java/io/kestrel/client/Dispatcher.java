@@ -110,7 +110,7 @@ final class Dispatcher {
   private void attempt(Call call, long nowNanos) {
     ShardLink shard = router.apply(call);
     boolean stale = nowNanos - call.arrivedNanos >= timings.callNanos();
-    if (shard != null && !stale && shard.takes(call.request)) {
+    if (shard != null && !stale && !shard.link.isFull()) {
       call.shard = shard;
       call.attemptId = attempts.add(call);
       shard.attempts++;

@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import io.kestrel.protocol.Request;
 import io.kestrel.wire.Link;
 import io.kestrel.wire.PeerClock;
 
@@ -35,12 +34,6 @@ final class ShardLink {
 
   boolean isUsable() {
     return health == Health.USABLE;
-  }
-
-  /** False if the queue is long, or the shard's release could not read the request. */
-  boolean takes(Request request) {
-    return !link.isFull()
-        && !(request instanceof Request.EnforceBar && link.version() < Request.EnforceBar.VERSION);
   }
 
   /** Whether a call can be sent at all, though it may not get through. */

@@ -54,16 +54,6 @@ class NodeClientTest {
   }
 
   @Test
-  void aShardIsNotSentARequestThatItsReleaseCannotRead() {
-    home.version = Request.EnforceBar.VERSION - 1;
-    call(new Request.EnforceBar(11, 7));
-    rig.run(5);
-    assertThat(answers).containsExactly(BUSY.answer());
-    call(WRITE);
-    assertThat(home.calls).extracting(ToNode.Call::request).containsExactly(WRITE);
-  }
-
-  @Test
   void aRepeatedPurgeIsAcknowledgedOnlyOnceItsFirstCopyHasExpired() {
     call(new Request.Purge(11, 7));
     home.close();

@@ -59,7 +59,6 @@ final class Rig {
     private final Endpoint endpoint;
     boolean beating = true;
     boolean writable = true;
-    int version = VERSION;
 
     Shard(Endpoint endpoint) {
       this.endpoint = endpoint;
@@ -87,11 +86,6 @@ final class Rig {
     @Override
     public Endpoint peer() {
       return endpoint;
-    }
-
-    @Override
-    public int version() {
-      return version;
     }
 
     @Override

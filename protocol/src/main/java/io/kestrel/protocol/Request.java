@@ -67,8 +67,8 @@ public sealed interface Request extends Encodable {
    *
    * @param connection the Diameter connection that will carry the ULA
    * @param retransmitted whether it had the T flag, or was held up on its way
-   * @param ratRestriction the Access-Restriction-Data bits that bar the request's RAT-Type, and
-   *     {@link #IGNORES_BARS}
+   * @param ratRestriction the Access-Restriction-Data bits that bar the request's RAT-Type
+   * @param flags {@link #ROAMING} and {@link #IGNORES_BARS}
    */
   record UpdateLocation(
       long imsi,
@@ -77,13 +77,20 @@ public sealed interface Request extends Encodable {
       long connection,
       boolean retransmitted,
       int ratRestriction,
-      boolean roaming)
+      int flags)
       implements Keyed {
-    /**
-     * The MME has not announced that it enforces bars. No profile can have this bit, so it changes
-     * nothing in the log, or at a node that does not know it.
-     */
-    public static final int IGNORES_BARS = 1 << 31;
+    public static final int ROAMING = 1;
+
+    /** The MME has not announced that it enforces bars. */
+    public static final int IGNORES_BARS = 2;
+
+    public boolean roaming() {
+      return (flags & ROAMING) != 0;
+    }
+
+    public boolean ignoresBars() {
+      return (flags & IGNORES_BARS) != 0;
+    }
 
     @Override
     public long key() {
@@ -99,7 +106,7 @@ public sealed interface Request extends Encodable {
           .putLong(connection)
           .putBoolean(retransmitted)
           .putInt(ratRestriction)
-          .putBoolean(roaming);
+          .putByte(flags);
     }
   }
 
@@ -121,9 +128,6 @@ public sealed interface Request extends Encodable {
    * with {@link Answer.Done}, or refused as a conflict if the subscriber is not barred.
    */
   record EnforceBar(long imsi, long hostKey) implements Keyed {
-    /** The first wire version that has it. */
-    public static final int VERSION = 3;
-
     @Override
     public long key() {
       return imsi;
@@ -404,7 +408,7 @@ public sealed interface Request extends Encodable {
               in.getLong(),
               in.getBoolean(),
               in.getInt(),
-              in.getBoolean());
+              in.getByte());
       case 3 -> new Purge(in.getLong(), in.getLong());
       case 4 ->
           new Notify(in.getLong(), in.getLong(), in.getBoolean(), in.getBoolean(), in.getBoolean());

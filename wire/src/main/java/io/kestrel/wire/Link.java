@@ -8,15 +8,7 @@ public interface Link {
   /** No message may be longer. */
   int MAX_MESSAGE_BYTES = 16 << 20;
 
-  /** The newest wire version. */
-  int VERSION = 3;
-
   Endpoint peer();
-
-  /** The highest wire version that both ends speak. */
-  default int version() {
-    return VERSION;
-  }
 
   /**
    * Encodes the message now, and writes it at the end of the turn. A link whose queue passes its

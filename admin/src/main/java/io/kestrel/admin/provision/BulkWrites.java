@@ -71,11 +71,8 @@ final class BulkWrites {
   }
 
   private static boolean hasOtherKeys(Subscriber wanted, SubscriberState stored) {
-    byte[] keys = stored.subscriber().keys();
-    // A node of release 0.2.0 sends none.
-    return keys.length > 0
-        && wanted.keys().length > 0
-        && !MessageDigest.isEqual(keys, wanted.keys());
+    return wanted.keys().length > 0
+        && !MessageDigest.isEqual(stored.subscriber().keys(), wanted.keys());
   }
 
   private static SubscriberWrite sqnOf(SubscriberWrite row) {

@@ -125,9 +125,8 @@ public final class ProfileRoutes {
   }
 
   /**
-   * Spreads the first partition's copy until all agree, and returns it. An agent of 0.3.0 or
-   * earlier takes no lease. Racing writers all pick the same copy, and each reads again after its
-   * last write, so the last to write leaves them equal.
+   * Spreads the first partition's copy until all agree, and returns it. A write whose fate was
+   * unknown may land after its lease has ended.
    */
   private Optional<Profile> converge(ProfileLease lease, String name) {
     for (int round = 0; round < MAX_ROUNDS; round++) {

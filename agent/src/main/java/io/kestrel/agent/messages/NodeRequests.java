@@ -93,15 +93,17 @@ public final class NodeRequests {
         fields.has(Avp.SMS_REGISTER_REQUEST) && fields.smsRegisterRequest == SMS_NOT_PREFERRED;
     boolean sms = fields.has(Avp.MME_NUMBER_FOR_MT_SMS) && !declined;
     String visited = plmnDigits(fields.visitedPlmn);
+    boolean roaming =
+        !Digits.unpack(fields.imsi()).startsWith(visited) && !homePlmns.contains(visited);
     return new Request.UpdateLocation(
         fields.imsi(),
         new ServingNode(mme, sms ? fields.smsNumber : Digits.NONE),
         requestKey,
         connection,
         retransmitted,
-        restrictionsOf(fields.ratType)
-            | (fields.enforcesBars() ? 0 : Request.UpdateLocation.IGNORES_BARS),
-        !Digits.unpack(fields.imsi()).startsWith(visited) && !homePlmns.contains(visited));
+        restrictionsOf(fields.ratType),
+        (roaming ? Request.UpdateLocation.ROAMING : 0)
+            | (fields.enforcesBars() ? 0 : Request.UpdateLocation.IGNORES_BARS));
   }
 
   /** A combined node's purge of its SGSN side alone is sent as from nobody, and changes nothing. */

@@ -136,11 +136,6 @@ public final class Neighbours {
         .containsAll(shards);
   }
 
-  /** Whether no shard that we are linked with is of a release before this wire version. */
-  public boolean allSpeak(int version) {
-    return neighbours.keySet().stream().allMatch(link -> link.version() >= version);
-  }
-
   public List<Endpoint> reachable() {
     return neighbours.values().stream().filter(this::isGood).map(Neighbour::endpoint).toList();
   }

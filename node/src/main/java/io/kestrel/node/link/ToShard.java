@@ -69,7 +69,7 @@ public sealed interface ToShard extends Encodable {
   /**
    * The receiver may now take the partition over.
    *
-   * @param laneRecords the rest of the message, which release 0.3.0 neither sends nor reads
+   * @param laneRecords the rest of the message
    */
   record Release(int partition, byte[] laneRecords) implements ToShard {
 

@@ -140,6 +140,15 @@ public final class Deliveries implements PartitionMachine.Listener {
     }
   }
 
+  /** An IDA that ignores a bar settles nothing, but it shows that its MME is not deaf. */
+  public void onBarIgnored(long imsi, long hostKey) {
+    for (Owed owed : log().state().notices.of(imsi)) {
+      if (owed.kind() == Owed.Kind.UPDATE && owed.target().key() == hostKey) {
+        courier.backlog.onAnswered(owed);
+      }
+    }
+  }
+
   void unpark(long imsi, long hostKey, Owed.Kind kind) {
     for (Owed notice : parked(imsi, hostKey, kind)) {
       Delivery delivery = add(notice);

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 
@@ -29,32 +28,31 @@ public final class Procedures {
   private final PartitionLog log;
   private final Authentication authentication;
   private final Deliveries deliveries;
-  private final IntPredicate allSpeak;
   private final IntToLongFunction nextSeq;
   private final List<Held> held = new ArrayList<>();
 
-  /** {@code allSpeak} tells whether the other replicas can read entries of a wire version. */
   public Procedures(
       Context context,
       PartitionLog log,
       Lane lane,
       Authentication authentication,
-      Deliveries deliveries,
-      IntPredicate allSpeak) {
+      Deliveries deliveries) {
     this.context = context;
     this.log = log;
     this.authentication = authentication;
     this.deliveries = deliveries;
-    this.allSpeak = allSpeak;
     nextSeq = row -> lane.shownSeq(row, log.state().subscribers.offset(row), log.state().epochs);
   }
 
   public void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
     switch (request) {
       case Request.Authenticate air -> authentication.serve(air, arrivedNanos, reply);
-      case Request.UpdateLocation ulr -> registerUnlessBarred(ulr, arrivedNanos, reply);
+      case Request.UpdateLocation ulr -> register(ulr, arrivedNanos, reply);
       case Request.Purge pur -> purge(pur, arrivedNanos, reply);
-      case Request.EnforceBar bar -> enforceBar(bar, arrivedNanos, reply);
+      case Request.EnforceBar bar -> {
+        deliveries.onBarIgnored(bar.imsi(), bar.hostKey());
+        change(bar, arrivedNanos, reply);
+      }
       case Request.RouteSms srr -> routeSms(srr, arrivedNanos, reply);
       case Request.FindNumber find ->
           read(find.fresh(), arrivedNanos, reply, () -> log.state().numbers.find(find.msisdn()));
@@ -104,50 +102,6 @@ public final class Procedures {
     }
   }
 
-  /** The local copy may be behind, so a query confirms a bar. */
-  private void registerUnlessBarred(
-      Request.UpdateLocation request, long arrivedNanos, Consumer<Answer> reply) {
-    if (!log.state().registrations.isBarred(request)) {
-      register(request, arrivedNanos, reply);
-      return;
-    }
-    log.query(
-        arrivedNanos,
-        current -> {
-          if (!current) {
-            reply.accept(Refusal.BUSY.answer());
-          } else if (log.state().registrations.isBarred(request)) {
-            refuseForBar(request, arrivedNanos, reply);
-          } else {
-            register(request, arrivedNanos, reply);
-          }
-        });
-  }
-
-  /** An MME drops a phone that is refused, so its registration must end first. */
-  private void refuseForBar(
-      Request.UpdateLocation request, long arrivedNanos, Consumer<Answer> reply) {
-    var bar = new Request.EnforceBar(request.imsi(), request.mme().host().key());
-    if (!log.state().registrations.isRegisteredAt(bar.imsi(), bar.hostKey())) {
-      reply.accept(Refusal.BARRED.answer());
-      return;
-    }
-    enforceBar(
-        bar,
-        arrivedNanos,
-        outcome ->
-            reply.accept(
-                (outcome instanceof Answer.Done ? Refusal.BARRED : Refusal.FATE_UNKNOWN).answer()));
-  }
-
-  private void enforceBar(Request.EnforceBar bar, long arrivedNanos, Consumer<Answer> reply) {
-    if (allSpeak.test(Request.EnforceBar.VERSION)) {
-      change(bar, arrivedNanos, reply);
-    } else {
-      reply.accept(Refusal.BUSY.answer());
-    }
-  }
-
   private void register(Request.UpdateLocation request, long arrivedNanos, Consumer<Answer> reply) {
     updateLocation(
         log.state().registrations.commandFor(context.site(), request),
@@ -187,14 +141,20 @@ public final class Procedures {
     }
   }
 
-  /** Success, unless the registration has been superseded, or has crossed a bar. */
+  /** Success, unless the registration was superseded or barred while its answer was held. */
   private void confirm(Request.UpdateLocation request, long arrivedNanos, Consumer<Answer> reply) {
     PartitionState state = log.state();
     int row = state.subscribers.find(request.imsi());
     if (row == SubscriberTable.NO_ROW || !state.registrations.isLatest(row, request)) {
       reply.accept(Refusal.FATE_UNKNOWN.answer());
     } else if (state.registrations.ignoresBar(row, request)) {
-      refuseForBar(request, arrivedNanos, reply);
+      change(
+          new Request.EnforceBar(request.imsi(), request.mme().host().key()),
+          arrivedNanos,
+          outcome ->
+              reply.accept(
+                  (outcome instanceof Answer.Done ? Refusal.BARRED : Refusal.FATE_UNKNOWN)
+                      .answer()));
     } else {
       reply.accept(new Answer.Registered(state.records.subscription(row)));
     }

@@ -40,7 +40,7 @@ public sealed interface Command extends Encodable {
       long connection,
       boolean retransmitted,
       int ratRestriction,
-      boolean roaming)
+      int flags)
       implements Command {
     Register(int site, Request.UpdateLocation ulr) {
       this(
@@ -51,12 +51,12 @@ public sealed interface Command extends Encodable {
           ulr.connection(),
           ulr.retransmitted(),
           ulr.ratRestriction(),
-          ulr.roaming());
+          ulr.flags());
     }
 
     Request.UpdateLocation from(ServingNode mme) {
       return new Request.UpdateLocation(
-          imsi, mme, requestKey, connection, retransmitted, ratRestriction, roaming);
+          imsi, mme, requestKey, connection, retransmitted, ratRestriction, flags);
     }
 
     @Override
@@ -74,7 +74,7 @@ public sealed interface Command extends Encodable {
           .putLong(connection)
           .putBoolean(retransmitted)
           .putInt(ratRestriction)
-          .putBoolean(roaming);
+          .putByte(flags);
     }
   }
 
@@ -190,7 +190,7 @@ public sealed interface Command extends Encodable {
               in.getLong(),
               in.getBoolean(),
               in.getInt(),
-              in.getBoolean());
+              in.getByte());
       case 11 -> new Settle(in.getAll(Settle.Answered::decode));
       case 12 -> new RecoverLane(in.getByte(), in.getInt(), in.getLong());
       // Only logs of format 1 have these two.

@@ -25,27 +25,9 @@ public final class Registrations {
         && isAttachedAt(row, request.mme().host());
   }
 
-  /**
-   * Whether a bar refuses this ULR, and nothing in the profile does (TS 29.272 5.2.1.1.3). Applying
-   * an entry never asks this, since replicas of different releases must apply it alike.
-   */
-  public boolean isBarred(Request.UpdateLocation request) {
-    int row = state.subscribers.find(request.imsi());
-    return row != SubscriberTable.NO_ROW
-        && ignoresBar(row, request)
-        && profileRefusal(row, request) == null;
-  }
-
   /** Whether the subscriber is barred, and this ULR's MME would serve it all the same. */
   public boolean ignoresBar(int row, Request.UpdateLocation request) {
-    return (request.ratRestriction() & Request.UpdateLocation.IGNORES_BARS) != 0
-        && state.subscribers.has(row, Flag.BARRED);
-  }
-
-  public boolean isRegisteredAt(long imsi, long hostKey) {
-    int row = state.subscribers.find(imsi);
-    ServingNode mme = row == SubscriberTable.NO_ROW ? null : mme(row);
-    return mme != null && mme.host().key() == hostKey;
+    return request.ignoresBars() && state.subscribers.has(row, Flag.BARRED);
   }
 
   /** The shortest command for a ULR that this site has taken. */
@@ -71,6 +53,10 @@ public final class Registrations {
       return refusal.answer();
     }
     Host host = request.mme().host();
+    if (ignoresBar(row, request)) {
+      withdrawFrom(host.key(), row, index, horizons); // An MME drops a phone that is refused.
+      return Refusal.BARRED.answer();
+    }
     long carrier = Carrier.of(request.connection(), site);
     boolean otherCarrier = false;
     ServingNode previous = mme(row);
@@ -129,9 +115,7 @@ public final class Registrations {
     if (row == SubscriberTable.NO_ROW || !state.subscribers.has(row, Flag.BARRED)) {
       return Refusal.CONFLICT.answer();
     }
-    if (isRegisteredAt(request.imsi(), request.hostKey())) {
-      withdraw(row, index, horizons);
-    }
+    withdrawFrom(request.hostKey(), row, index, horizons);
     return Answer.DONE;
   }
 
@@ -216,6 +200,13 @@ public final class Registrations {
       return Refusal.ROAMING_NOT_ALLOWED;
     }
     return null;
+  }
+
+  private void withdrawFrom(long hostKey, int row, long index, Horizons horizons) {
+    ServingNode mme = mme(row);
+    if (mme != null && mme.host().key() == hostKey) {
+      withdraw(row, index, horizons);
+    }
   }
 
   private void setMme(int row, int id) {

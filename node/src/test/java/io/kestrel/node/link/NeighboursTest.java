@@ -61,30 +61,13 @@ class NeighboursTest {
     assertThat(asked).containsExactlyInAnyOrder(predecessor, asker);
   }
 
-  @Test
-  void oneShardOfAnEarlierReleaseHoldsANewEntryBack() {
-    host(1, 1, 7);
-    assertThat(neighbours.allSpeak(Link.VERSION)).isTrue();
-    host(2, 1, 7, Link.VERSION - 1);
-    assertThat(neighbours.allSpeak(Link.VERSION)).isFalse();
-  }
-
   private Endpoint host(int site, int node, long generation) {
-    return host(site, node, generation, Link.VERSION);
-  }
-
-  private Endpoint host(int site, int node, long generation, int version) {
     var peer = new Endpoint(NODE, site, node, 0);
     Link link =
         new Link() {
           @Override
           public Endpoint peer() {
             return peer;
-          }
-
-          @Override
-          public int version() {
-            return version;
           }
 
           @Override

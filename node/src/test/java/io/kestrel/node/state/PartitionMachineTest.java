@@ -93,7 +93,7 @@ class PartitionMachineTest {
     provision(ALICE);
     var update =
         new Request.UpdateLocation(
-            ALICE, new ServingNode(host(1), BOB), Hashes.mix(1), 1, false, 0, false);
+            ALICE, new ServingNode(host(1), BOB), Hashes.mix(1), 1, false, 0, 0);
     var centre = new ServiceCentre(host(2), BOB);
     call(update);
     report(ALICE, centre, Request.DeliveryCause.ABSENT);
@@ -104,13 +104,45 @@ class PartitionMachineTest {
   }
 
   @Test
+  void aBarRefusesAUlrAndEndsOnlyItsOwnMmesRegistration() {
+    provision(ALICE);
+    register(ALICE, mme(1));
+    var barred = new Subscriber(ALICE, Digits.NONE, new byte[0], 0, 0, "default", true, List.of());
+    call(new Request.Put(barred, machine.state().records.version(ALICE)));
+    int flags = Request.UpdateLocation.IGNORES_BARS;
+    assertThat(call(new Request.UpdateLocation(ALICE, mme(2), Hashes.mix(-7), 1, false, 0, flags)))
+        .isEqualTo(Refusal.BARRED.answer());
+    assertThat(servingNode(ALICE)).isEqualTo(mme(1));
+    assertThat(call(new Request.UpdateLocation(ALICE, mme(1), Hashes.mix(-8), 1, false, 0, flags)))
+        .isEqualTo(Refusal.BARRED.answer());
+    assertThat(machine.state().registrations.mme(row(ALICE))).isNull();
+    assertThat(machine.state().notices.of(ALICE))
+        .extracting(Owed::kind)
+        .containsExactly(Owed.Kind.WITHDRAWAL);
+
+    // Version 2 marked such an MME in the top bit of the RAT mask, and registered it.
+    assertThat(
+            call(new Request.UpdateLocation(ALICE, mme(2), Hashes.mix(-9), 1, false, 1 << 31, 0)))
+        .isEqualTo(Answer.DONE);
+  }
+
+  @Test
+  void aBarThatWasLiftedIsNotEnforced() {
+    provision(ALICE);
+    register(ALICE, mme(1));
+    assertThat(call(new Request.EnforceBar(ALICE, host(1).key())))
+        .isEqualTo(Refusal.CONFLICT.answer());
+    assertThat(servingNode(ALICE)).isEqualTo(mme(1));
+  }
+
+  @Test
   void aStragglerYieldsToALaterUlrOfItsOwnMme() {
     provision(ALICE);
     long arrival = index;
     register(ALICE, mme(1));
     var late =
         new Request.UpdateLocation(
-            ALICE, new ServingNode(host(1), BOB), Hashes.mix(-1), 1, false, 0, false);
+            ALICE, new ServingNode(host(1), BOB), Hashes.mix(-1), 1, false, 0, 0);
     byte[] entry = PartitionMachine.encode(new Command.Call(0, late), 0);
     new Horizons(arrival, true, arrival, arrival).writeInto(entry);
     assertThat(machine.apply(++index, entry)).isEqualTo(BUSY);
@@ -125,7 +157,7 @@ class PartitionMachineTest {
       for (int i = 1; i <= others; i++) {
         register(ALICE, mme(i));
       }
-      var late = new Request.UpdateLocation(ALICE, mme(9), Hashes.mix(index), 1, false, 0, false);
+      var late = new Request.UpdateLocation(ALICE, mme(9), Hashes.mix(index), 1, false, 0, 0);
       assertThat(
               machine.apply(
                   ++index, PartitionMachine.encode(new Command.Call(0, late), arrivalIndex)))
@@ -138,7 +170,7 @@ class PartitionMachineTest {
     provision(ALICE);
     provision(BOB);
     register(ALICE, mme(1));
-    var update = new Request.UpdateLocation(BOB, mme(1), Hashes.mix(index), 1, false, 0, false);
+    var update = new Request.UpdateLocation(BOB, mme(1), Hashes.mix(index), 1, false, 0, 0);
     Command command = machine.state().registrations.commandFor(0, update);
     assertThat(command).isInstanceOf(Command.Register.class);
 
@@ -196,7 +228,7 @@ class PartitionMachineTest {
   }
 
   private Answer register(long imsi, ServingNode mme) {
-    return call(new Request.UpdateLocation(imsi, mme, Hashes.mix(index), 1, false, 0, false));
+    return call(new Request.UpdateLocation(imsi, mme, Hashes.mix(index), 1, false, 0, 0));
   }
 
   private Answer report(long imsi, ServiceCentre centre, Request.DeliveryCause cause) {

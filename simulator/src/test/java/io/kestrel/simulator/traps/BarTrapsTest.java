@@ -8,6 +8,7 @@ import io.kestrel.protocol.SubscriberState;
 import io.kestrel.simulator.traffic.BarredPhones;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -45,6 +46,26 @@ class BarTrapsTest {
                   phones.servers(phone).contains(mme) || phones.doubters(phone).contains(mme));
         }
       }
+    });
+  }
+
+  @Test
+  void barsThatWaitedForAnAbsentMmeAreEnforcedOnItsReturn() {
+    tell(s -> {
+      var phones = new BarredPhones(s.world, s.cluster, s.clients.mmes(), false, 0);
+      IntStream.of(PHONES).forEach(phone -> phones.put(phone, false, 0));
+      s.run(1000);
+      IntStream.of(PHONES).forEach(phone -> phones.register(phone, s.first.number(), phone % 3));
+      s.run(3000);
+      assertThat(IntStream.of(PHONES)).allMatch(phone -> phones.servers(phone).size() == 1);
+      IntStream.of(PHONES).limit(9).forEach(phone -> phones.put(phone, true, 0));
+      s.run(6000);
+      s.first.port().setAway(true);
+      IntStream.of(PHONES).forEach(phone -> phones.put(phone, true, 0));
+      s.run(6000);
+      s.first.port().setAway(false);
+      s.run(5000);
+      assertThat(IntStream.of(PHONES)).allMatch(phone -> phones.servers(phone).isEmpty());
     });
   }
 

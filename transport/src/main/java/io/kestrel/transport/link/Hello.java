@@ -4,7 +4,6 @@ import io.kestrel.wire.Decoder;
 import io.kestrel.wire.Encodable;
 import io.kestrel.wire.Encoder;
 import io.kestrel.wire.Endpoint;
-import io.kestrel.wire.Link;
 import io.kestrel.wire.MalformedException;
 
 /**
@@ -22,12 +21,13 @@ record Hello(
     long roundTripNanos,
     boolean knowsPeer)
     implements Encodable {
-  static final int MIN_VERSION = 2;
+  static final int MIN_VERSION = 3;
+  static final int MAX_VERSION = 3;
 
   static Hello of(Endpoint from, Endpoint to, LinkSettings settings) {
     return new Hello(
         MIN_VERSION,
-        Link.VERSION,
+        MAX_VERSION,
         from,
         to,
         settings.partitions(),

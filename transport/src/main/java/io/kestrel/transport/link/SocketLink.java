@@ -37,7 +37,6 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   private final Frames frames = new Frames();
   private Encoder batch = new Encoder(USUAL_BATCH_BYTES);
   private @Nullable Endpoint peer;
-  private int version;
   private boolean greeted;
   private boolean closed;
   private int silentSweeps;
@@ -61,11 +60,6 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   @Override
   public Endpoint peer() {
     return requireNonNull(peer);
-  }
-
-  @Override
-  public int version() {
-    return version;
   }
 
   @Override
@@ -201,7 +195,6 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
           .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
           .maxMessagesPerRead(1);
     }
-    version = Math.min(VERSION, theirs.maxVersion());
     greeted = true;
     links.open(this);
   }
