@@ -2,7 +2,7 @@ package io.kestrel.ownership;
 
 import io.kestrel.wire.Decoder;
 
-/** Whether a replica could be the owner. The order is on the wire, where any but 0 was once fit. */
+/** Whether a replica could be the owner. The order is on the wire. */
 public enum Fitness {
   UNFIT,
   FIT,
