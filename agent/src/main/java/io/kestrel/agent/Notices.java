@@ -63,6 +63,7 @@ final class Notices {
   private boolean canSend(PeerLink link, Application application, ToAgent.Deliver deliver) {
     return link.has(Role.toUse(application))
         && link.takes(application)
+        && !link.connection().isBehind()
         && deliver.deadlineNanos() - client.nowNanos() >= DELIVERY_NANOS;
   }
 

@@ -52,6 +52,16 @@ class NoticesTest {
   }
 
   @Test
+  void aCancelIsNotQueuedBehindABacklogButAnswersAre() {
+    mme.behind = true;
+    mme.write(mme.ulr(IMSI));
+    rig.reply(Rig.registered());
+    rig.deliver(1, mme, 400 * MS, CANCEL);
+    assertThat(mme.inbox).extracting(Message::command).containsExactly(Command.UPDATE_LOCATION);
+    assertThat(rig.told(ToNode.Delivered.class)).isEmpty();
+  }
+
+  @Test
   void afterAPauseNeitherASuccessNorACancelIsWritten() {
     mme.write(mme.ulr(IMSI));
     rig.nowNanos += Rig.TIMINGS.answerNanos();

@@ -24,6 +24,7 @@ final class TestPeer implements Connection {
   String destinationRealm = Rig.REALM;
   List<String> certified = List.of();
   boolean writable = true;
+  boolean behind;
   boolean closed;
   int lastId;
   private final Rig rig;
@@ -150,6 +151,11 @@ final class TestPeer implements Connection {
   public void sendBy(MessageWriter sent, long deadlineNanos) {
     send(sent);
     deadlines.add(deadlineNanos);
+  }
+
+  @Override
+  public boolean isBehind() {
+    return behind;
   }
 
   @Override

@@ -47,6 +47,11 @@ public interface Connection {
   /** False while the queue is long: hold back whatever can wait or be dropped. */
   boolean isWritable();
 
+  /** Whether earlier messages still wait for the peer, so that a short deadline is at risk. */
+  default boolean isBehind() {
+    return false;
+  }
+
   /** Why the connection ended by itself, if that is known. */
   default Optional<String> fault() {
     return Optional.empty();

@@ -13,6 +13,7 @@ import java.lang.invoke.MethodHandle;
 /** Asks the kernel what a peer has not yet acknowledged. Netty's tcpInfo omits unsent bytes. */
 final class SendQueue {
   private static final long SIOCOUTQ = 0x5411;
+  private static final long SIOCOUTQNSD = 0x894B;
   private static final MethodHandle IOCTL =
       Linker.nativeLinker()
           .downcallHandle(
@@ -28,20 +29,29 @@ final class SendQueue {
 
   /** Loads this class, which takes too long to leave until a deadline is near. */
   static void prepare() {
-    unacknowledgedBytes(-1);
+    kernelBytes(-1, SIOCOUTQ);
   }
 
   /** The bytes in the channel's and the kernel's queues, or more. */
   static long undeliveredBytes(Channel channel) {
-    ChannelOutboundBuffer pending = channel.unsafe().outboundBuffer();
-    return (pending == null ? 0 : pending.totalPendingWriteBytes())
-        + unacknowledgedBytes(((UnixChannel) channel).fd().intValue());
+    return queuedBytes(channel, SIOCOUTQ);
   }
 
-  private static long unacknowledgedBytes(int descriptor) {
+  /** Those of them that are not yet on their way, for want of a window. */
+  static long unsentBytes(Channel channel) {
+    return queuedBytes(channel, SIOCOUTQNSD);
+  }
+
+  private static long queuedBytes(Channel channel, long request) {
+    ChannelOutboundBuffer pending = channel.unsafe().outboundBuffer();
+    return (pending == null ? 0 : pending.totalPendingWriteBytes())
+        + kernelBytes(((UnixChannel) channel).fd().intValue(), request);
+  }
+
+  private static long kernelBytes(int descriptor, long request) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment bytes = arena.allocate(ValueLayout.JAVA_INT);
-      int status = (int) IOCTL.invokeExact(descriptor, SIOCOUTQ, bytes);
+      int status = (int) IOCTL.invokeExact(descriptor, request, bytes);
       return status == 0 ? bytes.get(ValueLayout.JAVA_INT, 0) : Integer.MAX_VALUE;
     } catch (Throwable failure) {
       throw new IllegalStateException("cannot call ioctl", failure);

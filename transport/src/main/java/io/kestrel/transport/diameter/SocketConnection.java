@@ -32,6 +32,8 @@ final class SocketConnection implements Connection {
       new WriteBufferWaterMark(256 << 10, 1 << 20);
   private static final long MAX_QUEUED_BYTES = 16 << 20;
 
+  private static final long BEHIND_BYTES = 64 << 10;
+
   /** A deadline is checked this early, since turns are up to 5 ms apart and may run late. */
   private static final long MARGIN_NANOS = 25_000_000;
 
@@ -52,6 +54,7 @@ final class SocketConnection implements Connection {
   private boolean gatheredHasDeadline;
   private long gatheredDeadlineNanos;
   private long writtenBytes;
+  private long sentBytes;
   private long kernelTimeoutNanos = Long.MAX_VALUE;
   private boolean heard;
   private boolean closing;
@@ -126,6 +129,15 @@ final class SocketConnection implements Connection {
   public boolean isWritable() {
     return channel.isWritable()
         && (gathered == null || gathered.readableBytes() < LONG_QUEUE.high());
+  }
+
+  @Override
+  public boolean isBehind() {
+    // The kernel is asked only when what was written since it last was could make it so.
+    if (writtenBytes - sentBytes > BEHIND_BYTES && channel.isOpen()) {
+      sentBytes = writtenBytes - SendQueue.unsentBytes(channel);
+    }
+    return writtenBytes - sentBytes > BEHIND_BYTES;
   }
 
   @Override

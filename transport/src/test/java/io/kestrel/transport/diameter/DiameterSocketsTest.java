@@ -139,6 +139,25 @@ class DiameterSocketsTest {
   }
 
   @Test
+  void aConnectionIsBehindOnlyWhileItsPeerLeavesMuchUnread() throws Exception {
+    try (Socket slow = connect(listener.address())) {
+      Connection server = accepted.take().connection;
+      assertThat(isBehind(server)).isFalse();
+      reactor.execute(() -> {
+        for (int id = 0; id < 10; id++) {
+          server.send(raw(message(id, 20_000)));
+        }
+      });
+      read(slow);
+      assertThat(isBehind(server)).isTrue();
+      for (int id = 1; id < 10; id++) {
+        read(slow);
+      }
+      assertThat(isBehind(server)).isFalse();
+    }
+  }
+
+  @Test
   void aPeerThatHasTheMessageButIsSlowToActIsLeftAlone() throws Exception {
     try (Socket slow = connect(listener.address())) {
       Echo server = accepted.take();
@@ -332,6 +351,10 @@ class DiameterSocketsTest {
   }
 
   /** Its receive window is small, so that a few kilobytes fill it. */
+  private boolean isBehind(Connection connection) {
+    return CompletableFuture.supplyAsync(connection::isBehind, reactor::execute).join();
+  }
+
   private static Socket connect(InetSocketAddress address) throws IOException {
     Socket socket = new Socket();
     socket.setReceiveBufferSize(4096);
