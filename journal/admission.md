@@ -96,3 +96,16 @@ in a turn. An agent's own long turns were also counted as a queue at the nodes.
 Each row is one run. Attaches fall short of requests because SRRs triple too and are nearly all served: they are 10.5% of the
 mix, so they then take about a third of the capacity. Shedding them in proportion would raise the attaches' figure and lose
 texts. The design says that new attaches go first, so it was left.
+
+## Calls that are stuck, and not queued
+
+Seed 35760, the one failure in 150,000 on `6164f1a`, had a site refuse every AIR for 0.4 s of a split. Its disk was slow and its window only 35 SEQs, so most AIRs had waited for the log, which
+looked like overload. The limit fell to 8, and more than 8 were still waiting. No quick AIR could then get in to show that the nodes were idle. With the default window the same
+could follow a wave of resynchronisations or unknown IMSIs.
+
+| Option | Verdict |
+|---|---|
+| Excuse it, since the promises let an overloaded site shed | The site was idle. |
+| Let more in after a window in which nothing finished | It admits in every other window at best, and one pause in a real overload would raise the limit for good. |
+| Have the node say which calls wait for its log | Exact, but a new message for each. |
+| **Count only calls younger than 8 to 16 times the target** | Chosen. If they are in a queue after all, it lets in an eighth of what the nodes finish, so the queue still drains. |

@@ -179,7 +179,7 @@ final class Transactions {
   private void finish(Transaction original, Answer answer) {
     long nowNanos = client.nowNanos();
     admission.release(
-        original.origin.sender(), original.command(), answer, nowNanos - original.readNanos);
+        original.origin.sender(), original.command(), answer, original.readNanos, nowNanos);
     original.link.end();
     if (original.isUpdate()) {
       updates.remove(joinKey(original));

@@ -92,6 +92,16 @@ class OverloadTest {
   }
 
   @Test
+  void airsThatAreStuckOnAnOwnerDoNotKeepOthersOut() {
+    run(1000, () -> repeat(30, () -> mme(0).write(mme(0).air(imsi()))));
+    rig.calls.clear();
+    Runnable light = () -> mme(1).write(mme(1).air(imsi()));
+    run(500, light);
+    run(500, light);
+    assertThat(total("AIR 2001")).isEqualTo(500);
+  }
+
+  @Test
   void aFloodingMmeTakesTheRefusals() {
     Runnable load =
         () -> {

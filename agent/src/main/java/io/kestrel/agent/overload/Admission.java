@@ -90,10 +90,12 @@ public final class Admission {
     return admitted;
   }
 
-  public void release(Sender sender, Command command, Answer answer, long delayNanos) {
+  public void release(
+      Sender sender, Command command, Answer answer, long admittedNanos, long nowNanos) {
+    long delayNanos = nowNanos - admittedNanos;
     boolean air = command == Command.AUTHENTICATION_INFORMATION;
     Gate gate = air ? authentications : others;
-    gate.leave();
+    gate.leave(admittedNanos);
     count(sender, air, -1);
     // Most refusals are late for reasons other than load: a split, a recovery, or the check for an
     // unknown IMSI.
@@ -136,9 +138,10 @@ public final class Admission {
       boolean giveWay = authentications.isLimiting() && othersSlow.isStanding();
       airTargetShare =
           Math.clamp(airTargetShare * (giveWay ? 0.8 : 1.05), LEAST_AIR_TARGET_SHARE, 1);
-      authentications.endWindow(windowNanos, (long) (queueNanos() * airTargetShare) + detourNanos);
+      authentications.endWindow(
+          nowNanos, windowNanos, (long) (queueNanos() * airTargetShare) + detourNanos);
       // A ULR passes through about five queues, and AIRs must give way well before it is refused.
-      others.endWindow(windowNanos, ownerNanos(12) + detourNanos);
+      others.endWindow(nowNanos, windowNanos, ownerNanos(12) + detourNanos);
       intake.endWindow();
       // Changes that are slow while this site does not serve are waiting for an owner, not for us.
       hotSubscribers.endWindow(

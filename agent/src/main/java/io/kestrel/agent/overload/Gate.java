@@ -9,6 +9,10 @@ final class Gate {
   private static final long CALM_NANOS = 500_000_000;
   private static final double SMOOTHING = 0.25;
 
+  /** A call that has taken this many times the target waits for a disk or a site, in no queue. */
+  private static final int STUCK_FACTOR = 8;
+
+  private final RecentCalls recent = new RecentCalls();
   private final StandingDelay delay;
   private final int leastLimit;
   private long targetNanos = Long.MAX_VALUE;
@@ -30,8 +34,10 @@ final class Gate {
    * one gets in while there is any room. Priority 0 sees half as much room again as priority 10.
    */
   boolean hasRoom(int senderInFlight, int priority, int maxInFlight) {
-    long room =
-        (limiting ? Math.min(maxInFlight, limit * (30L - priority) / 20) : maxInFlight) - inFlight;
+    long room = maxInFlight - inFlight;
+    if (limiting) {
+      room = Math.min(room, limit * (30L - priority) / 20 - recent.count());
+    }
     if (senderInFlight < 2 * room) {
       return true;
     }
@@ -41,10 +47,12 @@ final class Gate {
 
   void enter() {
     inFlight++;
+    recent.enter();
   }
 
-  void leave() {
+  void leave(long enteredNanos) {
     inFlight--;
+    recent.leave(enteredNanos);
     finished++;
   }
 
@@ -56,8 +64,9 @@ final class Gate {
     return limiting;
   }
 
-  void endWindow(long windowNanos, long targetNanos) {
+  void endWindow(long nowNanos, long windowNanos, long targetNanos) {
     this.targetNanos = targetNanos;
+    recent.age(nowNanos, STUCK_FACTOR * targetNanos);
     finishedPerNano += SMOOTHING * ((double) finished / windowNanos - finishedPerNano);
     limit = Math.max(leastLimit, (int) (finishedPerNano * targetNanos));
     delay.endWindow();
