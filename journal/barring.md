@@ -77,3 +77,6 @@ A replica stops at an entry that it cannot read. We first kept the rolling upgra
 
 Curing the middle three would have kept both old mechanisms beside the new one, for the length of one upgrade. So links now speak version 3 alone, and sites are upgraded one at a time,
 which the MMEs see as a split. That also allowed the exact option that we had turned down above. The refusal needs no query, and hangs on a new flag, so that old entries replay as they did.
+
+A second reviewer found no fault in 30,000 seeds of that fuzz (900,000 phones). In five upgrades of a lab from 0.4.0, no process stopped and the sites ended equal. Done as the changelog says, registration stopped for
+10 to 11 s, and none of 700,000 ordinary AIRs failed. A rolling restart that pressed on, nodes first, gave no vector for 27 s. A reboot in mid-upgrade blocks that site's recovery until the rest are upgraded.

@@ -98,3 +98,27 @@ retransmission. So the "0.15 s late" that we had stated was the best case: a CLR
 | A lower RTO | Two RTOs fit into 150 ms only below 75 ms, which is less than the round trip that we allow, and barely above a delayed ACK. |
 | Hold the next ULA 0.5 s longer | It covers a steady RTO of 300 ms, but not one that loss has raised, a peer that drains a backlog slowly, or a frozen machine, whose kernel retransmits when it wakes. The assumption would stay. The wait of every phone that returns quickly, or meets an IDR, would double, to 1 s of the 1.5 s that a ULR has. |
 | **Keep the assumption, with the right figure** | Chosen. It takes a freeze, a stall and a phone that returns through another agent, all within a second. |
+
+## A cancel behind a backlog
+
+When a site stops answering, its MMEs wait 3 s and then move all their requests at once. They read the answers more slowly than we write them. On [real machines](real-machines.md#release-050-under-the-storm)
+up to 1.8 MB queued on one connection, a CLR behind it missed its deadline, and the reset sent the same burst to the last site. A destroyed site cost 15 resets and 16,180 AIRs at the healthy ones.
+We had seen this after pauses for three releases, and had called it the price of the order of cancels. But the agent chose to write that CLR: it held notices back only once Netty's own queue passed 1 MiB, behind the kernel's.
+
+| Option | Verdict |
+|---|---|
+| A bound on unacknowledged bytes | A relay far away always has many in flight, and would get no cancels. |
+| `TCP_NOTSENT_LOWAT`, so that Netty sees the backlog | No system call of ours, but the agent would also stop reading such a peer sooner, and its requests would go stale. |
+| Renew a CLR's deadline while it is still owed | It would also ride out a stalled path. But it changes the one rule that trusts clocks, and one settled cancel among hundreds would still force the reset. |
+| **Write no notice while over 64 KiB are unsent (`SIOCOUTQNSD`)** | Chosen. The kernel is asked once in 64 KiB, and the node repeats the notice as it would any lost copy. |
+
+In a lab with 500,000 subscribers, a generator on one core sent 47,500 requests a second from 33 MMEs, and site a was paused for 8 s. Three runs of each, the old ones first:
+
+| | Before | After |
+|---|---|---|
+| Resets at the healthy sites | 19, 5, 4 | 0, 0, 0 |
+| AIRs that failed, about 2,400 of them at the paused site | 13,014; 8,631; 2,915 | 2,356; 2,360; 2,465 |
+| ULRs that failed | 5,496; 1,922; 1,012 | 1,162; 1,994; 2,289 |
+
+ULRs gained nothing certain: 3,500 to 6,900 transmissions got 3002, against about 300. That fits a DWA that is late behind the backlog, which makes the connection's ULRs count as retransmitted,
+among so few subscribers that most had registered within 70 s. A path that stalls outright still costs its connection.

@@ -344,3 +344,120 @@ healthy site b got no answer. In that second b's agent reset 48 connections whos
 half a second, but that is not proven. We changed neither the check nor the system.
 
 The other checks held: 634,908 SQNs, 182,322 challenges, 265,004 registrations and queries, and 52,924 read-backs. Registration resumed within 0.79 s of every fault at one site.
+
+**What followed.** A checker who had not seen the run traced it. One of the audit's connections to b got answers within 22 ms throughout, on the same agent thread as the one that stalled. b's node went on acknowledging
+c's ULRs, and neither the agent nor the audit paused. Two of the load machine's sockets had heard no ACK for 0.39 s, with over 1.4 MB of window open. So the packets were lost or delayed below both programs, though we cannot say where.
+The reset then did what the order of cancels demands. Promise 4 now says so, and the check is unchanged: it still fails a run in which this happens.
+
+The audit's excuse for a held vector was also rebuilt. An unseen fetch now counts only if it fills a gap in the SEQs exactly, or if the site's later INDs show it. A second checker found three more holes, now closed.
+Of about 46,000 spoils planted in real records, the new check reports 160 that the check before the widening excused. All 288 real refusals keep their excuses. It still knows only a fault's site and rough time, so the excuses for a crash
+and for an old disk are wider than the promise.
+
+## Release 0.5.0, under the storm
+
+Commit `f242160`, on 16 virtual machines (AMD EPYC). Each site had three of 8 cores, each with a node and an agent. The sites were 60 ms apart by round
+trip, with 4.3 million subscribers. Six machines of 4 cores ran `hss load`, and one ran the audit. The hold-up run (180 s) came first, and then the main
+run (610 s) on new data. Each ran once, with its plan unchanged. The round cost 35.7 core-hours, and no start was refused.
+
+The main run averaged 179,996 AIR/s + 73,143 ULR/s + 29,998 SRR/s. ULRs fall short of 75,000 because none follows a failed AIR. The hold-up run
+averaged 180,001 + 75,010 + 29,992.
+
+**Both checkers passed both runs.** The audit's stricter checker of `6164f1a` gives the same counts and the same excuses on both records.
+
+| Promise | The audit's check | Main run: checks | Hold-up run: checks | Violations |
+|---|---|---|---|---|
+| 1 | Unique SQN | 648,465 | 204,305 | 0 |
+| 1 | Right answer | 645,664 | 197,005 | 0 |
+| 1 | Order of vectors | 173,907 | 54,873 | 0 |
+| 1 | Fresh | 186,098 | 51,475 | 0 |
+| 1 | Resynchronisation | 2,826 | 802 | 0 |
+| 2 | Latest MME | 265,863 | 98,615 | 0 |
+| 2 | Take-back | 163,824 | 37,519 | 0 |
+| 2 | Cancels | 57,025 | 18,631 | 0 |
+| 3 | Durable | 53,054 | 17,304 | 0 |
+| 3 | Provisioning | 48,479 | 18,273 | 0 |
+| 3 | One holder | 19,168 | 6,111 | 0 |
+| 4 | Known | 636,900 | 194,003 | 0 |
+| 4 | Busy | 42,396 | Untested | 0 |
+| 4 | Split | 19,049 | Untested | 0 |
+| 4 | Alone | 48,247 | Untested | 0 |
+| 4 | Resumption | 14 | 3 | 0 |
+
+The audit excused 141 and 36 held vectors that over 4 other MMEs had outlasted, and 3,007 and 797 refusals by cards that it had itself moved or left behind.
+In the main run it also excused 12 registered MMEs that last heard a CLR, since their last ULR got 3002 or no answer.
+
+| Promise | The load's check | Main run: checks | Hold-up run: checks | Violations |
+|---|---|---|---|---|
+| 1 | Unique SQN | 220,008,515 | 69,995,575 | 0 |
+| 1 | Right answer | 288,789,977 | 91,229,043 | 0 |
+| 1 | Fresh vector | 110,551,957 | 35,149,408 | 0 |
+| 1 | Held vector | 437,305 | 28,114 | 0 |
+| 2 | Latest registration | 18,293,717 | 6,225,822 | 0 |
+| 2 | Take-back | 68,646 | 37,026 | 0 |
+| 2 | The replaced MME is cancelled | 32,643,275 | 8,272,472 | 0 |
+| 2 | The registered MME is not | 4,198,160 | 4,197,104 | 0 |
+| 3 | Subscribers are known | 156,535,471 | 49,961,346 | 0 |
+| 4 | Busy | 3,479,719 | Untested | 0 |
+
+The load did not test splits, resynchronisation or the holders of numbers. A request of the load's fails when it is refused for good, or after three
+transmissions.
+
+| Fault | The audit's longest registration at a healthy site, s | The load's failed AIRs | ULRs | SRRs |
+|---|---|---|---|---|
+| Power loss at one site | 0.68 | 0 | 418 | 0 |
+| A killed node | 0.70 | 0 | 0 | 0 |
+| A killed agent | 0.13 | 0 | 18 | 0 |
+| A paused site | 0.64 | **7,771** | 5,811 | 0 |
+| A site cut off, twice | 0.58; 0.77 | 0 | 5,003; 5,723 | 0 |
+| One link cut | 0.53 | 0 | 0 | 0 |
+| A site that can hear but not send | 0.85 | 0 | 9,003 | 0 |
+| All three apart | None is possible. Up to 1.05 after the repair. | 0 | 784,426 | 313,670 |
+| A node restarted inside a site that is cut off | 0.13. Its partitions had no vectors there for 8.5 s. | 155,834 | 55 | 0 |
+| A site's disks held to 20 operations a second | 0.55, and 0.74 at the slow site | 0 | 0 | 0 |
+| A site's clocks stepped | 0.12 | 0 | 0 | 0 |
+| Power loss at all three | All served 10.8 s after their start. | 2,533,673 | 6,254 | 425,666 |
+| A site's disks wiped | 0.73 | 0 | 127 | 0 |
+| A site destroyed, with 66 of the audit's ULRs acknowledged in its last second | 0.75 | **16,180** | 9,125 | 0 |
+| Data held up, twice | 0.13; 0.13 | 0 | 26,224; 17,497 | 0 |
+| One agent paused | 0.11 | **5,794** | 2,446 | 0 |
+
+A site that was alone began to refuse within 0.44 s, or 0.69 s if it still heard the others. Its own registrations took up to 1.43 s just after the repair.
+
+**A destroyed site made the healthy sites reset connections, as a paused one does.** The promise allows the resets, but `docs/promises.md` names this cost only
+for a pause. In the fifth and sixth runs, the destroyed site failed 214 and 207 AIRs, and no such reset was logged. One run cannot tell a regression from chance.
+
+| Fault | Resets at healthy sites for "it did not take our messages in time" | Seconds into the fault |
+|---|---|---|
+| A paused site | 10 | 3.5 to 3.7 |
+| A destroyed site | 15 | 3.5 to 3.6 |
+| One agent paused | 4 | 3.9 to 4.1 |
+
+- All were the load's connections. None of the audit's closed at a healthy site.
+- They follow the load's timeout of 3 s, when its MMEs move all their waiting requests at once. The agents then had up to 1.8 MB undelivered on one connection,
+  with no retransmission backing off. The one load machine that was sampled at about 3.3 s had 6 and 7 full receive buffers. That points to the generator reading too slowly
+  in its own burst. The samples are a second apart, so they do not prove it for each reset.
+- Most AIRs failed where an MME was reset at both remaining sites, which uses up its three transmissions. Four MMEs were, at the destroyed site, and their two machines had
+  16,042 of the 16,180. Two were in the pause, and their machines had 7,190 of the 7,771. Single requests were not traced.
+- The held sites reset another 12 and 7 connections for that deadline as their backlog arrived. `held_up` counted 233,557 and 205,622 requests.
+
+**Attaches missed the speed goal on these machines.** In four spells between the main run's faults, 63% to 92% finished within 100 ms, against a goal of 99%. With
+site c dead it was 88%. The sixth run had 52% to 87% in the same spells. The generators are in these figures: one read 14 ms late at p99, and the busiest machines used 83% of their CPU.
+
+Unexplained:
+
+- **Three brief delays came between faults,** 3 and 18 s after a node's kill and 23 s after the site's destruction. They held 2% to 11% of the load's ULRs, for
+  up to 0.66 s, and failed none. The audit's slow AIRs were all at site a. No JVM paused for over 23 ms.
+- **Two connections stayed stalled for 34 s after the first hold ended.** Their first retransmission after its end got no acknowledgement, and TCP waited another 26 s. Where it
+  was lost was not captured. When the data came, the agent reset both for an unanswered DWR, as designed.
+
+The audit's own loop stalled for up to 2.7 s while it read everything back, and for at most 0.11 s before that.
+
+Untested:
+
+- **Barring, which is what 0.5.0 changes.** Neither client bars a subscriber, changes a profile, or sends a PUR, NOR or RDR. `3ba0067` has since changed the way
+  of a ULR and the links' handshake, and has not run here.
+- Backup and restore, repeated imports, an old or damaged disk, a waiver, moves between nodes, and a rolling upgrade.
+- Two slow disks, a mildly slow disk, cuts inside a site, a recovery behind a cut link, and the limits of a long split (200,000 vectors, 16 restarts).
+- Overload, relays, and Diameter over TLS or SCTP. Also 40 million subscribers, and more than a minute of the storm on two sites.
+
+Site c's logs and TCP samples end 24 s before its destruction. The load's histories were not kept.
