@@ -352,7 +352,7 @@ class DiameterSocketsTest {
 
   /** Its receive window is small, so that a few kilobytes fill it. */
   private boolean isBehind(Connection connection) {
-    return CompletableFuture.supplyAsync(connection::isBehind, reactor::execute).join();
+    return CompletableFuture.supplyAsync(connection::isBehind, reactor).join();
   }
 
   private static Socket connect(InetSocketAddress address) throws IOException {
