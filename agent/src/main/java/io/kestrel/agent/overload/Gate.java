@@ -34,7 +34,7 @@ final class Gate {
    * one gets in while there is any room. Priority 0 sees half as much room again as priority 10.
    */
   boolean hasRoom(int senderInFlight, int priority, int maxInFlight) {
-    long room = maxInFlight - inFlight;
+    long room = (long) maxInFlight - inFlight;
     if (limiting) {
       room = Math.min(room, limit * (30L - priority) / 20 - recent.count());
     }
