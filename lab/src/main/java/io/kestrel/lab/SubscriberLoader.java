@@ -1,6 +1,7 @@
 package io.kestrel.lab;
 
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
 import io.kestrel.api.BulkResult;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.check.TestSubscribers;
@@ -68,18 +69,27 @@ final class SubscriberLoader {
     }
   }
 
-  /** A row that is sent again changes nothing, so a batch that met a handover is repeated. */
+  /**
+   * A row that is sent again changes nothing, so a handover or a slow start costs only a repeat.
+   */
   private void loadBatch(AdminClient admin, int from, int to) {
     var rule = new TestSubscribers(shape.seed());
     for (int attempt = 1; ; attempt++) {
-      BulkResult result =
-          admin.bulk(IntStream.range(from, to).mapToObj(i -> row(rule, i)).iterator());
-      if (result.failed() == 0) {
-        loaded.addAndGet(to - from);
-        return;
+      String problem;
+      try {
+        BulkResult result =
+            admin.bulk(IntStream.range(from, to).mapToObj(i -> row(rule, i)).iterator());
+        if (result.failed() == 0) {
+          loaded.addAndGet(to - from);
+          return;
+        }
+        problem = result.failed() + " subscribers failed: " + result.errors().getFirst().error();
+      } catch (ApiException refusal) {
+        if (refusal.status() != ApiException.UNAVAILABLE) {
+          throw refusal;
+        }
+        problem = refusal.getMessage();
       }
-      String problem =
-          result.failed() + " subscribers failed: " + result.errors().getFirst().error();
       if (attempt == ATTEMPTS) {
         throw new LabException(problem + "; see the lab's logs");
       }
