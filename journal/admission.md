@@ -109,3 +109,15 @@ could follow a wave of resynchronisations or unknown IMSIs.
 | Let more in after a window in which nothing finished | It admits in every other window at best, and one pause in a real overload would raise the limit for good. |
 | Have the node say which calls wait for its log | Exact, but a new message for each. |
 | **Count only calls younger than 8 to 16 times the target** | Chosen. If they are in a queue after all, it lets in an eighth of what the nodes finish, so the queue still drains. |
+
+`lab overload` then ran alternately with and without this change and the one for [cancels behind a backlog](diameter-deadlines.md#a-cancel-behind-a-backlog), three times on each of two machines. The second machine's host disturbed four of its six runs.
+
+| | Before, first machine | After | Before, second machine | After |
+|---|---|---|---|---|
+| Capacity found, thousands a second | 129 to 134 | 137 to 155 | 124 to 147 | 123 to 213 |
+| Useful requests, thousands a second | 127 to 157 | 124 to 141 | 80 to 147 | 99 to 159 |
+| Useful attaches, % of capacity | 78 to 93 | 67 to 74 | 43 to 80 | 52 to 78 |
+| Normal again after, s | 1.7 to 2.9 | 1.9 to 2.7 | 1.6 to 3.9 | 2.3 to 4.0 |
+
+The useful work overlaps, but its share of the capacity looks lower. On the second machine, fewer attaches were on time in the next 10 s, in every run: 2 to 34% against 39 to 72%. A higher capacity means a higher offered load, which explains some
+of that. Cancels that were held back and leave afterwards may explain the rest. We did not separate the two changes.

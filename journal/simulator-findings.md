@@ -260,3 +260,7 @@ The audit counted an AIR at its own site whenever another site served it, and at
 only the sites that were tried. Time cannot tell them apart: one real failover took 81 ms, and a skipped site costs 60. But a site that
 serves an AIR spends SEQs, so the audit now demands a gap that is large enough. In a lab run with 7 faults, 4,337 of 4,804 successive
 fetches of a phone from one site had no gap, and none of 30,006 vectors was flagged. A restart's jump still hides the evidence.
+
+## Release 0.5.0
+
+Of 150,000 seeds, 35760 failed the split check. It was a fault of [admission](admission.md#calls-that-are-stuck-and-not-queued). With that mended, all 150,000 pass, and all 44 planted bugs are caught.
