@@ -357,7 +357,7 @@ and for an old disk are wider than the promise.
 
 Commit `f242160`, on 16 virtual machines (AMD EPYC). Each site had three of 8 cores, each with a node and an agent. The sites were 60 ms apart by round
 trip, with 4.3 million subscribers. Six machines of 4 cores ran `hss load`, and one ran the audit. The hold-up run (180 s) came first, and then the main
-run (610 s) on new data. Each ran once, with its plan unchanged. The round cost 35.7 core-hours, and no start was refused.
+run (610 s) on new data. Each ran once, with its plan unchanged.
 
 The main run averaged 179,996 AIR/s + 73,143 ULR/s + 29,998 SRR/s. ULRs fall short of 75,000 because none follows a failed AIR. The hold-up run
 averaged 180,001 + 75,010 + 29,992.
