@@ -463,7 +463,7 @@ Untested:
 Site c's logs and TCP samples end 24 s before its destruction. The load's histories were not kept.
 
 **What followed.** The resets were reproduced in a lab, and [mended there](diameter-deadlines.md#a-cancel-behind-a-backlog). The round could not be repeated on `dc3616d`, for want of machines, so the mending is unproven on them.
-Chaos passed on that commit, with seeds 41 and 42 (175 and 170 faults).
+Chaos passed on that commit, with seeds 41 and 42 (175 and 170 faults). So did `audit lab --seed 1` on 16 cores, beside 30,000 requests a second: 20 faults, and registration within 0.71 s.
 
 On 2 cores that a test suite also used, with 13 processes, a short `audit lab` failed one check: a registration took 1.06 s after a kill. The audit's own loop stalled for up to 2 s in that run. The same command had passed on `6164f1a`, with 0.94 s.
 We left the check alone, and the audit's README now gives the cores that it needs.
