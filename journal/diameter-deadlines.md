@@ -110,7 +110,7 @@ We had seen this after pauses for three releases, and had called it the price of
 | A bound on unacknowledged bytes | A relay far away always has many in flight, and would get no cancels. |
 | `TCP_NOTSENT_LOWAT`, so that Netty sees the backlog | No system call of ours, but the agent would also stop reading such a peer sooner, and its requests would go stale. |
 | Renew a CLR's deadline while it is still owed | It would also ride out a stalled path. But it changes the one rule that trusts clocks, and one settled cancel among hundreds would still force the reset. |
-| **Write no notice while over 64 KiB are unsent (`SIOCOUTQNSD`)** | Chosen. The kernel is asked once in 64 KiB while the peer keeps up, and for each notice while it is behind. The node repeats the notice as it would any lost copy. |
+| **Write no notice while over 64 KiB are unsent (`SIOCOUTQNSD`)** | Chosen. The kernel is asked once in 64 KiB while the peer keeps up, and once for each read from a node while it is behind. The node repeats the notice as it would any lost copy. |
 
 In a lab with 500,000 subscribers, a generator on one core sent 47,500 requests a second from 33 MMEs, and site a was paused for 8 s. Three runs of each, the old ones first:
 

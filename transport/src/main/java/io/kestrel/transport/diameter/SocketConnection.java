@@ -55,6 +55,7 @@ final class SocketConnection implements Connection {
   private long gatheredDeadlineNanos;
   private long writtenBytes;
   private long sentBytes;
+  private long askedNanos;
   private long kernelTimeoutNanos = Long.MAX_VALUE;
   private boolean heard;
   private boolean closing;
@@ -133,8 +134,10 @@ final class SocketConnection implements Connection {
 
   @Override
   public boolean isBehind() {
-    // The kernel is asked only when what was written since it last was could make it so.
-    if (writtenBytes - sentBytes > BEHIND_BYTES && channel.isOpen()) {
+    // The kernel is asked only if the answer may be yes, and once for a batch of notices.
+    long nowNanos = reactor.nowNanos();
+    if (writtenBytes - sentBytes > BEHIND_BYTES && askedNanos != nowNanos && channel.isOpen()) {
+      askedNanos = nowNanos;
       sentBytes = writtenBytes - SendQueue.unsentBytes(channel);
     }
     return writtenBytes - sentBytes > BEHIND_BYTES;
