@@ -77,13 +77,19 @@ public final class Deliveries implements PartitionMachine.Listener {
 
   /** From when a ULA may go to the MME, with nothing older behind it. It may be in the past. */
   public long answerableNanos(long imsi, long hostKey) {
+    // An update outlives a purge, and a change meanwhile does not replace it.
+    return owedUpdate(imsi, hostKey) == null
+        ? quietNanos(imsi, hostKey)
+        : context.nowNanos() + context.timings.noticeNanos();
+  }
+
+  private @Nullable Owed owedUpdate(long imsi, long hostKey) {
     for (Owed owed : log().state().notices.of(imsi)) {
-      // An update outlives a purge, and a change meanwhile does not replace it.
       if (owed.kind() == Owed.Kind.UPDATE && owed.target().key() == hostKey) {
-        return context.nowNanos() + context.timings.noticeNanos();
+        return owed;
       }
     }
-    return quietNanos(imsi, hostKey);
+    return null;
   }
 
   /** From when no copy of an ended notice can reach the MME. */
@@ -142,10 +148,9 @@ public final class Deliveries implements PartitionMachine.Listener {
 
   /** An IDA that ignores a bar settles nothing, but it shows that its MME is not deaf. */
   public void onBarIgnored(long imsi, long hostKey) {
-    for (Owed owed : log().state().notices.of(imsi)) {
-      if (owed.kind() == Owed.Kind.UPDATE && owed.target().key() == hostKey) {
-        courier.backlog.onAnswered(owed);
-      }
+    Owed update = owedUpdate(imsi, hostKey);
+    if (update != null) {
+      courier.backlog.onAnswered(update);
     }
   }
 
