@@ -168,6 +168,9 @@ FLAWS = {
     "slow handover": {"resumes"},
 }
 
+# The IND that each kind is served on, and its wait. "slow" is just over the limit, and "quick" just under.
+AIRS_TO_B = {"slow": (24, 0.2), "quick": (24, 0.18), "spare": (30, 0.3), "local": (14, 0.3)}
+
 
 def scripted(script: str, run: int = 0) -> Story:
     """What site a does for one phone, and nothing else.
@@ -202,7 +205,7 @@ def scripted(script: str, run: int = 0) -> Story:
             for host, vector in others + held:
                 story.use(host, vector)
         else:
-            host, site = f"{word[0].lower()}.example", int(how in ("slow", "spare", "3002"))
+            host, site = f"{word[0].lower()}.example", int(how in AIRS_TO_B or how == "3002")
             if (host, site) not in story.connections:
                 story.connections[host, site] = len(story.connections)
                 story.note("open", story.connections[host, site], host, site)
@@ -210,8 +213,9 @@ def scripted(script: str, run: int = 0) -> Story:
                 story.call(host, site, d.AIR, d.air(sim.imsi_of(PHONE), 1), 3002)
                 continue
             if site:
-                story.fetch(host, site, next(story.ids), 24 if how == "slow" else 30)
-                story.events[-1][1] = story.time = story.time + 0.3
+                ind, wait = AIRS_TO_B[how]
+                story.fetch(host, site, next(story.ids), ind)
+                story.events[-1][1] = story.time = story.time + wait
                 continue
             seq += 1
             vector = story.fetch(host, site, seq, int(word[1]), bytes(30) if how == "auts" else b"")
@@ -300,28 +304,15 @@ class ChecksTest(unittest.TestCase):
                 self.assertEqual(set(verdicts_on(story).broken), set() if excused else {"fresh"})
 
     def test_an_air_between_the_other_two_sites_counts_only_if_it_was_slow_and_left_a_gap(self) -> None:
-        cases = {
-            "slow, with a gap": (24, 0.2, 1, True),
-            "slow, with no gap": (24, 0.3, 0, False),
-            "quick": (24, 0.18, 1, False),
-            "a spare IND, which names no site": (30, 0.3, 1, False),
-            "served where it was sent": (14, 0.3, 1, False),
-        }
-        for name, (ind, wait, unseen, excused) in cases.items():
-            story = Story()
-            hosts = [f"other{n}.example" for n in range(5)]
-            for host, site in itertools.product(hosts, (0, 1)):
-                story.connections[host, site] = 100 + len(story.connections)
-                story.note("open", story.connections[host, site], host, site)
-            held = story.fetch(A, 0, 301, 4)
-            story.fetch(hosts.pop(), 1, 400, ind)
-            story.events[-1][1] = story.time = story.time + wait
-            for n, host in enumerate(hosts[1:]):
-                story.fetch(host, 0, 302 + unseen + n, n)
-            story.use(hosts[0], story.fetch(hosts[0], 0, 305 + unseen, 4))
-            story.use(A, held)
-            with self.subTest(name):
-                self.assertEqual(set(verdicts_on(story).broken), set() if excused else {"fresh"})
+        self.hold(
+            {
+                "slow, with a gap": ("H4 x:slow +1 p0 q1 r2 s4", "over 4"),
+                "slow, with no gap": ("H4 x:slow p0 q1 r2 s4", ""),
+                "quick": ("H4 x:quick +1 p0 q1 r2 s4", ""),
+                "a spare IND, which names no site": ("H4 x:spare +1 p0 q1 r2 s4", ""),
+                "served where it was sent": ("H4 x:local +1 p0 q1 r2 s4", ""),
+            }
+        )
 
     def hold(self, cases: dict[str, tuple[str, str]]) -> None:
         """Each script's held vector is refused: with an excuse that has these words, or else as a violation."""
