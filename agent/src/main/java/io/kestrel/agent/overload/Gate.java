@@ -12,11 +12,10 @@ final class Gate {
   /** A call that has taken this many times the target waits for a disk or a site, in no queue. */
   private static final int STUCK_FACTOR = 8;
 
-  private final RecentCalls recent = new RecentCalls();
+  private final CallsInFlight inFlight = new CallsInFlight();
   private final StandingDelay delay;
   private final int leastLimit;
   private long targetNanos = Long.MAX_VALUE;
-  private int inFlight;
   private int finished;
   private int refused;
   private double finishedPerNano;
@@ -34,9 +33,9 @@ final class Gate {
    * one gets in while there is any room. Priority 0 sees half as much room again as priority 10.
    */
   boolean hasRoom(int senderInFlight, int priority, int maxInFlight) {
-    long room = (long) maxInFlight - inFlight;
+    long room = (long) maxInFlight - inFlight.all();
     if (limiting) {
-      room = Math.min(room, limit * (30L - priority) / 20 - recent.count());
+      room = Math.min(room, limit * (30L - priority) / 20 - inFlight.recent());
     }
     if (senderInFlight < 2 * room) {
       return true;
@@ -46,13 +45,11 @@ final class Gate {
   }
 
   void enter() {
-    inFlight++;
-    recent.enter();
+    inFlight.enter();
   }
 
   void leave(long enteredNanos) {
-    inFlight--;
-    recent.leave(enteredNanos);
+    inFlight.leave(enteredNanos);
     finished++;
   }
 
@@ -66,7 +63,7 @@ final class Gate {
 
   void endWindow(long nowNanos, long windowNanos, long targetNanos) {
     this.targetNanos = targetNanos;
-    recent.age(nowNanos, STUCK_FACTOR * targetNanos);
+    inFlight.age(nowNanos, STUCK_FACTOR * targetNanos);
     finishedPerNano += SMOOTHING * ((double) finished / windowNanos - finishedPerNano);
     limit = Math.max(leastLimit, (int) (finishedPerNano * targetNanos));
     delay.endWindow();

@@ -1,17 +1,20 @@
 package io.kestrel.agent.overload;
 
-/** Counts the calls in flight that began in the current span of time or the one before. */
-final class RecentCalls {
+/** Counts the calls in flight, and those of them that are recent. */
+final class CallsInFlight {
+  private int all;
   private int current;
   private int previous;
   private long currentSinceNanos;
   private long previousSinceNanos;
 
   void enter() {
+    all++;
     current++;
   }
 
   void leave(long enteredNanos) {
+    all--;
     if (enteredNanos - currentSinceNanos > 0) {
       current--;
     } else if (enteredNanos - previousSinceNanos > 0) {
@@ -19,7 +22,12 @@ final class RecentCalls {
     }
   }
 
-  int count() {
+  int all() {
+    return all;
+  }
+
+  /** Those that began in the current span of time or the one before. */
+  int recent() {
     return current + previous;
   }
 
