@@ -5,6 +5,7 @@ import static io.kestrel.cli.Run.hssIn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.kestrel.lab.Ports;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -55,7 +56,7 @@ class CommandLineTest {
 
   @Test
   void aPortInUseLeavesNothingBehind() throws Exception {
-    try (var taken = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+    try (var taken = new ServerSocket(Ports.findFree(100), 0, InetAddress.getLoopbackAddress())) {
       Run run = hss("lab up --base-port", taken.getLocalPort(), "--dir", dir);
       assertOneLine(run, 1, "port " + taken.getLocalPort() + " is in use");
     }
