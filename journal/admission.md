@@ -119,5 +119,18 @@ could follow a wave of resynchronisations or unknown IMSIs.
 | Useful attaches, % of capacity | 78 to 93 | 67 to 74 | 43 to 80 | 52 to 78 |
 | Normal again after, s | 1.7 to 2.9 | 1.9 to 2.7 | 1.6 to 3.9 | 2.3 to 4.0 |
 
-The useful work overlaps, but its share of the capacity looks lower. On the second machine, fewer attaches were on time in the next 10 s, in every run: 2 to 34% against 39 to 72%. A higher capacity means a higher offered load, which explains some
-of that. Cancels that were held back and leave afterwards may explain the rest. We did not separate the two changes.
+The useful work overlaps, but its share of the capacity looks lower. On the second machine, fewer attaches were on time in the next 10 s, in every run: 2 to 34% against 39 to 72%.
+
+We suspected the cancels that are held back and leave afterwards, or the system call that holds them. Both guesses were wrong. Each run is offered a multiple of the capacity that it found itself, so the runs had not met the same load.
+We replaced the search with a fixed 130,000 requests a second, and ran 0.4.0 and `b80bd1f` alternately on an idle machine, five times each:
+
+| | 0.4.0 | With both changes |
+|---|---|---|
+| Useful requests, % of 130,000 | 94 to 119 | 90 to 113 |
+| Useful attaches, % of 34,200 | 75 to 92 | 73 to 94 |
+| Normal again after, s | 1.1 to 1.9 | 1.1 to 1.7 |
+| Attaches on time in the next 10 s, % | 71 to 86 | 71 to 91 |
+| CLRs in those 10 s, thousands; 96 to 97 is normal | 125 to 149 | 116 to 170 |
+
+There is no difference to see. On a busy machine at 140,000, two runs each with neither change, either one and both also overlapped: all were under 20% on time afterwards, and under 40% before.
+The extra cancels are probably those of connections that were reset, since both releases have them. Lesson: a benchmark that picks its own load cannot compare two builds.
