@@ -122,7 +122,7 @@ public final class NodeRequests {
         (fields.flags & NOR_REMOVE_SMS_REGISTRATION) != 0);
   }
 
-  /** A repeated "ready for SM" or "delivered" can at worst alert an SMS centre once more. */
+  /** A repeated "ready for SM" can at worst alert an SMS centre once more. */
   public static Request retransmitted(Request request) {
     return switch (request) {
       case Request.Purge purge -> new Request.Retransmitted(purge);

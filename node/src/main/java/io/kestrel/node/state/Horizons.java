@@ -13,18 +13,42 @@ import java.nio.ByteOrder;
  * @param retransmissionIndex stands in for the arrival of a retransmitted request, whose true age
  *     is unknown
  * @param quietIndex the ULA of an entry up to here can no longer be on its way
+ * @param guardsReports false in an earlier release's entry, which must be replayed as it was
+ *     applied
  */
-record Horizons(long arrivalIndex, boolean stale, long retransmissionIndex, long quietIndex) {
+record Horizons(
+    long arrivalIndex,
+    boolean stale,
+    long retransmissionIndex,
+    long quietIndex,
+    boolean guardsReports) {
   static final int BYTES = 3 * Long.BYTES + 1;
+  private static final int STALE = 1;
+  private static final int GUARDS_REPORTS = 1 << 1;
+
+  Horizons(long arrivalIndex, boolean stale, long retransmissionIndex, long quietIndex) {
+    this(arrivalIndex, stale, retransmissionIndex, quietIndex, true);
+  }
 
   static Horizons decode(Decoder in) {
-    return new Horizons(in.getLong(), in.getBoolean(), in.getLong(), in.getLong());
+    long arrivalIndex = in.getLong();
+    int flags = in.getByte();
+    return new Horizons(
+        arrivalIndex,
+        (flags & STALE) != 0,
+        in.getLong(),
+        in.getLong(),
+        (flags & GUARDS_REPORTS) != 0);
   }
 
   /** For a request that may be as old as any retransmission. */
   Horizons ofRetransmission() {
     return new Horizons(
-        Math.min(arrivalIndex, retransmissionIndex), true, retransmissionIndex, quietIndex);
+        Math.min(arrivalIndex, retransmissionIndex),
+        true,
+        retransmissionIndex,
+        quietIndex,
+        guardsReports);
   }
 
   /** The request may not undo a registration made after this entry. */
@@ -36,7 +60,7 @@ record Horizons(long arrivalIndex, boolean stale, long retransmissionIndex, long
   void writeInto(byte[] command) {
     ByteBuffer head = ByteBuffer.wrap(command).order(ByteOrder.LITTLE_ENDIAN);
     head.putLong(Math.max(arrivalIndex, head.getLong(0)))
-        .put((byte) (stale ? 1 : 0))
+        .put((byte) ((stale ? STALE : 0) | (guardsReports ? GUARDS_REPORTS : 0)))
         .putLong(retransmissionIndex)
         .putLong(quietIndex);
   }

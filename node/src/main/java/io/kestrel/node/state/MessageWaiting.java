@@ -68,7 +68,7 @@ public final class MessageWaiting {
     return route(request);
   }
 
-  Answer reportDelivery(Horizons horizons, int site, Request.ReportDelivery report) {
+  Answer reportDelivery(long index, Horizons horizons, int site, Request.ReportDelivery report) {
     SubscriberTable table = state.subscribers;
     int row = find(report.imsi(), report.msisdn());
     if (row == SubscriberTable.NO_ROW) {
@@ -76,10 +76,11 @@ public final class MessageWaiting {
     }
     if (report.cause() == Request.DeliveryCause.DELIVERED) {
       int place = placeOf(row, report.centre());
-      if (place >= 0) {
+      // A late report's centre may be waiting anew, for a later text. So it is alerted too.
+      if (place >= 0 && !(horizons.stale() && horizons.guardsReports())) {
         vacate(row, place);
       }
-      onReachable(row, site, true);
+      onReportedReachable(row, index, horizons, site, true);
     } else if (!report.singleAttempt()) {
       if (table.registeredIndex(row) > horizons.stragglerIndex()) {
         return Refusal.BUSY.answer(); // The phone has been heard of since.
@@ -92,6 +93,15 @@ public final class MessageWaiting {
       table.set(row, Flag.MEMORY_FULL, full || table.has(row, Flag.MEMORY_FULL));
     }
     return Answer.DONE;
+  }
+
+  /** A NOR or an RDR says so. Like a ULR, it overtakes late requests, such as an older "absent". */
+  void onReportedReachable(
+      int row, long index, Horizons horizons, int site, boolean memoryAvailable) {
+    if (horizons.guardsReports()) {
+      state.subscribers.setRegisteredIndex(row, index);
+    }
+    onReachable(row, site, memoryAvailable);
   }
 
   /** The phone is back. Unless its memory is still full, every waiting centre is owed an alert. */

@@ -137,10 +137,10 @@ public final class PartitionMachine implements Machine<Answer> {
           state.registrations.updateLocation(index, horizons, site, update);
       case Request.Purge purge -> state.registrations.purge(index, horizons, purge);
       case Request.EnforceBar bar -> state.registrations.enforceBar(index, horizons, bar);
-      case Request.Notify notify -> state.registrations.notify(horizons, site, notify);
+      case Request.Notify notify -> state.registrations.notify(index, horizons, site, notify);
       case Request.RouteSms route -> state.messageWaiting.routeOrStore(route);
       case Request.ReportDelivery report ->
-          state.messageWaiting.reportDelivery(horizons, site, report);
+          state.messageWaiting.reportDelivery(index, horizons, site, report);
       case Request.Retransmitted copy ->
           apply(index, horizons.ofRetransmission(), site, copy.original());
       case Request.Forget forget -> new Answer.Forgotten(state.notices.forget(forget.hostKey()));

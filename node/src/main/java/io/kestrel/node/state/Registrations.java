@@ -119,7 +119,7 @@ public final class Registrations {
     return Answer.DONE;
   }
 
-  Answer notify(Horizons horizons, int site, Request.Notify request) {
+  Answer notify(long index, Horizons horizons, int site, Request.Notify request) {
     int row = state.subscribers.find(request.imsi());
     Refusal refusal = refusalUnlessServing(row, request.hostKey(), horizons);
     if (refusal != null) {
@@ -132,7 +132,8 @@ public final class Registrations {
       }
       setMme(row, state.mmes.acquire(withoutSms));
     } else if (request.readyForSm()) {
-      state.messageWaiting.onReachable(row, site, request.memoryAvailable());
+      state.messageWaiting.onReportedReachable(
+          row, index, horizons, site, request.memoryAvailable());
     }
     return Answer.DONE;
   }

@@ -174,6 +174,7 @@ public final class SubscriberTable {
     rows.putLong(row, CARRIER, carrier);
   }
 
+  /** The last entry that changed the registration, or reported the phone reachable. */
   long registeredIndex(int row) {
     return rows.getLong(row, REGISTERED);
   }

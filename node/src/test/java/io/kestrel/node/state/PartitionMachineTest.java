@@ -22,6 +22,8 @@ import io.kestrel.wire.Link;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What peers and operators can put into a partition must leave it fit to be copied. */
 class PartitionMachineTest {
@@ -103,6 +105,30 @@ class PartitionMachineTest {
     assertThat(machine.state().messageWaiting.waiting(row(ALICE))).containsExactly(centre);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, true, 0", "true, true, 1", "true, false, 0"})
+  void onlyALateDeliveryAlertsItsOwnCentre(boolean stale, boolean guardsReports, int alerts) {
+    provision(ALICE);
+    var centre = new ServiceCentre(host(1), BOB);
+    report(ALICE, centre, Request.DeliveryCause.ABSENT);
+    call(
+        new Request.ReportDelivery(
+            ALICE, Digits.NONE, centre, Request.DeliveryCause.DELIVERED, false),
+        new Horizons(index, stale, index, index, guardsReports));
+    assertThat(machine.state().messageWaiting.waiting(row(ALICE))).isEmpty();
+    assertThat(machine.state().notices.of(ALICE)).hasSize(alerts);
+  }
+
+  @Test
+  void anEarlierReleasesNotificationDoesNotUndoAUlrOnReplay() {
+    provision(ALICE);
+    register(ALICE, mme(1));
+    var earlier = new Horizons(index, true, index, index, false);
+    call(new Request.Notify(ALICE, host(1).key(), true, false, false), earlier);
+    call(new Request.UpdateLocation(ALICE, mme(2), Hashes.mix(-1), 1, true, 0, 0), earlier);
+    assertThat(servingNode(ALICE)).isEqualTo(mme(2));
+  }
+
   @Test
   void aBarRefusesAUlrAndEndsOnlyItsOwnMmesRegistration() {
     provision(ALICE);
@@ -143,9 +169,7 @@ class PartitionMachineTest {
     var late =
         new Request.UpdateLocation(
             ALICE, new ServingNode(host(1), BOB), Hashes.mix(-1), 1, false, 0, 0);
-    byte[] entry = PartitionMachine.encode(new Command.Call(0, late), 0);
-    new Horizons(arrival, true, arrival, arrival).writeInto(entry);
-    assertThat(machine.apply(++index, entry)).isEqualTo(BUSY);
+    assertThat(call(late, new Horizons(arrival, true, arrival, arrival))).isEqualTo(BUSY);
     assertThat(servingNode(ALICE)).isEqualTo(mme(1));
   }
 
@@ -236,8 +260,12 @@ class PartitionMachineTest {
   }
 
   private Answer call(Request request) {
+    return call(request, new Horizons(index, false, index, index));
+  }
+
+  private Answer call(Request request, Horizons horizons) {
     byte[] entry = PartitionMachine.encode(new Command.Call(0, request), 0);
-    new Horizons(index, false, index, index).writeInto(entry);
+    horizons.writeInto(entry);
     return machine.apply(++index, entry);
   }
 

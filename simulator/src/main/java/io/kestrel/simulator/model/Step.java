@@ -162,7 +162,7 @@ public sealed interface Step {
         return new Effect(account, UNKNOWN);
       }
       if (cause == DeliveryCause.DELIVERED) {
-        return done(account.with(account.waiting().without(centre).reachable(true)));
+        return done(account.with(account.waiting().served(centre).reachable(true)));
       }
       if (singleAttempt) {
         return done(account);

@@ -121,19 +121,21 @@ public final class SmsCentre {
   }
 
   Reply send(Step.Report report, int site) {
-    return port.send(
-        site,
-        Messages.begin(Command.REPORT_SM_DELIVERY_STATUS, HOST, ++lastEndToEndId)
-            .beginGroup(Avp.USER_IDENTIFIER)
-            .putTbcd(Avp.MSISDN, Digits.unpack(report.msisdn()))
-            .endGroup()
-            .putTbcd(Avp.SC_ADDRESS, ADDRESS_PREFIX + report.centre())
-            .beginGroup(Avp.SM_DELIVERY_OUTCOME)
-            .beginGroup(Avp.MME_SM_DELIVERY_OUTCOME)
-            .putInt32(Avp.SM_DELIVERY_CAUSE, report.cause().ordinal())
-            .endGroup()
-            .endGroup()
-            .putInt32(Avp.RDR_FLAGS, report.singleAttempt() ? 1 : 0));
+    return port.send(site, rdr(report));
+  }
+
+  MessageWriter rdr(Step.Report report) {
+    return Messages.begin(Command.REPORT_SM_DELIVERY_STATUS, HOST, ++lastEndToEndId)
+        .beginGroup(Avp.USER_IDENTIFIER)
+        .putTbcd(Avp.MSISDN, Digits.unpack(report.msisdn()))
+        .endGroup()
+        .putTbcd(Avp.SC_ADDRESS, ADDRESS_PREFIX + report.centre())
+        .beginGroup(Avp.SM_DELIVERY_OUTCOME)
+        .beginGroup(Avp.MME_SM_DELIVERY_OUTCOME)
+        .putInt32(Avp.SM_DELIVERY_CAUSE, report.cause().ordinal())
+        .endGroup()
+        .endGroup()
+        .putInt32(Avp.RDR_FLAGS, report.singleAttempt() ? 1 : 0);
   }
 
   private Reply ask(

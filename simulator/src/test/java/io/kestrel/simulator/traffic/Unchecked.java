@@ -6,7 +6,9 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Request.DeliveryCause;
 import io.kestrel.simulator.cluster.AgentHost;
+import io.kestrel.simulator.model.Step;
 import io.kestrel.simulator.world.World;
 import java.util.List;
 import java.util.function.Function;
@@ -32,6 +34,10 @@ public final class Unchecked {
   public static MessageWriter srr(int subscriber) {
     return Messages.begin(Command.SEND_ROUTING_INFO_FOR_SM, SmsCentre.HOST, 77)
         .putText(Avp.USER_NAME, TestSubscribers.imsi(subscriber));
+  }
+
+  public static MessageWriter rdr(SmsCentre centre, int subscriber, DeliveryCause cause) {
+    return centre.rdr(new Step.Report(TestSubscribers.packedMsisdn(subscriber), 0, cause, false));
   }
 
   public static Reply send(Port port, int site, MessageWriter request) {

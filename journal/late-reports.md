@@ -1,0 +1,35 @@
+# A delivery report that comes late
+
+## Problem
+
+An independent checker paused an agent while an SMS centre reported a delivered text. The centre then reported its next text absent at another site, and retransmitted the first report there.
+The copy took the centre off the waiting list, with no alert, for 20 phones of 20. The second text would have waited for the centre's own timer.
+
+The simulator could not see it. Its centres never retransmit, and its model lets an RDR be applied twice. A comment even said that a repeated "delivered" could at worst cause a spare alert.
+
+The mirror case was there too. A retransmitted "absent" yielded to a later ULR, but not to a later NOR or delivery. It then held texts back from a phone that was reachable, and that would send no further NOR.
+
+## Options
+
+Only the chosen ones were built.
+
+| For a late "delivered" | Verdict |
+|---|---|
+| Refuse it within 70 s of a registration, like the others | The newer entry need not come with a registration. Half of the checker's phones had registered 90 s before. |
+| Always alert the reporting centre | TS 23.040 removes it silently, and each priority text would cost a spare alert. |
+| Have the agent report it as from no centre | No change to the log, but it misses a first transmission that is delayed inside the HSS. |
+| **Alert its own centre if the report is late** | Chosen. A spare alert costs one SRR. |
+
+| For a late "absent" or "memory full" | Verdict |
+|---|---|
+| Refuse every one | No such report would ever survive a failover. |
+| Alert its centre at once, so that it tries again | An absent phone would be paged again for each report that failed over. |
+| Keep the index of the last NOR or delivery | Exact, but the row is full. Eight more bytes are 320 MB at each site. |
+| **Let those move the registration's index** | Chosen, as a purge already does. The price: another MME's retransmitted ULR gets 3002 for 70 s after such a report. Every other reader of the index only becomes more careful. |
+
+## Replay
+
+Both changes alter what an entry does. Replayed under the new rules, an old log with a NOR and then a retransmitted ULR would lose a registration that had been acknowledged. So the owner marks the entries that it orders,
+and unmarked ones keep the old rules.
+
+`MessageWaitingTrapsTest` has five cases. All fail with the mark left off.
