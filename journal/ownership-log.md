@@ -79,6 +79,13 @@ election needs the slow disk anyway, and its longer log would win and resign aga
 It has a price. In the simulator, with flushes of 0.18 to 0.35 s, a takeover by resignation took 0.57 to 0.68 s where the handover
 took about 0.4, and one ULR failed in 7 of 12 seeds. The bound for a disk that stops altogether was judged the more important.
 
+### The AIRs that already wait
+
+A new subscriber's AIR waits for the log, so it must leave a site whose disk stalls. The agent used to see to that: when a replica announced that it lagged, it asked again for every AIR older than 20 ms, guessing that those were the ones that waited.
+On real machines one AIR got 4181 after 1.5 s, 0.4 s into a slow disk. An AIR that reaches the node just before the stall is noticed is too young for the guess, and no second announcement comes. The test had sent one AIR, at one moment. With one every 10 ms it failed at once.
+
+Asking again for every AIR would spend SEQs on all that are merely in flight. So the node, which knows which calls wait, now sends them on itself, and the agent's guess is gone.
+
 ## A disk that is slow but not stalled
 
 One run on real machines had a registration of 4.87 s behind a slow disk, and no log line. Its load failed in bursts, 3 s and 5 to 6 s into the fault. That is the time

@@ -32,9 +32,6 @@ public final class NodeClient implements Core {
   /** A longer gap between two turns was our own pause, in which nobody could be heard. */
   private static final long MAX_TURN_NANOS = 20_000_000;
 
-  /** An AIR that takes longer at its own site waits for the log. */
-  private static final long LOCAL_AIR_NANOS = 20_000_000;
-
   private record Ticket(Link link, long number) {}
 
   private final int site;
@@ -230,10 +227,6 @@ public final class NodeClient implements Core {
 
   /** A replica behind a stalled disk may sit on a call that another site can finish now. */
   private boolean isBetterElsewhere(Call call, ShardLink shard) {
-    if (call.request instanceof Request.Authenticate) {
-      // Asked again, the replica sends it on.
-      return shard.link.peer().site() == site && nowNanos - call.arrivedNanos > LOCAL_AIR_NANOS;
-    }
     if (!call.followsBestReplica()) {
       return false;
     }

@@ -14,7 +14,11 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.collections.LongHashSet;
 
 /** Answers AIRs (TS 29.272 5.2.3.1.3). The usual one waits for no disk and no other site. */
@@ -42,6 +46,9 @@ public final class Authentication {
   private final byte[] keys = new byte[Subscriber.KEYS_BYTES];
   private final LongHashSet raising = new LongHashSet();
 
+  /** The calls that wait for the log or the disk. One that is no longer here has been answered. */
+  private final Set<Call> waiting = new LinkedHashSet<>();
+
   public Authentication(Context context, PartitionLog log, Lane lane, AuthenticationCentre centre) {
     this.context = context;
     this.log = log;
@@ -53,6 +60,15 @@ public final class Authentication {
     attempt(new Call(request, arrivedNanos, reply, 1));
   }
 
+  /** Sends the waiting calls on, if this replica has begun to lag since they came. */
+  void tick() {
+    if (!waiting.isEmpty() && log.isBetterElsewhere()) {
+      List<Call> calls = List.copyOf(waiting);
+      waiting.clear();
+      calls.forEach(call -> call.reply.accept(Refusal.NOT_HERE.answer()));
+    }
+  }
+
   private void attempt(Call call) {
     PartitionState state = log.state();
     int row = state.subscribers.find(call.request.imsi());
@@ -62,7 +78,22 @@ public final class Authentication {
       call.reply.accept(Refusal.NO_EPS_SUBSCRIPTION.answer());
     } else if (lane.isOpen()) {
       issue(call, state, row);
-    } else if (!lane.open(state.epochs, () -> retry(call))) {
+    } else {
+      viaDisk(call, done -> lane.open(state.epochs, done));
+    }
+  }
+
+  /** The step returns false if it cannot be taken, and else runs its argument when it is done. */
+  private void viaDisk(Call call, Predicate<Runnable> step) {
+    waiting.add(call);
+    Runnable done =
+        () -> {
+          if (waiting.remove(call)) {
+            retry(call);
+          }
+        };
+    if (!step.test(done)) {
+      waiting.remove(call);
       refuse(call);
     }
   }
@@ -71,6 +102,7 @@ public final class Authentication {
     if (log.isBetterElsewhere()) {
       call.reply.accept(Refusal.NOT_HERE.answer());
     } else {
+      waiting.add(call);
       step.run();
     }
   }
@@ -80,6 +112,9 @@ public final class Authentication {
     log.query(
         call.arrivedNanos,
         current -> {
+          if (!waiting.remove(call)) {
+            return;
+          }
           if (!current) {
             refuse(call);
           } else if (log.state().subscribers.find(call.request.imsi()) == SubscriberTable.NO_ROW) {
@@ -145,16 +180,17 @@ public final class Authentication {
         seq + lead,
         call.arrivedNanos,
         answer -> {
+          if (!waiting.remove(call)) {
+            return;
+          }
           PartitionState state = log.state();
           int row = state.subscribers.find(call.request.imsi());
           if (answer instanceof Answer.Done || row == SubscriberTable.NO_ROW) {
             retry(call);
-          } else if (!lane.extendTo(
-              seq + call.vectors() - 1,
-              state.subscribers.offset(row),
-              state.epochs,
-              () -> retry(call))) {
-            refuse(call);
+          } else {
+            long offset = state.subscribers.offset(row);
+            viaDisk(
+                call, done -> lane.extendTo(seq + call.vectors() - 1, offset, state.epochs, done));
           }
         });
   }
@@ -175,6 +211,9 @@ public final class Authentication {
         new Command.Walk(call.request.imsi(), call.vectors()),
         call.arrivedNanos,
         answer -> {
+          if (!waiting.remove(call)) {
+            return;
+          }
           if (!(answer instanceof Answer.Done)) {
             refuse(call);
             return;

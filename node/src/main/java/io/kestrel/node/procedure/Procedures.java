@@ -70,6 +70,7 @@ public final class Procedures {
   }
 
   public void tick() {
+    authentication.tick();
     if (!held.isEmpty()) {
       List<Held> due = new ArrayList<>();
       held.removeIf(one ->

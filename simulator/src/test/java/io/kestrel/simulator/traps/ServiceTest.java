@@ -113,7 +113,13 @@ class ServiceTest {
       s.succeed(s.operator.delete(ALICE, B));
       s.node(C).setSlow(4 * SECOND);
       s.succeed(s.operator.create(ALICE, B));
-      s.succeed(s.first.fetch(ALICE, C, 1));
+      // Some arrive just before the stall is noticed.
+      List<Reply> fetches = new ArrayList<>();
+      for (int millis = 0; millis < 500; millis += 10) {
+        fetches.add(s.first.fetch(ALICE, C, 1));
+        s.run(10);
+      }
+      fetches.forEach(s::succeed);
       s.heal();
     });
   }
