@@ -25,7 +25,7 @@ Only the chosen ones were built.
 | Refuse every one | No such report would ever survive a failover. |
 | Alert its centre at once, so that it tries again | An absent phone would be paged again for each report that failed over. |
 | Keep the index of the last NOR or delivery | Exact, but the row is full. Eight more bytes are 320 MB at each site. |
-| **Let those move the registration's index** | Chosen, as a purge already does. The price: another MME's retransmitted ULR gets 3002 for 70 s after such a report. Every other reader of the index only becomes more careful. |
+| **Let those move the registration's index** | Chosen, as a purge already does. The price: another MME's retransmitted ULR gets 3002 for 70 s after such a report, and a PUR that races with one gets 3004. Every other reader of the index only becomes more careful. |
 
 ## Replay
 
@@ -33,3 +33,15 @@ Both changes alter what an entry does. Replayed under the new rules, an old log 
 and unmarked ones keep the old rules.
 
 `MessageWaitingTrapsTest` has five cases. All fail with the mark left off.
+
+## What a second checker found
+
+It ran 20 rounds of faults on the fix, with a new check: a centre that was told that it waits is alerted or still listed. That held 35,487 times, and fails 16 times in one round on the old code. It restarted an old lab on the new code, and all 1,800 subscribers matched.
+
+Its check excuses one race, which it met 4 times and could provoke. A centre sends "delivered", and without awaiting the answer sends "absent" or an SRR through another site, which overtakes it within 0.5 s. The centre is then dropped with no alert.
+
+| Option | Verdict |
+|---|---|
+| Alert if the centre was stored since the report arrived | An SRR that finds its centre already stored writes nothing, so there is nothing to compare. |
+| Always alert | The only whole cure, but it departs from TS 23.040 for every centre, to guard those that reorder their own requests. |
+| **Leave it, and say so** | Chosen. The calls overlap, and any HSS that they reach in that order does the same. A retransmission differs: its centre has done nothing wrong. |
