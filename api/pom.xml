@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.kestrel</groupId>
     <artifactId>kestrel</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>kestrel-api</artifactId>
   <description>The admin API's JSON model, and its Java client</description>

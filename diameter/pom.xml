@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.kestrel</groupId>
     <artifactId>kestrel</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>kestrel-diameter</artifactId>
   <description>The Diameter codec, dictionary and peer state machine</description>

@@ -134,3 +134,10 @@ We replaced the search with a fixed 130,000 requests a second, and ran 0.4.0 and
 
 There is no difference to see. On a busy machine at 140,000, two runs each with neither change, either one and both also overlapped: all were under 20% on time afterwards, and under 40% before.
 The extra cancels are probably those of connections that were reset, since both releases have them. Lesson: a benchmark that picks its own load cannot compare two builds.
+
+## Late for the log, again
+
+Seed 140514, the one failure in 150,000 on `6847d6b`, was the third of its kind. A site had no owner and a window of 47 SEQs, so many AIRs got their vectors after 1.5 s. The agent read that as overload and set its limit to 8. Enough of the
+waiting calls were still young to fill it. We had twice treated the effect, and left the cause: the agent cannot tell a queue from a wait for the log.
+
+The node can, and we had rejected asking it as a message for each call. But the answer itself can say so, in one byte, and the agent then takes no sample from it. We still count only young calls, since in a real overload the stuck ones would take up the limit.

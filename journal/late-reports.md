@@ -30,7 +30,7 @@ Only the chosen ones were built.
 ## Replay
 
 Both changes alter what an entry does. Replayed under the new rules, an old log with a NOR and then a retransmitted ULR would lose a registration that had been acknowledged. So the owner marks the entries that it orders,
-and unmarked ones keep the old rules.
+and unmarked ones keep the old rules. Release 0.5.0 would read the mark as "stale", so files and links are now of version 4.
 
 `MessageWaitingTrapsTest` has five cases. All fail with the mark left off.
 

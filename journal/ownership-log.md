@@ -86,6 +86,8 @@ On real machines one AIR got 4181 after 1.5 s, 0.4 s into a slow disk. An AIR th
 
 Asking again for every AIR would spend SEQs on all that are merely in flight. So the node, which knows which calls wait, now sends them on itself, and the agent's guess is gone.
 
+A reviewer found that the first version still queued new calls behind a lane that could not open, and refused all after the 4,096th. Every wait now begins with the same check.
+
 ## A disk that is slow but not stalled
 
 One run on real machines had a registration of 4.87 s behind a slow disk, and no log line. Its load failed in bursts, 3 s and 5 to 6 s into the fault. That is the time

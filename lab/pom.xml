@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.kestrel</groupId>
     <artifactId>kestrel</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>kestrel-lab</artifactId>
   <description>Three sites on one machine, with delay and faults</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.kestrel</groupId>
     <artifactId>kestrel</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>kestrel-operator</artifactId>
   <description>The operator's commands, which call the admin API</description>

@@ -23,11 +23,13 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A model node on the rig's clock: one queue, 10 calls a millisecond, and 60 ms more for a ULR. */
 class OverloadTest {
   private static final int CAPACITY_PER_MS = 10;
-  private static final Answer VECTOR = new Answer.Vectors(Rig.vectors(1), new byte[0]);
+  private static final Answer VECTOR = new Answer.Vectors(Rig.vectors(1), new byte[0], false);
   private static final Answer REGISTERED = Rig.registered();
 
   private final Rig rig = new Rig();
@@ -99,6 +101,20 @@ class OverloadTest {
     run(500, light);
     run(500, light);
     assertThat(total("AIR 2001")).isEqualTo(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lateVectorsShowOverloadUnlessTheyWaitedForTheLog(boolean waited) {
+    var late = new Answer.Vectors(Rig.vectors(1), new byte[0], waited);
+    for (int millis = 0; millis < 1500; millis++) {
+      mme(0).write(mme(0).air(imsi()));
+      rig.advance(MS);
+      if (rig.calls.size() > 1000) {
+        rig.reply(late);
+      }
+    }
+    assertThat(rig.agent.metrics().gauges().overloaded()).isEqualTo(!waited);
   }
 
   @Test

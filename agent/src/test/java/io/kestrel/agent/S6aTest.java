@@ -46,7 +46,7 @@ class S6aTest {
             .endGroup()
             .beginGroup(Avp.REQUESTED_UTRAN_GERAN_AUTHENTICATION_INFO)
             .endGroup());
-    assertThat(rig.reply(new Answer.Vectors(Rig.vectors(5), Rig.vectors(1))))
+    assertThat(rig.reply(new Answer.Vectors(Rig.vectors(5), Rig.vectors(1), false)))
         .usingRecursiveComparison()
         .isEqualTo(
             new Request.Authenticate(
@@ -194,7 +194,7 @@ class S6aTest {
     rig.agent.trace(Digits.pack(IMSI), Digits.NONE, Duration.ofSeconds(1), traced::add);
     for (String imsi : List.of(IMSI, "001010000000002", IMSI)) {
       mme.write(mme.air(imsi));
-      rig.reply(new Answer.Vectors(Rig.vectors(1), new byte[0]));
+      rig.reply(new Answer.Vectors(Rig.vectors(1), new byte[0], false));
       rig.advance(600 * MS);
     }
     Avp[] kasme = {Avp.AUTHENTICATION_INFO, Avp.E_UTRAN_VECTOR, Avp.KASME};

@@ -30,7 +30,8 @@ import org.junit.jupiter.params.provider.CsvSource;
   "0.2.0, 20, mme-0, 001010000000097",
   "0.3.0, 27, mme-0, 001010000000097",
   "0.4.0, 43, mme-2, 001010000000097",
-  "0.5.0, 52, mme-1, 001010000000002"
+  "0.5.0, 52, mme-1, 001010000000002",
+  "0.6.0, 41, mme-0, 001010000000002"
 })
 @Timeout(value = 4, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EarlierReleaseTest {

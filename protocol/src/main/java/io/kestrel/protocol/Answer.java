@@ -27,11 +27,15 @@ public sealed interface Answer extends Encodable {
     }
   }
 
-  /** In the order of issue, each as {@code io.kestrel.aka.Vector} lays it out. */
-  record Vectors(byte[] eutran, byte[] utran) implements Answer {
+  /**
+   * In the order of issue, each as {@code io.kestrel.aka.Vector} lays it out.
+   *
+   * @param waited for the log or the disk, so that its delay says nothing about load
+   */
+  record Vectors(byte[] eutran, byte[] utran, boolean waited) implements Answer {
     @Override
     public void encode(Encoder out) {
-      out.putByte(3).putBytes(eutran).putBytes(utran);
+      out.putByte(3).putBytes(eutran).putBytes(utran).putBoolean(waited);
     }
   }
 
@@ -150,7 +154,7 @@ public sealed interface Answer extends Encodable {
     return switch (tag) {
       case 1 -> new Refused(in.getEnum(Refusal.values()));
       case 2 -> new Done();
-      case 3 -> new Vectors(in.getBytes(), in.getBytes());
+      case 3 -> new Vectors(in.getBytes(), in.getBytes(), in.getBoolean());
       case 4 -> new Registered(Subscription.decode(in));
       case 5 -> new SmsRoute(in.getLong(), ServingNode.decode(in));
       case 6 ->

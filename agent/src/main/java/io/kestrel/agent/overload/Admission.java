@@ -97,10 +97,7 @@ public final class Admission {
     Gate gate = air ? authentications : others;
     gate.leave(admittedNanos);
     count(sender, air, -1);
-    // Most refusals are late for reasons other than load: a split, a recovery, or the check for an
-    // unknown IMSI.
-    if (!(answer instanceof Answer.Refused(Refusal reason))
-        || (air && reason == Refusal.BUSY && wasServedLocally)) {
+    if (showsLoad(air, answer)) {
       gate.sample(delayNanos);
       if (!air) {
         othersSlow.add(delayNanos, ownerNanos(2));
@@ -149,6 +146,15 @@ public final class Admission {
               || intake.isStanding()
               || (others.isLimiting() && wasServedLocally));
     }
+  }
+
+  /** Most refusals are late for other reasons: a split, a recovery, or an unknown IMSI's check. */
+  private boolean showsLoad(boolean air, Answer answer) {
+    return switch (answer) {
+      case Answer.Refused(Refusal reason) -> air && reason == Refusal.BUSY && wasServedLocally;
+      case Answer.Vectors vectors -> !vectors.waited();
+      default -> true;
+    };
   }
 
   /** Judges the wait in our own sockets, which grows when this thread is the bottleneck. */

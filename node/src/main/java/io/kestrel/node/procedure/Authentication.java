@@ -73,38 +73,42 @@ public final class Authentication {
     PartitionState state = log.state();
     int row = state.subscribers.find(call.request.imsi());
     if (row == SubscriberTable.NO_ROW) {
-      viaLog(call, () -> askOwner(call));
+      await(call, () -> askOwner(call));
     } else if (state.profileOf(row).apns().isEmpty()) {
       call.reply.accept(Refusal.NO_EPS_SUBSCRIPTION.answer());
     } else if (lane.isOpen()) {
       issue(call, state, row);
     } else {
-      viaDisk(call, done -> lane.open(state.epochs, done));
+      awaitEpoch(call, done -> lane.open(state.epochs, done));
     }
   }
 
-  /** The step returns false if it cannot be taken, and else runs its argument when it is done. */
-  private void viaDisk(Call call, Predicate<Runnable> step) {
-    waiting.add(call);
-    Runnable done =
-        () -> {
-          if (waiting.remove(call)) {
-            retry(call);
-          }
-        };
-    if (!step.test(done)) {
-      waiting.remove(call);
-      refuse(call);
-    }
-  }
-
-  private void viaLog(Call call, Runnable step) {
+  /** Takes a step that waits for the log or the disk, unless another site would be quicker. */
+  private void await(Call call, Runnable step) {
     if (log.isBetterElsewhere()) {
       call.reply.accept(Refusal.NOT_HERE.answer());
     } else {
       waiting.add(call);
       step.run();
     }
+  }
+
+  /** Taking an epoch runs its argument once that is on disk, or returns false. */
+  private void awaitEpoch(Call call, Predicate<Runnable> take) {
+    Runnable onDisk =
+        () -> {
+          if (waiting.remove(call)) {
+            retry(call);
+          }
+        };
+    await(
+        call,
+        () -> {
+          if (!take.test(onDisk)) {
+            waiting.remove(call);
+            refuse(call);
+          }
+        });
   }
 
   /** The subscriber may just be new, and USER_UNKNOWN makes a phone give up on its SIM. */
@@ -136,9 +140,9 @@ public final class Authentication {
     if (seq + count > Sqn.MAX_SEQ) {
       refuse(call);
     } else if (cardSeq >= 0 && seq + count - 1 - cardSeq > Sqn.DELTA) {
-      viaLog(call, () -> walkUp(call, cardSeq));
+      await(call, () -> walkUp(call, cardSeq));
     } else if (room < 0) {
-      viaLog(call, () -> makeRoom(call, seq, seq == cardSeq + 1 ? leadAbove(seq) : 0));
+      await(call, () -> makeRoom(call, seq, seq == cardSeq + 1 ? leadAbove(seq) : 0));
     } else {
       answer(
           call,
@@ -189,7 +193,7 @@ public final class Authentication {
             retry(call);
           } else {
             long offset = state.subscribers.offset(row);
-            viaDisk(
+            awaitEpoch(
                 call, done -> lane.extendTo(seq + call.vectors() - 1, offset, state.epochs, done));
           }
         });
@@ -247,7 +251,7 @@ public final class Authentication {
       centre.utranVector(Sqn.of(seq++, ind), amf, utran, at);
     }
     context.count(Stat.VECTORS, call.vectors());
-    call.reply.accept(new Answer.Vectors(eutran, utran));
+    call.reply.accept(new Answer.Vectors(eutran, utran, call.tries > 1 || ind == Lane.SPARE_IND));
   }
 
   private static byte[] roomFor(int vectors) {

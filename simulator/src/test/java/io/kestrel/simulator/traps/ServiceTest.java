@@ -125,6 +125,23 @@ class ServiceTest {
   }
 
   @Test
+  void airsDoNotPileUpBehindALaneThatCannotOpen() {
+    tell(s -> {
+      s.restart(C);
+      s.run(2000);
+      s.node(C).setSlow(10 * SECOND);
+      List<Reply> fetches = new ArrayList<>();
+      for (int millis = 0; millis < 5000; millis++) {
+        fetches.add(s.first.fetch(ALICE, C, 1));
+        s.run(1);
+      }
+      fetches.forEach(s::succeed);
+      s.node(C).setSlow(0);
+      s.run(11_000);
+    });
+  }
+
+  @Test
   void twoSlowDisksStillElectAnOwner() {
     tellWithTwoSlowDisks(s -> {
       for (int round = 0; round < 20; round++) {

@@ -21,8 +21,8 @@ record Hello(
     long roundTripNanos,
     boolean knowsPeer)
     implements Encodable {
-  static final int MIN_VERSION = 3;
-  static final int MAX_VERSION = 3;
+  static final int MIN_VERSION = 4;
+  static final int MAX_VERSION = 4;
 
   static Hello of(Endpoint from, Endpoint to, LinkSettings settings) {
     return new Hello(
