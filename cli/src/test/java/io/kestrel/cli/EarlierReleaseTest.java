@@ -15,6 +15,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,10 @@ class EarlierReleaseTest {
   private static final String DELETED = "001010000000098";
   private static final String CHANGED = "001010000000099";
 
+  /** These labs are started often and do little. */
+  private static final Map<String, String> QUICK_START =
+      Map.of("HSS_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Dhss.warmUpMillis=0");
+
   private final Path files;
   private final long highestSeqIssued;
   private final String mme;
@@ -56,7 +61,7 @@ class EarlierReleaseTest {
 
   @Test
   void itsDataFoldersServe() throws Exception {
-    try (var lab = new OperatedLab(work.resolve("lab"), 0)) {
+    try (var lab = new OperatedLab(work.resolve("lab"), 0, QUICK_START)) {
       lab.ok("lab down");
       for (String node : List.of("a-node1", "b-node1", "c-node1")) {
         lab.ok("lab wipe", node);
@@ -67,7 +72,7 @@ class EarlierReleaseTest {
       Files.write(
           ProcessConfig.read(nodeFile).masterKeys().getFirst(),
           Files.readAllBytes(files.resolve("master.key")));
-      Run up = Run.hss("lab up --dir", lab.dir);
+      Run up = Run.hssWith(QUICK_START, "lab up --dir", lab.dir);
       assertThat(up.exitCode()).as(up.output()).isZero();
 
       try (AdminClient api = lab.api()) {

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -29,9 +30,15 @@ final class OperatedLab implements AutoCloseable {
   final StringBuilder printed = new StringBuilder();
 
   OperatedLab(Path dir, int subscribers) throws IOException, InterruptedException {
+    this(dir, subscribers, Map.of());
+  }
+
+  OperatedLab(Path dir, int subscribers, Map<String, String> variables)
+      throws IOException, InterruptedException {
     this.dir = dir;
     Run up =
-        Run.hss(
+        Run.hssWith(
+            variables,
             "lab up --partitions 8 --shards 1 --agent-threads 1 --wan-delay 2ms --subscribers "
                 + subscribers
                 + " --dir",

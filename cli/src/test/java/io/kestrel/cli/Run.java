@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** One run of bin/hss, as a user types it, on the classes under test. */
 record Run(int exitCode, String output) {
@@ -18,12 +19,24 @@ record Run(int exitCode, String output) {
   /** The same in another working folder. */
   static Run hssIn(Path folder, String words, Object... rest)
       throws IOException, InterruptedException {
+    return of(launcher(words, rest).directory(folder.toFile()));
+  }
+
+  /** The same with more variables in its environment. */
+  static Run hssWith(Map<String, String> variables, String words, Object... rest)
+      throws IOException, InterruptedException {
+    ProcessBuilder builder = launcher(words, rest);
+    builder.environment().putAll(variables);
+    return of(builder);
+  }
+
+  private static ProcessBuilder launcher(String words, Object... rest) {
     List<String> command = new ArrayList<>(List.of(System.getProperty("hss.launcher")));
     command.addAll(List.of(words.split(" ", -1)));
     for (Object argument : rest) {
       command.add(argument.toString());
     }
-    return of(new ProcessBuilder(command).directory(folder.toFile()));
+    return new ProcessBuilder(command);
   }
 
   /** The same on a pseudo-terminal. */
