@@ -86,7 +86,8 @@ On real machines one AIR got 4181 after 1.5 s, 0.4 s into a slow disk. An AIR th
 
 Asking again for every AIR would spend SEQs on all that are merely in flight. So the node, which knows which calls wait, now sends them on itself, and the agent's guess is gone.
 
-A reviewer found that the first version still queued new calls behind a lane that could not open, and refused all after the 4,096th. Every wait now begins with the same check.
+A reviewer found that the first version still queued new calls behind a lane that could not open, and refused all after the 4,096th. Every wait now begins with the same check. The next reviewer found the price of that: the lane then stayed shut, and a later split
+refused 4,458 of 12,000 AIRs with flushes of 4 s. A call that is sent on now still begins the lane's opening.
 
 ## A disk that is slow but not stalled
 

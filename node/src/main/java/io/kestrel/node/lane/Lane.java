@@ -81,6 +81,13 @@ public final class Lane {
     return take(epoch(epochs) + 1, restarts, epochs.ceiling(), then);
   }
 
+  /** Begins to {@link #open}, unless that is under way. */
+  public void beginOpening(Epochs epochs) {
+    if (written.equals(durable)) {
+      open(epochs, () -> {});
+    }
+  }
+
   /** Begins a recovery from a current read of the log. */
   public void beginRecovery(Epochs epochs) {
     formerRestarts = Math.max(written.restarts(), epochs.restarts(context.site()));

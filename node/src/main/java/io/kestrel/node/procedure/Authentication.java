@@ -79,6 +79,7 @@ public final class Authentication {
     } else if (lane.isOpen()) {
       issue(call, state, row);
     } else {
+      lane.beginOpening(state.epochs); // Even if this call goes elsewhere: a split may follow.
       awaitEpoch(call, done -> lane.open(state.epochs, done));
     }
   }

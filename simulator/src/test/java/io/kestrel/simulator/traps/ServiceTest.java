@@ -142,6 +142,27 @@ class ServiceTest {
   }
 
   @Test
+  void aLaneOpensForALaterSplitWhileItsAirsGoElsewhere() {
+    tell(s -> {
+      s.restart(C);
+      s.run(2000);
+      s.node(C).setSlow(4 * SECOND);
+      s.succeed(s.first.register(ALICE, A));
+      s.run(1000);
+      for (int millis = 0; millis < 15_000; millis += 200) {
+        s.first.fetch(ALICE, C, 1);
+        s.second.register(ALICE, A);
+        s.run(200);
+      }
+      s.network.isolate(C);
+      s.run(700);
+      s.succeed(s.first.fetch(ALICE, C, 1));
+      s.node(C).setSlow(0);
+      s.run(5000);
+    });
+  }
+
+  @Test
   void twoSlowDisksStillElectAnOwner() {
     tellWithTwoSlowDisks(s -> {
       for (int round = 0; round < 20; round++) {
