@@ -462,8 +462,35 @@ Untested:
 
 Site c's logs and TCP samples end 24 s before its destruction. The load's histories were not kept.
 
-**What followed.** The resets were reproduced in a lab, and [mended there](diameter-deadlines.md#a-cancel-behind-a-backlog). The round could not be repeated on `dc3616d`, for want of machines, so the mending is unproven on them.
-Chaos passed on that commit, with seeds 41 and 42 (175 and 170 faults). So did `audit lab --seed 1` on 16 cores, beside 30,000 requests a second: 20 faults, and registration within 0.71 s.
+**What followed.** The resets were reproduced in a lab, and [mended there](diameter-deadlines.md#a-cancel-behind-a-backlog). [Later rounds](#release-060-in-four-rounds) tried that on real machines.
+Chaos passed on `dc3616d`, with seeds 41 and 42 (175 and 170 faults). So did `audit lab --seed 1` on 16 cores, beside 30,000 requests a second: 20 faults, and registration within 0.71 s.
 
 On 2 cores that a test suite also used, with 13 processes, a short `audit lab` failed one check: a registration took 1.06 s after a kill. The audit's own loop stalled for up to 2 s in that run. The same command had passed on `6164f1a`, with 0.94 s.
 We left the check alone, and the audit's README now gives the cores that it needs.
+
+## Release 0.6.0, in four rounds
+
+The layout, load and plans were those of 0.5.0's round. Each round had new machines and an independent checker, who also read the latest change. **Both checkers passed both runs of every round.**
+The last round's main run checked 220 million SQNs, 18 million queries and 33 million cancels at 180,001 AIR/s + 73,056 ULR/s + 30,003 SRR/s.
+
+| | `f242160` | `b80bd1f` | `6847d6b` | `2dc2fdf` | `f92004e` |
+|---|---|---|---|---|---|
+| Longest registration at a healthy site, s | 0.85 | 0.84 | 0.88 | 0.82 | 0.85 |
+| A paused site: resets at healthy sites; failed AIRs | 10; 7,771 | 0; 0 | 0; 0 | 1; 3 | 4; 0 |
+| A destroyed site | 15; 16,180 | 0; 337 | 0; 257 | 0; 525 | 0; 398 |
+| A paused agent | 4; 5,794 | 2; 0 | 1; 0 | 0; 0 | 0; 0 |
+| Attaches within 100 ms between faults, % | 63 to 92 | 74 to 83 | 62 to 82 | 64 to 81 | 43 to 54 |
+| The same with a site dead | 88 | 46 | 71 | 62 | 34 |
+
+Holding cancels back has nearly ended the failed AIRs at a failover, but not every reset. The second round had 8 more when data was held up, and 64 at one machine whose network stalled three times for half a second.
+
+The median attach takes 90 to 105 ms here, so a few milliseconds move the share far. In the last round the hosts stole up to 14% of a server's time and 28% of a generator's. On one idle machine the last three commits time alike. No two ran on the same cluster, so a regression is unlikely but not excluded.
+
+No checker's verdict found a fault in these rounds. Reading what they had let pass did, three times in a row: [an AIR at the onset of a slow disk](ownership-log.md#the-airs-that-already-wait), and then a gap in each of two fixes.
+
+Left as they are:
+
+- **A restart, a stalled disk and a split together.** A lane must flush its epoch before its first vector, which promise 1 needs. With flushes of 4 s, the site refuses AIRs for up to 4.6 s, and with 1 s it refuses none. The promise now says so.
+- **The destroyed site's few hundred AIRs** fail at the load's own failover. In the last round one agent also shed 9,596 requests then. Single requests were not traced.
+- **One import into a new cluster** was slow, and called 8,073 rows "already there". That fits batches that were sent again, but was not traced.
+- One connection stalled for 30 s with its window just under the segment size, as in the sixth run.
