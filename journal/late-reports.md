@@ -49,6 +49,6 @@ Its check excuses one race, which it met 4 times and could provoke. A centre sen
 ## The campaign on release 0.6.0
 
 A third checker ran the same 20 rounds on `2dc2fdf`. No check of data, order or alerts failed, and the race above was met 6 times. One check of service did: 10 s after all sites had rebooted, one refused 3 of the campaign's 90,000 closing SRRs with 3004.
-Its answers had taken up to 0.32 s just before, so it was probably shedding, but its counters were not kept. Eight more sweeps after reboots, of 0.5.0 and 0.6.0, refused none. The check is unchanged, and the cause is unproven.
+Its answers had taken up to 0.32 s just before, and the three were refused after 25 to 32 ms, which is under a round trip and just over the 20 ms at which an overloaded agent sheds an SRR. That fits shedding, but its counters were not kept. Eight more sweeps after reboots, of 0.5.0 and 0.6.0, refused none. The check is unchanged, and the cause is unproven.
 
 It also upgraded from 0.5.0 three times under load. None of 70,691 AIRs failed, and registration stopped for 9.7 to 11.4 s.
