@@ -56,11 +56,11 @@ public final class StatusCommand extends ApiCommand {
               site.noticesOwed()));
     }
     sayTable(rows);
-    say(
-        "Links: "
-            + status.links().stream()
-                .map(link -> link.from() + "-" + link.to() + (link.up() ? " up" : " DOWN"))
-                .collect(Collectors.joining(", ")));
+    String links =
+        status.links().stream()
+            .map(link -> link.from() + "-" + link.to() + (link.up() ? " up" : " DOWN"))
+            .collect(Collectors.joining(", "));
+    say("Links: " + (links.isEmpty() ? "unknown" : links));
     say(describeMasterKey(status.shards()));
     if (status.alarms().isEmpty()) {
       say("No alarms.");

@@ -10,19 +10,14 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Instant;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 
 /** The Prometheus page: this process, the shards of its site, and the cluster as it sees it. */
 public final class Metrics implements AutoCloseable {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final JvmGcMetrics collector = new JvmGcMetrics();
-  private final Map<List<String>, AtomicLong> values = new HashMap<>();
+  private final AtomicLong certificateExpirySeconds = new AtomicLong();
 
   public Metrics(AgentCounts counts, AuditLog audit) {
     registry.getPrometheusRegistry().register(counts);
@@ -33,55 +28,13 @@ public final class Metrics implements AutoCloseable {
     new UptimeMetrics().bindTo(registry);
   }
 
-  public synchronized String scrape(ClusterStatus status) {
-    set("subscribers", status.subscribers());
-    for (ClusterStatus.Site site : status.sites()) {
-      set("partitions_owned", site.owned(), "site", site.name());
-      set("partitions_serving", site.serving(), "site", site.name());
-      set("replication_lag_entries", site.lagEntries(), "site", site.name());
-      set("notices_owed", site.noticesOwed(), "site", site.name());
-      if (site.name().equals(status.seenFrom())) {
-        site.shards().forEach(shard -> setShard(site.name(), shard));
-      }
-    }
-    status
-        .links()
-        .forEach(link -> set("link_up", link.up() ? 1 : 0, "from", link.from(), "to", link.to()));
-    for (Alarms.Kind kind : Alarms.Kind.values()) {
-      set(
-          "alarms",
-          status.alarms().stream().filter(alarm -> alarm.name().equals(kind.name())).count(),
-          "alarm",
-          kind.name());
-    }
-    return registry.scrape();
+  public String scrape(ClusterStatus status) {
+    return registry.scrape() + StatusMetrics.of(status);
   }
 
-  public synchronized void setCertificateExpiry(Instant expiry) {
-    set("agent_certificate_expiry_seconds", expiry.getEpochSecond());
-  }
-
-  private void setShard(String site, ClusterStatus.Shard shard) {
-    String[] labels = {
-      "site", site, "node", Integer.toString(shard.node()), "shard", Integer.toString(shard.shard())
-    };
-    set("shard_up", shard.reachable() ? 1 : 0, labels);
-    shard.counters().forEach((name, value) -> set("shard_" + name, value, labels));
-  }
-
-  private void set(String name, long value, String... labels) {
-    List<String> key = Stream.concat(Stream.of(name), Arrays.stream(labels)).toList();
-    values.computeIfAbsent(key, _ -> register("hss_" + name, Tags.of(labels))).set(value);
-  }
-
-  private AtomicLong register(String name, Tags labels) {
-    var value = new AtomicLong();
-    if (name.endsWith("_total")) {
-      registry.more().counter(name, labels, value);
-    } else {
-      registry.gauge(name, labels, value);
-    }
-    return value;
+  public void setCertificateExpiry(Instant expiry) {
+    certificateExpirySeconds.set(expiry.getEpochSecond());
+    registry.gauge("hss_agent_certificate_expiry_seconds", certificateExpirySeconds);
   }
 
   @Override

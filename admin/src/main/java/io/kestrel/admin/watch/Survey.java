@@ -65,8 +65,12 @@ public final class Survey {
     List<ClusterStatus.SiteLink> links = new ArrayList<>();
     for (int from = 0; from < Endpoint.SITES; from++) {
       for (int to = from + 1; to < Endpoint.SITES; to++) {
-        links.add(
-            new ClusterStatus.SiteLink(siteNames.get(from), siteNames.get(to), isLinked(from, to)));
+        // Only its ends can tell of a link.
+        if (!isSilent(from) || !isSilent(to)) {
+          links.add(
+              new ClusterStatus.SiteLink(
+                  siteNames.get(from), siteNames.get(to), isLinked(from, to)));
+        }
       }
     }
     return new ClusterStatus(

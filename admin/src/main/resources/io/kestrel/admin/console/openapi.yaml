@@ -328,6 +328,7 @@ components:
         sites: {type: array, items: {type: object}}
         links:
           type: array
+          description: Those with an end that answers this agent
           items: {type: object, properties: {from: {type: string}, to: {type: string}, up: {type: boolean}}}
         owners: {type: array, description: "Each partition's owner, as an index into sites, or -1", items: {type: integer}}
         alarms:
