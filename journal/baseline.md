@@ -39,3 +39,13 @@ the host, the most of the six. The storm and the other goals were not run on the
 
 [Performance](../docs/performance.md#against-the-baseline) has the later comparison, at the storm's rates and at ten times the peak.
 [Tuning](tuning.md#three-shards-were-too-few) has the search for why our waits were the longer ones there.
+
+## Release 0.6.0
+
+On one lab, the AIR p99 during a rebuild was 14.3 ms, where 0.5.0 had had 6.3 on another day. Side by side, three times each, they are alike: 13.1 to 14.8 ms against 0.5.0's 13.7 to 14.6, and 43 s for both. The restart took 29 s against 15. Side by side with 20 million, it takes 12.9 to 15.5 s against 12.6 to 18.2. One AIR failed at the returning site in one of those runs, and its result code was not kept.
+The overload, the relay and the bad neighbours overlap with 0.5.0's in every range.
+
+Ten times the peak did worse over ten minutes than with 0.4.0, which had 59.5% on time and failed 4,915 ULRs. The first run had 39% and 843,000 failures. We blamed its used lab, and ran it again in a new one, which was far worse: 1.7% and 64 million.
+Just before, the same tests had taken 1,057 s that took 665 s two hours earlier, and the proxy and the generator had slowed as much as the sites. So we suspect the host. The two releases did not run side by side.
+
+Release 0.4.0 restarted in 17 to 18 s without traffic and with 20 million subscribers, against the baseline's 24, and rebuilt in 26 to 27 s against 37.

@@ -52,3 +52,11 @@ A third checker ran the same 20 rounds on `2dc2fdf`. No check of data, order or 
 Its answers had taken up to 0.32 s just before, and the three were refused after 25 to 32 ms, which is under a round trip and just over the 20 ms at which an overloaded agent sheds an SRR. That fits shedding, but its counters were not kept. Eight more sweeps after reboots, of 0.5.0 and 0.6.0, refused none. The check is unchanged, and the cause is unproven.
 
 It also upgraded from 0.5.0 three times under load. None of 70,691 AIRs failed, and registration stopped for 9.7 to 11.4 s.
+
+## The last campaign
+
+A fourth checker wrote its own campaign for `c6ee912`: 24 rounds of 13 kinds of fault, and about 640,000 requests, beside 14,250 a second of other load. No check failed, and they caught all 499 histories that it doctored. It met the race above 25 times.
+
+It kept the agents' counters through 31 reboots of all sites, each with a sweep of 90,000 SRRs. Eleven sweeps had refusals, all with 2,000 or more in flight at an agent, and at every agent the rise in `shed` equalled the 3004s exactly. One sweep had 294, 10 s after the reboot and each after 25 ms, like the three above.
+
+It also noted that an agent exports 0 for the partitions of a site that it cannot reach. We left that, since an alert on a dead site needs a value, and `max` over the agents gives the right one. A link that no end has told of, and the counters of a silent node, are left out.

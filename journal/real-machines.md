@@ -492,5 +492,5 @@ Left as they are:
 
 - **A restart, a stalled disk and a split together.** A lane must flush its epoch before its first vector, which promise 1 needs. With flushes of 4 s, the site refuses AIRs for up to 4.6 s, and with 1 s it refuses none. The promise now says so.
 - **The destroyed site's few hundred AIRs** fail at the load's own failover. In the last round one agent also shed 9,596 requests then. Single requests were not traced.
-- **One import into a new cluster** was slow, and called 8,073 rows "already there". That fits batches that were sent again, but was not traced.
+- **One import into a new cluster** was slow, and called 8,073 rows "already there". A lab later showed how: with the agent's own node killed or paused, 3,179 and 3,328 of 300,000 rows were counted so, exactly as many as had lost their answers, and every row was stored rightly. Counting them as added would hide a subscriber that really was there, whose fields the file did not set. So the count stays, and the manual explains it.
 - One connection stalled for 30 s with its window just under the segment size, as in the sixth run.
