@@ -46,6 +46,6 @@ On one lab, the AIR p99 during a rebuild was 14.3 ms, where 0.5.0 had had 6.3 on
 The overload, the relay and the bad neighbours overlap with 0.5.0's in every range.
 
 Ten times the peak did worse over ten minutes than with 0.4.0, which had 59.5% on time and failed 4,915 ULRs. The first run had 39% and 843,000 failures. We blamed its used lab, and ran it again in a new one, which was far worse: 1.7% and 64 million.
-Just before, the same tests had taken 1,057 s that took 665 s two hours earlier, and the proxy and the generator had slowed as much as the sites. So we suspect the host. The two releases did not run side by side.
+Just before, the same tests had taken 1,057 s that took 665 s two hours earlier. So we suspect the host, but the two releases did not run side by side, and a regression is not excluded.
 
 Release 0.4.0 restarted in 17 to 18 s without traffic and with 20 million subscribers, against the baseline's 24, and rebuilt in 26 to 27 s against 37.
