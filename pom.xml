@@ -15,29 +15,29 @@
   </licenses>
 
   <modules>
-    <module>wire</module>
-    <module>aka</module>
-    <module>diameter</module>
-    <module>storage</module>
-    <module>protocol</module>
-    <module>ownership</module>
-    <module>node</module>
-    <module>client</module>
-    <module>agent</module>
-    <module>transport</module>
-    <module>config</module>
-    <module>api</module>
-    <module>backup</module>
-    <module>importer</module>
-    <module>admin</module>
-    <module>operator</module>
-    <module>server</module>
-    <module>check</module>
-    <module>load</module>
-    <module>lab</module>
-    <module>simulator</module>
-    <module>cli</module>
-    <module>interop</module>
+    <module>core/codec</module>
+    <module>core/aka</module>
+    <module>core/diameter</module>
+    <module>core/store</module>
+    <module>core/protocol</module>
+    <module>core/raft</module>
+    <module>core/node</module>
+    <module>core/client</module>
+    <module>core/agent</module>
+    <module>server/transport</module>
+    <module>server/config</module>
+    <module>ops/api</module>
+    <module>ops/backup</module>
+    <module>ops/importer</module>
+    <module>server/admin</module>
+    <module>ops/operator</module>
+    <module>server/process</module>
+    <module>verify/check</module>
+    <module>verify/load</module>
+    <module>verify/lab</module>
+    <module>verify/simulator</module>
+    <module>ops/cli</module>
+    <module>verify/interop</module>
   </modules>
 
   <properties>

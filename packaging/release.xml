@@ -5,12 +5,12 @@
   </formats>
   <fileSets>
     <fileSet>
-      <directory>${project.basedir}/../bin</directory>
+      <directory>${project.basedir}/../../bin</directory>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </fileSet>
     <fileSet>
-      <directory>${project.basedir}/..</directory>
+      <directory>${project.basedir}/../..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>README.md</include>
@@ -18,11 +18,16 @@
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>journal/**</include>
-        <include>audit/**</include>
         <include>packaging/**</include>
       </includes>
       <excludes>
         <exclude>packaging/release.xml</exclude>
+      </excludes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../../verify/audit</directory>
+      <outputDirectory>verify/audit</outputDirectory>
+      <excludes>
         <exclude>**/__pycache__/**</exclude>
       </excludes>
     </fileSet>

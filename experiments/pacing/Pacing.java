@@ -3,10 +3,10 @@ import io.kestrel.transport.link.Complaints;
 import io.kestrel.transport.link.LinkSettings;
 import io.kestrel.transport.link.LinkTls;
 import io.kestrel.transport.link.Links;
-import io.kestrel.wire.Core;
-import io.kestrel.wire.Decoder;
-import io.kestrel.wire.Endpoint;
-import io.kestrel.wire.Link;
+import io.kestrel.codec.Core;
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Link;
 import java.lang.management.ManagementFactory;
 import org.HdrHistogram.Recorder;
 

@@ -38,8 +38,8 @@
         <configuration>
           <compileSourceRoots>
             <root>${project.basedir}/src/main/java</root>
-            <root>${project.basedir}/../../storage/src/main/java</root>
-            <root>${project.basedir}/../../wire/src/main/java</root>
+            <root>${project.basedir}/../../core/store/src/main/java</root>
+            <root>${project.basedir}/../../core/codec/src/main/java</root>
           </compileSourceRoots>
           <includes>
             <include>io/kestrel/experiments/**</include>

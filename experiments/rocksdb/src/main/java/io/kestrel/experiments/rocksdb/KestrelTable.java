@@ -1,9 +1,9 @@
 package io.kestrel.experiments.rocksdb;
 
-import io.kestrel.storage.Image;
-import io.kestrel.storage.KeyIndex;
-import io.kestrel.storage.Memory;
-import io.kestrel.storage.Rows;
+import io.kestrel.store.Image;
+import io.kestrel.store.KeyIndex;
+import io.kestrel.store.Memory;
+import io.kestrel.store.Rows;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,0 +1,215 @@
+package io.kestrel.agent;
+
+import io.kestrel.agent.messages.AnswerEncoder;
+import io.kestrel.agent.messages.RequestEncoder;
+import io.kestrel.agent.messages.SubscriptionEncoder;
+import io.kestrel.agent.overload.Admission;
+import io.kestrel.agent.peers.Dialler;
+import io.kestrel.agent.peers.PeerLink;
+import io.kestrel.agent.peers.Peers;
+import io.kestrel.agent.peers.Redialler;
+import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.watch.AgentMetrics;
+import io.kestrel.agent.watch.EventLog;
+import io.kestrel.agent.watch.Traces;
+import io.kestrel.client.NodeClient;
+import io.kestrel.codec.Core;
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Invariant;
+import io.kestrel.codec.Link;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.peer.Connection;
+import io.kestrel.protocol.Timings;
+import io.kestrel.protocol.ToAgent;
+import io.kestrel.protocol.Topology;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread of an agent process. It terminates Diameter, asks the nodes, and writes their answers
+ * and notices to each connection in the order in which they come.
+ *
+ * <p>Call it on its own thread, except for {@link #metrics}.
+ */
+public final class Agent implements Core {
+  private static final long POLL_NANOS = 50_000_000;
+
+  private final AgentMetrics metrics = new AgentMetrics();
+  private final List<Reset> resets = new ArrayList<>();
+  private final NodeClient client;
+  private final Traces traces;
+  private final EventLog log;
+  private final Peers peers;
+  private final Admission admission;
+  private final RequestEncoder requests;
+  private final Notices notices;
+  private final Relay relay;
+  private final Router router;
+  private Switchboard switchboard =
+      new Switchboard(List.of(new Switchboard.Line(this, Runnable::run)));
+  private @Nullable Redialler redialler;
+  private @Nullable Runnable stopped;
+  private long polledNanos;
+
+  /**
+   * Starts with no connections.
+   *
+   * @param random must differ between threads and between runs: it names the connections
+   * @param wallMillis the time of day, for overload reports and traces alone
+   */
+  public Agent(
+      Endpoint self,
+      Topology topology,
+      Timings timings,
+      AgentSettings settings,
+      RandomGenerator random,
+      LongSupplier wallMillis,
+      Consumer<String> log) {
+    this.log = new EventLog(log);
+    client = new NodeClient(self.site(), topology, timings, this::deliver);
+    traces = new Traces(wallMillis);
+    peers = new Peers(settings, client, metrics, traces, this.log, random, this::onRequest);
+    admission = new Admission(timings, settings.limits(), wallMillis, client::isReady, peers);
+    byte[] origin =
+        new MessageWriter()
+            .putText(Avp.ORIGIN_HOST, settings.hssHost())
+            .putText(Avp.ORIGIN_REALM, settings.realm())
+            .toBytes();
+    SubscriptionEncoder subscriptions = new SubscriptionEncoder();
+    requests = new RequestEncoder(self, settings.hssHost(), origin, subscriptions, random);
+    notices = new Notices(peers, client, requests);
+    Transactions transactions =
+        new Transactions(
+            peers, client, admission, new AnswerEncoder(origin, subscriptions), timings);
+    relay =
+        new Relay(
+            peers,
+            transactions,
+            (hosts, request, done) -> switchboard.carry(this, hosts, request, done));
+    router = new Router(peers, transactions, relay);
+  }
+
+  /**
+   * Joins the other threads of the process, and from now on opens the dialled peers' connections.
+   */
+  public void join(Switchboard switchboard, Dialler dialler) {
+    this.switchboard = switchboard;
+    redialler = new Redialler(peers, dialler, host -> switchboard.dials(this, host));
+  }
+
+  /** Takes a connection that a peer opened. */
+  public Connection.Listener accept(Connection connection) {
+    return peers.accept(connection);
+  }
+
+  public void reconfigure(Topology topology) {
+    client.reconfigure(topology);
+  }
+
+  /** Applies new settings, with the same names. Peers that are no longer allowed are closed. */
+  public void reconfigure(AgentSettings settings) {
+    Invariant.check(settings.hasNamesOf(peers.settings()), "an agent keeps its names");
+    peers.reconfigure(settings);
+    admission.reconfigure(settings.limits());
+  }
+
+  /** Says goodbye to every peer, and finishes what is under way. It takes a few seconds at most. */
+  public void stop(Runnable stopped) {
+    this.stopped = stopped;
+    peers.stop();
+  }
+
+  /**
+   * Sends a Reset to each MME that is connected to this thread.
+   *
+   * @param imsiPrefixes the subscribers that it covers; none means all
+   */
+  public void reset(List<String> imsiPrefixes, Duration gap, Consumer<Reset.Report> done) {
+    resets.add(new Reset(peers, requests, imsiPrefixes, gap.toNanos(), done));
+  }
+
+  /** Copies a subscriber's messages for a while. Either number may be {@link Digits#NONE}. */
+  public void trace(long imsi, long msisdn, Duration duration, Consumer<Traces.Traced> sink) {
+    traces.start(imsi, msisdn, client.nowNanos() + duration.toNanos(), sink);
+  }
+
+  /** Whether every partition is served at this site. */
+  public boolean isReady() {
+    return client.isReady();
+  }
+
+  public AgentMetrics metrics() {
+    return metrics;
+  }
+
+  @Override
+  public void setTime(long nowNanos) {
+    client.setTime(nowNanos);
+  }
+
+  @Override
+  public void onOpen(Link link) {
+    client.onOpen(link);
+  }
+
+  @Override
+  public void onMessage(Link link, Decoder message) {
+    client.onMessage(link, message);
+  }
+
+  @Override
+  public void onClose(Link link) {
+    client.onClose(link);
+  }
+
+  @Override
+  public void endTurn() {
+    long nowNanos = client.nowNanos();
+    client.endTurn();
+    admission.endTurn(nowNanos);
+    if (Math.abs(nowNanos - polledNanos) >= POLL_NANOS) {
+      polledNanos = nowNanos;
+      poll(nowNanos);
+    }
+  }
+
+  Relay relay() {
+    return relay;
+  }
+
+  private void poll(long nowNanos) {
+    peers.poll();
+    traces.poll(nowNanos);
+    log.poll(nowNanos);
+    for (Reset reset : List.copyOf(resets)) {
+      if (reset.poll(nowNanos)) {
+        resets.remove(reset);
+      }
+    }
+    if (redialler != null) {
+      redialler.poll();
+    }
+    metrics.publish(
+        new AgentMetrics.Gauges(admission.isOverloaded(), client.inFlight(), peers.describe()));
+    if (stopped != null && peers.isEmpty()) {
+      stopped.run();
+      stopped = null;
+    }
+  }
+
+  private void onRequest(PeerLink link, Message request, long arrivedNanos) {
+    router.onRequest(link, request, arrivedNanos);
+  }
+
+  private void deliver(ToAgent.Deliver deliver) {
+    notices.deliver(deliver);
+  }
+}

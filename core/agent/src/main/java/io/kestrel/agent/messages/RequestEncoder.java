@@ -1,0 +1,105 @@
+package io.kestrel.agent.messages;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Notice;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Writes the requests that the HSS sends. Each result is valid until the next call. */
+public final class RequestEncoder {
+  private static final int MME_UPDATE_PROCEDURE = 0;
+  private static final int SUBSCRIPTION_WITHDRAWAL = 2;
+  private static final int CLR_OVER_S6A = 1;
+  private static final int COUNTER_BITS = 22;
+
+  private final MessageWriter out = new MessageWriter();
+  private final byte[] origin;
+  private final SubscriptionEncoder subscriptions;
+  private final String sessionPrefix;
+  private final int endToEndPrefix;
+  private long counter;
+
+  /** All agents show one Origin-Host, so each thread has its own share of the End-to-End ids. */
+  public RequestEncoder(
+      Endpoint self,
+      String hssHost,
+      byte[] origin,
+      SubscriptionEncoder subscriptions,
+      RandomGenerator random) {
+    this.origin = origin;
+    this.subscriptions = subscriptions;
+    sessionPrefix = hssHost + ";" + Integer.toUnsignedString(random.nextInt()) + ";";
+    endToEndPrefix =
+        (self.site() << 8 | (self.process() & 0xf) << 4 | self.thread() & 0xf) << COUNTER_BITS;
+    counter = random.nextInt(1 << COUNTER_BITS);
+  }
+
+  public MessageWriter cancelLocation(int hopByHopId, Host mme, long imsi, Notice.Cancel cancel) {
+    return begin(Command.CANCEL_LOCATION, hopByHopId, mme)
+        .putText(Avp.USER_NAME, Digits.unpack(imsi))
+        .putInt32(
+            Avp.CANCELLATION_TYPE,
+            cancel.withdrawal() ? SUBSCRIPTION_WITHDRAWAL : MME_UPDATE_PROCEDURE)
+        .putInt32(Avp.CLR_FLAGS, CLR_OVER_S6A)
+        .end();
+  }
+
+  public MessageWriter insertData(int hopByHopId, Host mme, long imsi, Notice.Update update) {
+    begin(Command.INSERT_SUBSCRIBER_DATA, hopByHopId, mme)
+        .putText(Avp.USER_NAME, Digits.unpack(imsi));
+    if (update.subscription().barred()) {
+      // So that the IDA says whether the MME enforces the bar.
+      out.putEncoded(Features.OURS);
+    }
+    subscriptions.put(out, update.subscription());
+    return out.end();
+  }
+
+  public MessageWriter deleteData(int hopByHopId, Host mme, long imsi, Notice.Update update) {
+    begin(Command.DELETE_SUBSCRIBER_DATA, hopByHopId, mme)
+        .putText(Avp.USER_NAME, Digits.unpack(imsi))
+        .putInt32(Avp.DSR_FLAGS, update.withdrawn());
+    update.withdrawnContexts().forEach(context -> out.putInt32(Avp.CONTEXT_IDENTIFIER, context));
+    // TS 29.272 7.3.25: only the services that are named are withdrawn.
+    if ((update.withdrawn() & Notice.Update.SMS_WITHDRAWN) != 0) {
+      out.putEncoded(SubscriptionEncoder.SMS_CODES);
+    }
+    return out.end();
+  }
+
+  public MessageWriter alert(int hopByHopId, Host centre, long imsi, Notice.Alert alert) {
+    begin(Command.ALERT_SERVICE_CENTRE, hopByHopId, centre)
+        .putTbcd(Avp.SC_ADDRESS, Digits.unpack(alert.centreAddress()))
+        .beginGroup(Avp.USER_IDENTIFIER);
+    if (alert.msisdn() == Digits.NONE) {
+      out.putText(Avp.USER_NAME, Digits.unpack(imsi));
+    } else {
+      out.putTbcd(Avp.MSISDN, Digits.unpack(alert.msisdn()));
+    }
+    return out.endGroup().end();
+  }
+
+  /** With no prefixes, the Reset covers all subscribers. */
+  public MessageWriter reset(int hopByHopId, Host mme, List<String> imsiPrefixes) {
+    begin(Command.RESET, hopByHopId, mme);
+    imsiPrefixes.forEach(prefix -> out.putText(Avp.USER_ID, prefix));
+    return out.end();
+  }
+
+  private MessageWriter begin(Command command, int hopByHopId, Host target) {
+    counter++;
+    return out.beginRequest(
+            command, hopByHopId, endToEndPrefix | (int) counter & (1 << COUNTER_BITS) - 1)
+        .putText(Avp.SESSION_ID, sessionPrefix + counter)
+        .putApplication(command.application())
+        .putNoStateMaintained()
+        .putEncoded(origin)
+        .putText(Avp.DESTINATION_HOST, target.name())
+        .putText(Avp.DESTINATION_REALM, target.realm());
+  }
+}

@@ -1,0 +1,258 @@
+package io.kestrel.agent;
+
+import static io.kestrel.agent.Rig.IMSI;
+import static io.kestrel.agent.Rig.MS;
+import static io.kestrel.agent.TestPeer.at;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.agent.watch.AgentMetrics;
+import io.kestrel.codec.Encoder;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import io.kestrel.diameter.Vendor;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscription;
+import io.kestrel.protocol.ToNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NoticesTest {
+  private static final Notice CANCEL = new Notice.Cancel(false);
+
+  private final Rig rig = new Rig();
+  private final TestPeer mme = rig.open("mme1");
+
+  @Test
+  void aCancelFollowsItsUlaAndBothCarryDeadlines() {
+    long arrivedNanos = rig.nowNanos - 30 * MS;
+    mme.write(mme.ulr(IMSI).end().toBytes(), arrivedNanos);
+    assertThat(rig.calls.element().arrivedNanos()).isEqualTo(arrivedNanos);
+    rig.reply(Rig.registered());
+    rig.deliver(1, mme, 400 * MS, CANCEL);
+    assertThat(mme.inbox)
+        .extracting(Message::command)
+        .containsExactly(Command.UPDATE_LOCATION, Command.CANCEL_LOCATION);
+    assertThat(mme.deadlines)
+        .containsExactly(arrivedNanos + Rig.TIMINGS.answerNanos(), rig.nowNanos + 400 * MS);
+    assertThat(at(mme.inbox.getLast(), Avp.DESTINATION_HOST).text()).isEqualTo(mme.host);
+    assertThat(at(mme.inbox.getLast(), Avp.CANCELLATION_TYPE).int32()).isZero();
+  }
+
+  @Test
+  void aCancelIsNotQueuedBehindABacklogButAnswersAre() {
+    mme.behind = true;
+    mme.write(mme.ulr(IMSI));
+    rig.reply(Rig.registered());
+    rig.deliver(1, mme, 400 * MS, CANCEL);
+    assertThat(mme.inbox).extracting(Message::command).containsExactly(Command.UPDATE_LOCATION);
+    assertThat(rig.told(ToNode.Delivered.class)).isEmpty();
+  }
+
+  @Test
+  void afterAPauseNeitherASuccessNorACancelIsWritten() {
+    mme.write(mme.ulr(IMSI));
+    rig.nowNanos += Rig.TIMINGS.answerNanos();
+    rig.agent.setTime(rig.nowNanos);
+    rig.reply(Rig.registered());
+    rig.deliver(1, mme, -1, CANCEL);
+    assertThat(mme.result()).isEqualTo(Result.UNABLE_TO_DELIVER);
+    assertThat(mme.inbox).isEmpty();
+  }
+
+  @Test
+  void aUlrCountsAsRetransmittedFromAnOverdueDwaUntilAPromptOne() {
+    Message first = probeAfterSilentCancel();
+    assertThat(countsAsRetransmitted()).isFalse();
+    rig.advance(4000 * MS);
+    assertThat(countsAsRetransmitted()).isTrue();
+    assertThat(mme.inbox).as("one DWR at a time").isEmpty();
+    mme.write(mme.answer(first, Result.SUCCESS));
+    assertThat(countsAsRetransmitted()).as("the rest of the backlog").isTrue();
+    mme.write(mme.answer(mme.read(), Result.SUCCESS));
+    assertThat(countsAsRetransmitted()).isFalse();
+    assertThat(rig.agent.metrics().total(AgentMetrics.Event.HELD_UP)).isEqualTo(2);
+  }
+
+  @Test
+  void anMmeThatIsOnlySlowToCancelIsNotHeldUp() {
+    mme.write(mme.answer(probeAfterSilentCancel(), Result.SUCCESS));
+    for (int i = 0; i < 4; i++) {
+      rig.advance(550 * MS);
+      assertThat(mme.inbox).hasSize(1);
+      mme.write(mme.answer(mme.read(), Result.SUCCESS));
+    }
+    assertThat(countsAsRetransmitted()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "2000, false"})
+  void anIdlePeerIsJudgedOnceItHasBeenPrompt(long firstDwaMillis, boolean judged) {
+    rig.advance((1050 + firstDwaMillis) * MS);
+    mme.write(mme.answer(mme.read(), Result.SUCCESS));
+    rig.advance(1000 * MS);
+    assertThat(mme.read().command()).isEqualTo(Command.DEVICE_WATCHDOG);
+    rig.advance(600 * MS);
+    assertThat(countsAsRetransmitted()).isEqualTo(judged);
+  }
+
+  @Test
+  void aDroppedDwrIsRepeatedToAPeerThatIsStillHeard() {
+    probeAfterSilentCancel();
+    rig.advance(5100 * MS);
+    mme.write(mme.base(Command.DEVICE_WATCHDOG));
+    assertThat(mme.result()).isEqualTo(Result.SUCCESS);
+    mme.write(mme.answer(mme.read(), Result.SUCCESS));
+    assertThat(countsAsRetransmitted()).isFalse();
+  }
+
+  @Test
+  void whatArrivesJustAfterOurMachineWasFrozenIsHeldUp() {
+    rig.nowNanos += 10_000 * MS;
+    rig.advance(5 * MS);
+    assertThat(countsAsRetransmitted()).isTrue();
+  }
+
+  @Test
+  void theBacklogBehindOurOwnPauseIsHeldUp() {
+    mme.write(mme.air(IMSI).end().toBytes(), rig.nowNanos - 5000 * MS);
+    assertThat(mme.result()).isEqualTo(Result.TOO_BUSY);
+    assertThat(countsAsRetransmitted()).isTrue();
+    mme.write(mme.answer(mme.read(), Result.SUCCESS));
+    assertThat(countsAsRetransmitted()).isFalse();
+  }
+
+  @Test
+  void aStaleUlrNeverReachesANode() {
+    mme.write(mme.ulr(IMSI).end().toBytes(), rig.nowNanos - 3000 * MS);
+    assertThat(mme.result()).isEqualTo(Result.UNABLE_TO_DELIVER);
+    assertThat(rig.calls).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 5005, 0", "false, 5012, 0", "false, 5005, 1"})
+  void aRefusalSettlesAnUpdateUnlessItIsAThrottleAndNeverACancel(
+      boolean cancel, int code, int settled) {
+    var subscription =
+        new Subscription(Digits.NONE, false, false, Encoder.bytesOf(Profile.DEFAULT), List.of());
+    Notice update = new Notice.Update(subscription, 0, List.of());
+    rig.deliver(1, mme, 400 * MS, cancel ? CANCEL : update);
+    mme.write(mme.answer(mme.read(), Result.base(code)));
+    assertThat(rig.told(ToNode.Delivered.class)).hasSize(settled);
+  }
+
+  @Test
+  void onlyAFinalAnswerSettlesAndEachCopyHasItsOwnId() {
+    Set<Integer> ids = new HashSet<>();
+    for (Result result :
+        List.of(
+            Result.SUCCESS,
+            Result.USER_UNKNOWN,
+            Result.UNABLE_TO_COMPLY,
+            Result.UNABLE_TO_DELIVER,
+            Result.tgpp(4181))) {
+      rig.deliver(result.code(), mme, 400 * MS, CANCEL);
+      Message clr = mme.inbox.removeLast();
+      assertThat(ids.add(clr.endToEndId())).isTrue();
+      rig.advance(2000 * MS);
+      mme.write(mme.answer(clr, result));
+    }
+    assertThat(rig.told(ToNode.Delivered.class))
+        .extracting(ToNode.Delivered::ticket)
+        .containsExactly(2001L, 5001L);
+    assertThat(rig.agent.metrics().total(AgentMetrics.Event.NOTICE_REJECTED)).isEqualTo(1);
+    assertThat(mme.inbox).extracting(Message::command).containsOnly(Command.DEVICE_WATCHDOG);
+    assertThat(mme.closed).isFalse();
+  }
+
+  @Test
+  void nothingIsAddedToAFullConnection() {
+    mme.writable = false;
+    rig.deliver(1, mme, 400 * MS, CANCEL);
+    assertThat(mme.inbox).isEmpty();
+  }
+
+  @Test
+  void aWithdrawalHasItsOwnType() {
+    rig.deliver(1, mme, 400 * MS, new Notice.Cancel(true));
+    assertThat(at(mme.read(), Avp.CANCELLATION_TYPE).int32()).isEqualTo(2);
+  }
+
+  @Test
+  void anUpdateIsSettledByBothItsAnswers() {
+    Subscription barred =
+        new Subscription(Digits.NONE, true, false, Encoder.bytesOf(Profile.DEFAULT), List.of());
+    rig.deliver(1, mme, 400 * MS, new Notice.Update(barred, 8 | 1 << 13, List.of(7)));
+    Message idr = mme.read();
+    Message dsr = mme.read();
+    assertThat(TestPeer.all(dsr.avps(), Avp.TS_CODE)).containsExactly("21", "22");
+    assertThat(at(dsr, Avp.CONTEXT_IDENTIFIER).int32()).isEqualTo(7);
+    assertThat(at(idr, Avp.SUBSCRIPTION_DATA, Avp.OPERATOR_DETERMINED_BARRING).int32())
+        .isEqualTo(1);
+    mme.write(TestPeer.withFeatures(mme.answer(idr, Result.SUCCESS), Vendor.TGPP, 1, 1));
+    mme.write(mme.answer(idr, Result.SUCCESS));
+    assertThat(rig.told(ToNode.Delivered.class)).isEmpty();
+    mme.write(mme.answer(dsr, Result.SUCCESS));
+    assertThat(rig.told(ToNode.Delivered.class)).hasSize(1);
+  }
+
+  @Test
+  void aRetransmissionJoinsItsOriginal() {
+    MessageWriter ulr = mme.ulr(IMSI);
+    mme.write(ulr);
+    Message original = new Message().wrap(ulr.toBytes(), 0);
+    mme.write(new MessageWriter().beginLike(original, 99).putAvpsOf(original).markRetransmitted());
+    rig.reply(Refusal.BUSY.answer());
+    assertThat(rig.calls).isEmpty();
+    assertThat(mme.inbox)
+        .extracting(Message::hopByHopId)
+        .containsExactly(original.hopByHopId(), 99);
+    assertThat(mme.inbox)
+        .extracting(Result::of)
+        .containsExactly(Result.TOO_BUSY, Result.UNABLE_TO_DELIVER);
+  }
+
+  @Test
+  void resetsGoOutOneAtATime() {
+    TestPeer second = rig.open("mme2");
+    List<Reset.Report> reports = new ArrayList<>();
+    rig.agent.reset(List.of("00101"), Duration.ofSeconds(1), reports::add);
+    rig.advance(500 * MS);
+    assertThat(second.inbox).isEmpty();
+    Message rsr = mme.read();
+    assertThat(at(rsr, Avp.USER_ID).text()).isEqualTo("00101");
+    mme.write(mme.answer(rsr, Result.SUCCESS));
+    rig.advance(12_000 * MS);
+    assertThat(second.inbox)
+        .extracting(Message::command)
+        .containsExactlyInAnyOrder(Command.RESET, Command.DEVICE_WATCHDOG);
+    assertThat(reports).containsExactly(new Reset.Report(List.of(mme.host), List.of(second.host)));
+  }
+
+  private Message probeAfterSilentCancel() {
+    rig.deliver(1, mme, 400 * MS, CANCEL);
+    rig.advance(560 * MS);
+    assertThat(mme.read().command()).isEqualTo(Command.CANCEL_LOCATION);
+    assertThat(mme.inbox).extracting(Message::command).containsExactly(Command.DEVICE_WATCHDOG);
+    return mme.read();
+  }
+
+  private boolean countsAsRetransmitted() {
+    mme.write(mme.ulr(IMSI));
+    var ulr = (Request.UpdateLocation) rig.reply(Rig.registered());
+    mme.inbox.removeLast();
+    return ulr.retransmitted();
+  }
+}

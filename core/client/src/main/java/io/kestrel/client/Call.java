@@ -1,0 +1,104 @@
+package io.kestrel.client;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One request, from the caller's asking to its one answer, over any number of attempts. */
+final class Call {
+  final Request request;
+  final long arrivedNanos;
+  final Consumer<Answer> done;
+
+  /** The only shard that may be asked; null if the partition decides. */
+  @Nullable Endpoint target;
+
+  int partition = -1;
+
+  /** A bit for each site that may never be asked. */
+  int forbiddenSites;
+
+  /** A bit for each site that has said NOT_HERE since the last wait. */
+  int declinedSites;
+
+  long deadlineNanos;
+
+  /** How long it has waited for a replica. */
+  long waitedNanos;
+
+  /** Where the attempt under way went. */
+  @Nullable ShardLink shard;
+
+  long attemptId;
+
+  /** Whether an attempt was given up without an answer. */
+  boolean abandoned;
+
+  /** It has succeeded, and the caller is told when its time is up. */
+  boolean doneAtDeadline;
+
+  boolean answered;
+
+  /** Neighbours in {@link CallList}. */
+  @Nullable Call older;
+
+  @Nullable Call newer;
+
+  Call(Request request, long arrivedNanos, Consumer<Answer> done) {
+    this.request = request;
+    this.arrivedNanos = arrivedNanos;
+    this.done = done;
+  }
+
+  /** Whether a replica that reaches no owner can only wait or refuse. */
+  boolean needsOwner() {
+    return switch (request) {
+      case Request.Authenticate _ -> false;
+      case Request.FindNumber find -> find.fresh();
+      case Request.Get get -> get.fresh();
+      case Request.Scan scan -> scan.fresh();
+      default -> true;
+    };
+  }
+
+  /** Whether it is asked again as soon as another replica is better placed to finish it. */
+  boolean followsBestReplica() {
+    return request instanceof Request.UpdateLocation || request instanceof Request.RouteSms;
+  }
+
+  /** Withdraws a refusal's claim that nothing happened, if an abandoned attempt may belie it. */
+  Answer honest(Answer answer) {
+    // Not BUSY alone: a write that took effect can be just what makes its own repeat fail.
+    boolean doubtful = abandoned && answer instanceof Answer.Refused && writes();
+    return doubtful ? Refusal.FATE_UNKNOWN.answer() : answer;
+  }
+
+  /** Whether an attempt was abandoned, and nodes cannot tell that it is a copy of this one. */
+  boolean mayHappenTwice() {
+    return abandoned
+        && (request instanceof Request.Purge
+            || request instanceof Request.Retransmitted
+            || request instanceof Request.Notify
+            || request instanceof Request.ReportDelivery
+            || request instanceof Request.PutProfile
+            || request instanceof Request.DeleteProfile
+            || request instanceof Request.Drain);
+  }
+
+  private boolean writes() {
+    return switch (request) {
+      case Request.RouteSms route -> !route.waitingCentre().isEmpty();
+      case Request.Authenticate _,
+          Request.FindNumber _,
+          Request.Get _,
+          Request.GetProfiles _,
+          Request.Scan _,
+          Request.GetStatus _ ->
+          false;
+      default -> true;
+    };
+  }
+}

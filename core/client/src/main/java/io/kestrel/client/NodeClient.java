@@ -1,0 +1,268 @@
+package io.kestrel.client;
+
+import io.kestrel.client.ShardLink.Health;
+import io.kestrel.codec.Core;
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Invariant;
+import io.kestrel.codec.Link;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Timings;
+import io.kestrel.protocol.ToAgent;
+import io.kestrel.protocol.ToNode;
+import io.kestrel.protocol.Topology;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's way to the shards of all sites. It asks its own site's replica while that serves,
+ * and another site's otherwise.
+ *
+ * <p>Each call gets exactly one answer, never before the method returns, and never NOT_HERE. BUSY
+ * means that no attempt took effect.
+ */
+public final class NodeClient implements Core {
+  /** A longer gap between two turns was our own pause, in which nobody could be heard. */
+  private static final long MAX_TURN_NANOS = 20_000_000;
+
+  private record Ticket(Link link, long number) {}
+
+  private final int site;
+  private final Timings timings;
+  private final Consumer<ToAgent.Deliver> notices;
+  private final ReplicaMap replicas;
+  private final Dispatcher dispatcher;
+  private final List<ShardLink> shards = new ArrayList<>();
+  private final IdentityHashMap<Link, ShardLink> shardsByLink = new IdentityHashMap<>();
+  private final Set<ToNode.Reaches> reached = new LinkedHashSet<>();
+
+  /** The shard of a notice that is pushed out asks again. */
+  private final Slots<Ticket> tickets = new Slots<>();
+
+  private Topology topology;
+  private long nowNanos;
+  private long lastTurnNanos;
+  private long listenedNanos;
+  private long sinceHeartbeatNanos;
+
+  /** A notice's ticket is this client's own, and new for each copy. */
+  public NodeClient(
+      int site, Topology topology, Timings timings, Consumer<ToAgent.Deliver> notices) {
+    this.site = site;
+    this.topology = topology;
+    this.timings = timings;
+    this.notices = notices;
+    this.replicas = new ReplicaMap(site, topology.partitions());
+    this.dispatcher = new Dispatcher(timings, this::route);
+  }
+
+  /** Asks any replica. The request is {@link Request.Keyed} or {@link Request.Partitioned}. */
+  public void call(Request request, long arrivedNanos, Consumer<Answer> done) {
+    Call call = new Call(request, arrivedNanos, done);
+    call.partition = partitionOf(request);
+    dispatcher.start(call, nowNanos);
+  }
+
+  /** Asks one site's replica, and no other. */
+  public void callSite(int site, Request request, Consumer<Answer> done) {
+    Call call = new Call(request, nowNanos, done);
+    call.partition = partitionOf(request);
+    call.forbiddenSites = ~(1 << site);
+    dispatcher.start(call, nowNanos);
+  }
+
+  public void callShard(Endpoint shard, Request request, Consumer<Answer> done) {
+    Call call = new Call(request, nowNanos, done);
+    call.target = shard;
+    dispatcher.start(call, nowNanos);
+  }
+
+  /** Tells every shard, now and on each new link, that a connection leads to a host. */
+  public void reaches(long connection, long hostKey) {
+    var reaches = new ToNode.Reaches(connection, hostKey);
+    if (reached.add(reaches)) {
+      broadcast(reaches);
+    }
+  }
+
+  public void disconnected(long connection) {
+    if (reached.removeIf(reaches -> reaches.connection() == connection)) {
+      broadcast(new ToNode.Disconnected(connection));
+    }
+  }
+
+  /** Tells the shard that asked for a notice that its peer has answered. */
+  public void delivered(long ticket) {
+    Ticket original = tickets.remove(ticket);
+    if (original != null) {
+      original.link.send(new ToNode.Delivered(original.number));
+    }
+  }
+
+  /** Whether every partition has a SERVING replica at this site. */
+  public boolean isReady() {
+    return replicas.isServingAtHome();
+  }
+
+  public int inFlight() {
+    return dispatcher.inFlight();
+  }
+
+  public long nowNanos() {
+    return nowNanos;
+  }
+
+  public Timings timings() {
+    return timings;
+  }
+
+  public Topology topology() {
+    return topology;
+  }
+
+  public void reconfigure(Topology next) {
+    Invariant.check(next.partitions() == topology.partitions(), "the partition count is fixed");
+    topology = next;
+  }
+
+  @Override
+  public void setTime(long nowNanos) {
+    this.nowNanos = nowNanos;
+  }
+
+  @Override
+  public void onOpen(Link link) {
+    ShardLink shard = new ShardLink(link);
+    shards.add(shard);
+    shardsByLink.put(link, shard);
+    link.send(new ToNode.Heartbeat(nowNanos));
+    reached.forEach(link::send);
+  }
+
+  @Override
+  public void onMessage(Link link, Decoder message) {
+    ShardLink shard = shardsByLink.get(link);
+    if (shard == null) {
+      return;
+    }
+    // Any message is a sign of life: a heartbeat may be queued behind many replies.
+    shard.heardNanos = listenedNanos;
+    if (shard.health == Health.SILENT) {
+      shard.health = Health.USABLE;
+    }
+    switch (ToAgent.decode(message)) {
+      case ToAgent.Reply reply -> dispatcher.onReply(shard, reply, nowNanos);
+      case ToAgent.Deliver deliver -> onDeliver(link, deliver);
+      case ToAgent.Hosting hosting -> onHosting(shard, hosting);
+      case ToAgent.Heartbeat(long nanos, boolean hearsYou) -> {
+        shard.clock.observe(nanos, nowNanos);
+        // At home a cut in one direction is unlikely, and a pause of ours would look like one.
+        if (hearsYou || link.peer().site() == site) {
+          shard.health = Health.USABLE;
+        } else {
+          avoid(shard, Health.DEAF);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void onClose(Link link) {
+    ShardLink shard = shardsByLink.remove(link);
+    if (shard != null) {
+      shards.remove(shard);
+      avoid(shard, Health.CLOSED);
+    }
+  }
+
+  @Override
+  public void endTurn() {
+    long turnNanos = Math.clamp(nowNanos - lastTurnNanos, 0, timings.heartbeatNanos());
+    lastTurnNanos = nowNanos;
+    listenedNanos += Math.min(turnNanos, MAX_TURN_NANOS);
+    sinceHeartbeatNanos += turnNanos;
+    if (sinceHeartbeatNanos >= timings.heartbeatNanos()) {
+      sinceHeartbeatNanos = 0;
+      broadcast(new ToNode.Heartbeat(nowNanos));
+    }
+    for (int i = 0; i < shards.size(); i++) {
+      ShardLink shard = shards.get(i);
+      if (shard.isUsable() && listenedNanos - shard.heardNanos > timings.suspectNanos()) {
+        avoid(shard, Health.SILENT);
+      }
+      if (shard.demoted) {
+        shard.demoted = false;
+        dispatcher.abandon(shard, call -> isBetterElsewhere(call, shard), nowNanos);
+      }
+    }
+    dispatcher.endTurn(nowNanos);
+  }
+
+  private void onHosting(ShardLink shard, ToAgent.Hosting hosting) {
+    shard.demoted |= hosting.readiness() == Readiness.ISOLATED;
+    ShardLink superseded = replicas.learn(shard, hosting);
+    if (superseded != null) {
+      dispatcher.abandon(superseded, call -> call.partition == hosting.partition(), nowNanos);
+    }
+  }
+
+  /** Shards number their tickets independently, so each gets a number of ours. 0 means none. */
+  private void onDeliver(Link link, ToAgent.Deliver deliver) {
+    notices.accept(
+        new ToAgent.Deliver(
+            deliver.ticket() == 0 ? 0 : tickets.add(new Ticket(link, deliver.ticket())),
+            deliver.connection(),
+            deliver.deadlineNanos(),
+            deliver.imsi(),
+            deliver.target(),
+            deliver.notice()));
+  }
+
+  /** A replica behind a stalled disk may sit on a call that another site can finish now. */
+  private boolean isBetterElsewhere(Call call, ShardLink shard) {
+    if (!call.followsBestReplica()) {
+      return false;
+    }
+    ShardLink best = route(call);
+    return best != null && best != shard;
+  }
+
+  private void avoid(ShardLink shard, Health why) {
+    shard.health = why;
+    dispatcher.abandon(shard, call -> route(call) != shard, nowNanos);
+  }
+
+  private @Nullable ShardLink route(Call call) {
+    if (call.target == null) {
+      int excludedSites = call.forbiddenSites | call.declinedSites;
+      return replicas.choose(call.partition, call.needsOwner(), excludedSites);
+    }
+    for (ShardLink shard : shards) {
+      if (shard.isUsable() && call.declinedSites == 0 && shard.link.peer().equals(call.target)) {
+        return shard;
+      }
+    }
+    return null;
+  }
+
+  private int partitionOf(Request request) {
+    return switch (request) {
+      case Request.Keyed keyed -> topology.partitionOf(keyed.key());
+      case Request.Partitioned partitioned -> partitioned.partition();
+      default -> throw new IllegalArgumentException(request + " is for one shard");
+    };
+  }
+
+  private void broadcast(ToNode message) {
+    for (ShardLink shard : shards) {
+      shard.link.send(message);
+    }
+  }
+}

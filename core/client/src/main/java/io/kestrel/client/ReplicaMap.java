@@ -1,0 +1,108 @@
+package io.kestrel.client;
+
+import static io.kestrel.codec.Endpoint.SITES;
+
+import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.ToAgent;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Where each partition's replicas are, as the shards have announced, and which one to ask. */
+final class ReplicaMap {
+  private static final class Replica {
+    long generation = Long.MIN_VALUE;
+    Readiness readiness = Readiness.GONE;
+    @Nullable ShardLink shard;
+  }
+
+  private final int homeSite;
+  private final int partitions;
+  private final Replica[] replicas;
+
+  ReplicaMap(int homeSite, int partitions) {
+    this.homeSite = homeSite;
+    this.partitions = partitions;
+    this.replicas = new Replica[partitions * SITES];
+    Arrays.setAll(replicas, _ -> new Replica());
+  }
+
+  /** Returns the shard whose replica this announcement supersedes, if there is one. */
+  @Nullable ShardLink learn(ShardLink from, ToAgent.Hosting hosting) {
+    if (hosting.partition() >= partitions) {
+      throw MalformedException.unknown("partition", hosting.partition());
+    }
+    Replica replica = at(hosting.partition(), from.link.peer().site());
+    ShardLink previous = replica.shard;
+    boolean higher = hosting.generation() > replica.generation;
+    // Within one generation, another shard that cannot serve does not displace one that can.
+    boolean current =
+        hosting.generation() == replica.generation
+            && (previous == from || hosting.readiness().compareTo(Readiness.ISOLATED) >= 0);
+    if (higher || current) {
+      replica.generation = hosting.generation();
+      replica.readiness = hosting.readiness();
+      replica.shard = from;
+    }
+    return higher ? previous : null;
+  }
+
+  /**
+   * The best replica that is not at an excluded site.
+   *
+   * @param excludedSites a bit for each site
+   */
+  @Nullable ShardLink choose(int partition, boolean needsOwner, int excludedSites) {
+    Readiness enoughAtHome = needsOwner ? Readiness.SERVING : Readiness.ISOLATED;
+    ShardLink home = offer(partition, homeSite, enoughAtHome, excludedSites);
+    if (home != null) {
+      return home;
+    }
+    ShardLink serving = nearest(partition, Readiness.SERVING, excludedSites);
+    ShardLink any =
+        serving != null ? serving : nearest(partition, Readiness.ISOLATED, excludedSites);
+    return any != null || needsOwner ? any : lastResort(partition, excludedSites);
+  }
+
+  /** In a split, a short stall of the site's own network must delay AIRs and not fail them. */
+  private @Nullable ShardLink lastResort(int partition, int excludedSites) {
+    ShardLink home = fit(partition, homeSite, Readiness.ISOLATED, excludedSites);
+    return home != null && home.isConnected() ? home : null;
+  }
+
+  boolean isServingAtHome() {
+    for (int partition = 0; partition < partitions; partition++) {
+      if (offer(partition, homeSite, Readiness.SERVING, 0) == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Home first. Odd and even partitions then go opposite ways, so both other sites share. */
+  private @Nullable ShardLink nearest(int partition, Readiness least, int excludedSites) {
+    int step = 1 + (partition & 1);
+    for (int i = 0; i < SITES; i++) {
+      ShardLink shard = offer(partition, (homeSite + i * step) % SITES, least, excludedSites);
+      if (shard != null) {
+        return shard;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable ShardLink offer(int partition, int site, Readiness least, int excludedSites) {
+    ShardLink shard = fit(partition, site, least, excludedSites);
+    return shard != null && shard.isUsable() ? shard : null;
+  }
+
+  private @Nullable ShardLink fit(int partition, int site, Readiness least, int excludedSites) {
+    Replica replica = at(partition, site);
+    boolean fit = (excludedSites & 1 << site) == 0 && replica.readiness.compareTo(least) >= 0;
+    return fit ? replica.shard : null;
+  }
+
+  private Replica at(int partition, int site) {
+    return replicas[partition * SITES + site];
+  }
+}

@@ -1,0 +1,99 @@
+package io.kestrel.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/** Reads what {@link Encoder} wrote. Reading past the end throws {@link MalformedException}. */
+public final class Decoder {
+  private final byte[] bytes;
+  private final int end;
+  private int position;
+
+  public Decoder(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public Decoder(byte[] bytes, int offset, int length) {
+    this.bytes = bytes;
+    this.position = offset;
+    this.end = offset + length;
+  }
+
+  /** An unsigned byte. */
+  public int getByte() {
+    return bytes[take(1)] & 0xff;
+  }
+
+  public boolean getBoolean() {
+    return getByte() != 0;
+  }
+
+  public <E extends Enum<E>> E getEnum(E[] constants) {
+    int ordinal = getByte();
+    if (ordinal >= constants.length) {
+      throw MalformedException.unknown("constant", ordinal);
+    }
+    return constants[ordinal];
+  }
+
+  /** An unsigned 16-bit value. */
+  public int getShort() {
+    return (short) LittleEndian.SHORT.get(bytes, take(Short.BYTES)) & 0xffff;
+  }
+
+  public int getInt() {
+    return (int) LittleEndian.INT.get(bytes, take(Integer.BYTES));
+  }
+
+  public long getLong() {
+    return (long) LittleEndian.LONG.get(bytes, take(Long.BYTES));
+  }
+
+  public byte[] getBytes() {
+    return getRaw(getInt());
+  }
+
+  public byte[] getRaw(int length) {
+    int at = take(length);
+    return Arrays.copyOfRange(bytes, at, at + length);
+  }
+
+  public String getString() {
+    int length = getInt();
+    return new String(bytes, take(length), length, UTF_8);
+  }
+
+  public <T> List<T> getAll(Function<Decoder, T> each) {
+    int count = getInt();
+    if (count < 0 || count > remaining()) {
+      throw new MalformedException("a list of " + count + " does not fit its message");
+    }
+    List<T> values = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      values.add(each.apply(this));
+    }
+    return values;
+  }
+
+  /** A decoder of the next value that was written with {@link Encoder#putSized}. */
+  public Decoder getSized() {
+    int length = getInt();
+    return new Decoder(bytes, take(length), length);
+  }
+
+  public int remaining() {
+    return end - position;
+  }
+
+  private int take(int length) {
+    if (length < 0 || length > end - position) {
+      throw new MalformedException("a field of " + length + " bytes does not fit its message");
+    }
+    position += length;
+    return position - length;
+  }
+}

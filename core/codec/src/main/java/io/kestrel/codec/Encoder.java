@@ -1,0 +1,131 @@
+package io.kestrel.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.Consumer;
+
+/** Appends little-endian fields to a growing array. {@link Decoder} reads them back. */
+public final class Encoder {
+  private byte[] bytes;
+  private int size;
+
+  public Encoder() {
+    this(128);
+  }
+
+  public Encoder(int initialBytes) {
+    bytes = new byte[initialBytes];
+  }
+
+  /** The bytes of one value. */
+  public static byte[] bytesOf(Encodable value) {
+    return new Encoder().put(value).toBytes();
+  }
+
+  public Encoder put(Encodable value) {
+    value.encode(this);
+    return this;
+  }
+
+  public Encoder putByte(int value) {
+    int at = claim(1);
+    bytes[at] = (byte) value;
+    return this;
+  }
+
+  public Encoder putBoolean(boolean value) {
+    return putByte(value ? 1 : 0);
+  }
+
+  /** Writes the constant's position: new constants go last. */
+  public Encoder putEnum(Enum<?> value) {
+    return putByte(value.ordinal());
+  }
+
+  public Encoder putShort(int value) {
+    int at = claim(Short.BYTES);
+    LittleEndian.SHORT.set(bytes, at, (short) value);
+    return this;
+  }
+
+  public Encoder putInt(int value) {
+    int at = claim(Integer.BYTES);
+    LittleEndian.INT.set(bytes, at, value);
+    return this;
+  }
+
+  public Encoder putLong(long value) {
+    int at = claim(Long.BYTES);
+    LittleEndian.LONG.set(bytes, at, value);
+    return this;
+  }
+
+  /** Writes the bytes behind their length. */
+  public Encoder putBytes(byte[] value) {
+    return putInt(value.length).putRaw(value, 0, value.length);
+  }
+
+  /** Writes the bytes alone. */
+  public Encoder putRaw(byte[] source, int offset, int length) {
+    int at = claim(length);
+    System.arraycopy(source, offset, bytes, at, length);
+    return this;
+  }
+
+  public Encoder putString(String value) {
+    return putBytes(value.getBytes(UTF_8));
+  }
+
+  /** Writes the count, then has {@code each} write every element. */
+  public <T> Encoder putAll(Collection<T> values, Consumer<T> each) {
+    putInt(values.size());
+    values.forEach(each);
+    return this;
+  }
+
+  /** Writes the value behind its length, so that a reader can skip it. */
+  public Encoder putSized(Encodable value) {
+    int at = claim(Integer.BYTES);
+    value.encode(this);
+    LittleEndian.INT.set(bytes, at, size - at - Integer.BYTES);
+    return this;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** The backing array, whose first {@link #size} bytes are valid until the next write. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  /** Gives up the room that is not used. */
+  public void shrink() {
+    bytes = toBytes();
+  }
+
+  /** Keeps the first {@code keptBytes} alone. */
+  public void truncate(int keptBytes) {
+    size = Math.min(size, keptBytes);
+  }
+
+  private int claim(int length) {
+    int at = size;
+    size += length;
+    if (size > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(size, 2 * bytes.length));
+    }
+    return at;
+  }
+}

@@ -1,0 +1,29 @@
+package io.kestrel.codec;
+
+/**
+ * An open connection to another process. Messages arrive whole and in order, with no gap, until it
+ * closes. A reconnection is a new link.
+ */
+public interface Link {
+  /** No message may be longer. */
+  int MAX_MESSAGE_BYTES = 16 << 20;
+
+  Endpoint peer();
+
+  /**
+   * Encodes the message now, and writes it at the end of the turn. A link whose queue passes its
+   * hard bound closes. On a closed link this does nothing.
+   */
+  void send(Encodable message);
+
+  /** False while the queue is long: hold back whatever can wait or be dropped. */
+  boolean isWritable();
+
+  /** Whether a long queue is the reason for that, and not a close that is yet to be reported. */
+  default boolean isFull() {
+    return !isWritable();
+  }
+
+  /** Closes the link. {@link Core#onClose} follows as an event of its own. */
+  void close();
+}

@@ -1,0 +1,15 @@
+package io.kestrel.codec;
+
+import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.lang.invoke.VarHandle;
+
+/** Views of a byte array as wider integers. */
+final class LittleEndian {
+  static final VarHandle SHORT = byteArrayViewVarHandle(short[].class, LITTLE_ENDIAN);
+  static final VarHandle INT = byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
+  static final VarHandle LONG = byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
+
+  private LittleEndian() {}
+}

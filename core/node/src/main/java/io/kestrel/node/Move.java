@@ -1,0 +1,124 @@
+package io.kestrel.node;
+
+import io.kestrel.node.lane.Lane;
+import io.kestrel.node.link.Neighbour;
+import io.kestrel.node.link.ToShard;
+import io.kestrel.node.procedure.Chore;
+import io.kestrel.node.procedure.Procedures;
+import io.kestrel.node.state.Command;
+import io.kestrel.node.state.PartitionLog;
+import io.kestrel.node.state.PartitionState;
+import io.kestrel.protocol.Answer;
+import io.kestrel.raft.Replica;
+
+/**
+ * Gives one replica up to another shard of its site. The new one starts with only the lane's table
+ * of INDs, which no other site has, and recovers, which fences this one. For that while the
+ * partition is a copy short, so the log lets only one site move it at a time, and only while the
+ * other two serve.
+ */
+final class Move {
+  /** Whether this replica was itself started by a move. */
+  boolean invited;
+
+  private final int partition;
+  private final Services shard;
+  private final Replica<Answer> replica;
+  private final PartitionLog log;
+  private final Lane lane;
+  private final Procedures procedures;
+  private final Chore chore;
+  private boolean everWanted;
+  private long wantedNanos;
+
+  /** A successor may start at any moment, so the lane issues nothing until the move has ended. */
+  private boolean mayBeReleased;
+
+  private boolean leaving;
+  private long leavingIndex;
+
+  Move(
+      int partition,
+      Services shard,
+      Replica<Answer> replica,
+      PartitionLog log,
+      Lane lane,
+      Procedures procedures) {
+    this.partition = partition;
+    this.shard = shard;
+    this.replica = replica;
+    this.log = log;
+    this.lane = lane;
+    this.procedures = procedures;
+    chore = new Chore(shard.context, log);
+  }
+
+  /** A replica that restarts in mid-move may have been released already, and must not serve. */
+  void start() {
+    leaving = mayHaveLeft(replica.isRecovering());
+    mayBeReleased = leaving;
+  }
+
+  boolean isLeaving() {
+    return leaving;
+  }
+
+  void onWant(Neighbour sibling) {
+    if (!sibling.endpoint().equals(shard.placement.shardOf(partition))) {
+      return; // One of us has yet to read the new cluster file.
+    }
+    everWanted = true;
+    wantedNanos = shard.context.nowNanos();
+    int owner = replica.owner();
+    if (leaving
+        && othersServe()
+        && owner != Replica.NO_OWNER
+        && owner != shard.context.site()
+        && procedures.isIdle()
+        && !replica.hasProposals()
+        && lane.isReported(log.state().epochs)
+        && log.everywhereIndex() >= leavingIndex
+        && sibling.isWritable()) {
+      mayBeReleased = true;
+      sibling.send(new ToShard.Release(partition, lane.handOver()));
+    }
+  }
+
+  void tick(boolean recovering) {
+    int site = shard.context.site();
+    int movingSite = log.state().movingSite();
+    boolean placedHere = shard.placement.isHere(partition);
+    boolean wanted =
+        !placedHere
+            && !recovering
+            && everWanted
+            && shard.context.nanosSince(wantedNanos) < shard.context.timings.callNanos()
+            && othersServe();
+    if (!leaving) {
+      leavingIndex = log.appliedIndex();
+    }
+
+    boolean takenOver = !placedHere && shard.placement.siblingWith(partition) != null;
+    mayBeReleased &= mayHaveLeft(recovering);
+
+    leaving = mayHaveLeft(recovering) && (wanted || takenOver || mayBeReleased);
+    if (wanted && movingSite == PartitionState.NO_SITE) {
+      chore.submit(new Command.BeginMove(site));
+    } else if (movingSite == site
+        && placedHere
+        && !recovering
+        && shard.placement.isOnNoSibling(partition)) {
+      chore.submit(new Command.EndMove(site));
+    }
+  }
+
+  /** A move may be called off after the release. The replica that is moving in is recovering. */
+  private boolean mayHaveLeft(boolean recovering) {
+    return log.state().movingSite() == shard.context.site()
+        && !(recovering && shard.placement.isHere(partition));
+  }
+
+  private boolean othersServe() {
+    return shard.neighbours.otherSitesServe(partition);
+  }
+}

@@ -1,0 +1,261 @@
+package io.kestrel.node;
+
+import io.kestrel.node.context.Context;
+import io.kestrel.node.context.Stat;
+import io.kestrel.node.disk.Checkpoints;
+import io.kestrel.node.lane.Lane;
+import io.kestrel.node.link.ToShard;
+import io.kestrel.node.notice.Deliveries;
+import io.kestrel.node.procedure.Authentication;
+import io.kestrel.node.procedure.Chore;
+import io.kestrel.node.procedure.Procedures;
+import io.kestrel.node.state.Command;
+import io.kestrel.node.state.PartitionLog;
+import io.kestrel.node.state.PartitionMachine;
+import io.kestrel.node.state.PartitionState;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.ReplicaStatus;
+import io.kestrel.protocol.Request;
+import io.kestrel.raft.Replica;
+import io.kestrel.raft.StateMachine;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** This site's replica of one partition: its log, state, lane and procedures, and its readiness. */
+final class Partition implements Checkpoints.Subject {
+  final Replica<Answer> replica;
+  final PartitionMachine machine;
+  final PartitionLog log;
+  final Lane lane;
+  final Move move;
+  boolean superseded;
+  private final int id;
+  private final Services shard;
+  private final Context context;
+  private final Deliveries deliveries;
+  private final Procedures procedures;
+  private final Chore laneChore;
+  private final Chore sweepChore;
+  private Checkpoints.Mark mark;
+  private ToShard.Hosting announced;
+  private boolean recovering;
+  private boolean closed;
+  private long ownedNanos;
+  private long inTouchNanos;
+
+  Partition(int id, Services shard, Checkpoints.Mark mark) {
+    this.id = id;
+    this.shard = shard;
+    this.mark = mark;
+    context = shard.context;
+
+    PartitionEnvironment env = new PartitionEnvironment(this, shard);
+    deliveries =
+        new Deliveries(context, shard.courier, site -> shard.neighbours.servesAt(site, id));
+    machine = new PartitionMachine(context, shard.commons, deliveries);
+    replica = new Replica<>(id, context.site(), shard.pace, env, machine);
+    log = new PartitionLog(context, replica, machine);
+    lane = new Lane(context, shard.memory, env);
+    procedures =
+        new Procedures(
+            context, log, lane, new Authentication(context, log, lane, shard.centre), deliveries);
+    laneChore = new Chore(context, log);
+    sweepChore = new Chore(context, log);
+    move = new Move(id, shard, replica, log, lane, procedures);
+    announced = new ToShard.Hosting(id, 0, Readiness.RECOVERING);
+  }
+
+  void start(boolean vouched) {
+    replica.start(vouched);
+    deliveries.start(log);
+    move.start();
+    recovering = replica.isRecovering();
+    ownedNanos = context.nowNanos() - context.timings.callNanos();
+    inTouchNanos = ownedNanos;
+    announce(new ToShard.Hosting(id, replica.generation(), readiness()));
+  }
+
+  void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
+    if (recovering || superseded || announced.readiness() == Readiness.GONE) {
+      reply.accept(Refusal.NOT_HERE.answer());
+    } else {
+      procedures.serve(request, arrivedNanos, reply);
+    }
+  }
+
+  void tick() {
+    replica.tick();
+    machine.tick(replica.appliedIndex());
+    watchOwner();
+    procedures.tick();
+    deliveries.tick();
+    doChores();
+    move.tick(recovering);
+    // Its own generation may be above any that a peer reports, if it once asked in vain.
+    superseded |=
+        recovering && !shard.placement.isHere(id) && shard.neighbours.servesAt(context.site(), id);
+    Readiness readiness = readiness();
+    if (readiness != announced.readiness() || replica.generation() != announced.generation()) {
+      announce(new ToShard.Hosting(id, replica.generation(), readiness));
+    }
+  }
+
+  ToShard.Hosting announced() {
+    return announced;
+  }
+
+  boolean isRecovering() {
+    return recovering;
+  }
+
+  boolean isFit() {
+    return !recovering
+        && !shard.stopping
+        && !move.isLeaving()
+        && !shard.log.isStalled()
+        && (log.state().drainedSites() & 1 << context.site()) == 0;
+  }
+
+  /** Whether the shard could stop now without failing a request. */
+  boolean isAtRest() {
+    return replica.owner() != context.site() && replica.isIdle() && procedures.isIdle();
+  }
+
+  ReplicaStatus status() {
+    PartitionState state = log.state();
+    return new ReplicaStatus(
+        id,
+        announced.readiness(),
+        replica.owner(),
+        replica.term(),
+        replica.appliedIndex(),
+        replica.lagEntries(),
+        state.provisioned(),
+        state.notices.size(),
+        state.epochs.epoch(),
+        state.epochs.ceiling(),
+        state.drainedSites(),
+        replica.awaitedSites());
+  }
+
+  void close() {
+    closed = true;
+    deliveries.close();
+    log.setRefusing(true);
+    replica.close();
+    procedures.close();
+    lane.close();
+    machine.close();
+  }
+
+  @Override
+  public int id() {
+    return id;
+  }
+
+  @Override
+  public Checkpoints.Mark mark() {
+    return mark;
+  }
+
+  @Override
+  public void setMark(Checkpoints.Mark newMark) {
+    mark = newMark;
+  }
+
+  @Override
+  public long bytes() {
+    return log.state().bytes() + lane.bytes();
+  }
+
+  @Override
+  public boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public StateMachine.@Nullable Source checkpoint() {
+    return replica.canSave() ? new PartitionImage(this) : null;
+  }
+
+  /** Requests wait through a handover, but not at a site that is cut off. */
+  private void watchOwner() {
+    boolean owned = replica.owner() != Replica.NO_OWNER;
+    if (owned) {
+      ownedNanos = context.nowNanos();
+    }
+    if (shard.neighbours.reachesAnotherSite(id)) {
+      inTouchNanos = context.nowNanos();
+    }
+    log.setRefusing(!owned && isCutOff());
+    log.setBetterElsewhere(isLagging() && shard.neighbours.anotherSiteServes(id));
+  }
+
+  /** A change of owner takes several flushes in a row, which a slow disk makes too long. */
+  private boolean isLagging() {
+    return replica.isBehind()
+        || shard.log.isStalled()
+        || (shard.log.isTooSlowToOwn() && replica.owner() == Replica.NO_OWNER);
+  }
+
+  private boolean isCutOff() {
+    return context.nanosSince(inTouchNanos)
+        > context.timings.electionNanos() - context.timings.suspectNanos();
+  }
+
+  private Readiness readiness() {
+    if (shard.stopping || move.isLeaving()) {
+      return Readiness.GONE;
+    }
+    if (recovering) {
+      return Readiness.RECOVERING;
+    }
+    boolean ownerless = context.nanosSince(ownedNanos) >= context.timings.callNanos();
+    return isCutOff() || ownerless || isLagging() ? Readiness.ISOLATED : Readiness.SERVING;
+  }
+
+  private void doChores() {
+    PartitionState state = log.state();
+    lane.coverRows(state.subscribers.size());
+    if (recovering && lane.isOpen()) {
+      recovering = false;
+      context.count(Stat.RECOVERIES_FINISHED);
+    }
+    if (replica.owner() == Replica.NO_OWNER || replica.isBehind()) {
+      return;
+    }
+    if (replica.isRecovering()) {
+      recoverLane();
+      return;
+    }
+    Command report = lane.report(state.epochs);
+    if (report != null) {
+      laneChore.submit(report);
+    }
+    if (state.isSweeping() && replica.owner() == context.site()) {
+      sweepChore.submit(new Command.Sweep());
+    }
+  }
+
+  private void recoverLane() {
+    Command recovery = lane.recovery(replica.waiver());
+    if (recovery == null) {
+      laneChore.query(() -> lane.beginRecovery(log.state().epochs));
+    } else {
+      laneChore.submit(
+          recovery,
+          () -> {
+            lane.openRecovered(log.state().epochs);
+            replica.finishRecovery();
+          });
+    }
+  }
+
+  private void announce(ToShard.Hosting hosting) {
+    announced = hosting;
+    shard.neighbours.broadcast(hosting);
+    shard.agents.broadcast(hosting.forAgents());
+  }
+}

@@ -1,0 +1,159 @@
+package io.kestrel.node;
+
+import io.kestrel.codec.Encodable;
+import io.kestrel.node.disk.GroupCommit;
+import io.kestrel.node.lane.LaneDisk;
+import io.kestrel.raft.Envelope;
+import io.kestrel.raft.Environment;
+import io.kestrel.raft.Fitness;
+import java.util.random.RandomGenerator;
+
+/** Connects one partition's replica and lane to the shard's disk, links and clock. */
+final class PartitionEnvironment extends GroupCommit.Writer implements Environment, LaneDisk {
+  private final Partition partition;
+  private final Services shard;
+
+  PartitionEnvironment(Partition partition, Services shard) {
+    this.partition = partition;
+    this.shard = shard;
+  }
+
+  @Override
+  public long nowNanos() {
+    return shard.context.nowNanos();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return shard.context.random;
+  }
+
+  @Override
+  public void write(Encodable record) {
+    append(RecordKind.REPLICA, record);
+    requestFlush();
+  }
+
+  @Override
+  public void write(Encodable record, Runnable durable) {
+    append(RecordKind.LANE, record);
+    shard.log.afterFlush(() -> {
+      if (!partition.isClosed()) {
+        durable.run();
+      }
+    });
+  }
+
+  @Override
+  public void writeBehind(Encodable record) {
+    if (shard.log.hasRoom()) {
+      append(RecordKind.LANE, record);
+    }
+  }
+
+  @Override
+  public void keep(Encodable record) {
+    append(RecordKind.LANE, record);
+  }
+
+  @Override
+  public void requestFlush() {
+    shard.log.requestFlush(this);
+  }
+
+  @Override
+  protected void onSeal() {
+    if (!partition.isClosed()) {
+      partition.replica.onSeal();
+    }
+  }
+
+  @Override
+  protected void onFlushed() {
+    if (!partition.isClosed()) {
+      partition.replica.onFlushed();
+    }
+  }
+
+  @Override
+  public void send(Envelope envelope) {
+    shard.neighbours.send(partition.id(), envelope);
+  }
+
+  @Override
+  public boolean canStreamTo(int site) {
+    return shard.neighbours.canStreamTo(site, partition.id());
+  }
+
+  @Override
+  public Fitness fitness() {
+    if (!partition.isFit()) {
+      return Fitness.UNFIT;
+    }
+    return shard.log.isSlow() ? Fitness.SLOW : Fitness.FIT;
+  }
+
+  @Override
+  public boolean isStalled() {
+    return shard.log.isStalled();
+  }
+
+  @Override
+  public boolean isTooSlowToOwn() {
+    return shard.log.isTooSlowToOwn();
+  }
+
+  @Override
+  public boolean isFounding() {
+    return shard.settings.founding();
+  }
+
+  @Override
+  public boolean isPlacedHere() {
+    return shard.placement.isHere(partition.id())
+        && (partition.move.invited || shard.placement.isOnNoSibling(partition.id()));
+  }
+
+  @Override
+  public boolean mayHaveMoved() {
+    return shard.placement.mayHaveMoved(partition.id());
+  }
+
+  @Override
+  public boolean beginTransfer() {
+    return shard.beginTransfer();
+  }
+
+  @Override
+  public void endTransfer() {
+    shard.endTransfer();
+  }
+
+  @Override
+  public void onSuperseded(boolean waived) {
+    boolean moved =
+        partition.log.state().movingSite() == shard.context.site()
+            || !shard.placement.isHere(partition.id())
+            || !shard.placement.isOnNoSibling(partition.id());
+    if (!waived && !moved) {
+      throw SupersededException.byProcess(partition.id());
+    }
+    partition.superseded = true;
+  }
+
+  @Override
+  public void onForeign() {
+    throw SupersededException.byFounding(partition.id());
+  }
+
+  @Override
+  public void count(Event event) {
+    shard.context.count(event);
+  }
+
+  private void append(RecordKind kind, Encodable record) {
+    if (!partition.isClosed()) {
+      shard.log.write(kind.of(partition.id(), record));
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package io.kestrel.node;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.node.context.Stat;
+import io.kestrel.node.disk.Checkpoints;
+import io.kestrel.node.link.Neighbour;
+import io.kestrel.node.link.ToShard;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.ToAgent;
+import io.kestrel.store.Replay;
+import io.kestrel.store.Store;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicas that a shard hosts: reads them from disk, starts missing ones and drops old ones.
+ */
+final class Partitions implements Replay {
+  /** How many partitions a shard takes over from its siblings at once. */
+  private static final int MAX_MOVES = 4;
+
+  private static final Encodable NOTHING = _ -> {};
+
+  final Checkpoints checkpoints;
+  private final Services shard;
+  private final Store store;
+  private final @Nullable Partition[] byId;
+  private final List<Partition> hosted = new ArrayList<>();
+
+  /** Partitions that the replay found to be dropped, whose checkpoints may still be there. */
+  private final BitSet leftovers = new BitSet();
+
+  /** During the replay: the partitions by the last batch that their checkpoints cover. */
+  private final Map<Long, List<Partition>> checkpointedAt = new HashMap<>();
+
+  Partitions(Services shard, Store store) {
+    this.shard = shard;
+    this.store = store;
+    byId = new Partition[shard.settings.topology().partitions()];
+    Tuning tuning = shard.settings.tuning();
+    checkpoints =
+        new Checkpoints(
+            shard.context, store, shard.log, tuning.minLogBytes(), tuning.maxLogBytes(), hosted);
+  }
+
+  @Nullable Partition get(int id) {
+    return id < byId.length ? byId[id] : null;
+  }
+
+  List<Partition> all() {
+    return hosted;
+  }
+
+  @Override
+  public void snapshot(int id, long position, Iterator<Decoder> chunks) {
+    Partition partition = new Partition(id, shard, new Checkpoints.Mark(position, 0));
+    PartitionImage.load(partition, chunks);
+    checkpointedAt.computeIfAbsent(position, _ -> new ArrayList<>()).add(partition);
+    add(partition);
+  }
+
+  @Override
+  public void batch(long number, Decoder records) {
+    var before = new Checkpoints.Mark(number - 1, shard.log.totalBytes());
+    checkpointedAt
+        .getOrDefault(number - 1, List.of())
+        .forEach(partition -> partition.setMark(before));
+    shard.log.onReplayed(records.remaining());
+    while (records.remaining() > 0) {
+      Decoder record = records.getSized();
+      int id = record.getShort();
+      Partition partition = byId[id];
+      if (partition == null || number > partition.mark().batch()) {
+        replay(id, partition, record, before);
+      }
+    }
+  }
+
+  void start(boolean vouched) {
+    checkpointedAt.clear();
+    hosted.forEach(partition -> partition.start(vouched));
+    leftovers.stream().forEach(store::deleteSnapshot);
+  }
+
+  void tick() {
+    for (int i = hosted.size() - 1; i >= 0; i--) {
+      Partition partition = hosted.get(i);
+      if (partition.superseded) {
+        drop(partition);
+      } else {
+        partition.tick();
+      }
+    }
+    checkpoints.tick();
+  }
+
+  /** Starts the replicas that are placed here and that no sibling has, and asks for the others. */
+  void fetchMissing() {
+    int moves = (int) hosted.stream().filter(one -> one.move.invited && one.isRecovering()).count();
+    for (int id = 0; id < byId.length; id++) {
+      if (byId[id] == null && shard.placement.isHere(id) && !shard.stopping) {
+        Neighbour holder = shard.placement.siblingWith(id);
+        if (holder != null && moves++ < MAX_MOVES) {
+          holder.send(new ToShard.Want(id));
+        } else if (shard.placement.isOnNoSibling(id)) {
+          create(id).start(false);
+        }
+      }
+    }
+  }
+
+  /** A batch begins a new segment of the log, and checkpoints behind it free all older files. */
+  void rewriteFiles() {
+    shard.log.write(RecordKind.FILLER.of(0, NOTHING));
+    shard.log.afterFlush(checkpoints::rewriteAll);
+  }
+
+  void onRelease(ToShard.Release release) {
+    int id = release.partition();
+    if (byId[id] == null && shard.placement.isHere(id) && !shard.stopping) {
+      Partition partition = create(id);
+      partition.move.invited = true;
+      // These records reach the disk no later than the generation that fences their source.
+      partition.lane.takeOver(release.laneRecords());
+      partition.start(false);
+    }
+  }
+
+  private void replay(
+      int id, @Nullable Partition partition, Decoder record, Checkpoints.Mark before) {
+    RecordKind kind = RecordKind.decode(record);
+    if (partition != null) {
+      boolean stays =
+          switch (kind) {
+            case CREATE, DROP -> false;
+            case FILLER -> true;
+            case REPLICA -> partition.replica.replay(record);
+            case LANE -> {
+              partition.lane.replay(record);
+              yield true;
+            }
+          };
+      if (!stays) {
+        remove(partition);
+        leftovers.set(id);
+      }
+    }
+    if (kind == RecordKind.CREATE) {
+      add(new Partition(id, shard, before));
+    }
+  }
+
+  private Partition create(int id) {
+    shard.context.count(Stat.REPLICAS_CREATED);
+    shard.log.write(RecordKind.CREATE.of(id, NOTHING));
+    Partition partition = new Partition(id, shard, checkpoints.here());
+    add(partition);
+    return partition;
+  }
+
+  private void drop(Partition partition) {
+    shard.context.count(Stat.REPLICAS_DROPPED);
+    remove(partition);
+    shard.log.write(RecordKind.DROP.of(partition.id(), NOTHING));
+    shard.log.afterFlush(() -> store.deleteSnapshot(partition.id()));
+    shard.neighbours.broadcast(new ToShard.Dropped(partition.id()));
+    shard.agents.broadcast(
+        new ToAgent.Hosting(partition.id(), partition.announced().generation(), Readiness.GONE));
+  }
+
+  private void add(Partition partition) {
+    byId[partition.id()] = partition;
+    hosted.add(partition);
+  }
+
+  private void remove(Partition partition) {
+    partition.close();
+    byId[partition.id()] = null;
+    hosted.remove(partition);
+  }
+}

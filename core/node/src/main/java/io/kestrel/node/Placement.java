@@ -1,0 +1,53 @@
+package io.kestrel.node;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.node.link.Neighbour;
+import io.kestrel.node.link.Neighbours;
+import io.kestrel.protocol.Topology;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Which partitions the operator wants on this shard, and which the rest of its site has. */
+final class Placement {
+  private final Endpoint self;
+  private final Neighbours neighbours;
+  private List<Endpoint> wanted = List.of();
+  private List<Endpoint> siblings = List.of();
+
+  Placement(Endpoint self, Topology topology, Neighbours neighbours) {
+    this.self = self;
+    this.neighbours = neighbours;
+    reconfigure(topology);
+  }
+
+  void reconfigure(Topology topology) {
+    wanted = topology.placement(self.site());
+    siblings =
+        topology.endpoints().stream()
+            .filter(shard -> shard.site() == self.site() && !shard.equals(self))
+            .toList();
+  }
+
+  Endpoint shardOf(int partition) {
+    return wanted.get(partition);
+  }
+
+  boolean isHere(int partition) {
+    return shardOf(partition).equals(self);
+  }
+
+  /** Another shard of this site that has the partition. */
+  @Nullable Neighbour siblingWith(int partition) {
+    return neighbours.host(self.site(), partition);
+  }
+
+  /** Whether the partition belongs elsewhere, and another shard has it or has not been heard. */
+  boolean mayHaveMoved(int partition) {
+    return !isHere(partition) && !isOnNoSibling(partition);
+  }
+
+  /** Whether every other shard of this site has said that it lacks the partition. */
+  boolean isOnNoSibling(int partition) {
+    return siblingWith(partition) == null && neighbours.haveListed(siblings);
+  }
+}

@@ -1,0 +1,70 @@
+package io.kestrel.node;
+
+import io.kestrel.aka.AuthenticationCentre;
+import io.kestrel.node.context.Context;
+import io.kestrel.node.disk.GroupCommit;
+import io.kestrel.node.link.Agents;
+import io.kestrel.node.link.Neighbours;
+import io.kestrel.node.notice.Courier;
+import io.kestrel.node.state.Commons;
+import io.kestrel.node.state.Epochs;
+import io.kestrel.protocol.Timings;
+import io.kestrel.raft.Pace;
+import io.kestrel.store.Memory;
+import io.kestrel.store.Store;
+import java.util.random.RandomGenerator;
+
+/** The parts of a shard that all its partitions share. */
+final class Services {
+  /** How many whole states a shard sends at once. */
+  private static final int MAX_TRANSFERS = 4;
+
+  final ShardSettings settings;
+  final Context context;
+  final Pace pace;
+  final Memory memory = new Memory();
+  final Commons commons;
+  final AuthenticationCentre centre;
+  final GroupCommit log;
+  final Agents agents;
+  final Neighbours neighbours;
+  final Courier courier;
+  final Placement placement;
+  boolean stopping;
+  private int transfers;
+
+  Services(ShardSettings settings, Store store, RandomGenerator random) {
+    this.settings = settings;
+    Timings timings = settings.timings();
+    Tuning tuning = settings.tuning();
+    context = new Context(settings.self(), timings, random);
+    pace =
+        new Pace(
+            timings.roundTripNanos(),
+            timings.heartbeatNanos(),
+            timings.electionNanos(),
+            tuning.settleNanos(),
+            timings.callNanos(),
+            tuning.windowEntries(),
+            tuning.retainedEntries());
+    commons = new Commons(memory, new Epochs.Rules(tuning.windowSeqs(), tuning.ceilingEpochs()));
+    centre = new AuthenticationCentre(random);
+    log = new GroupCommit(context, store);
+    agents = new Agents(context);
+    neighbours = new Neighbours(context, settings.topology().partitions());
+    courier = new Courier(context, agents);
+    placement = new Placement(settings.self(), settings.topology(), neighbours);
+  }
+
+  boolean beginTransfer() {
+    if (transfers == MAX_TRANSFERS) {
+      return false;
+    }
+    transfers++;
+    return true;
+  }
+
+  void endTransfer() {
+    transfers--;
+  }
+}

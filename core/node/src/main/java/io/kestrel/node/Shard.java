@@ -1,0 +1,258 @@
+package io.kestrel.node;
+
+import io.kestrel.codec.Core;
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Link;
+import io.kestrel.node.context.Context;
+import io.kestrel.node.context.Stat;
+import io.kestrel.node.link.Neighbour;
+import io.kestrel.node.link.ToShard;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Counter;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ToAgent;
+import io.kestrel.protocol.ToNode;
+import io.kestrel.protocol.Topology;
+import io.kestrel.store.Opened;
+import io.kestrel.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One thread of a node. It owns a set of partitions outright, so nothing here takes a lock. */
+public final class Shard implements Core {
+  private static final long TICK_NANOS = 10_000_000;
+
+  /** How long a stopping shard waits, at least and at most, for its work to move. */
+  private static final long MIN_STOP_NANOS = 200_000_000;
+
+  private static final long MAX_STOP_NANOS = 3_000_000_000L;
+
+  private final Services services;
+  private final Context context;
+  private final Store store;
+  private final Partitions partitions;
+  private final Opened opened;
+  private Supplier<List<Counter>> processCounters = List::of;
+  private boolean started;
+
+  /** An unvouched disk gets its new witness between two batches. */
+  private boolean vouching;
+
+  private long tickNanos;
+  private long heartbeatNanos;
+  private long stopNanos;
+  private @Nullable Runnable onStopped;
+
+  /** Reads the whole store, which can take seconds. */
+  public Shard(ShardSettings settings, Store store, RandomGenerator random, Consumer<String> log) {
+    this.store = store;
+    services = new Services(settings, store, random);
+    context = services.context;
+    partitions = new Partitions(services, store);
+    opened = store.open(partitions);
+    opened.damage().forEach(log);
+    log.accept(
+        "read "
+            + partitions.all().size()
+            + " partitions; "
+            + (opened.vouched() ? "the disk is vouched for" : "recovering from the other sites"));
+  }
+
+  /** The cluster file has changed. Partitions move by themselves. */
+  public void reconfigure(Topology topology) {
+    services.placement.reconfigure(topology);
+  }
+
+  /** Adds what the core cannot see, such as its disk's free space, to each {@link #status}. */
+  public void report(Supplier<List<Counter>> counters) {
+    processCounters = counters;
+  }
+
+  /** Writes every partition afresh, as after a change of the master key. */
+  public void rewriteFiles() {
+    partitions.rewriteFiles();
+  }
+
+  /** Hands ownership over, finishes the calls under way, and calls back within a few seconds. */
+  public void stop(Runnable stopped) {
+    services.stopping = true;
+    stopNanos = context.nowNanos();
+    onStopped = stopped;
+  }
+
+  /** The replicas and counters, as {@link Request.GetStatus} gives them. */
+  public Answer.Status status() {
+    List<Counter> counters = new ArrayList<>(context.counters());
+    counters.add(
+        new Counter("table_bytes", partitions.all().stream().mapToLong(Partition::bytes).sum()));
+    counters.add(new Counter("disk_stalled", services.log.isStalled() ? 1 : 0));
+    counters.addAll(processCounters.get());
+    counters.add(
+        new Counter(
+            "lanes_unreported",
+            partitions.all().stream()
+                .filter(p -> p.lane.report(p.log.state().epochs) != null)
+                .count()));
+    return new Answer.Status(
+        partitions.all().stream().map(Partition::status).toList(),
+        counters,
+        services.neighbours.reachable());
+  }
+
+  @Override
+  public void setTime(long nowNanos) {
+    context.setTime(nowNanos);
+    if (!started) {
+      start();
+    }
+  }
+
+  @Override
+  public void onOpen(Link link) {
+    if (link.peer().role() == Endpoint.Role.AGENT) {
+      services.agents.onOpen(link);
+      partitions.all().forEach(partition -> link.send(partition.announced().forAgents()));
+    } else {
+      services.neighbours.onOpen(link);
+      partitions.all().forEach(partition -> link.send(partition.announced()));
+      link.send(new ToShard.Listed());
+    }
+  }
+
+  @Override
+  public void onMessage(Link link, Decoder message) {
+    if (link.peer().role() == Endpoint.Role.AGENT) {
+      fromAgent(link, ToNode.decode(message));
+    } else {
+      fromShard(link, ToShard.decode(message));
+    }
+  }
+
+  @Override
+  public void onClose(Link link) {
+    if (link.peer().role() == Endpoint.Role.AGENT) {
+      services.agents.onClose(link);
+    } else {
+      services.neighbours.onClose(link);
+    }
+  }
+
+  @Override
+  public void endTurn() {
+    if (context.nanosSince(tickNanos) >= TICK_NANOS) {
+      tickNanos = context.nowNanos();
+      tick();
+    }
+    services.courier.endTurn();
+    if (!vouching) {
+      services.log.endTurn();
+      partitions.checkpoints.endTurn();
+    }
+  }
+
+  private void start() {
+    started = true;
+    tickNanos = context.nowNanos() - TICK_NANOS;
+    heartbeatNanos = context.nowNanos() - context.timings.heartbeatNanos();
+    services.log.start(opened.lastBatch());
+    services.courier.start();
+    partitions.start(opened.vouched());
+    if (!opened.vouched()) {
+      // From here on it is each replica's recovery note that says what cannot be trusted.
+      services.log.afterFlush(() -> {
+        vouching = true;
+        store.vouch(() -> vouching = false);
+      });
+    }
+  }
+
+  private void tick() {
+    if (context.nanosSince(heartbeatNanos) >= context.timings.heartbeatNanos()) {
+      heartbeatNanos = context.nowNanos();
+      services.neighbours.sendHeartbeats();
+      services.agents.sendHeartbeats();
+      partitions.fetchMissing();
+    }
+    partitions.tick();
+    services.courier.tick();
+    Runnable stopped = onStopped;
+    long stoppingNanos = context.nanosSince(stopNanos);
+    if (stopped != null
+        && stoppingNanos > MIN_STOP_NANOS
+        && (stoppingNanos > MAX_STOP_NANOS
+            || partitions.all().stream().allMatch(Partition::isAtRest))) {
+      onStopped = null;
+      services.log.afterFlush(stopped);
+    }
+  }
+
+  private void fromAgent(Link link, ToNode message) {
+    switch (message) {
+      case ToNode.Call call ->
+          serve(call, answer -> link.send(new ToAgent.Reply(call.id(), answer)));
+      case ToNode.Delivered delivered -> services.courier.onDelivered(delivered.ticket());
+      case ToNode.Heartbeat heartbeat -> services.agents.onHeartbeat(link, heartbeat.nanos());
+      case ToNode.Reaches reaches -> services.agents.onReaches(link, reaches);
+      case ToNode.Disconnected disconnected ->
+          services.agents.onDisconnected(disconnected.connection());
+    }
+  }
+
+  private void serve(ToNode.Call call, Consumer<Answer> reply) {
+    context.count(Stat.CALLS);
+    switch (call.request()) {
+      case Request.Keyed keyed ->
+          serve(services.settings.topology().partitionOf(keyed.key()), call, reply);
+      case Request.Partitioned partitioned -> serve(partitioned.partition(), call, reply);
+      case Request.GetStatus _ -> reply.accept(status());
+      case Request.Waive waive -> {
+        partitions.all().forEach(partition -> partition.replica.waive(waive.site()));
+        reply.accept(Answer.DONE);
+      }
+    }
+  }
+
+  private void serve(int id, ToNode.Call call, Consumer<Answer> reply) {
+    Partition partition = partitions.get(id);
+    if (partition == null) {
+      reply.accept(Refusal.NOT_HERE.answer());
+    } else if (context.nanosSince(call.arrivedNanos()) > context.timings.callNanos()) {
+      context.count(Stat.CALLS_EXPIRED);
+      reply.accept(Refusal.BUSY.answer());
+    } else {
+      partition.serve(call.request(), call.arrivedNanos(), reply);
+    }
+  }
+
+  private void fromShard(Link link, ToShard message) {
+    Neighbour sender = services.neighbours.onMessage(link, message);
+    switch (message) {
+      case ToShard.Replication replication -> receive(sender, replication);
+      case ToShard.Release release -> partitions.onRelease(release);
+      case ToShard.Want want -> {
+        Partition partition = partitions.get(want.partition());
+        if (partition != null) {
+          partition.move.onWant(sender);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private void receive(Neighbour sender, ToShard.Replication message) {
+    Partition partition = partitions.get(message.partition());
+    if (message.envelope().to() != context.site()) {
+      services.neighbours.relay(message);
+    } else if (partition != null && !partition.superseded) {
+      partition.replica.receive(
+          message.envelope(),
+          answer -> sender.send(new ToShard.Replication(message.partition(), answer)));
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package io.kestrel.node;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.protocol.Timings;
+import io.kestrel.protocol.Topology;
+
+/**
+ * What a shard is told when it starts.
+ *
+ * @param founding whether the operator is creating the cluster; harmless on a node that has data
+ */
+public record ShardSettings(
+    Endpoint self, Topology topology, Timings timings, boolean founding, Tuning tuning) {}

@@ -1,0 +1,66 @@
+package io.kestrel.node.context;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.protocol.Counter;
+import io.kestrel.protocol.Timings;
+import io.kestrel.raft.Environment;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** The surroundings of one shard's thread. */
+public final class Context {
+  public final Endpoint self;
+  public final Timings timings;
+  public final RandomGenerator random;
+  private final long[] stats = new long[Stat.values().length];
+  private final long[] events = new long[Environment.Event.values().length];
+  private long nowNanos;
+
+  public Context(Endpoint self, Timings timings, RandomGenerator random) {
+    this.self = self;
+    this.timings = timings;
+    this.random = random;
+  }
+
+  public long nowNanos() {
+    return nowNanos;
+  }
+
+  public void setTime(long nanos) {
+    nowNanos = nanos;
+  }
+
+  public long nanosSince(long thenNanos) {
+    return nowNanos - thenNanos;
+  }
+
+  public int site() {
+    return self.site();
+  }
+
+  public void count(Stat stat) {
+    count(stat, 1);
+  }
+
+  public void count(Stat stat, long amount) {
+    stats[stat.ordinal()] += amount;
+  }
+
+  public void count(Environment.Event event) {
+    events[event.ordinal()]++;
+  }
+
+  public List<Counter> counters() {
+    return Stream.concat(
+            Arrays.stream(Stat.values()).map(stat -> total(stat, stats)),
+            Arrays.stream(Environment.Event.values()).map(event -> total(event, events)))
+        .toList();
+  }
+
+  private static Counter total(Enum<?> name, long[] values) {
+    return new Counter(name.name().toLowerCase(Locale.ROOT) + "_total", values[name.ordinal()]);
+  }
+}

@@ -1,0 +1,126 @@
+package io.kestrel.node.lane;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.store.Rows;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * Gives each MME its own IND for a subscriber, so that one's vectors do not spoil another's. A
+ * site's ten INDs are two halves of five, used in turn from one restart to the next: whatever a
+ * crash lost of one half's table, the other half cannot collide with it.
+ *
+ * <p>A half is five 16-bit entries, the most recently used first: an MME's id, then 3 bits of slot.
+ */
+final class IndSlots {
+  static final int HALF_SLOTS = 5;
+  static final int BYTES = 2 * HALF_SLOTS * Short.BYTES;
+  private static final int SLOT_BITS = 3;
+  private static final int MAX_ID = (1 << (Short.SIZE - SLOT_BITS)) - 1;
+
+  private final Rows rows;
+  private final int offset;
+  private final LaneDisk disk;
+  private final Long2LongHashMap ids = new Long2LongHashMap(0);
+  private final Long2LongHashMap hostKeys = new Long2LongHashMap(0);
+  private int lastId;
+
+  IndSlots(Rows rows, int offset, LaneDisk disk) {
+    this.rows = rows;
+    this.offset = offset;
+    this.disk = disk;
+  }
+
+  /**
+   * The MME's slot, from 0 to 9: the one it had, else a free one, else the least recently used.
+   *
+   * @param fromTop whether the highest free slot goes first, or the lowest
+   */
+  int take(int row, int half, boolean fromTop, long hostKey) {
+    int id = idOf(hostKey);
+    int base = baseOf(half);
+    int place = 0;
+    int entry = rows.getShort(row, base);
+    if (entry >>> SLOT_BITS != id) {
+      int free = (1 << HALF_SLOTS) - 1;
+      while (entry != 0 && entry >>> SLOT_BITS != id && place < HALF_SLOTS - 1) {
+        free &= ~(1 << slotOf(entry));
+        int next = rows.getShort(row, base + ++place * Short.BYTES);
+        rows.putShort(row, base + place * Short.BYTES, entry);
+        entry = next;
+      }
+      entry = id << SLOT_BITS | (entry == 0 ? firstOf(free, fromTop) : slotOf(entry));
+      rows.putShort(row, base, entry);
+      disk.writeBehind(recordOf(row, half));
+    }
+    return half * HALF_SLOTS + slotOf(entry);
+  }
+
+  void replay(LaneRecord.Slots slots) {
+    rows.putLong(slots.row(), baseOf(slots.half()), slots.first());
+    rows.putShort(slots.row(), baseOf(slots.half()) + Long.BYTES, slots.last());
+  }
+
+  void replay(LaneRecord.MmeId mme) {
+    ids.remove(hostKeys.put(mme.id(), mme.hostKey()));
+    ids.put(mme.hostKey(), mme.id());
+    lastId = mme.id();
+  }
+
+  /** Writes the records whose replay gives this table. */
+  void putRecords(Encoder out) {
+    // The id that is replayed last is the one that the next follows.
+    for (int i = 0; i < hostKeys.size(); i++) {
+      int id = (lastId + i) % hostKeys.size() + 1;
+      out.put(new LaneRecord.MmeId(id, hostKeys.get(id)));
+    }
+    for (int row = 0; row < rows.size(); row++) {
+      for (int half = 0; half < 2; half++) {
+        if (rows.getShort(row, baseOf(half)) != 0) {
+          out.put(recordOf(row, half));
+        }
+      }
+    }
+  }
+
+  void save(Encoder out) {
+    out.putInt(hostKeys.size());
+    hostKeys.forEachLong((id, hostKey) -> out.putShort((int) id).putLong(hostKey));
+    out.putShort(lastId);
+  }
+
+  void load(Decoder in) {
+    for (int left = in.getInt(); left > 0; left--) {
+      replay(new LaneRecord.MmeId(in.getShort(), in.getLong()));
+    }
+    lastId = in.getShort();
+  }
+
+  /** After 8,191 different MMEs the oldest id is used again, which at worst shares a slot. */
+  private int idOf(long hostKey) {
+    if (ids.get(hostKey) == 0) {
+      var mme = new LaneRecord.MmeId(lastId % MAX_ID + 1, hostKey);
+      replay(mme);
+      disk.write(mme, () -> {});
+    }
+    return (int) ids.get(hostKey);
+  }
+
+  private LaneRecord.Slots recordOf(int row, int half) {
+    int base = baseOf(half);
+    return new LaneRecord.Slots(
+        row, half, rows.getLong(row, base), rows.getShort(row, base + Long.BYTES));
+  }
+
+  private static int firstOf(int free, boolean fromTop) {
+    return Integer.numberOfTrailingZeros(fromTop ? Integer.highestOneBit(free) : free);
+  }
+
+  private int baseOf(int half) {
+    return offset + half * HALF_SLOTS * Short.BYTES;
+  }
+
+  private static int slotOf(int entry) {
+    return entry & (1 << SLOT_BITS) - 1;
+  }
+}

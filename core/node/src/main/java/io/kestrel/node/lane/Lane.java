@@ -1,0 +1,256 @@
+package io.kestrel.node.lane;
+
+import static io.kestrel.codec.Invariant.check;
+import static io.kestrel.protocol.ReplicaStatus.RESTART_EPOCHS;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.node.context.Context;
+import io.kestrel.node.context.Stat;
+import io.kestrel.node.state.Command;
+import io.kestrel.node.state.Epochs;
+import io.kestrel.store.Image;
+import io.kestrel.store.Memory;
+import io.kestrel.store.Rows;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's right to issue SEQs on its site's INDs. The counters live in memory: after every
+ * start the lane takes an epoch above all that it can have used, before it issues anything.
+ *
+ * <p>Its rows run beside the subscriber table's: the last SEQ issued, then the {@link IndSlots}.
+ */
+public final class Lane {
+  /** The IND for a card that is far behind. It is outside every site's slice. */
+  public static final int SPARE_IND = 30;
+
+  /**
+   * An empty disk adds this to the count of restarts. The bit says from which end free slots are
+   * given, so the INDs that the lost table gave first are given last.
+   */
+  private static final int EMPTY_DISK_RESTARTS = 1 << 16;
+
+  /** With both halves in use, the records of this many rows just fit one message. */
+  private static final int MAX_HANDOVER_ROWS = 500_000;
+
+  private static final int MAX_WAITING = 4096;
+
+  private final Context context;
+  private final LaneDisk disk;
+  private final Rows rows;
+  private final IndSlots slots;
+  private final List<Runnable> waiting = new ArrayList<>();
+
+  /** The last that was written, which counts only once it is {@link #durable}. */
+  private LaneRecord.Epoch written = new LaneRecord.Epoch(0, 0);
+
+  private LaneRecord.Epoch durable = written;
+  private boolean open;
+
+  /**
+   * The count of restarts under which this site last issued, or -1 until a recovery has read it.
+   */
+  private int formerRestarts = -1;
+
+  public Lane(Context context, Memory memory, LaneDisk disk) {
+    this.context = context;
+    this.disk = disk;
+    rows = new Rows(Long.BYTES + IndSlots.BYTES, memory);
+    slots = new IndSlots(rows, Long.BYTES, disk);
+  }
+
+  /** Whether the lane has an epoch of this run on disk. */
+  public boolean isOpen() {
+    return open;
+  }
+
+  /** The command that tells the log of this lane's epoch and restarts, or null if it knows them. */
+  public @Nullable Command report(Epochs epochs) {
+    boolean ahead =
+        durable.epoch() > epochs.epoch() || durable.restarts() > epochs.restarts(context.site());
+    return ahead
+        ? new Command.ReportEpoch(context.site(), durable.epoch(), durable.restarts())
+        : null;
+  }
+
+  /** Opens a lane whose disk is vouched for. Returns false if the ceiling leaves it no epoch. */
+  public boolean open(Epochs epochs, Runnable then) {
+    int restarts = Math.max(written.restarts(), epochs.restarts(context.site())) + 1;
+    return take(epoch(epochs) + 1, restarts, epochs.ceiling(), then);
+  }
+
+  /** Begins to {@link #open}, unless that is under way. */
+  public void beginOpening(Epochs epochs) {
+    if (written.equals(durable)) {
+      open(epochs, () -> {});
+    }
+  }
+
+  /** Begins a recovery from a current read of the log. */
+  public void beginRecovery(Epochs epochs) {
+    formerRestarts = Math.max(written.restarts(), epochs.restarts(context.site()));
+  }
+
+  /** The command that ends a recovery which has begun. It may be submitted more than once. */
+  public @Nullable Command recovery(long waiver) {
+    return formerRestarts < 0
+        ? null
+        : new Command.RecoverLane(context.site(), formerRestarts, waiver);
+  }
+
+  /** Opens a lane whose own {@link Command.RecoverLane} has just been applied. */
+  public void openRecovered(Epochs epochs) {
+    int restarts = epochs.restarts(context.site());
+    // A command that was applied twice would bring back the half whose tail the crash lost.
+    boolean sameHalf = (restarts - formerRestarts) % 2 == 0;
+    boolean tableLost = written.restarts() == 0 && formerRestarts > 0;
+    restarts += (sameHalf ? 1 : 0) + (tableLost ? EMPTY_DISK_RESTARTS : 0);
+    write(new LaneRecord.Epoch(epochs.epoch(), restarts));
+  }
+
+  /** Whether the log knows of every epoch and restart, even one that is being written. */
+  public boolean isReported(Epochs epochs) {
+    return written.equals(durable) && report(epochs) == null;
+  }
+
+  /** The records that tell a successor who holds which IND, or none if there are too many. */
+  public byte[] handOver() {
+    Encoder out = new Encoder();
+    if (rows.size() <= MAX_HANDOVER_ROWS) {
+      slots.putRecords(out);
+      out.put(written);
+    }
+    return out.toBytes();
+  }
+
+  /** Makes a new lane what its predecessor would be after a reboot. It must still recover. */
+  public void takeOver(byte[] records) {
+    for (Decoder in = new Decoder(records); in.remaining() > 0; ) {
+      LaneRecord record = LaneRecord.decode(in);
+      replay(record);
+      disk.keep(record);
+    }
+  }
+
+  /** Takes the epoch whose window has this SEQ, without the log. Returns false if it may not. */
+  public boolean extendTo(long seq, long offset, Epochs epochs, Runnable then) {
+    long needed = Math.floorDiv(seq - offset, epochs.windowSeqs());
+    if (needed <= epoch(epochs)) {
+      then.run();
+      return true;
+    }
+    return take(needed, written.restarts(), epochs.ceiling() - RESTART_EPOCHS, then);
+  }
+
+  /** The first SEQ after a subscriber's window. */
+  public long windowEnd(long offset, Epochs epochs) {
+    return offset + (epoch(epochs) + 1) * epochs.windowSeqs();
+  }
+
+  public long nextSeq(int row, long offset, Epochs epochs) {
+    long last = row < rows.size() ? rows.getLong(row, 0) : 0;
+    return Math.max(last + 1, windowEnd(offset, epochs) - epochs.windowSeqs());
+  }
+
+  /** The next SEQ for an operator. A lane that is not yet open will first take a new epoch. */
+  public long shownSeq(int row, long offset, Epochs epochs) {
+    return open ? nextSeq(row, offset, epochs) : windowEnd(offset, epochs);
+  }
+
+  /** Spends {@code count} SEQs from {@code firstSeq} on, and returns the MME's IND for them. */
+  public int issue(int row, long offset, Epochs epochs, long firstSeq, int count, long hostKey) {
+    check(
+        open
+            && firstSeq >= nextSeq(row, offset, epochs)
+            && firstSeq + count <= windowEnd(offset, epochs),
+        "a SEQ is new, and inside a window that is on disk");
+    coverRows(row + 1);
+    rows.putLong(row, 0, firstSeq + count - 1);
+    int half = durable.restarts() & 1;
+    boolean fromTop = (durable.restarts() & EMPTY_DISK_RESTARTS) != 0;
+    return context.site() * 2 * IndSlots.HALF_SLOTS + slots.take(row, half, fromTop, hostKey);
+  }
+
+  /** Makes room ahead of need, so that no AIR waits for it. */
+  public void coverRows(int count) {
+    if (count > rows.size()) {
+      rows.growTo(count);
+    }
+  }
+
+  public long bytes() {
+    return rows.bytes();
+  }
+
+  public void replay(Decoder in) {
+    replay(LaneRecord.decode(in));
+  }
+
+  private void replay(LaneRecord record) {
+    switch (record) {
+      case LaneRecord.Epoch epoch -> {
+        written = epoch;
+        durable = epoch;
+      }
+      case LaneRecord.MmeId mme -> slots.replay(mme);
+      case LaneRecord.Slots changed -> {
+        coverRows(changed.row() + 1);
+        slots.replay(changed);
+      }
+    }
+  }
+
+  /** Writes all but the rows, and returns those as they are now. */
+  public Image save(Encoder out) {
+    out.put(written);
+    slots.save(out);
+    return rows.image();
+  }
+
+  public void load(Decoder in) {
+    replay(in);
+    slots.load(in);
+  }
+
+  public void loadRows(byte[] chunk) {
+    rows.load(chunk);
+  }
+
+  public void close() {
+    open = false;
+    rows.close();
+  }
+
+  /** Lanes follow the log's epoch, which keeps the sites' SEQs close together. */
+  private long epoch(Epochs epochs) {
+    return Math.max(durable.epoch(), epochs.epoch());
+  }
+
+  private boolean take(long epoch, int restarts, long limit, Runnable then) {
+    boolean writing = !written.equals(durable);
+    if (waiting.size() == MAX_WAITING || (!writing && epoch > limit)) {
+      return false;
+    }
+    waiting.add(then);
+    if (!writing) {
+      write(new LaneRecord.Epoch(epoch, restarts));
+    }
+    return true;
+  }
+
+  private void write(LaneRecord.Epoch epoch) {
+    context.count(Stat.EPOCHS_TAKEN);
+    written = epoch;
+    disk.write(
+        epoch,
+        () -> {
+          durable = epoch;
+          open = true;
+          List<Runnable> ready = List.copyOf(waiting);
+          waiting.clear();
+          ready.forEach(Runnable::run);
+        });
+  }
+}

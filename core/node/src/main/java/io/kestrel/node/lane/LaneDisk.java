@@ -1,0 +1,15 @@
+package io.kestrel.node.lane;
+
+import io.kestrel.codec.Encodable;
+
+/** A lane's share of the write-ahead log. */
+public interface LaneDisk {
+  /** Writes a record behind the answers. A crash, or a disk that has stalled, can lose it. */
+  void writeBehind(Encodable record);
+
+  /** Writes a record, which is on disk no later than any that follows. */
+  void keep(Encodable record);
+
+  /** Writes a record, and calls back once it is on disk. */
+  void write(Encodable record, Runnable durable);
+}

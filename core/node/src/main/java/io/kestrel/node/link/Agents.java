@@ -1,0 +1,162 @@
+package io.kestrel.node.link;
+
+import io.kestrel.codec.Link;
+import io.kestrel.codec.PeerClock;
+import io.kestrel.node.context.Context;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.ToAgent;
+import io.kestrel.protocol.ToNode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** The links to agents of all sites, and which Diameter peers each can reach. */
+public final class Agents {
+  private final class Agent {
+    final Link link;
+    final PeerClock clock = new PeerClock();
+    final List<Route> routes = new ArrayList<>();
+    final long openedNanos = context.nowNanos();
+
+    Agent(Link link) {
+      this.link = link;
+    }
+
+    boolean isHeard() {
+      return clock.heardWithin(context.timings.suspectNanos(), context.nowNanos());
+    }
+
+    boolean isUsable() {
+      return isHeard() && link.isWritable();
+    }
+  }
+
+  /** One Diameter connection of one agent. */
+  public static final class Route {
+    private final Agent agent;
+    private final long connection;
+    private final LongHashSet hostKeys = new LongHashSet();
+
+    private Route(Agent agent, long connection) {
+      this.agent = agent;
+      this.connection = connection;
+    }
+
+    public long connection() {
+      return connection;
+    }
+
+    public void deliver(long ticket, long deadlineNanos, long imsi, Host target, Notice notice) {
+      agent.link.send(
+          new ToAgent.Deliver(
+              ticket, connection, agent.clock.toPeer(deadlineNanos), imsi, target, notice));
+    }
+  }
+
+  private final Context context;
+  private final Map<Link, Agent> agents = new LinkedHashMap<>();
+  private final Long2ObjectHashMap<Route> byConnection = new Long2ObjectHashMap<>();
+
+  /** This site's agents come first in each list. */
+  private final Long2ObjectHashMap<List<Route>> byHost = new Long2ObjectHashMap<>();
+
+  public Agents(Context context) {
+    this.context = context;
+  }
+
+  public void onOpen(Link link) {
+    agents.put(link, new Agent(link));
+    link.send(new ToAgent.Heartbeat(context.nowNanos(), true));
+  }
+
+  public void onClose(Link link) {
+    Agent agent = agents.remove(link);
+    if (agent != null) {
+      List.copyOf(agent.routes).forEach(this::remove);
+    }
+  }
+
+  public void onHeartbeat(Link link, long peerNanos) {
+    agent(link).clock.observe(peerNanos, context.nowNanos());
+  }
+
+  public void onReaches(Link link, ToNode.Reaches reaches) {
+    Agent agent = agent(link);
+    Route route = byConnection.get(reaches.connection());
+    if (route != null && !route.agent.link.equals(link)) {
+      remove(route); // The agent has reconnected, and its old link has yet to close.
+      route = null;
+    }
+    if (route == null) {
+      route = new Route(agent, reaches.connection());
+      byConnection.put(route.connection, route);
+      agent.routes.add(route);
+    }
+    if (route.hostKeys.add(reaches.hostKey())) {
+      List<Route> routes = byHost.computeIfAbsent(reaches.hostKey(), _ -> new ArrayList<>());
+      routes.add(link.peer().site() == context.site() ? 0 : routes.size(), route);
+    }
+  }
+
+  public void onDisconnected(long connection) {
+    Route route = byConnection.get(connection);
+    if (route != null) {
+      remove(route);
+    }
+  }
+
+  public void sendHeartbeats() {
+    for (Agent agent : agents.values()) {
+      boolean justOpened = context.nanosSince(agent.openedNanos) < context.timings.suspectNanos();
+      agent.link.send(new ToAgent.Heartbeat(context.nowNanos(), justOpened || agent.isHeard()));
+    }
+  }
+
+  public void broadcast(ToAgent message) {
+    agents.keySet().forEach(link -> link.send(message));
+  }
+
+  /** A connection, if it is open and its agent is heard. */
+  public @Nullable Route connection(long connection) {
+    Route route = byConnection.get(connection);
+    return route != null && route.agent.isUsable() ? route : null;
+  }
+
+  /** A way to a host, or else to a relay. Each attempt starts from another one. */
+  public @Nullable Route route(long hostKey, int attempt) {
+    Route direct = pick(byHost.get(hostKey), attempt);
+    return direct != null ? direct : pick(byHost.get(ToNode.Reaches.ANY_HOST), attempt);
+  }
+
+  private static @Nullable Route pick(@Nullable List<Route> routes, int attempt) {
+    for (int i = 0; routes != null && i < routes.size(); i++) {
+      Route route = routes.get((attempt + i) % routes.size());
+      if (route.agent.isUsable()) {
+        return route;
+      }
+    }
+    return null;
+  }
+
+  private void remove(Route route) {
+    byConnection.remove(route.connection);
+    route.agent.routes.remove(route);
+    route.hostKeys.forEachLong(hostKey -> {
+      List<Route> routes = byHost.get(hostKey);
+      routes.remove(route);
+      if (routes.isEmpty()) {
+        byHost.remove(hostKey);
+      }
+    });
+  }
+
+  private Agent agent(Link link) {
+    return Objects.requireNonNull(agents.get(link));
+  }
+}

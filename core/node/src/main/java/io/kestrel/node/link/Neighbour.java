@@ -1,0 +1,38 @@
+package io.kestrel.node.link;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Link;
+import org.jspecify.annotations.Nullable;
+
+/** Another shard at the far end of an open link, and what it has said that it hosts. */
+public final class Neighbour {
+  final Link link;
+  final ToShard.@Nullable Hosting[] hosted;
+  long heardNanos;
+  boolean hearsUs = true;
+  boolean listed;
+
+  Neighbour(Link link, int partitions, long nowNanos) {
+    this.link = link;
+    hosted = new ToShard.Hosting[partitions];
+    heardNanos = nowNanos;
+  }
+
+  public Endpoint endpoint() {
+    return link.peer();
+  }
+
+  public void send(ToShard message) {
+    link.send(message);
+  }
+
+  public boolean isWritable() {
+    return link.isWritable();
+  }
+
+  /** The generation of its replica, or -1 if it has none. */
+  long generation(int partition) {
+    ToShard.Hosting hosting = hosted[partition];
+    return hosting == null ? -1 : hosting.generation();
+  }
+}

@@ -1,0 +1,200 @@
+package io.kestrel.node.link;
+
+import static io.kestrel.codec.Endpoint.SITES;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Link;
+import io.kestrel.node.context.Context;
+import io.kestrel.node.context.Stat;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.raft.Envelope;
+import io.kestrel.raft.Message;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The links to other shards, and the way to each partition's replica at each site. */
+public final class Neighbours {
+  private final Context context;
+  private final int partitions;
+  private final Map<Link, Neighbour> neighbours = new LinkedHashMap<>();
+
+  /** By site, then partition: the shard that has the highest generation. */
+  private final @Nullable Neighbour[] hosts;
+
+  public Neighbours(Context context, int partitions) {
+    this.context = context;
+    this.partitions = partitions;
+    hosts = new Neighbour[SITES * partitions];
+  }
+
+  public void onOpen(Link link) {
+    neighbours.put(link, new Neighbour(link, partitions, context.nowNanos()));
+  }
+
+  public void onClose(Link link) {
+    neighbours.remove(link);
+    for (int partition = 0; partition < partitions; partition++) {
+      Neighbour host = host(link.peer().site(), partition);
+      if (host != null && host.link.equals(link)) {
+        chooseHost(link.peer().site(), partition);
+      }
+    }
+  }
+
+  /** Notes a message, and acts on it if it is about the links themselves. Returns its sender. */
+  public Neighbour onMessage(Link link, ToShard message) {
+    Neighbour from = Objects.requireNonNull(neighbours.get(link));
+    from.heardNanos = context.nowNanos();
+    switch (message) {
+      case ToShard.Heartbeat heartbeat -> from.hearsUs = heartbeat.hearsYou();
+      case ToShard.Listed _ -> from.listed = true;
+      case ToShard.Hosting hosting -> {
+        from.hosted[hosting.partition()] = hosting;
+        chooseHost(link.peer().site(), hosting.partition());
+      }
+      case ToShard.Dropped dropped -> {
+        from.hosted[dropped.partition()] = null;
+        chooseHost(link.peer().site(), dropped.partition());
+      }
+      default -> {}
+    }
+    return from;
+  }
+
+  public void sendHeartbeats() {
+    for (Neighbour neighbour : neighbours.values()) {
+      neighbour.send(
+          new ToShard.Heartbeat(
+              context.nanosSince(neighbour.heardNanos) < context.timings.suspectNanos()));
+    }
+  }
+
+  public void broadcast(ToShard message) {
+    neighbours.values().forEach(neighbour -> neighbour.send(message));
+  }
+
+  public void send(int partition, Envelope envelope) {
+    var message = new ToShard.Replication(partition, envelope);
+    Neighbour way = wayTo(envelope.to(), partition);
+    if (envelope.isAsk()) {
+      targetsOf(message).forEach(target -> target.send(message));
+    }
+    if (way != null && !(envelope.isAsk() && way.endpoint().site() == envelope.to())) {
+      way.send(message);
+    }
+  }
+
+  /** Passes on a message between two sites that cannot reach each other. */
+  public void relay(ToShard.Replication message) {
+    Envelope envelope = message.envelope();
+    if (envelope.isAsk() || envelope.message() instanceof Message.Report) {
+      targetsOf(message).forEach(target -> relay(message, target));
+    } else {
+      relay(message, host(envelope.to(), message.partition()));
+    }
+  }
+
+  public boolean canStreamTo(int site, int partition) {
+    Neighbour way = wayTo(site, partition);
+    return way != null && way.link.isWritable();
+  }
+
+  /** Whether messages pass both ways between us and another site's replica. */
+  public boolean reachesAnotherSite(int partition) {
+    return isGood(host(otherSite(1), partition)) || isGood(host(otherSite(2), partition));
+  }
+
+  public boolean anotherSiteServes(int partition) {
+    return servesAt(otherSite(1), partition) || servesAt(otherSite(2), partition);
+  }
+
+  public boolean otherSitesServe(int partition) {
+    return servesAt(otherSite(1), partition) && servesAt(otherSite(2), partition);
+  }
+
+  /** Whether a site's replica is reached, and says that it serves. */
+  public boolean servesAt(int site, int partition) {
+    Neighbour host = host(site, partition);
+    ToShard.Hosting hosting = host == null ? null : host.hosted[partition];
+    return hosting != null && hosting.readiness() == Readiness.SERVING && isGood(host);
+  }
+
+  /** The shard that hosts a partition at a site, which for our own site is never this one. */
+  public @Nullable Neighbour host(int site, int partition) {
+    return hosts[site * partitions + partition];
+  }
+
+  /** Whether all these shards have told us what they host. */
+  public boolean haveListed(List<Endpoint> shards) {
+    return neighbours.values().stream()
+        .filter(one -> one.listed)
+        .map(Neighbour::endpoint)
+        .toList()
+        .containsAll(shards);
+  }
+
+  public List<Endpoint> reachable() {
+    return neighbours.values().stream().filter(this::isGood).map(Neighbour::endpoint).toList();
+  }
+
+  private void relay(ToShard.Replication message, @Nullable Neighbour target) {
+    if (target != null && isGood(target) && target.link.isWritable()) {
+      context.count(Stat.MESSAGES_RELAYED);
+      target.send(message);
+    }
+  }
+
+  /**
+   * The shards for an ask, or for a report that is relayed. Replicas that are asking all announce
+   * generation 0, and one may be a leftover, so an ask goes to each of the newest. A report does
+   * not say who drew it, so it also goes to each that is asking.
+   */
+  private List<Neighbour> targetsOf(ToShard.Replication message) {
+    int partition = message.partition();
+    int site = message.envelope().to();
+    Neighbour host = host(site, partition);
+    if (host == null) {
+      return List.of();
+    }
+    long newest = host.generation(partition);
+    long asker = message.envelope().isAsk() ? newest : 0;
+    return neighbours.values().stream()
+        .filter(one -> one.endpoint().site() == site)
+        .filter(one -> one.generation(partition) == newest || one.generation(partition) == asker)
+        .toList();
+  }
+
+  /** The direct link, or the third site while only that one works. */
+  private @Nullable Neighbour wayTo(int site, int partition) {
+    Neighbour direct = host(site, partition);
+    if (isGood(direct)) {
+      return direct;
+    }
+    Neighbour third = host(SITES - site - context.site(), partition);
+    return isGood(third) ? third : direct;
+  }
+
+  private int otherSite(int step) {
+    return (context.site() + step) % SITES;
+  }
+
+  private boolean isGood(@Nullable Neighbour neighbour) {
+    return neighbour != null
+        && neighbour.hearsUs
+        && context.nanosSince(neighbour.heardNanos) < context.timings.suspectNanos();
+  }
+
+  private void chooseHost(int site, int partition) {
+    Neighbour best = null;
+    for (Neighbour one : neighbours.values()) {
+      if (one.endpoint().site() == site
+          && one.generation(partition) >= (best == null ? 0 : best.generation(partition))) {
+        best = one;
+      }
+    }
+    hosts[site * partitions + partition] = best;
+  }
+}

@@ -1,0 +1,95 @@
+package io.kestrel.node.link;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.ToAgent;
+import io.kestrel.raft.Envelope;
+
+/** What shards say to each other. */
+public sealed interface ToShard extends Encodable {
+
+  record Heartbeat(boolean hearsYou) implements ToShard {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(1).putBoolean(hearsYou);
+    }
+  }
+
+  /** A shard passes this on if it is addressed to another site. */
+  record Replication(int partition, Envelope envelope) implements ToShard {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(2).putShort(partition).put(envelope);
+    }
+  }
+
+  /** Sent for each replica on a new link, and on each change. */
+  record Hosting(int partition, long generation, Readiness readiness) implements ToShard {
+    public ToAgent forAgents() {
+      return new ToAgent.Hosting(partition, generation, readiness);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(3).putShort(partition).putLong(generation).putEnum(readiness);
+    }
+  }
+
+  record Dropped(int partition) implements ToShard {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(4).putShort(partition);
+    }
+  }
+
+  /** Every replica has now been named on this link. */
+  record Listed() implements ToShard {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(5);
+    }
+  }
+
+  /** Asks a shard of the same site for a partition that is placed at the sender. */
+  record Want(int partition) implements ToShard {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(6).putShort(partition);
+    }
+  }
+
+  /**
+   * The receiver may now take the partition over.
+   *
+   * @param laneRecords the rest of the message
+   */
+  record Release(int partition, byte[] laneRecords) implements ToShard {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(7).putShort(partition).putRaw(laneRecords, 0, laneRecords.length);
+    }
+  }
+
+  static ToShard decode(Decoder in) {
+    int tag = in.getByte();
+    return switch (tag) {
+      case 1 -> new Heartbeat(in.getBoolean());
+      case 2 -> new Replication(in.getShort(), Envelope.decode(in));
+      case 3 -> new Hosting(in.getShort(), in.getLong(), in.getEnum(Readiness.values()));
+      case 4 -> new Dropped(in.getShort());
+      case 5 -> new Listed();
+      case 6 -> new Want(in.getShort());
+      case 7 -> new Release(in.getShort(), in.getRaw(in.remaining()));
+      default -> throw MalformedException.unknown("ToShard", tag);
+    };
+  }
+}

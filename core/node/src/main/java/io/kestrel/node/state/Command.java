@@ -1,0 +1,206 @@
+package io.kestrel.node.state;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingNode;
+import java.util.List;
+
+/** What an entry of the ownership log does. */
+public sealed interface Command extends Encodable {
+  /** Whether a lane may act on it, and so must still know of it after a restart. */
+  default boolean needsDurableCommit() {
+    return true;
+  }
+
+  /** A caller's change, taken at a site. */
+  record Call(int site, Request request) implements Command {
+    @Override
+    public boolean needsDurableCommit() {
+      return request instanceof Request.Put || request instanceof Request.Delete;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(1).putByte(site).put(request);
+    }
+  }
+
+  /**
+   * A ULR from an MME that other subscribers of the partition have too, so that a fingerprint can
+   * stand for its names. It is refused as a conflict if none has that MME any more.
+   */
+  record Register(
+      int site,
+      long imsi,
+      long mmeFingerprint,
+      long requestKey,
+      long connection,
+      boolean retransmitted,
+      int ratRestriction,
+      int flags)
+      implements Command {
+    Register(int site, Request.UpdateLocation ulr) {
+      this(
+          site,
+          ulr.imsi(),
+          ulr.mme().fingerprint(),
+          ulr.requestKey(),
+          ulr.connection(),
+          ulr.retransmitted(),
+          ulr.ratRestriction(),
+          ulr.flags());
+    }
+
+    Request.UpdateLocation from(ServingNode mme) {
+      return new Request.UpdateLocation(
+          imsi, mme, requestKey, connection, retransmitted, ratRestriction, flags);
+    }
+
+    @Override
+    public boolean needsDurableCommit() {
+      return false;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(10)
+          .putByte(site)
+          .putLong(imsi)
+          .putLong(mmeFingerprint)
+          .putLong(requestKey)
+          .putLong(connection)
+          .putBoolean(retransmitted)
+          .putInt(ratRestriction)
+          .putByte(flags);
+    }
+  }
+
+  /** These notices were answered. */
+  record Settle(List<Answered> notices) implements Command {
+    /** One subscriber's notice. */
+    public record Answered(long imsi, long id) {
+      static Answered decode(Decoder in) {
+        return new Answered(in.getLong(), in.getLong());
+      }
+    }
+
+    @Override
+    public boolean needsDurableCommit() {
+      return false;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(11).putAll(notices, one -> out.putLong(one.imsi).putLong(one.id));
+    }
+  }
+
+  /** Moves a subscriber's window up to start at this SEQ, unless it is higher already. */
+  record RaiseOffset(long imsi, long seq) implements Command {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(3).putLong(imsi).putLong(seq);
+    }
+  }
+
+  /** Reserves SEQs on the spare IND for a card that is far behind. */
+  record Walk(long imsi, int vectors) implements Command {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(4).putLong(imsi).putByte(vectors);
+    }
+  }
+
+  /** A lane has taken an epoch by itself. */
+  record ReportEpoch(int site, long epoch, int restarts) implements Command {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(5).putByte(site).putLong(epoch).putInt(restarts);
+    }
+  }
+
+  /** A lane that may have forgotten its epoch starts above the ceiling. */
+  record RecoverLane(int site, int restarts, long waiver) implements Command {
+    static final long NO_WAIVER = 0;
+
+    /** Format 1 does not say which. */
+    static final long SOME_WAIVER = -1;
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(12).putByte(site).putInt(restarts).putLong(waiver);
+    }
+  }
+
+  /** Tells the MMEs of a few more subscribers that their profile has changed. */
+  record Sweep() implements Command {
+    @Override
+    public boolean needsDurableCommit() {
+      return false;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(7);
+    }
+  }
+
+  /** Only one site at a time may give up its copy to move the partition to another node. */
+  record BeginMove(int site) implements Command {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(8).putByte(site);
+    }
+  }
+
+  /** The move was called off. */
+  record EndMove(int site) implements Command {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(9).putByte(site);
+    }
+  }
+
+  static Command decode(Decoder in) {
+    int tag = in.getByte();
+    return switch (tag) {
+      case 1 -> new Call(in.getByte(), Request.decode(in));
+
+      case 3 -> new RaiseOffset(in.getLong(), in.getLong());
+      case 4 -> new Walk(in.getLong(), in.getByte());
+      case 5 -> new ReportEpoch(in.getByte(), in.getLong(), in.getInt());
+
+      case 7 -> new Sweep();
+      case 8 -> new BeginMove(in.getByte());
+      case 9 -> new EndMove(in.getByte());
+      case 10 ->
+          new Register(
+              in.getByte(),
+              in.getLong(),
+              in.getLong(),
+              in.getLong(),
+              in.getLong(),
+              in.getBoolean(),
+              in.getInt(),
+              in.getByte());
+      case 11 -> new Settle(in.getAll(Settle.Answered::decode));
+      case 12 -> new RecoverLane(in.getByte(), in.getInt(), in.getLong());
+      // Only logs of format 1 have these two.
+      case 2 -> new Settle(List.of(Settle.Answered.decode(in)));
+      case 6 ->
+          new RecoverLane(
+              in.getByte(),
+              in.getInt(),
+              in.getBoolean() ? RecoverLane.SOME_WAIVER : RecoverLane.NO_WAIVER);
+      default -> throw MalformedException.unknown("Command", tag);
+    };
+  }
+}

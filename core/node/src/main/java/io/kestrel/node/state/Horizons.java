@@ -1,0 +1,67 @@
+package io.kestrel.node.state;
+
+import io.kestrel.codec.Decoder;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * What the owner knew of time when it ordered a command, as log indexes. This keeps clocks out of
+ * the state machine.
+ *
+ * @param arrivalIndex the entries up to here came before the request reached its agent
+ * @param stale whether the request may no longer undo a registration made since then
+ * @param retransmissionIndex stands in for the arrival of a retransmitted request, whose true age
+ *     is unknown
+ * @param quietIndex the ULA of an entry up to here can no longer be on its way
+ * @param guardsReports false in an earlier release's entry, which must be replayed as it was
+ *     applied
+ */
+record Horizons(
+    long arrivalIndex,
+    boolean stale,
+    long retransmissionIndex,
+    long quietIndex,
+    boolean guardsReports) {
+  static final int BYTES = 3 * Long.BYTES + 1;
+  private static final int STALE = 1;
+  private static final int GUARDS_REPORTS = 1 << 1;
+
+  Horizons(long arrivalIndex, boolean stale, long retransmissionIndex, long quietIndex) {
+    this(arrivalIndex, stale, retransmissionIndex, quietIndex, true);
+  }
+
+  static Horizons decode(Decoder in) {
+    long arrivalIndex = in.getLong();
+    int flags = in.getByte();
+    return new Horizons(
+        arrivalIndex,
+        (flags & STALE) != 0,
+        in.getLong(),
+        in.getLong(),
+        (flags & GUARDS_REPORTS) != 0);
+  }
+
+  /** For a request that may be as old as any retransmission. */
+  Horizons ofRetransmission() {
+    return new Horizons(
+        Math.min(arrivalIndex, retransmissionIndex),
+        true,
+        retransmissionIndex,
+        quietIndex,
+        guardsReports);
+  }
+
+  /** The request may not undo a registration made after this entry. */
+  long stragglerIndex() {
+    return stale ? arrivalIndex : Long.MAX_VALUE;
+  }
+
+  /** Fills the room at the head of a command. Its proposer may have known the arrival better. */
+  void writeInto(byte[] command) {
+    ByteBuffer head = ByteBuffer.wrap(command).order(ByteOrder.LITTLE_ENDIAN);
+    head.putLong(Math.max(arrivalIndex, head.getLong(0)))
+        .put((byte) ((stale ? STALE : 0) | (guardsReports ? GUARDS_REPORTS : 0)))
+        .putLong(retransmissionIndex)
+        .putLong(quietIndex);
+  }
+}

@@ -1,0 +1,127 @@
+package io.kestrel.node.state;
+
+import io.kestrel.node.context.Context;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.raft.Proposal;
+import io.kestrel.raft.Query;
+import io.kestrel.raft.Replica;
+import java.util.function.Consumer;
+
+/** A partition's state, with the two ways to it through the owner: a change and a current read. */
+public final class PartitionLog {
+  private final Replica<Answer> replica;
+  private final PartitionMachine machine;
+  private final Context context;
+  private boolean refusing = true;
+  private boolean betterElsewhere;
+  private boolean everCurrent;
+  private long currentNanos;
+
+  public PartitionLog(Context context, Replica<Answer> replica, PartitionMachine machine) {
+    this.context = context;
+    this.replica = replica;
+    this.machine = machine;
+  }
+
+  /** The local copy, which may be stale. */
+  public PartitionState state() {
+    return machine.state();
+  }
+
+  /**
+   * How long ago the state last held every change that had been committed anywhere. Each query and
+   * each change of our own shows that for the moment at which it began.
+   */
+  public long stalenessNanos() {
+    return everCurrent ? context.nanosSince(currentNanos) : Long.MAX_VALUE;
+  }
+
+  public long appliedIndex() {
+    return replica.appliedIndex();
+  }
+
+  /** Every site that is in touch has applied the entries up to here. */
+  public long everywhereIndex() {
+    return replica.everywhereIndex();
+  }
+
+  /** While no owner can be expected, everything that needs one fails at once. */
+  public void setRefusing(boolean refuse) {
+    refusing = refuse;
+    if (refuse && !replica.isIdle()) {
+      replica.failAll();
+    }
+  }
+
+  public void setBetterElsewhere(boolean better) {
+    betterElsewhere = better;
+  }
+
+  /**
+   * Whether this replica would wait for its disk or its catching up, and another site would not.
+   */
+  public boolean isBetterElsewhere() {
+    return betterElsewhere;
+  }
+
+  /**
+   * Commits a command. {@code done} gets its result while the state is still as the command left
+   * it, or else BUSY or FATE_UNKNOWN.
+   */
+  public void submit(Command command, long bornNanos, Consumer<Answer> done) {
+    submit(command, bornNanos, 0, done);
+  }
+
+  /** The same for a request that has only just arrived, and so follows all that our log holds. */
+  public void submitFresh(Command command, long bornNanos, Consumer<Answer> done) {
+    submit(command, bornNanos, replica.lastIndex(), done);
+  }
+
+  private void submit(Command command, long bornNanos, long arrivalIndex, Consumer<Answer> done) {
+    if (refusing) {
+      done.accept(Refusal.BUSY.answer());
+      return;
+    }
+    long askedNanos = context.nowNanos();
+    replica.propose(
+        new Proposal<>(
+            PartitionMachine.encode(command, arrivalIndex),
+            command.needsDurableCommit(),
+            bornNanos) {
+          @Override
+          protected void onApplied(Answer result) {
+            wasCurrentAt(askedNanos);
+            done.accept(result);
+          }
+
+          @Override
+          protected void onFailed(boolean mayTakeEffect) {
+            done.accept((mayTakeEffect ? Refusal.FATE_UNKNOWN : Refusal.BUSY).answer());
+          }
+        });
+  }
+
+  public void query(long bornNanos, Query query) {
+    if (refusing) {
+      query.onDone(false);
+      return;
+    }
+    long askedNanos = context.nowNanos();
+    replica.query(
+        current -> {
+          if (current) {
+            wasCurrentAt(askedNanos);
+          }
+          query.onDone(current);
+        },
+        bornNanos);
+  }
+
+  private void wasCurrentAt(long nanos) {
+    if (!everCurrent || nanos - currentNanos > 0) {
+      everCurrent = true;
+      currentNanos = nanos;
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.kestrel.node.state;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.MalformedException;
+import io.kestrel.node.context.Context;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.raft.StateMachine;
+
+/** Applies the log's commands to a partition's state. */
+public final class PartitionMachine implements StateMachine<Answer> {
+  private static final int MAX_WALKS = 0xffff;
+
+  /** Hears of owed notices, and of a state that replaces all of them. */
+  public interface Listener extends OwedNotices.Listener {
+    void onReplaced();
+  }
+
+  private final Context context;
+  private final Commons commons;
+  private final Listener listener;
+  private final Timeline timeline;
+  private PartitionState state;
+
+  public PartitionMachine(Context context, Commons commons, Listener listener) {
+    this.context = context;
+    this.commons = commons;
+    this.listener = listener;
+    timeline = new Timeline(context.timings);
+    state = new PartitionState(commons, listener);
+  }
+
+  /** A command as the log carries it, behind the room for the owner's {@link Horizons}. */
+  static byte[] encode(Command command, long arrivalIndex) {
+    int rest = Horizons.BYTES - Long.BYTES;
+    return new Encoder(80)
+        .putLong(arrivalIndex)
+        .putRaw(new byte[rest], 0, rest)
+        .put(command)
+        .toBytes();
+  }
+
+  /** The state as of the last applied entry. A snapshot can replace it, so do not keep it. */
+  public PartitionState state() {
+    return state;
+  }
+
+  public void tick(long appliedIndex) {
+    timeline.mark(context.nowNanos(), appliedIndex);
+  }
+
+  public void close() {
+    state.close();
+  }
+
+  @Override
+  public void order(byte[] command, long bornNanos) {
+    timeline.horizons(context.nowNanos(), bornNanos).writeInto(command);
+  }
+
+  @Override
+  public Answer apply(long index, byte[] bytes) {
+    Decoder in = new Decoder(bytes);
+    Horizons horizons = Horizons.decode(in);
+    switch (readCommand(index, in)) {
+      case Command.Call call -> {
+        return apply(index, horizons, call.site(), call.request());
+      }
+      case Command.Register register -> {
+        return state.registrations.register(index, horizons, register);
+      }
+      case Command.Walk walk -> {
+        return walk(walk);
+      }
+      case Command.Settle settle ->
+          settle.notices().forEach(one -> state.notices.remove(one.imsi(), one.id()));
+      case Command.RaiseOffset raise ->
+          state.subscribers.raiseOffset(
+              state.subscribers.findOrAdd(raise.imsi()), state.epochs.offsetFor(raise.seq()));
+      case Command.ReportEpoch report -> state.epochs.report(report);
+      case Command.RecoverLane lane -> {
+        state.epochs.recover(lane);
+        endMove(lane.site());
+      }
+      case Command.Sweep _ -> state.provisioner.sweep(index, horizons);
+      case Command.BeginMove move ->
+          state.movingSite =
+              state.movingSite == PartitionState.NO_SITE ? move.site() : state.movingSite;
+      case Command.EndMove move -> endMove(move.site());
+    }
+    return Answer.DONE;
+  }
+
+  @Override
+  public Source snapshot() {
+    return new Snapshot(state);
+  }
+
+  @Override
+  public Sink restore() {
+    PartitionState fresh = new PartitionState(commons, listener);
+    return new Sink() {
+      @Override
+      public void accept(byte[] chunk) {
+        Snapshot.load(fresh, chunk);
+      }
+
+      @Override
+      public void install() {
+        fresh.onLoaded();
+        state.close();
+        state = fresh;
+        listener.onReplaced();
+      }
+
+      @Override
+      public void abort() {
+        fresh.close();
+      }
+    };
+  }
+
+  /** A link survives a malformed message. A replica must not go on past an entry it cannot read. */
+  private static Command readCommand(long index, Decoder in) {
+    try {
+      return Command.decode(in);
+    } catch (MalformedException unreadable) {
+      throw new IllegalStateException("this version cannot read log entry " + index, unreadable);
+    }
+  }
+
+  private Answer apply(long index, Horizons horizons, int site, Request request) {
+    return switch (request) {
+      case Request.UpdateLocation update ->
+          state.registrations.updateLocation(index, horizons, site, update);
+      case Request.Purge purge -> state.registrations.purge(index, horizons, purge);
+      case Request.EnforceBar bar -> state.registrations.enforceBar(index, horizons, bar);
+      case Request.Notify notify -> state.registrations.notify(index, horizons, site, notify);
+      case Request.RouteSms route -> state.messageWaiting.routeOrStore(route);
+      case Request.ReportDelivery report ->
+          state.messageWaiting.reportDelivery(index, horizons, site, report);
+      case Request.Retransmitted copy ->
+          apply(index, horizons.ofRetransmission(), site, copy.original());
+      case Request.Forget forget -> new Answer.Forgotten(state.notices.forget(forget.hostKey()));
+      case Request.ClaimNumber claim -> state.numbers.claim(claim);
+      case Request.Disown disown -> state.provisioner.disown(disown);
+      case Request.Put put -> state.provisioner.put(index, horizons, put);
+      case Request.Delete delete -> state.provisioner.delete(index, horizons, delete);
+      case Request.PutProfile put -> state.profiles.put(put.profile());
+      case Request.DeleteProfile delete -> state.profiles.delete(delete.name());
+      case Request.Drain drain -> {
+        state.drainedSites =
+            state.drainedSites & ~(1 << drain.site()) | (drain.drained() ? 1 << drain.site() : 0);
+        yield Answer.DONE;
+      }
+      default -> throw new IllegalStateException("the log holds a request that changes nothing");
+    };
+  }
+
+  private Answer walk(Command.Walk walk) {
+    int row = state.subscribers.find(walk.imsi());
+    if (row == SubscriberTable.NO_ROW
+        || state.subscribers.walks(row) + walk.vectors() > MAX_WALKS) {
+      return Refusal.VECTORS_UNAVAILABLE.answer();
+    }
+    state.subscribers.setWalks(row, state.subscribers.walks(row) + walk.vectors());
+    return Answer.DONE;
+  }
+
+  private void endMove(int site) {
+    if (state.movingSite == site) {
+      state.movingSite = PartitionState.NO_SITE;
+    }
+  }
+}

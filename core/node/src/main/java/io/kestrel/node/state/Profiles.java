@@ -1,0 +1,133 @@
+package io.kestrel.node.state;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Refusal;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The shared profiles, and which of them have a change that MMEs have yet to hear of. */
+final class Profiles {
+  static final int NONE = -1;
+
+  /** All of them travel in one message, and an operator's listing reads every partition's copy. */
+  private static final int MAX_BYTES = 200_000;
+
+  /** A profile, under an id that its subscribers' rows hold. */
+  static final class Slot {
+    Profile profile;
+    byte[] encoded;
+    int subscribers;
+
+    /** Set while a sweep is spreading a change. */
+    @Nullable Withdrawn change;
+
+    Slot(Profile profile) {
+      this.profile = profile;
+      encoded = Encoder.bytesOf(profile);
+    }
+  }
+
+  private final Int2ObjectHashMap<Slot> slots = new Int2ObjectHashMap<>();
+  private final Map<String, Integer> ids = new TreeMap<>();
+
+  /** The next row of the sweep, or {@link #NONE}. */
+  int sweepRow = NONE;
+
+  Profiles() {
+    add(0, new Slot(Profile.DEFAULT));
+  }
+
+  Slot get(int id) {
+    return slots.get(id);
+  }
+
+  int find(String name) {
+    return ids.getOrDefault(name, NONE);
+  }
+
+  List<Profile> all() {
+    return ids.values().stream().map(id -> get(id).profile).toList();
+  }
+
+  Answer put(Profile profile) {
+    int id = find(profile.name());
+    int growth = Encoder.bytesOf(profile).length - (id == NONE ? 0 : get(id).encoded.length);
+    if (growth > 0 && bytes() + growth > MAX_BYTES) {
+      return Refusal.CONFLICT.answer();
+    }
+    if (id == NONE) {
+      int free = 0;
+      while (slots.containsKey(free)) {
+        free++;
+      }
+      add(free, new Slot(profile));
+    } else if (!get(id).profile.equals(profile)) {
+      Slot slot = get(id);
+      Withdrawn withdrawn = Withdrawn.between(slot.profile, profile);
+      slot.change = slot.change == null ? withdrawn : slot.change.and(withdrawn);
+      slot.profile = profile;
+      slot.encoded = Encoder.bytesOf(profile);
+      sweepRow = 0;
+    }
+    return Answer.DONE;
+  }
+
+  Answer delete(String name) {
+    int id = find(name);
+    if (id != NONE) {
+      if (get(id).subscribers > 0 || name.equals(Profile.DEFAULT.name())) {
+        return Refusal.CONFLICT.answer();
+      }
+      ids.remove(name);
+      slots.remove(id);
+    }
+    return Answer.DONE;
+  }
+
+  void endSweep() {
+    sweepRow = NONE;
+    ids.values().forEach(id -> get(id).change = null);
+  }
+
+  void save(Encoder out) {
+    out.putInt(sweepRow)
+        .putAll(
+            ids.values(),
+            id -> {
+              Slot slot = get(id);
+              out.putShort(id)
+                  .put(slot.profile)
+                  .putInt(slot.subscribers)
+                  .putBoolean(slot.change != null);
+              if (slot.change != null) {
+                out.put(slot.change);
+              }
+            });
+  }
+
+  void load(Decoder in) {
+    sweepRow = in.getInt();
+    for (int left = in.getInt(); left > 0; left--) {
+      int id = in.getShort();
+      Slot slot = new Slot(Profile.decode(in));
+      slot.subscribers = in.getInt();
+      slot.change = in.getBoolean() ? Withdrawn.decode(in) : null;
+      add(id, slot);
+    }
+  }
+
+  private int bytes() {
+    return slots.values().stream().mapToInt(slot -> slot.encoded.length).sum();
+  }
+
+  private void add(int id, Slot slot) {
+    slots.put(id, slot);
+    ids.put(slot.profile.name(), id);
+  }
+}

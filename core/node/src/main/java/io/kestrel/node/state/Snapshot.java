@@ -1,0 +1,117 @@
+package io.kestrel.node.state;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.StaticAddress;
+import io.kestrel.raft.StateMachine;
+import io.kestrel.store.Image;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** A partition's state at one moment, as chunks of modest size. Each starts with its kind. */
+final class Snapshot implements StateMachine.Source {
+  private static final int ITEMS_PER_CHUNK = 512;
+
+  private enum Kind {
+    HEAD,
+    SUBSCRIBERS,
+    NUMBERS,
+    NOTICES,
+    ADDRESSES,
+    WAIVER
+  }
+
+  private final ArrayDeque<Encodable> others = new ArrayDeque<>();
+  private final Image subscribers;
+  private final Image numbers;
+
+  Snapshot(PartitionState state) {
+    subscribers = state.subscribers.rows.image();
+    numbers = state.numbers.rows.image();
+    Encoder head = new Encoder().putEnum(Kind.HEAD);
+    head.putInt(state.provisioned)
+        .putInt(state.drainedSites)
+        .putInt(state.movingSite)
+        .putLong(state.notices.lastId);
+    state.epochs.save(head);
+    state.profiles.save(head);
+    state.mmes.save(head);
+    state.centres.save(head);
+    others.add(out -> out.putRaw(head.array(), 0, head.size()));
+    long waiver = state.epochs.coveredWaiver;
+    others.add(out -> out.putEnum(Kind.WAIVER).putLong(waiver));
+    addInChunks(Kind.NOTICES, state.notices.all());
+    addInChunks(
+        Kind.ADDRESSES,
+        state.staticAddresses.entrySet().stream()
+            .map(entry -> addresses(entry.getKey(), entry.getValue()))
+            .toList());
+  }
+
+  /** Adds one chunk to a state that began empty. */
+  static void load(PartitionState state, byte[] chunk) {
+    Decoder in = new Decoder(chunk);
+    switch (in.getEnum(Kind.values())) {
+      case HEAD -> {
+        state.provisioned = in.getInt();
+        state.drainedSites = in.getInt();
+        state.movingSite = in.getInt();
+        state.notices.lastId = in.getLong();
+        state.epochs.load(in);
+        state.profiles.load(in);
+        state.mmes.load(in, ServingNode::decode);
+        state.centres.load(in, ServiceCentre::decode);
+      }
+      case WAIVER -> state.epochs.coveredWaiver = in.getLong();
+      case SUBSCRIBERS -> state.subscribers.rows.load(in.getRaw(in.remaining()));
+      case NUMBERS -> state.numbers.rows.load(in.getRaw(in.remaining()));
+      case NOTICES -> in.getAll(Owed::decode).forEach(state.notices::load);
+      case ADDRESSES -> {
+        for (int left = in.getInt(); left > 0; left--) {
+          state.staticAddresses.put(in.getLong(), in.getAll(StaticAddress::decode));
+        }
+      }
+    }
+  }
+
+  @Override
+  public boolean hasNext() {
+    return !others.isEmpty() || subscribers.hasNext() || numbers.hasNext();
+  }
+
+  @Override
+  public byte[] next() {
+    if (!others.isEmpty()) {
+      return Encoder.bytesOf(others.remove());
+    }
+    return subscribers.hasNext()
+        ? page(Kind.SUBSCRIBERS, subscribers)
+        : page(Kind.NUMBERS, numbers);
+  }
+
+  @Override
+  public void close() {
+    subscribers.close();
+    numbers.close();
+  }
+
+  private static Encodable addresses(long imsi, List<StaticAddress> addresses) {
+    return out -> out.putLong(imsi).putAll(addresses, out::put);
+  }
+
+  private void addInChunks(Kind kind, List<? extends Encodable> items) {
+    for (int from = 0; from < items.size(); from += ITEMS_PER_CHUNK) {
+      List<? extends Encodable> part =
+          items.subList(from, Math.min(items.size(), from + ITEMS_PER_CHUNK));
+      others.add(out -> out.putEnum(kind).putAll(part, out::put));
+    }
+  }
+
+  private static byte[] page(Kind kind, Image image) {
+    byte[] page = image.next();
+    return new Encoder(1 + page.length).putEnum(kind).putRaw(page, 0, page.length).array();
+  }
+}

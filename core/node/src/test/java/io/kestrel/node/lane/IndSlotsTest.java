@@ -1,0 +1,84 @@
+package io.kestrel.node.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.store.Memory;
+import io.kestrel.store.Rows;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class IndSlotsTest implements LaneDisk {
+  private final List<byte[]> disk = new ArrayList<>();
+
+  @Override
+  public void writeBehind(Encodable record) {
+    disk.add(Encoder.bytesOf(record));
+  }
+
+  @Override
+  public void keep(Encodable record) {
+    writeBehind(record);
+  }
+
+  @Override
+  public void write(Encodable record, Runnable durable) {
+    writeBehind(record);
+  }
+
+  private IndSlots restart() {
+    Rows rows = new Rows(IndSlots.BYTES, new Memory());
+    rows.growTo(1);
+    IndSlots slots = new IndSlots(rows, 0, this);
+    for (byte[] bytes : disk) {
+      switch (LaneRecord.decode(new Decoder(bytes))) {
+        case LaneRecord.Slots changed -> slots.replay(changed);
+        case LaneRecord.MmeId mme -> slots.replay(mme);
+        case LaneRecord.Epoch _ -> throw new AssertionError();
+      }
+    }
+    return slots;
+  }
+
+  /** As a move does. */
+  private void keepOnlyTheRecordsOf(IndSlots slots) {
+    disk.clear();
+    for (Decoder in = new Decoder(Encoder.bytesOf(slots::putRecords)); in.remaining() > 0; ) {
+      writeBehind(LaneRecord.decode(in));
+    }
+  }
+
+  @Property(tries = 100, seed = "1")
+  void anMmeKeepsItsSlotToItselfWhileFourOthersFetch(@ForAll long seed) {
+    disk.clear();
+    Random random = new Random(seed);
+    IndSlots slots = restart();
+    int half = 0;
+    List<Long> mmes = new ArrayList<>();
+    List<Integer> taken = new ArrayList<>();
+    for (int step = 0; step < 200; step++) {
+      if (random.nextInt(20) == 0) {
+        if (random.nextBoolean()) {
+          keepOnlyTheRecordsOf(slots);
+        }
+        slots = restart();
+        half ^= 1;
+      }
+      long mme = 1L + random.nextInt(9);
+      int slot = slots.take(0, half, random.nextBoolean(), mme);
+      assertThat(slot / IndSlots.HALF_SLOTS).isEqualTo(half);
+      mmes.add(mme);
+      int earlier = taken.lastIndexOf(slot);
+      if (earlier >= 0 && mmes.get(earlier) != mme) {
+        assertThat(new HashSet<>(mmes.subList(earlier, mmes.size()))).hasSizeGreaterThan(5);
+      }
+      taken.add(slot);
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.kestrel.node.lane;
+
+import static io.kestrel.codec.Endpoint.Role.NODE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Link;
+import io.kestrel.node.context.Context;
+import io.kestrel.node.link.ToShard;
+import io.kestrel.protocol.Timings;
+import io.kestrel.store.Memory;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class LaneTest implements LaneDisk {
+  private final Encoder disk = new Encoder();
+  private final Lane lane =
+      new Lane(
+          new Context(new Endpoint(NODE, 0, 1, 0), Timings.DEFAULT, new SplittableRandom(1)),
+          new Memory(),
+          this);
+
+  @Override
+  public void writeBehind(Encodable record) {
+    disk.put(record);
+  }
+
+  @Override
+  public void keep(Encodable record) {
+    writeBehind(record);
+  }
+
+  @Override
+  public void write(Encodable record, Runnable durable) {
+    throw new AssertionError();
+  }
+
+  @Test
+  void theFullestTableThatIsHandedOverFitsOneMessage() {
+    Encoder out = new Encoder();
+    // The ids have wrapped round, so the one that was given last is not the highest.
+    for (int i = 100; i < 100 + 8191; i++) {
+      out.put(new LaneRecord.MmeId(i % 8191 + 1, i));
+    }
+    for (int i = 0; i < 2 * 500_000; i++) {
+      out.put(new LaneRecord.Slots(i / 2, i % 2, 8, 0));
+    }
+    byte[] records = out.put(new LaneRecord.Epoch(40, 3)).toBytes();
+    lane.takeOver(records);
+    assertThat(disk.toBytes()).isEqualTo(records);
+    assertThat(lane.handOver()).isEqualTo(records);
+    assertThat(lane.isOpen()).isFalse();
+    assertThat(Encoder.bytesOf(new ToShard.Release(0, records)).length)
+        .isLessThan(Link.MAX_MESSAGE_BYTES);
+
+    lane.coverRows(500_001);
+    assertThat(lane.handOver()).isEmpty();
+  }
+
+  @Test
+  void aReleaseFromAnOlderNodeBringsNoTable() {
+    var release = (ToShard.Release) ToShard.decode(new Decoder(new byte[] {7, 3, 0}));
+    lane.takeOver(release.laneRecords());
+    assertThat(release.partition()).isEqualTo(3);
+    assertThat(disk.size()).isZero();
+  }
+}

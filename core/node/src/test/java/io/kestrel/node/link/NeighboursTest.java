@@ -1,0 +1,90 @@
+package io.kestrel.node.link;
+
+import static io.kestrel.codec.Endpoint.Role.NODE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Link;
+import io.kestrel.node.context.Context;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.Timings;
+import io.kestrel.raft.Envelope;
+import io.kestrel.raft.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class NeighboursTest {
+  private static final Envelope ASK = new Envelope(0, 1, 1, 1, 1, new Message.Ask(0, List.of()));
+
+  private final Neighbours neighbours =
+      new Neighbours(
+          new Context(new Endpoint(NODE, 0, 1, 0), Timings.DEFAULT, new SplittableRandom(1)), 1);
+  private final List<Endpoint> asked = new ArrayList<>();
+
+  @Test
+  void aLeftoverThatTiesDoesNotKeepAnAskFromTheRealReplica() {
+    Endpoint real = host(1, 2, 0);
+    Endpoint leftover = host(1, 1, 0);
+    host(2, 1, 0);
+    neighbours.send(0, ASK);
+    assertThat(asked).containsExactlyInAnyOrder(real, leftover);
+  }
+
+  @Test
+  void aLowerGenerationIsNotAsked() {
+    Endpoint real = host(1, 2, 7);
+    host(1, 1, 0);
+    neighbours.send(0, ASK);
+    assertThat(asked).containsExactly(real);
+  }
+
+  @Test
+  void anAskGoesThroughTheThirdSiteWhenItsOwnIsOutOfReach() {
+    Endpoint third = host(2, 1, 3);
+    neighbours.send(0, ASK);
+    assertThat(asked).containsExactly(third);
+  }
+
+  @Test
+  void aRelayedReportReachesAnAskerWhosePredecessorStillRuns() {
+    Endpoint predecessor = host(1, 1, 7);
+    Endpoint asker = host(1, 2, 0);
+    host(1, 3, 6);
+    byte[] bytes = new Encoder().putByte(13).putInt(0).putLong(1).putLong(1).toBytes();
+    var report = (Message.Report) Message.decode(new Decoder(bytes));
+    neighbours.relay(new ToShard.Replication(0, new Envelope(2, 1, 1, 7, 1, report)));
+    assertThat(asked).containsExactlyInAnyOrder(predecessor, asker);
+  }
+
+  private Endpoint host(int site, int node, long generation) {
+    var peer = new Endpoint(NODE, site, node, 0);
+    Link link =
+        new Link() {
+          @Override
+          public Endpoint peer() {
+            return peer;
+          }
+
+          @Override
+          public void send(Encodable message) {
+            asked.add(peer);
+          }
+
+          @Override
+          public boolean isWritable() {
+            return true;
+          }
+
+          @Override
+          public void close() {}
+        };
+    neighbours.onOpen(link);
+    neighbours.onMessage(link, new ToShard.Hosting(0, generation, Readiness.RECOVERING));
+    return peer;
+  }
+}

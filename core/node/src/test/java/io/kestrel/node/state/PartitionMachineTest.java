@@ -1,0 +1,309 @@
+package io.kestrel.node.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Link;
+import io.kestrel.node.context.Context;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Timings;
+import io.kestrel.raft.StateMachine;
+import io.kestrel.store.Memory;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What peers and operators can put into a partition must leave it fit to be copied. */
+class PartitionMachineTest {
+  private static final long ALICE = Digits.pack("001010000000001");
+  private static final long BOB = ALICE + 1;
+  private static final Answer BUSY = Refusal.BUSY.answer();
+
+  private PartitionMachine machine = newMachine();
+  private long index;
+
+  @Test
+  void anMmeThatKeepsChangingItsNumberLeavesNothingBehind() {
+    provision(ALICE);
+    provision(BOB);
+    ServingNode steady = mme(1);
+    register(BOB, steady);
+    for (int number = 0; number < 2 * PartitionState.MAX_MMES; number++) {
+      assertThat(register(ALICE, new ServingNode(host(2), ALICE + number))).isEqualTo(Answer.DONE);
+      if (number == 10) {
+        copyState();
+      }
+    }
+    assertThat(copyState()).isLessThan(4096);
+    assertThat(servingNode(BOB)).isEqualTo(steady);
+  }
+
+  @Test
+  void aCentreThatKeepsChangingItsAddressDoesNotShutOthersOut() {
+    provision(ALICE);
+    provision(BOB);
+    var steady = new ServiceCentre(host(1), ALICE);
+    report(BOB, steady, Request.DeliveryCause.ABSENT);
+    copyState();
+    for (int number = 0; number < 70_000; number++) {
+      var centre = new ServiceCentre(host(2), ALICE + number);
+      assertThat(report(ALICE, centre, Request.DeliveryCause.ABSENT)).isEqualTo(Answer.DONE);
+      report(ALICE, centre, Request.DeliveryCause.DELIVERED);
+    }
+    assertThat(machine.state().messageWaiting.waiting(row(BOB))).containsExactly(steady);
+  }
+
+  @Test
+  void aPartitionAtEveryLimitRefusesMoreAndStillFitsItsMessages() {
+    for (int number = 0; number < PartitionState.MAX_MMES; number++) {
+      provision(ALICE + number);
+      assertThat(register(ALICE + number, mme(number))).isEqualTo(Answer.DONE);
+      report(ALICE + number, new ServiceCentre(host(number), ALICE), Request.DeliveryCause.ABSENT);
+    }
+    int profiles = 0;
+    while (call(new Request.PutProfile(0, profile("p" + profiles))).equals(Answer.DONE)) {
+      profiles++;
+    }
+    assertThat(profiles).isBetween(2000, 3000);
+    assertThat(copyState()).isLessThan(Link.MAX_MESSAGE_BYTES);
+
+    assertThat(register(ALICE, mme(-1))).isEqualTo(BUSY);
+    assertThat(servingNode(ALICE)).isEqualTo(mme(0));
+    assertThat(report(ALICE, new ServiceCentre(host(-1), BOB), Request.DeliveryCause.ABSENT))
+        .isEqualTo(Refusal.WAITING_LIST_FULL.answer());
+    assertThat(call(new Request.PutProfile(0, profile("p0")))).isEqualTo(Answer.DONE);
+
+    assertThat(register(BOB, mme(2))).isEqualTo(Answer.DONE);
+    assertThat(register(ALICE, mme(-1))).isEqualTo(Answer.DONE);
+    assertThat(servingNode(BOB)).isEqualTo(mme(2));
+  }
+
+  @Test
+  void aCopyOfAUlrUndoesNeitherAReportNorANotification() {
+    provision(ALICE);
+    var update =
+        new Request.UpdateLocation(
+            ALICE, new ServingNode(host(1), BOB), Hashes.mix(1), 1, false, 0, 0);
+    var centre = new ServiceCentre(host(2), BOB);
+    call(update);
+    report(ALICE, centre, Request.DeliveryCause.ABSENT);
+    call(new Request.Notify(ALICE, host(1).key(), false, false, true));
+    assertThat(call(update)).isEqualTo(Answer.DONE);
+    assertThat(servingNode(ALICE)).isEqualTo(mme(1));
+    assertThat(machine.state().messageWaiting.waiting(row(ALICE))).containsExactly(centre);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true, 0", "true, true, 1", "true, false, 0"})
+  void onlyALateDeliveryAlertsItsOwnCentre(boolean stale, boolean guardsReports, int alerts) {
+    provision(ALICE);
+    var centre = new ServiceCentre(host(1), BOB);
+    report(ALICE, centre, Request.DeliveryCause.ABSENT);
+    call(
+        new Request.ReportDelivery(
+            ALICE, Digits.NONE, centre, Request.DeliveryCause.DELIVERED, false),
+        new Horizons(index, stale, index, index, guardsReports));
+    assertThat(machine.state().messageWaiting.waiting(row(ALICE))).isEmpty();
+    assertThat(machine.state().notices.of(ALICE)).hasSize(alerts);
+  }
+
+  @Test
+  void anEarlierReleasesNotificationDoesNotUndoAUlrOnReplay() {
+    provision(ALICE);
+    register(ALICE, mme(1));
+    var earlier = new Horizons(index, true, index, index, false);
+    call(new Request.Notify(ALICE, host(1).key(), true, false, false), earlier);
+    call(new Request.UpdateLocation(ALICE, mme(2), Hashes.mix(-1), 1, true, 0, 0), earlier);
+    assertThat(servingNode(ALICE)).isEqualTo(mme(2));
+  }
+
+  @Test
+  void aBarRefusesAUlrAndEndsOnlyItsOwnMmesRegistration() {
+    provision(ALICE);
+    register(ALICE, mme(1));
+    var barred = new Subscriber(ALICE, Digits.NONE, new byte[0], 0, 0, "default", true, List.of());
+    call(new Request.Put(barred, machine.state().records.version(ALICE)));
+    int flags = Request.UpdateLocation.IGNORES_BARS;
+    assertThat(call(new Request.UpdateLocation(ALICE, mme(2), Hashes.mix(-7), 1, false, 0, flags)))
+        .isEqualTo(Refusal.BARRED.answer());
+    assertThat(servingNode(ALICE)).isEqualTo(mme(1));
+    assertThat(call(new Request.UpdateLocation(ALICE, mme(1), Hashes.mix(-8), 1, false, 0, flags)))
+        .isEqualTo(Refusal.BARRED.answer());
+    assertThat(machine.state().registrations.mme(row(ALICE))).isNull();
+    assertThat(machine.state().notices.of(ALICE))
+        .extracting(Owed::kind)
+        .containsExactly(Owed.Kind.WITHDRAWAL);
+
+    // Version 2 marked such an MME in the top bit of the RAT mask, and registered it.
+    assertThat(
+            call(new Request.UpdateLocation(ALICE, mme(2), Hashes.mix(-9), 1, false, 1 << 31, 0)))
+        .isEqualTo(Answer.DONE);
+  }
+
+  @Test
+  void aBarThatWasLiftedIsNotEnforced() {
+    provision(ALICE);
+    register(ALICE, mme(1));
+    assertThat(call(new Request.EnforceBar(ALICE, host(1).key())))
+        .isEqualTo(Refusal.CONFLICT.answer());
+    assertThat(servingNode(ALICE)).isEqualTo(mme(1));
+  }
+
+  @Test
+  void aStragglerYieldsToALaterUlrOfItsOwnMme() {
+    provision(ALICE);
+    long arrival = index;
+    register(ALICE, mme(1));
+    var late =
+        new Request.UpdateLocation(
+            ALICE, new ServingNode(host(1), BOB), Hashes.mix(-1), 1, false, 0, 0);
+    assertThat(call(late, new Horizons(arrival, true, arrival, arrival))).isEqualTo(BUSY);
+    assertThat(servingNode(ALICE)).isEqualTo(mme(1));
+  }
+
+  @Test
+  void aUlrMayBeOvertakenByThreeOthersButNotByFour() {
+    provision(ALICE);
+    for (int others = 3; others <= 4; others++) {
+      long arrivalIndex = index;
+      for (int i = 1; i <= others; i++) {
+        register(ALICE, mme(i));
+      }
+      var late = new Request.UpdateLocation(ALICE, mme(9), Hashes.mix(index), 1, false, 0, 0);
+      assertThat(
+              machine.apply(
+                  ++index, PartitionMachine.encode(new Command.Call(0, late), arrivalIndex)))
+          .isEqualTo(others == 3 ? Answer.DONE : BUSY);
+    }
+  }
+
+  @Test
+  void aFingerprintStandsForAnMmeOnlyWhileASubscriberHasIt() {
+    provision(ALICE);
+    provision(BOB);
+    register(ALICE, mme(1));
+    var update = new Request.UpdateLocation(BOB, mme(1), Hashes.mix(index), 1, false, 0, 0);
+    Command command = machine.state().registrations.commandFor(0, update);
+    assertThat(command).isInstanceOf(Command.Register.class);
+
+    register(ALICE, mme(2));
+    byte[] entry = PartitionMachine.encode(command, index);
+    assertThat(machine.apply(++index, entry)).isEqualTo(Refusal.CONFLICT.answer());
+    register(ALICE, mme(1));
+    assertThat(machine.apply(++index, entry)).isEqualTo(Answer.DONE);
+    assertThat(servingNode(BOB)).isEqualTo(mme(1));
+  }
+
+  @Test
+  void aWaiverCostsOneJumpHoweverManyRecoveriesFollow() {
+    assertThat(epochsSpentOnRecovery(7)).isEqualTo(17 + 1024);
+    copyState();
+    assertThat(epochsSpentOnRecovery(7)).isEqualTo(17);
+    assertThat(epochsSpentOnRecovery(Command.RecoverLane.NO_WAIVER)).isEqualTo(17);
+    assertThat(epochsSpentOnRecovery(8)).isEqualTo(17 + 1024);
+  }
+
+  @Test
+  void anUnreadableEntryIsNotTakenForTheFaultOfALink() {
+    byte[] entry = PartitionMachine.encode(new Command.Sweep(), 0);
+    entry[Horizons.BYTES] = 99;
+    assertThatIllegalStateException().isThrownBy(() -> machine.apply(1, entry));
+  }
+
+  /** Goes on with a copy of the state, and returns the size of its largest chunk. */
+  private int copyState() {
+    StateMachine.Source source = machine.snapshot();
+    machine = newMachine();
+    StateMachine.Sink sink = machine.restore();
+    int largest = 0;
+    while (source.hasNext()) {
+      byte[] chunk = source.next();
+      largest = Math.max(largest, chunk.length);
+      sink.accept(chunk);
+    }
+    source.close();
+    sink.install();
+    return largest;
+  }
+
+  private long epochsSpentOnRecovery(long waiver) {
+    long before = machine.state().epochs.epoch();
+    machine.apply(++index, PartitionMachine.encode(new Command.RecoverLane(0, 0, waiver), 0));
+    return machine.state().epochs.epoch() - before;
+  }
+
+  private void provision(long imsi) {
+    byte[] keys = new byte[Subscriber.KEYS_BYTES];
+    call(
+        new Request.Put(
+            new Subscriber(imsi, Digits.NONE, keys, 0, 0, "default", false, List.of()), 0));
+  }
+
+  private Answer register(long imsi, ServingNode mme) {
+    return call(new Request.UpdateLocation(imsi, mme, Hashes.mix(index), 1, false, 0, 0));
+  }
+
+  private Answer report(long imsi, ServiceCentre centre, Request.DeliveryCause cause) {
+    return call(new Request.ReportDelivery(imsi, Digits.NONE, centre, cause, false));
+  }
+
+  private Answer call(Request request) {
+    return call(request, new Horizons(index, false, index, index));
+  }
+
+  private Answer call(Request request, Horizons horizons) {
+    byte[] entry = PartitionMachine.encode(new Command.Call(0, request), 0);
+    horizons.writeInto(entry);
+    return machine.apply(++index, entry);
+  }
+
+  private int row(long imsi) {
+    return machine.state().subscribers.find(imsi);
+  }
+
+  private ServingNode servingNode(long imsi) {
+    return machine.state().mmes.get(machine.state().subscribers.mme(row(imsi)));
+  }
+
+  private static ServingNode mme(int number) {
+    return new ServingNode(host(number), Digits.NONE);
+  }
+
+  /** A host whose names are as long as they can be. */
+  private static Host host(int number) {
+    return new Host("%0255d".formatted(number), "r".repeat(255));
+  }
+
+  private static Profile profile(String name) {
+    return new Profile(name, 1, 1, 0, true, true, 0, Profile.DEFAULT.apns());
+  }
+
+  private static PartitionMachine newMachine() {
+    var self = new Endpoint(Endpoint.Role.NODE, 0, 1, 0);
+    return new PartitionMachine(
+        new Context(self, Timings.DEFAULT, new SplittableRandom(1)),
+        new Commons(new Memory(), new Epochs.Rules(1 << 14, 16)),
+        new PartitionMachine.Listener() {
+          @Override
+          public void onOwed(Owed notice) {}
+
+          @Override
+          public void onEnded(Owed notice) {}
+
+          @Override
+          public void onReplaced() {}
+        });
+  }
+}

@@ -1,0 +1,179 @@
+package io.kestrel.protocol;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.MalformedException;
+import java.util.List;
+
+/** A node's answer to a {@link Request}. */
+public sealed interface Answer extends Encodable {
+  Answer DONE = new Done();
+
+  record Refused(Refusal reason) implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(1).putEnum(reason);
+    }
+  }
+
+  record Done() implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(2);
+    }
+  }
+
+  /**
+   * In the order of issue, each as {@code io.kestrel.aka.Vector} lays it out.
+   *
+   * @param waited for the log or the disk, so that its delay says nothing about load
+   */
+  record Vectors(byte[] eutran, byte[] utran, boolean waited) implements Answer {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(3).putBytes(eutran).putBytes(utran).putBoolean(waited);
+    }
+  }
+
+  record Registered(Subscription subscription) implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(4).put(subscription);
+    }
+  }
+
+  record SmsRoute(long imsi, ServingNode mme) implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(5).putLong(imsi).put(mme);
+    }
+  }
+
+  /** The subscriber cannot take a text now. The last three make MWD-Status. */
+  record Absent(
+      long imsi, boolean purged, boolean centreStored, boolean notReachable, boolean memoryFull)
+      implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(6)
+          .putLong(imsi)
+          .putBoolean(purged)
+          .putBoolean(centreStored)
+          .putBoolean(notReachable)
+          .putBoolean(memoryFull);
+    }
+  }
+
+  /** A directory entry. A number that was never claimed has IMSI NONE and version 0. */
+  record Claim(long imsi, int version) implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(7).putLong(imsi).putInt(version);
+    }
+  }
+
+  record Found(SubscriberState state) implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(8).put(state);
+    }
+  }
+
+  /** No such subscriber. A deleted or disowned one still has a version. */
+  record Missing(int version) implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(9).putInt(version);
+    }
+  }
+
+  record Stored(int version, boolean created) implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(10).putInt(version).putBoolean(created);
+    }
+  }
+
+  record Profiles(List<Profile> profiles) implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(11).putAll(profiles, out::put);
+    }
+  }
+
+  /**
+   * Part of a partition.
+   *
+   * @param deleted tombstones, for their SEQ
+   * @param nextRow -1 at the end
+   */
+  record Page(List<SubscriberState> subscribers, List<Subscriber> deleted, int nextRow)
+      implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(12).putAll(subscribers, out::put).putAll(deleted, out::put).putInt(nextRow);
+    }
+  }
+
+  /** A shard, and the other shards that it hears. */
+  record Status(List<ReplicaStatus> replicas, List<Counter> counters, List<Endpoint> reachable)
+      implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(13)
+          .putAll(replicas, out::put)
+          .putAll(counters, out::put)
+          .putAll(reachable, out::put);
+    }
+  }
+
+  record Forgotten(int notices) implements Answer {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(14).putInt(notices);
+    }
+  }
+
+  static Answer decode(Decoder in) {
+    int tag = in.getByte();
+    return switch (tag) {
+      case 1 -> new Refused(in.getEnum(Refusal.values()));
+      case 2 -> new Done();
+      case 3 -> new Vectors(in.getBytes(), in.getBytes(), in.getBoolean());
+      case 4 -> new Registered(Subscription.decode(in));
+      case 5 -> new SmsRoute(in.getLong(), ServingNode.decode(in));
+      case 6 ->
+          new Absent(
+              in.getLong(), in.getBoolean(), in.getBoolean(), in.getBoolean(), in.getBoolean());
+      case 7 -> new Claim(in.getLong(), in.getInt());
+      case 8 -> new Found(SubscriberState.decode(in));
+      case 9 -> new Missing(in.getInt());
+      case 10 -> new Stored(in.getInt(), in.getBoolean());
+      case 11 -> new Profiles(in.getAll(Profile::decode));
+      case 12 ->
+          new Page(in.getAll(SubscriberState::decode), in.getAll(Subscriber::decode), in.getInt());
+      case 13 ->
+          new Status(
+              in.getAll(ReplicaStatus::decode),
+              in.getAll(Counter::decode),
+              in.getAll(Endpoint::decode));
+      case 14 -> new Forgotten(in.getInt());
+      default -> throw MalformedException.unknown("Answer", tag);
+    };
+  }
+}

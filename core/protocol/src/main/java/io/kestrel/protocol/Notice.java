@@ -1,0 +1,54 @@
+package io.kestrel.protocol;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.MalformedException;
+import java.util.List;
+
+/** A request that we owe a peer until its answer is logged. */
+public sealed interface Notice extends Encodable {
+
+  /** CLR, of type SUBSCRIPTION_WITHDRAWAL or else MME_UPDATE_PROCEDURE. */
+  record Cancel(boolean withdrawal) implements Notice {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(1).putBoolean(withdrawal);
+    }
+  }
+
+  /**
+   * IDR, then a DSR if anything was withdrawn. It is answered when both are.
+   *
+   * @param withdrawn DSR-Flags (TS 29.272 7.3.25)
+   */
+  record Update(Subscription subscription, int withdrawn, List<Integer> withdrawnContexts)
+      implements Notice {
+    public static final int SMS_WITHDRAWN = 1 << 13;
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(2).put(subscription).putInt(withdrawn).putAll(withdrawnContexts, out::putInt);
+    }
+  }
+
+  /** ALR. */
+  record Alert(long msisdn, long centreAddress) implements Notice {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(3).putLong(msisdn).putLong(centreAddress);
+    }
+  }
+
+  static Notice decode(Decoder in) {
+    int tag = in.getByte();
+    return switch (tag) {
+      case 1 -> new Cancel(in.getBoolean());
+      case 2 -> new Update(Subscription.decode(in), in.getInt(), in.getAll(Decoder::getInt));
+      case 3 -> new Alert(in.getLong(), in.getLong());
+      default -> throw MalformedException.unknown("Notice", tag);
+    };
+  }
+}

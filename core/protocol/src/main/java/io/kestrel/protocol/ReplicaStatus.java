@@ -1,0 +1,64 @@
+package io.kestrel.protocol;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+
+/**
+ * One replica, for the operator.
+ *
+ * @param owner a site, or -1 if none is known
+ * @param lagEntries how far the slowest site is behind
+ * @param drainedSites a bit for each site that should own nothing
+ * @param awaitedSites a bit for each site whose report a recovery still needs
+ */
+public record ReplicaStatus(
+    int partition,
+    Readiness readiness,
+    int owner,
+    long term,
+    long appliedIndex,
+    long lagEntries,
+    int subscribers,
+    int noticesOwed,
+    long epoch,
+    long ceiling,
+    int drainedSites,
+    int awaitedSites)
+    implements Encodable {
+
+  /** The epochs just under the ceiling that only a restart may take. */
+  public static final int RESTART_EPOCHS = 3;
+
+  public static ReplicaStatus decode(Decoder in) {
+    return new ReplicaStatus(
+        in.getShort(),
+        in.getEnum(Readiness.values()),
+        in.getInt(),
+        in.getLong(),
+        in.getLong(),
+        in.getLong(),
+        in.getInt(),
+        in.getInt(),
+        in.getLong(),
+        in.getLong(),
+        in.getByte(),
+        in.getByte());
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.putShort(partition)
+        .putEnum(readiness)
+        .putInt(owner)
+        .putLong(term)
+        .putLong(appliedIndex)
+        .putLong(lagEntries)
+        .putInt(subscribers)
+        .putInt(noticesOwed)
+        .putLong(epoch)
+        .putLong(ceiling)
+        .putByte(drainedSites)
+        .putByte(awaitedSites);
+  }
+}

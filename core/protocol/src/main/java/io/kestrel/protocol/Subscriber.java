@@ -1,0 +1,59 @@
+package io.kestrel.protocol;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import java.util.List;
+
+/**
+ * What the operator provisions.
+ *
+ * @param keys K then OPc; empty where a write keeps the stored keys, or a read leaves them out
+ * @param seq in a write, the highest SEQ used so far; in a read, a SEQ that no site has passed
+ */
+public record Subscriber(
+    long imsi,
+    long msisdn,
+    byte[] keys,
+    int amf,
+    long seq,
+    String profile,
+    boolean barred,
+    List<StaticAddress> staticAddresses)
+    implements Encodable {
+  public static final int KEYS_BYTES = 32;
+
+  public Subscriber withSeq(long newSeq) {
+    return new Subscriber(imsi, msisdn, keys, amf, newSeq, profile, barred, staticAddresses);
+  }
+
+  /** Keeps the keys out of logs. */
+  @Override
+  public String toString() {
+    return "Subscriber " + Digits.unpack(imsi);
+  }
+
+  public static Subscriber decode(Decoder in) {
+    return new Subscriber(
+        in.getLong(),
+        in.getLong(),
+        in.getBytes(),
+        in.getShort(),
+        in.getLong(),
+        in.getString(),
+        in.getBoolean(),
+        in.getAll(StaticAddress::decode));
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.putLong(imsi)
+        .putLong(msisdn)
+        .putBytes(keys)
+        .putShort(amf)
+        .putLong(seq)
+        .putString(profile)
+        .putBoolean(barred)
+        .putAll(staticAddresses, out::put);
+  }
+}

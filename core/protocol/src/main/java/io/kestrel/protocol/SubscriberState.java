@@ -1,0 +1,45 @@
+package io.kestrel.protocol;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import java.util.List;
+
+/**
+ * A subscriber as one replica has it.
+ *
+ * @param servingNode one or none
+ * @param nextSeq what the answering site's lane would issue next
+ */
+public record SubscriberState(
+    Subscriber subscriber,
+    int version,
+    List<ServingNode> servingNode,
+    boolean purged,
+    long nextSeq,
+    List<Host> noticesOwed,
+    List<ServiceCentre> waitingCentres)
+    implements Encodable {
+
+  public static SubscriberState decode(Decoder in) {
+    return new SubscriberState(
+        Subscriber.decode(in),
+        in.getInt(),
+        in.getAll(ServingNode::decode),
+        in.getBoolean(),
+        in.getLong(),
+        in.getAll(Host::decode),
+        in.getAll(ServiceCentre::decode));
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.put(subscriber)
+        .putInt(version)
+        .putAll(servingNode, out::put)
+        .putBoolean(purged)
+        .putLong(nextSeq)
+        .putAll(noticesOwed, out::put)
+        .putAll(waitingCentres, out::put);
+  }
+}

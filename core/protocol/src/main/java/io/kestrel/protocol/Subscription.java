@@ -1,0 +1,38 @@
+package io.kestrel.protocol;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import java.util.List;
+
+/**
+ * What an MME is told about a subscriber.
+ *
+ * @param profile an encoded {@link Profile}, so that an agent can cache its AVPs by these bytes
+ */
+public record Subscription(
+    long msisdn,
+    boolean barred,
+    boolean registeredForSms,
+    byte[] profile,
+    List<StaticAddress> staticAddresses)
+    implements Encodable {
+
+  public static Subscription decode(Decoder in) {
+    return new Subscription(
+        in.getLong(),
+        in.getBoolean(),
+        in.getBoolean(),
+        in.getBytes(),
+        in.getAll(StaticAddress::decode));
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.putLong(msisdn)
+        .putBoolean(barred)
+        .putBoolean(registeredForSms)
+        .putBytes(profile)
+        .putAll(staticAddresses, out::put);
+  }
+}

@@ -1,0 +1,77 @@
+package io.kestrel.protocol;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.MalformedException;
+
+/** What an agent sends on its link to a shard. */
+public sealed interface ToNode extends Encodable {
+
+  /** The sender's clock: first on a new link, then at every heartbeat interval. */
+  record Heartbeat(long nanos) implements ToNode {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(1).putLong(nanos);
+    }
+  }
+
+  /**
+   * Gets exactly one {@link ToAgent.Reply} while the link lasts.
+   *
+   * @param arrivedNanos the earliest time, on the node's clock, at which the request can have
+   *     reached the agent
+   */
+  record Call(long id, long arrivedNanos, Request request) implements ToNode {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(2).putLong(id).putLong(arrivedNanos).put(request);
+    }
+  }
+
+  /**
+   * A Diameter connection leads to a host, until it or this link closes.
+   *
+   * @param connection unique over all agents and all time, positive, and below 2^60
+   */
+  record Reaches(long connection, long hostKey) implements ToNode {
+    /** The host key of a relay, which may lead anywhere. */
+    public static final long ANY_HOST = 0;
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(3).putLong(connection).putLong(hostKey);
+    }
+  }
+
+  record Disconnected(long connection) implements ToNode {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(4).putLong(connection);
+    }
+  }
+
+  /** The peer has answered the notice of a {@link ToAgent.Deliver}, and has acted on it. */
+  record Delivered(long ticket) implements ToNode {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(5).putLong(ticket);
+    }
+  }
+
+  static ToNode decode(Decoder in) {
+    int tag = in.getByte();
+    return switch (tag) {
+      case 1 -> new Heartbeat(in.getLong());
+      case 2 -> new Call(in.getLong(), in.getLong(), Request.decode(in));
+      case 3 -> new Reaches(in.getLong(), in.getLong());
+      case 4 -> new Disconnected(in.getLong());
+      case 5 -> new Delivered(in.getLong());
+      default -> throw MalformedException.unknown("ToNode", tag);
+    };
+  }
+}

@@ -1,0 +1,78 @@
+package io.kestrel.raft;
+
+/**
+ * Feeds committed entries to the machine, and tells their proposers.
+ *
+ * @param <R> the result of a command
+ */
+final class Applier<R> {
+  /** A follower that is only slow gets more slack: sending it the state would slow it further. */
+  private static final long LAG_FACTOR = 4;
+
+  final StateMachine<R> machine;
+  private final Environment env;
+  private final Pace pace;
+  private final HardState hardState;
+  private final Proposals<R> proposals;
+  private long appliedIndex;
+  private long appliedTerm;
+
+  Applier(
+      Environment env,
+      Pace pace,
+      HardState hardState,
+      StateMachine<R> machine,
+      Proposals<R> proposals) {
+    this.env = env;
+    this.pace = pace;
+    this.hardState = hardState;
+    this.machine = machine;
+    this.proposals = proposals;
+  }
+
+  long appliedIndex() {
+    return appliedIndex;
+  }
+
+  Position position() {
+    return new Position(appliedTerm, appliedIndex);
+  }
+
+  void applyCommitted() {
+    while (appliedIndex < Math.min(hardState.commitIndex(), hardState.durableIndex())) {
+      Entry entry = hardState.log.get(appliedIndex + 1);
+      if (entry.durableCommit() && appliedIndex >= hardState.durableCommitIndex()) {
+        env.requestFlush();
+        return;
+      }
+      appliedIndex++;
+      if (entry.term() > appliedTerm) {
+        appliedTerm = entry.term();
+        proposals.onTermCommitted(appliedTerm);
+      }
+      if (entry.command().length > 0) {
+        proposals.onApplied(entry.proposalId(), machine.apply(appliedIndex, entry.command()));
+      }
+    }
+  }
+
+  /** Drops applied entries that no one needs, and any beyond the bound for a lagging follower. */
+  void trim(long unneededIndex) {
+    long bound = appliedIndex - LAG_FACTOR * pace.retainedEntries();
+    hardState.log.trimTo(Math.min(appliedIndex, Math.max(unneededIndex, bound)));
+  }
+
+  void install(StateMachine.Sink state, Position position) {
+    env.count(Environment.Event.STATE_INSTALLED);
+    hardState.reset(position);
+    onLoaded();
+    state.install();
+    proposals.onHistorySkipped();
+  }
+
+  /** The machine now holds the state as of the log's base. */
+  void onLoaded() {
+    appliedIndex = hardState.log.baseIndex();
+    appliedTerm = hardState.log.termAt(appliedIndex);
+  }
+}

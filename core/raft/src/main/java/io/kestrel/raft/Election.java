@@ -1,0 +1,132 @@
+package io.kestrel.raft;
+
+/** Raft's election with pre-vote. Of three replicas, one other's vote is a majority. */
+final class Election {
+  private enum Stage {
+    QUIET,
+    SOUNDING,
+    STANDING
+  }
+
+  private static final long NO_TERM = -1;
+
+  private final Environment env;
+  private final Pace pace;
+  private final HardState hardState;
+  private final Peers peers;
+  private final Recovery recovery;
+  private final Founding founding;
+  private Stage stage = Stage.QUIET;
+  private long dueNanos;
+
+  /** The term for which votes still count. One from a slow disk may come after we sound again. */
+  private long standingTerm = NO_TERM;
+
+  Election(
+      Environment env,
+      Pace pace,
+      HardState hardState,
+      Peers peers,
+      Recovery recovery,
+      Founding founding) {
+    this.env = env;
+    this.pace = pace;
+    this.hardState = hardState;
+    this.peers = peers;
+    this.recovery = recovery;
+    this.founding = founding;
+  }
+
+  /** Puts the next election off. Sites stand in turn, so that votes seldom split. */
+  void postpone(int ownerSite) {
+    stage = Stage.QUIET;
+    standingTerm = NO_TERM;
+    int turn = 0;
+    for (int site : peers.sites) {
+      if (site != ownerSite
+          && (peers.rank(site) < peers.rank(peers.self) || env.fitness() == Fitness.UNFIT)) {
+        turn++;
+      }
+    }
+    dueNanos = env.nowNanos() + pace.electionNanos() + turn * 3L * pace.roundTripNanos();
+  }
+
+  /** The owner has said that it is gone, so only the turns are waited for. */
+  void hasten(int ownerSite) {
+    postpone(ownerSite);
+    dueNanos -= pace.electionNanos();
+  }
+
+  void tick() {
+    if (!hardState.isBallotDurable()) {
+      // Nobody has heard our vote yet, so nobody is late.
+      dueNanos += Math.max(0, env.nowNanos() + 2 * pace.roundTripNanos() - dueNanos);
+    } else if (env.nowNanos() - dueNanos >= 0) {
+      sound();
+    }
+  }
+
+  void onCanvass(int site, Message.RequestVote canvass, boolean ownerAlive) {
+    if (!founding.hasId()) {
+      founding.drawId(); // Only a founder canvasses in term 0.
+    } else if (!canvass.last().reaches(hardState.log.last())
+        || !recovery.allowsVoteFor(canvass.last())) {
+      // The first in line has a worse log, so we need not wait for our turn. One that already
+      // stands is left alone: it may win the third vote, and we would unseat each other for ever.
+      if (!canvass.binding() && !ownerAlive && stage == Stage.QUIET) {
+        sound();
+      }
+    } else if (!canvass.binding()) {
+      if (!ownerAlive) {
+        peers.send(site, new Message.Vote(false, Position.START));
+      }
+    } else if (hardState.votedFor() == HardState.NOBODY) {
+      hardState.vote(hardState.term(), site);
+      postpone(HardState.NOBODY);
+      peers.send(site, new Message.Vote(true, Position.START));
+    }
+  }
+
+  /** Returns whether this replica has won the term. */
+  boolean onVote(Message.Vote vote) {
+    if (!vote.binding()) {
+      if (stage == Stage.SOUNDING) {
+        hardState.vote(hardState.term() + 1, peers.self);
+        standingTerm = hardState.term();
+        canvass(Stage.STANDING);
+      }
+      return false;
+    }
+    if (hardState.votedFor() == HardState.NOBODY
+        && mayStand()
+        && hardState.log.last().reaches(vote.last())) {
+      hardState.vote(hardState.term(), peers.self);
+      return true;
+    }
+    return standingTerm == hardState.term()
+        && hardState.votedFor() == peers.self
+        && hardState.log.last().reaches(vote.last());
+  }
+
+  private void sound() {
+    if (mayStand()) {
+      founding.drawId();
+      canvass(Stage.SOUNDING);
+    } else {
+      postpone(HardState.NOBODY);
+    }
+  }
+
+  private boolean mayStand() {
+    return recovery.allowsVoteFor(hardState.log.last())
+        && (hardState.log.lastIndex() > 0 || env.isFounding());
+  }
+
+  private void canvass(Stage next) {
+    stage = next;
+    // A vote waits for two disks, so it is given longer than a sounding.
+    long patience = next == Stage.STANDING ? pace.electionNanos() : 2 * pace.roundTripNanos();
+    dueNanos = env.nowNanos() + patience + env.random().nextLong(2 * pace.roundTripNanos());
+    peers.sendToBoth(new Message.RequestVote(next == Stage.STANDING, hardState.log.last()));
+  }
+}

@@ -1,0 +1,72 @@
+package io.kestrel.raft;
+
+import io.kestrel.codec.Encodable;
+import java.util.random.RandomGenerator;
+
+/** What a replica needs from the node around it. */
+public interface Environment {
+  long nowNanos();
+
+  RandomGenerator random();
+
+  /** Adds a record to the open batch, and calls {@link #requestFlush}. */
+  void write(Encodable record);
+
+  /** Asks for {@link Replica#onSeal} as the open batch closes, then {@link Replica#onFlushed}. */
+  void requestFlush();
+
+  /** Sends a message, which may be lost, delayed or overtaken, but never doubled. */
+  void send(Envelope envelope);
+
+  /** Whether there is a way to a site, and it is not congested. */
+  boolean canStreamTo(int site);
+
+  Fitness fitness();
+
+  /** Whether flushes take so long that nothing should wait for one. */
+  boolean isStalled();
+
+  /** Whether flushes keep taking far longer than those of a replica that is not slow. */
+  boolean isTooSlowToOwn();
+
+  /** Whether this is a new cluster, so that an empty log may win an election. */
+  boolean isFounding();
+
+  /** Whether this replica should live here, and so may take the place of another process. */
+  boolean isPlacedHere();
+
+  /** Whether this replica belongs elsewhere, and its site may have another copy. */
+  boolean mayHaveMoved();
+
+  /** Takes one of the node's few permits to send a whole state. */
+  boolean beginTransfer();
+
+  void endTransfer();
+
+  /**
+   * A later generation has this replica's place. It must be closed.
+   *
+   * @param waived whether the operator gave this site's data up
+   */
+  void onSuperseded(boolean waived);
+
+  /** Both other sites belong to another founding of the cluster. This process must stop. */
+  void onForeign();
+
+  void count(Event event);
+
+  /** The rare paths. */
+  enum Event {
+    ELECTION_WON,
+    HANDOVER,
+    RESIGNATION,
+    QUORUM_LOST,
+    ENTRIES_OVERWRITTEN,
+    PROPOSAL_REPEATED,
+    FORWARD_REPEATED,
+    STATE_SENT,
+    STATE_INSTALLED,
+    RECOVERY_BEGUN,
+    OLD_GENERATION_DROPPED
+  }
+}

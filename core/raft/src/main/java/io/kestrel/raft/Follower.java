@@ -1,0 +1,134 @@
+package io.kestrel.raft;
+
+import io.kestrel.codec.PeerClock;
+
+/** One term as the follower of a known owner. Nothing here outlives the term. */
+final class Follower {
+  final int ownerSite;
+  final PeerClock ownerClock = new PeerClock();
+  private final Environment env;
+  private final Pace pace;
+  private final HardState hardState;
+  private final Peers peers;
+  private final Applier<?> applier;
+  private final SnapshotReceiver snapshotReceiver;
+
+  /** Our log is known to match the owner's up to here. */
+  private long verifiedIndex;
+
+  private long acceptedIndex;
+  private long acceptedNanos;
+  private long everywhereIndex;
+  private long trimIndex;
+  private boolean inStep;
+
+  Follower(
+      int ownerSite,
+      Environment env,
+      Pace pace,
+      HardState hardState,
+      Peers peers,
+      Applier<?> applier,
+      SnapshotReceiver snapshotReceiver) {
+    this.ownerSite = ownerSite;
+    this.env = env;
+    this.pace = pace;
+    this.hardState = hardState;
+    this.peers = peers;
+    this.applier = applier;
+    this.snapshotReceiver = snapshotReceiver;
+    acceptedNanos = env.nowNanos();
+  }
+
+  /** Whether we have all that the owner last called committed. */
+  boolean isInStep() {
+    return inStep;
+  }
+
+  long everywhereIndex() {
+    return everywhereIndex;
+  }
+
+  void onAppend(Message.AppendEntries append) {
+    ownerClock.observe(append.ownerNanos(), env.nowNanos());
+    everywhereIndex = append.everywhereIndex();
+    trimIndex = append.trimIndex();
+    if (snapshotReceiver.isComplete()) {
+      return;
+    }
+    long index = append.previous().index();
+    if (index > hardState.commitIndex() && !hardState.log.contains(append.previous())) {
+      inStep = false;
+      peers.send(ownerSite, new Message.Rejected(append.round(), hardState.commitIndex()));
+      return;
+    }
+    snapshotReceiver.abandon();
+    long term = append.previous().term();
+    for (Entry entry : append.entries()) {
+      store(++index, entry);
+      term = entry.term();
+    }
+    verifiedIndex = Math.max(verifiedIndex, index);
+    inStep = verifiedIndex >= append.commitIndex();
+    // The owner sends only what is on its disk. So an entry of its own term is committed once it is
+    // on ours, and we need not wait another round trip to be told.
+    hardState.commit(term == hardState.term() ? index : Math.min(index, append.commitIndex()));
+    // A busy owner sends no empty appends, and would take a long flush here for our death.
+    boolean overdue = env.nowNanos() - acceptedNanos >= pace.heartbeatNanos();
+    if (append.entries().isEmpty() || verifiedIndex <= hardState.durableIndex() || overdue) {
+      accept();
+    }
+  }
+
+  void onChunk(Message.Chunk chunk) {
+    Position position = chunk.position();
+    if (position.index() > hardState.commitIndex() && !hardState.log.contains(position)) {
+      snapshotReceiver.onChunk(ownerSite, chunk);
+    } else {
+      verifiedIndex = Math.max(verifiedIndex, position.index());
+      accept();
+    }
+  }
+
+  void forward(Proposal<?> proposal) {
+    long bornNanos = ownerClock.toPeer(proposal.bornNanos);
+    peers.send(
+        ownerSite,
+        new Message.Forward(proposal.id, bornNanos, proposal.durableCommit, proposal.command));
+  }
+
+  void onFlushed() {
+    if (matchIndex() > acceptedIndex) {
+      accept();
+    }
+  }
+
+  void tick() {
+    applier.trim(trimIndex);
+  }
+
+  private void store(long index, Entry entry) {
+    if (index <= hardState.commitIndex()) {
+      return;
+    }
+    if (index <= hardState.log.lastIndex()) {
+      if (hardState.log.termAt(index) == entry.term()) {
+        return;
+      }
+      env.count(Environment.Event.ENTRIES_OVERWRITTEN);
+    }
+    hardState.append(index, entry);
+  }
+
+  /** What we have applied is committed, so the owner of this term has it too, or is deposed. */
+  private long matchIndex() {
+    return Math.max(applier.appliedIndex(), Math.min(verifiedIndex, hardState.durableIndex()));
+  }
+
+  private void accept() {
+    acceptedIndex = matchIndex();
+    acceptedNanos = env.nowNanos();
+    peers.send(
+        ownerSite, new Message.Accepted(acceptedIndex, inStep ? env.fitness() : Fitness.UNFIT));
+  }
+}

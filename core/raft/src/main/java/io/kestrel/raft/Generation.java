@@ -1,0 +1,31 @@
+package io.kestrel.raft;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * A generation names one life of a replica's disk: a count in the upper half, and in the lower a
+ * random part, so that two recoveries never choose the same one. A lower half of 0 marks a waiver.
+ */
+final class Generation {
+  /** More recoveries than a waived site can have gone through unseen. */
+  private static final long WAIVER_STEP = 1 << 12;
+
+  private Generation() {}
+
+  static long after(long generation, RandomGenerator random) {
+    return ((generation >>> 32) + 1) << 32 | random.nextLong(1, 1L << 32);
+  }
+
+  static long waiverOf(long generation) {
+    return ((generation >>> 32) + WAIVER_STEP) << 32;
+  }
+
+  /** Whether a waiver came after the earlier generation, and the later one is it or follows it. */
+  static boolean isWaivedBetween(long earlier, long later) {
+    return (later >>> 32) - (earlier >>> 32) > WAIVER_STEP / 2;
+  }
+
+  static boolean isWaiver(long generation) {
+    return generation != 0 && (int) generation == 0;
+  }
+}

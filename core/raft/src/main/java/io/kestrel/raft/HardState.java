@@ -1,0 +1,177 @@
+package io.kestrel.raft;
+
+import static io.kestrel.codec.Endpoint.SITES;
+import static io.kestrel.codec.Invariant.check;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.MalformedException;
+import java.util.Arrays;
+import java.util.List;
+
+/** What a replica keeps on disk, and how much of it has arrived there. */
+final class HardState {
+  static final int NOBODY = -1;
+
+  /** Stands for a vote that a lost disk may have cast. */
+  static final int FORGOTTEN = -2;
+
+  final EntryLog log = new EntryLog();
+  private final Environment env;
+  private final long[] generations = new long[SITES];
+  private long term;
+  private int votedFor = NOBODY;
+  private boolean recoveryNote = true;
+  private long commitIndex;
+
+  // Three stages of each: written to the open batch, sealed in the batch being flushed, durable.
+  private long ballots;
+  private long sealedBallots;
+  private long durableBallots;
+  private long sealedIndex;
+  private long durableIndex;
+  private long sealedCommitIndex;
+  private long durableCommitIndex;
+
+  HardState(Environment env) {
+    this.env = env;
+  }
+
+  long term() {
+    return term;
+  }
+
+  int votedFor() {
+    return votedFor;
+  }
+
+  long generation(int site) {
+    return generations[site];
+  }
+
+  List<Long> generations() {
+    return Arrays.stream(generations).boxed().toList();
+  }
+
+  boolean hasRecoveryNote() {
+    return recoveryNote;
+  }
+
+  /** On a follower, the entries up to here are committed as soon as its own disk has them. */
+  long commitIndex() {
+    return commitIndex;
+  }
+
+  long durableIndex() {
+    return durableIndex;
+  }
+
+  long durableCommitIndex() {
+    return durableCommitIndex;
+  }
+
+  /** No message may leave while this is false. */
+  boolean isBallotDurable() {
+    return durableBallots == ballots;
+  }
+
+  void vote(long newTerm, int site) {
+    check(
+        newTerm > term || (newTerm == term && (votedFor == NOBODY || site == FORGOTTEN)),
+        "one vote in a term");
+    term = newTerm;
+    votedFor = site;
+    writeBallot();
+  }
+
+  void setGeneration(int site, long generation) {
+    generations[site] = generation;
+    writeBallot();
+  }
+
+  void setRecoveryNote(boolean noted) {
+    recoveryNote = noted;
+    writeBallot();
+  }
+
+  void append(long index, Entry entry) {
+    check(index > commitIndex, "a committed entry is never replaced");
+    log.put(index, entry);
+    sealedIndex = Math.min(sealedIndex, index - 1);
+    durableIndex = Math.min(durableIndex, index - 1);
+    env.write(new LogRecord.Appended(index, entry));
+  }
+
+  void commit(long index) {
+    check(index <= log.lastIndex(), "only an entry in the log is committed");
+    commitIndex = Math.max(commitIndex, index);
+  }
+
+  void onSeal() {
+    if (commitIndex > sealedCommitIndex) {
+      env.write(new LogRecord.Committed(commitIndex));
+    }
+    noteSealed();
+  }
+
+  void onFlushed() {
+    durableBallots = sealedBallots;
+    durableIndex = sealedIndex;
+    durableCommitIndex = sealedCommitIndex;
+  }
+
+  /** Replaces the log by a state that is on disk. */
+  void reset(Position base) {
+    log.reset(base);
+    commitIndex = base.index();
+    sealedIndex = commitIndex;
+    durableIndex = commitIndex;
+    sealedCommitIndex = commitIndex;
+    durableCommitIndex = commitIndex;
+  }
+
+  void replay(LogRecord.Ballot ballot) {
+    term = ballot.term();
+    votedFor = ballot.votedFor();
+    recoveryNote = ballot.recoveryNote();
+    Arrays.setAll(generations, ballot.generations()::get);
+  }
+
+  /** Counts everything that was replayed as durable. */
+  void onReplayed() {
+    noteSealed();
+    onFlushed();
+  }
+
+  /** Writes everything that a state as of {@code appliedIndex} does not hold. */
+  void save(Encoder out, long appliedIndex) {
+    out.put(ballot()).put(log.positionAt(appliedIndex)).putLong(commitIndex);
+    out.putAll(log.between(appliedIndex, log.lastIndex()), out::put);
+  }
+
+  void load(Decoder in) {
+    if (!(LogRecord.decode(in) instanceof LogRecord.Ballot ballot)) {
+      throw new MalformedException("a checkpoint starts with a ballot");
+    }
+    replay(ballot);
+    reset(Position.decode(in));
+    long committed = in.getLong();
+    in.getAll(Entry::decode).forEach(entry -> log.put(log.lastIndex() + 1, entry));
+    commit(committed);
+  }
+
+  private void noteSealed() {
+    sealedBallots = ballots;
+    sealedIndex = log.lastIndex();
+    sealedCommitIndex = commitIndex;
+  }
+
+  private void writeBallot() {
+    ballots++;
+    env.write(ballot());
+  }
+
+  private LogRecord.Ballot ballot() {
+    return new LogRecord.Ballot(term, votedFor, generations(), recoveryNote);
+  }
+}

@@ -1,0 +1,150 @@
+package io.kestrel.raft;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One term as the owner: orders proposals, feeds both followers, and hands over. */
+final class Leader {
+  private final Environment env;
+  private final Pace pace;
+  private final HardState hardState;
+  private final Peers peers;
+  private final Applier<?> applier;
+  private final Progress first;
+  private final Progress second;
+  private final long openingIndex;
+
+  /** Spreads the return of many partitions to one site over time. */
+  private final long settleNanos;
+
+  private @Nullable Progress successor;
+  private long handoverNanos;
+
+  Leader(Environment env, Pace pace, HardState hardState, Peers peers, Applier<?> applier) {
+    this.env = env;
+    this.pace = pace;
+    this.hardState = hardState;
+    this.peers = peers;
+    this.applier = applier;
+    settleNanos = pace.settleNanos() + env.random().nextLong(pace.settleNanos() + 1);
+    first = new Progress(peers.sites.get(0), this, env, pace, hardState, peers, applier);
+    second = new Progress(peers.sites.get(1), this, env, pace, hardState, peers, applier);
+    openingIndex = hardState.log.lastIndex() + 1;
+    hardState.append(openingIndex, new Entry(hardState.term(), 0, false, new byte[0]));
+  }
+
+  Progress feed(int site) {
+    return site == first.site ? first : second;
+  }
+
+  /**
+   * Appends a proposal, or returns false to decline it. During a handover it is dropped instead:
+   * its proposer tries again when the next term opens.
+   */
+  boolean order(long proposalId, long bornNanos, boolean durableCommit, byte[] command) {
+    long index = hardState.log.lastIndex() + 1;
+    if (index - hardState.commitIndex() > pace.windowEntries()
+        || env.nowNanos() - bornNanos > pace.expiryNanos()) {
+      return false;
+    }
+    if (successor == null) {
+      applier.machine.order(command, bornNanos);
+      hardState.append(index, new Entry(hardState.term(), proposalId, durableCommit, command));
+    }
+    return true;
+  }
+
+  /**
+   * How far a query must apply. A follower may have acknowledged any entry that we sent, so our
+   * commit index is not enough.
+   */
+  long readIndex() {
+    return Math.max(openingIndex, hardState.durableIndex());
+  }
+
+  long everywhereIndex() {
+    long index = applier.appliedIndex();
+    index = first.isInTouch() ? Math.min(index, first.matchIndex()) : index;
+    return second.isInTouch() ? Math.min(index, second.matchIndex()) : index;
+  }
+
+  long lagEntries() {
+    return hardState.commitIndex() - Math.min(first.matchIndex(), second.matchIndex());
+  }
+
+  void onAccepted(int site, Message.Accepted accepted) {
+    feed(site).onAccepted(accepted);
+    // Raft section 5.4.2: only an entry of this term is committed by counting.
+    if (accepted.matchIndex() >= openingIndex) {
+      hardState.commit(accepted.matchIndex());
+    }
+  }
+
+  void onFlushed() {
+    first.stream();
+    second.stream();
+  }
+
+  /** Returns false when this term as the owner is over. */
+  boolean tick() {
+    if (!first.isInTouch() && !second.isInTouch()) {
+      env.count(Environment.Event.QUORUM_LOST);
+      peers.dropHeld(); // Late heartbeats would put the next election off.
+
+      return false;
+    }
+    // A handover waits for our disk twice. Two fit followers can elect an owner without it.
+    if (env.isStalled()
+        ? haveBothBeenFitFor(0)
+        : env.isTooSlowToOwn() && haveBothBeenFitFor(settleNanos)) {
+      env.count(Environment.Event.RESIGNATION);
+      peers.sendToBoth(new Message.Resigned());
+      return false;
+    }
+    first.tick();
+    second.tick();
+    applier.trim(Math.min(first.trimIndex(), second.trimIndex()));
+    if (successor == null) {
+      successor = chooseSuccessor();
+      handoverNanos = env.nowNanos();
+    }
+    return successor == null || !handOver(successor);
+  }
+
+  void close() {
+    first.close();
+    second.close();
+  }
+
+  private boolean haveBothBeenFitFor(long nanos) {
+    return first.hasBeenFitFor(nanos) && second.hasBeenFitFor(nanos);
+  }
+
+  private @Nullable Progress chooseSuccessor() {
+    boolean fit = env.fitness() != Fitness.UNFIT;
+
+    Progress best = null;
+    for (Progress feed : List.of(first, second)) {
+      int rank = peers.rank(feed.site);
+      if (feed.hasBeenFitFor(fit ? settleNanos : 0)
+          && (!fit || rank < peers.rank(peers.self))
+          && (best == null || rank < peers.rank(best.site))) {
+        best = feed;
+      }
+    }
+    return best;
+  }
+
+  /** Votes for the successor right behind our last entry, which saves it the election. */
+  private boolean handOver(Progress to) {
+    // A successor that lacks our last entries cannot use the vote, and they wait for our disk.
+    long patienceNanos = env.isStalled() ? pace.expiryNanos() : pace.electionNanos() / 2;
+    if (!to.hasBeenSentAll() && env.nowNanos() - handoverNanos < patienceNanos) {
+      return false;
+    }
+    env.count(Environment.Event.HANDOVER);
+    hardState.vote(hardState.term() + 1, to.site);
+    peers.send(to.site, new Message.Vote(true, hardState.log.last()));
+    return true;
+  }
+}

@@ -1,0 +1,219 @@
+package io.kestrel.raft;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.MalformedException;
+import java.util.List;
+
+/** What the replicas of a partition say to each other. The {@link Envelope} has the term. */
+public sealed interface Message extends Encodable {
+
+  /**
+   * Entries that the owner already has on disk, or a heartbeat.
+   *
+   * @param round rises whenever the owner goes back, so that it can ignore older rejections
+   * @param trimIndex no follower needs the entries up to here
+   * @param everywhereIndex every site in touch with the owner has the entries up to here
+   */
+  record AppendEntries(
+      int round,
+      Position previous,
+      List<Entry> entries,
+      long commitIndex,
+      long trimIndex,
+      long everywhereIndex,
+      long ownerNanos)
+      implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(1)
+          .putInt(round)
+          .put(previous)
+          .putAll(entries, out::put)
+          .putLong(commitIndex)
+          .putLong(trimIndex)
+          .putLong(everywhereIndex)
+          .putLong(ownerNanos);
+    }
+  }
+
+  /** The follower has the owner's log on disk up to this index. */
+  record Accepted(long matchIndex, Fitness fitness) implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(2).putLong(matchIndex).putEnum(fitness);
+    }
+  }
+
+  /** The follower's log does not join on. It matches up to its commit index. */
+  record Rejected(int round, long commitIndex) implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(3).putInt(round).putLong(commitIndex);
+    }
+  }
+
+  /**
+   * A proposal for the owner of this term alone.
+   *
+   * @param bornNanos on the owner's clock
+   */
+  record Forward(long proposalId, long bornNanos, boolean durableCommit, byte[] command)
+      implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(4)
+          .putLong(proposalId)
+          .putLong(bornNanos)
+          .putBoolean(durableCommit)
+          .putBytes(command);
+    }
+  }
+
+  /** The owner did not append this forward, and never will. */
+  record Declined(long proposalId) implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(5).putLong(proposalId);
+    }
+  }
+
+  /** Asks whether the term still stands. */
+  record Probe(long id) implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(6).putLong(id);
+    }
+  }
+
+  /** It does. An owner also says how far the asker must apply. */
+  record Confirmed(long id, long readIndex) implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(7).putLong(id).putLong(readIndex);
+    }
+  }
+
+  /** Asks for a vote in this term, or, if not binding, whether one would be given in the next. */
+  record RequestVote(boolean binding, Position last) implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(8).putBoolean(binding).put(last);
+    }
+  }
+
+  /**
+   * A yes to a {@link RequestVote}. An owner hands over by giving a binding vote unasked, for a log
+   * that reaches {@code last}.
+   */
+  record Vote(boolean binding, Position last) implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(9).putBoolean(binding).put(last);
+    }
+  }
+
+  /** Part of the state as of a position. */
+  record Chunk(long transfer, int number, boolean last, Position position, byte[] bytes)
+      implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(10)
+          .putLong(transfer)
+          .putInt(number)
+          .putBoolean(last)
+          .put(position)
+          .putBytes(bytes);
+    }
+  }
+
+  record ChunkStored(long transfer, int number) implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(11).putLong(transfer).putInt(number);
+    }
+  }
+
+  /**
+   * A recovering replica asks to be known by its envelope's generation, in place of the one named.
+   */
+  record Ask(long replacedGeneration, List<Long> generations) implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(12).putLong(replacedGeneration).putAll(generations, out::putLong);
+    }
+  }
+
+  /** Answers an {@link Ask}, whether or not it was granted. */
+  record Report(List<Long> generations, Position last) implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(13).putAll(generations, out::putLong).put(last);
+    }
+  }
+
+  /** One end of a message had an old generation. The envelope has those that the sender knows. */
+  record Outdated() implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(14);
+    }
+  }
+
+  /**
+   * The owner has stepped down, and cannot flush a vote. Its followers need not wait for silence.
+   */
+  record Resigned() implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(15);
+    }
+  }
+
+  static Message decode(Decoder in) {
+    int tag = in.getByte();
+    return switch (tag) {
+      case 1 ->
+          new AppendEntries(
+              in.getInt(),
+              Position.decode(in),
+              in.getAll(Entry::decode),
+              in.getLong(),
+              in.getLong(),
+              in.getLong(),
+              in.getLong());
+      case 2 -> new Accepted(in.getLong(), Fitness.decode(in));
+      case 3 -> new Rejected(in.getInt(), in.getLong());
+      case 4 -> new Forward(in.getLong(), in.getLong(), in.getBoolean(), in.getBytes());
+      case 5 -> new Declined(in.getLong());
+      case 6 -> new Probe(in.getLong());
+      case 7 -> new Confirmed(in.getLong(), in.getLong());
+      case 8 -> new RequestVote(in.getBoolean(), Position.decode(in));
+      case 9 -> new Vote(in.getBoolean(), Position.decode(in));
+      case 10 ->
+          new Chunk(in.getLong(), in.getInt(), in.getBoolean(), Position.decode(in), in.getBytes());
+      case 11 -> new ChunkStored(in.getLong(), in.getInt());
+      case 12 -> new Ask(in.getLong(), in.getAll(Decoder::getLong));
+      case 13 -> new Report(in.getAll(Decoder::getLong), Position.decode(in));
+      case 14 -> new Outdated();
+      case 15 -> new Resigned();
+      default -> throw MalformedException.unknown("Message", tag);
+    };
+  }
+}

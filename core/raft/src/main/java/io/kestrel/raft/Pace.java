@@ -1,0 +1,18 @@
+package io.kestrel.raft;
+
+/**
+ * The timers and bounds of the log.
+ *
+ * @param settleNanos how long a site must be fit before ownership returns to it
+ * @param expiryNanos the owner declines a proposal that is older
+ * @param windowEntries the most entries, proposals or queries under way
+ * @param retainedEntries how far an absent follower may fall behind before it needs the whole state
+ */
+public record Pace(
+    long roundTripNanos,
+    long heartbeatNanos,
+    long electionNanos,
+    long settleNanos,
+    long expiryNanos,
+    int windowEntries,
+    int retainedEntries) {}

@@ -1,0 +1,188 @@
+package io.kestrel.raft;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The owner's stream to one follower: entries while the log has them, else the whole state. */
+final class Progress {
+  private static final int MAX_ENTRIES_PER_APPEND = 256;
+
+  final int site;
+  final SeenForwards forwards = new SeenForwards();
+  private final Leader leader;
+  private final Environment env;
+  private final Pace pace;
+  private final HardState hardState;
+  private final Peers peers;
+  private final Applier<?> applier;
+  private @Nullable SnapshotSender transfer;
+  private int round;
+  private long startIndex;
+  private long sentIndex;
+  private long matchIndex;
+
+  /** The follower needs the entries after this index, as far as we know. */
+  private long neededIndex;
+
+  private boolean needsState;
+  private long sentNanos;
+  private long heardNanos;
+  private boolean fit;
+  private long fitSinceNanos;
+
+  Progress(
+      int site,
+      Leader leader,
+      Environment env,
+      Pace pace,
+      HardState hardState,
+      Peers peers,
+      Applier<?> applier) {
+    this.site = site;
+    this.leader = leader;
+    this.env = env;
+    this.pace = pace;
+    this.hardState = hardState;
+    this.peers = peers;
+    this.applier = applier;
+    heardNanos = env.nowNanos();
+    sentNanos = heardNanos - pace.heartbeatNanos();
+    forget();
+  }
+
+  /** Starts afresh: nothing is known of the follower's disk. */
+  void forget() {
+    resumeAfter(hardState.durableIndex());
+    matchIndex = 0;
+    neededIndex = hardState.log.baseIndex();
+    fit = false;
+  }
+
+  long matchIndex() {
+    return matchIndex;
+  }
+
+  /** The entries up to here are of no more use to this follower. */
+  long trimIndex() {
+    if (transfer != null) {
+      return transfer.position.index();
+    }
+    boolean awayTooLong =
+        !isInTouch() && applier.appliedIndex() - neededIndex > pace.retainedEntries();
+    return awayTooLong || neededIndex < hardState.log.baseIndex() ? Long.MAX_VALUE : neededIndex;
+  }
+
+  boolean isInTouch() {
+    return env.nowNanos() - heardNanos < pace.electionNanos();
+  }
+
+  boolean hasBeenSentAll() {
+    return sentIndex == hardState.log.lastIndex();
+  }
+
+  /**
+   * Whether the follower could take over now, and has been able to, and not slow, for this long.
+   */
+  boolean hasBeenFitFor(long nanos) {
+    return fit
+        && env.nowNanos() - heardNanos < pace.electionNanos() / 2
+        && env.nowNanos() - fitSinceNanos >= nanos;
+  }
+
+  void onAccepted(Message.Accepted accepted) {
+    if (accepted.fitness() != Fitness.FIT || !fit || !isInTouch()) {
+      fitSinceNanos = env.nowNanos();
+    }
+    fit = accepted.fitness() != Fitness.UNFIT;
+
+    heardNanos = env.nowNanos();
+    matchIndex = Math.max(matchIndex, accepted.matchIndex());
+    neededIndex = Math.max(neededIndex, matchIndex);
+    sentIndex = Math.max(sentIndex, matchIndex);
+    if (needsState
+        && matchIndex >= hardState.log.baseIndex()
+        && (transfer == null || matchIndex >= transfer.position.index())) {
+      resumeAfter(matchIndex);
+    }
+    stream();
+  }
+
+  void onRejected(Message.Rejected rejected) {
+    heardNanos = env.nowNanos();
+    fit = false;
+    if (rejected.round() == round && transfer == null) {
+      resumeAfter(Math.min(Math.max(matchIndex, rejected.commitIndex()), hardState.durableIndex()));
+      stream();
+    }
+  }
+
+  void onChunkStored(Message.ChunkStored stored) {
+    heardNanos = env.nowNanos();
+    if (transfer != null) {
+      transfer.onStored(stored);
+    }
+  }
+
+  /** Sends what has reached our disk. A follower may take any entry that it gets as being there. */
+  void stream() {
+    needsState |= sentIndex < hardState.log.baseIndex();
+    if (needsState || !isInTouch()) {
+      return;
+    }
+    long limit =
+        Math.min(hardState.durableIndex(), Math.max(matchIndex, startIndex) + pace.windowEntries());
+    while (sentIndex < limit && env.canStreamTo(site)) {
+      long toIndex = Math.min(limit, sentIndex + MAX_ENTRIES_PER_APPEND);
+      append(sentIndex, hardState.log.between(sentIndex, toIndex));
+      sentIndex = toIndex;
+    }
+  }
+
+  void tick() {
+    stream();
+    if (transfer != null && !transfer.proceed()) {
+      close();
+      needsState = false; // The follower's next rejection tells whether it still does.
+      sentIndex = hardState.durableIndex();
+    } else if (transfer == null && needsState && isInTouch() && env.beginTransfer()) {
+      env.count(Environment.Event.STATE_SENT);
+      transfer =
+          new SnapshotSender(
+              site, env, pace, peers, applier.position(), applier.machine.snapshot());
+    }
+    if (env.nowNanos() - sentNanos >= pace.heartbeatNanos()) {
+      append(needsState ? hardState.durableIndex() : sentIndex, List.of());
+    }
+  }
+
+  void close() {
+    if (transfer != null) {
+      transfer.close();
+      transfer = null;
+      env.endTransfer();
+    }
+  }
+
+  private void resumeAfter(long index) {
+    close();
+    round++;
+    startIndex = index;
+    sentIndex = index;
+    neededIndex = index;
+    needsState = false;
+  }
+
+  private void append(long previousIndex, List<Entry> entries) {
+    sentNanos = env.nowNanos();
+    peers.send(
+        site,
+        new Message.AppendEntries(
+            round,
+            hardState.log.positionAt(previousIndex),
+            entries,
+            hardState.commitIndex(),
+            hardState.log.baseIndex(),
+            leader.everywhereIndex(),
+            sentNanos));
+  }
+}

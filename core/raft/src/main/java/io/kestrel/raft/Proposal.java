@@ -1,0 +1,36 @@
+package io.kestrel.raft;
+
+/**
+ * A command on its way into the log. Exactly one of its two methods is called.
+ *
+ * @param <R> the result of a command
+ */
+public abstract class Proposal<R> {
+  final byte[] command;
+  final boolean durableCommit;
+  final long bornNanos;
+  long id;
+
+  /** The only term in which it can be appended, once it has been sent. */
+  long term;
+
+  long sentNanos;
+
+  /**
+   * Takes a command of at least one byte.
+   *
+   * @param durableCommit whether its effect must outlast a restart at each replica that applied it
+   * @param bornNanos when its request arrived; it expires {@link Pace#expiryNanos} later
+   */
+  protected Proposal(byte[] command, boolean durableCommit, long bornNanos) {
+    this.command = command;
+    this.durableCommit = durableCommit;
+    this.bornNanos = bornNanos;
+  }
+
+  /** It is on disk at two sites, and is the last entry that this replica has applied. */
+  protected abstract void onApplied(R result);
+
+  /** Unless {@code mayTakeEffect}, it has not taken effect and never will. */
+  protected abstract void onFailed(boolean mayTakeEffect);
+}

@@ -1,0 +1,205 @@
+package io.kestrel.raft;
+
+import static io.kestrel.codec.Endpoint.SITES;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings back a replica whose disk may have forgotten something. It fences its former self with a
+ * new generation, and learns from both peers what it may have voted for and acknowledged.
+ */
+final class Recovery {
+  /** More terms than a waived site can have gone through unseen. */
+  private static final long WAIVED_TERMS = 1 << 20;
+
+  /** An ask that would replace this is never granted, and only draws a report. */
+  private static final long NO_GENERATION = -1;
+
+  private final Environment env;
+  private final Pace pace;
+  private final HardState hardState;
+  private final Peers peers;
+  private final IntConsumer onNewGeneration;
+  private final @Nullable Position[] reports = new Position[SITES];
+  private final long[] replacedGenerations = new long[SITES];
+
+  // A peer may know any generation that this disk took. Only another one shows a successor.
+  private final List<Long> taken = new ArrayList<>();
+  private long inheritedGeneration;
+
+  private boolean asking;
+  private long highestTerm;
+  private long askNanos;
+
+  Recovery(
+      Environment env, Pace pace, HardState hardState, Peers peers, IntConsumer onNewGeneration) {
+    this.env = env;
+    this.pace = pace;
+    this.hardState = hardState;
+    this.peers = peers;
+    this.onNewGeneration = onNewGeneration;
+  }
+
+  void begin() {
+    env.count(Environment.Event.RECOVERY_BEGUN);
+    asking = true;
+    hardState.setRecoveryNote(true);
+    inheritedGeneration = hardState.generation(peers.self);
+    Arrays.fill(replacedGenerations, inheritedGeneration);
+    ask();
+  }
+
+  /** While it asks, a replica takes no part in anything else. */
+  boolean isAsking() {
+    return asking;
+  }
+
+  /** Whether a log has everything that this replica may once have acknowledged. */
+  boolean allowsVoteFor(Position last) {
+    for (Position report : reports) {
+      if (report != null && hardState.hasRecoveryNote() && !last.reaches(report)) {
+        return false;
+      }
+    }
+    return !asking;
+  }
+
+  /** A bit for each site whose report is still needed. */
+  int awaitedSites() {
+    int awaited = 0;
+    for (int site : peers.sites) {
+      if (asking && reports[site] == null && !isWaived(site)) {
+        awaited |= 1 << site;
+      }
+    }
+    return awaited;
+  }
+
+  /** Whether a site's data was given up, and it has not come back. */
+  boolean isWaived(int site) {
+    return Generation.isWaiver(hardState.generation(site));
+  }
+
+  void waive(int site) {
+    if ((awaitedSites() & 1 << site) != 0) {
+      hardState.setGeneration(site, Generation.waiverOf(hardState.generation(site)));
+      // The other peer must store the waiver before its report counts.
+      takeGenerationAbove(hardState.generation(peers.self));
+    }
+  }
+
+  void tick() {
+    // The best log reported may itself be lost, so the reports are renewed while we are behind.
+    if (hardState.hasRecoveryNote()
+        && env.nowNanos() - askNanos >= 2 * pace.roundTripNanos()
+        && !allowsVoteFor(hardState.log.last())) {
+      ask();
+    }
+  }
+
+  /** Grants a peer's new generation. Naming the old one keeps a stray copy from being granted. */
+  Message.Report onAsk(Envelope envelope, Message.Ask ask) {
+    if (ask.replacedGeneration() == hardState.generation(envelope.from())) {
+      learn(envelope.from(), envelope.fromGeneration());
+    }
+    int third = peers.third(envelope.from());
+    if (ask.replacedGeneration() != NO_GENERATION
+        && Generation.isWaiver(ask.generations().get(third))) {
+      learn(third, ask.generations().get(third));
+    }
+    List<Long> granted = new ArrayList<>(hardState.generations());
+    if (asking) {
+      // We may yet abandon ours. A peer that learned it late would fence our next, lower one.
+      granted.set(peers.self, 0L);
+    }
+    return new Message.Report(granted, hardState.log.last());
+  }
+
+  void onReport(Envelope envelope, Message.Report report) {
+    int site = envelope.from();
+    long own = hardState.generation(peers.self);
+    long known = envelope.toGeneration();
+    if (!asking) {
+      if (known == own && envelope.fromGeneration() >= hardState.generation(site)) {
+        reports[site] = report.last();
+      }
+      return;
+    }
+    if (Founding.areApart(envelope.term(), highestTerm)) {
+      // An empty disk cannot tell which peer is right, and waits until the two agree.
+      forgetReports();
+    }
+    for (int peer : peers.sites) {
+      learn(peer, report.generations().get(peer));
+    }
+    if (known == own && !taken.isEmpty()) {
+      if (envelope.fromGeneration() == hardState.generation(site)) {
+        reports[site] = report.last();
+        highestTerm = Math.max(highestTerm, envelope.term());
+        finishIfReported();
+      }
+    } else if (Generation.isWaivedBetween(inheritedGeneration, known)
+        && hardState.log.lastIndex() > 0) {
+      env.onSuperseded(true);
+    } else if (known > inheritedGeneration && !taken.contains(known) && !env.isPlacedHere()) {
+      env.onSuperseded(false);
+    } else if (env.mayHaveMoved() && hardState.log.lastIndex() == 0) {
+      env.onSuperseded(false); // It has nothing to lose, and would hold up the copy that has.
+    } else {
+      replacedGenerations[site] = known;
+      if (known > own) {
+        takeGenerationAbove(known);
+      }
+    }
+  }
+
+  /** Stores a peer's generation if it is later, and forgets what its former self said. */
+  void learn(int site, long generation) {
+    if (generation > hardState.generation(site)) {
+      hardState.setGeneration(site, generation);
+      if (asking) {
+        forgetReports(); // Its former self may have named a founding that no disk has any more.
+      }
+      onNewGeneration.accept(site);
+    }
+  }
+
+  private void forgetReports() {
+    Arrays.fill(reports, null);
+    highestTerm = 0;
+  }
+
+  private void finishIfReported() {
+    if (awaitedSites() == 0) {
+      asking = false;
+      boolean waived = peers.sites.stream().anyMatch(this::isWaived);
+      long term = Math.max(highestTerm, hardState.term());
+      hardState.vote(waived && term != 0 ? term + WAIVED_TERMS : term, HardState.FORGOTTEN);
+    }
+  }
+
+  private void takeGenerationAbove(long generation) {
+    Arrays.fill(reports, null);
+    hardState.setGeneration(peers.self, Generation.after(generation, env.random()));
+    taken.add(hardState.generation(peers.self));
+    ask();
+  }
+
+  private void ask() {
+    // A moved replica takes none, or its starts would raise it past its successor's.
+    if (taken.isEmpty() && !env.mayHaveMoved()) {
+      takeGenerationAbove(inheritedGeneration);
+      return;
+    }
+    askNanos = env.nowNanos();
+    for (int site : peers.sites) {
+      // A peer with an old disk would grant a moved replica's request, and so fence its successor.
+      long replaced = env.mayHaveMoved() ? NO_GENERATION : replacedGenerations[site];
+      peers.send(site, new Message.Ask(replaced, hardState.generations()));
+    }
+  }
+}

@@ -1,0 +1,426 @@
+package io.kestrel.raft;
+
+import static io.kestrel.codec.Invariant.check;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One site's member of a partition's Raft group. It is replayed from disk, started, and then either
+ * owns the partition, follows its owner, or looks for one.
+ *
+ * @param <R> the result of a command
+ */
+public final class Replica<R> {
+  public static final int NO_OWNER = HardState.NOBODY;
+
+  private final Environment env;
+  private final Pace pace;
+  private final HardState hardState;
+  private final Peers peers;
+  private final Proposals<R> proposals;
+  private final Queries queries;
+  private final Applier<R> applier;
+  private final SnapshotReceiver snapshotReceiver;
+  private final Recovery recovery;
+  private final Founding founding;
+  private final Election election;
+
+  private @Nullable Leader leader;
+  private @Nullable Follower follower;
+
+  /** A replica with no history, which must recover unless its disk says otherwise. */
+  public Replica(int partition, int site, Pace pace, Environment env, StateMachine<R> machine) {
+    this.env = env;
+    this.pace = pace;
+    hardState = new HardState(env);
+    peers = new Peers(partition, site, env, hardState);
+    proposals = new Proposals<>(env, pace);
+    queries = new Queries(env, pace);
+    applier = new Applier<>(env, pace, hardState, machine, proposals);
+    snapshotReceiver = new SnapshotReceiver(env, pace, peers, applier);
+    recovery = new Recovery(env, pace, hardState, peers, this::onNewGeneration);
+    founding = new Founding(env, hardState, peers, recovery::isWaived);
+    election = new Election(env, pace, hardState, peers, recovery, founding);
+  }
+
+  /** Writes what a checkpoint needs beside the machine's state as of now. */
+  public void save(Encoder out) {
+    check(canSave(), "a checkpoint does not cut a transfer in two");
+    hardState.save(out, applier.appliedIndex());
+  }
+
+  public boolean canSave() {
+    return !snapshotReceiver.isReceiving();
+  }
+
+  /** Reads what {@link #save} wrote. The machine is restored by the caller. */
+  public void load(Decoder in) {
+    hardState.load(in);
+    applier.onLoaded();
+  }
+
+  /**
+   * Reads one record that was given to {@link Environment#write}. Returns false if it does not join
+   * on, because damage took earlier ones.
+   */
+  public boolean replay(Decoder in) {
+    switch (LogRecord.decode(in)) {
+      case LogRecord.Ballot ballot -> hardState.replay(ballot);
+      case LogRecord.Appended appended -> {
+        if (appended.index() > hardState.log.lastIndex() + 1) {
+          return false;
+        }
+        hardState.log.put(appended.index(), appended.entry());
+      }
+      case LogRecord.Received received -> snapshotReceiver.replay(received);
+      case LogRecord.Committed committed -> {
+        if (committed.index() > hardState.log.lastIndex()) {
+          return false;
+        }
+        hardState.commit(committed.index());
+        hardState.onReplayed();
+        applier.applyCommitted();
+        applier.trim(applier.appliedIndex() - pace.windowEntries() / 16);
+      }
+    }
+    return true;
+  }
+
+  /** Ends the replay. A disk that is not vouched for may have forgotten votes and entries. */
+  public void start(boolean vouched) {
+    snapshotReceiver.close();
+    hardState.onReplayed();
+    applier.applyCommitted();
+    election.postpone(NO_OWNER);
+    if (!vouched || hardState.hasRecoveryNote()) {
+      recovery.begin();
+    }
+  }
+
+  public void propose(Proposal<R> proposal) {
+    proposals.add(proposal);
+    dispatch();
+  }
+
+  public void query(Query query, long bornNanos) {
+    queries.add(query, bornNanos);
+    dispatch();
+  }
+
+  /** Ends the wait of every proposal and query, when no owner can be expected. */
+  public void failAll() {
+    proposals.failAll();
+    queries.failAll();
+  }
+
+  /** Handles a peer's message. {@code sender} reaches the very process that sent it. */
+  public void receive(Envelope envelope, Consumer<Envelope> sender) {
+    if (!founding.admits(envelope, sender)) {
+      return;
+    }
+    int site = envelope.from();
+
+    long own = hardState.generation(peers.self);
+    if (envelope.message() instanceof Message.Ask ask) {
+      peers.reply(site, recovery.onAsk(envelope, ask), sender);
+    } else if (envelope.toGeneration() > own && !recovery.isAsking()) {
+      env.onSuperseded(Generation.isWaiver(envelope.toGeneration()));
+    } else if (envelope.message() instanceof Message.Report report) {
+      recovery.onReport(envelope, report);
+    } else if (!recovery.isAsking()) {
+      recovery.learn(site, envelope.fromGeneration());
+      if (envelope.toGeneration() == own
+          && envelope.fromGeneration() == hardState.generation(site)) {
+        receiveCurrent(envelope);
+        advance();
+      } else if (!(envelope.message() instanceof Message.Outdated)) {
+        env.count(Environment.Event.OLD_GENERATION_DROPPED);
+        peers.reply(site, new Message.Outdated(), sender);
+      }
+    }
+  }
+
+  /** The open batch is about to close. */
+  public void onSeal() {
+    hardState.onSeal();
+    snapshotReceiver.onSeal();
+  }
+
+  /** The batch that was last sealed is on disk. */
+  public void onFlushed() {
+    hardState.onFlushed();
+    peers.release();
+    snapshotReceiver.onFlushed();
+    if (leader != null) {
+      leader.onFlushed();
+    }
+    advance();
+    if (follower != null) {
+      follower.onFlushed();
+    }
+  }
+
+  /** Runs the timers. Call it a few times in each heartbeat interval. */
+  public void tick() {
+    recovery.tick();
+    snapshotReceiver.tick();
+    proposals.expire();
+    queries.expire();
+    if (leader != null) {
+      if (!leader.tick()) {
+        leaveRole();
+      }
+    } else {
+      if (follower != null) {
+        follower.tick();
+        if (owner() != NO_OWNER) {
+          proposals.repeatOverdue(hardState.term(), follower::forward);
+        }
+      }
+      if (!snapshotReceiver.isComplete()) {
+        election.tick();
+      }
+    }
+    dispatch();
+  }
+
+  /** Clears the recovery note. Call it once a proposal made since the start has been applied. */
+  public void finishRecovery() {
+    hardState.setRecoveryNote(false);
+  }
+
+  /** Lets a recovery go on without a site's report. That site's data is void from then on. */
+  public void waive(int site) {
+    recovery.waive(site);
+  }
+
+  public void close() {
+    leaveRole();
+    snapshotReceiver.close();
+    failAll();
+  }
+
+  public boolean isRecovering() {
+    return hardState.hasRecoveryNote();
+  }
+
+  /** A bit for each site whose report a recovery still needs. */
+  public int awaitedSites() {
+    return recovery.awaitedSites();
+  }
+
+  /** Names the waiver with whose site committed entries may have been lost, or is 0 for none. */
+  public long waiver() {
+    return peers.sites.stream()
+        .filter(recovery::isWaived)
+        .mapToLong(site -> hardState.generation(site) + site)
+        .sum();
+  }
+
+  /** The generation that both peers know, or 0 while that is being agreed. */
+  public long generation() {
+    return recovery.isAsking() ? 0 : hardState.generation(peers.self);
+  }
+
+  public long term() {
+    return hardState.term();
+  }
+
+  /** The last entry that this replica has, which may not be committed. */
+  public long lastIndex() {
+    return hardState.log.lastIndex();
+  }
+
+  public long appliedIndex() {
+    return applier.appliedIndex();
+  }
+
+  /** The owner's site, or {@link #NO_OWNER} if none has been heard lately. */
+  public int owner() {
+    if (leader != null) {
+      return peers.self;
+    }
+    return follower != null && follower.ownerClock.heardWithin(pace.electionNanos(), env.nowNanos())
+        ? follower.ownerSite
+        : NO_OWNER;
+  }
+
+  /** Whether this replica must catch up with its owner before it can answer in one round trip. */
+  public boolean isBehind() {
+    return follower != null && !follower.isInStep();
+  }
+
+  /** Every site that is in touch with the owner has the entries up to here. */
+  public long everywhereIndex() {
+    return leader != null
+        ? leader.everywhereIndex()
+        : follower != null ? follower.everywhereIndex() : 0;
+  }
+
+  /** How far the slower follower is behind, if this is the owner. */
+  public long lagEntries() {
+    return leader == null ? 0 : leader.lagEntries();
+  }
+
+  public boolean hasProposals() {
+    return !proposals.isEmpty();
+  }
+
+  public boolean isIdle() {
+    return proposals.isEmpty() && queries.isEmpty();
+  }
+
+  private void receiveCurrent(Envelope envelope) {
+    int site = envelope.from();
+    if (envelope.term() < hardState.term()) {
+      if (envelope.message() instanceof Message.AppendEntries
+          || envelope.message() instanceof Message.RequestVote) {
+        peers.send(site, new Message.Outdated());
+      }
+      return;
+    }
+    if (envelope.term() > hardState.term()) {
+      hardState.vote(envelope.term(), HardState.NOBODY);
+      leaveRole();
+    }
+    switch (envelope.message()) {
+      case Message.AppendEntries append -> follow(site).onAppend(append);
+      case Message.Chunk chunk -> follow(site).onChunk(chunk);
+      case Message.Declined declined ->
+          proposals.onDeclined(declined.proposalId(), envelope.term());
+      case Message.Probe probe ->
+          peers.send(
+              site, new Message.Confirmed(probe.id(), leader == null ? 0 : leader.readIndex()));
+      case Message.Confirmed confirmed -> {
+        // A former owner that has stepped down or restarted no longer vouches for an index.
+        if (leader != null || confirmed.readIndex() > 0) {
+          queries.onConfirmed(confirmed);
+        }
+      }
+      case Message.RequestVote canvass -> onCanvass(site, canvass);
+      case Message.Vote vote -> onVote(vote);
+      case Message.Resigned _ -> {
+        if (follower != null && !snapshotReceiver.isComplete()) {
+          forgetOwner();
+          election.hasten(site);
+        }
+      }
+      default -> {
+        if (leader != null) {
+          receiveAsOwner(leader, site, envelope.message());
+        }
+      }
+    }
+  }
+
+  private void receiveAsOwner(Leader owner, int site, Message message) {
+    switch (message) {
+      case Message.Accepted accepted -> owner.onAccepted(site, accepted);
+      case Message.Rejected rejected -> owner.feed(site).onRejected(rejected);
+      case Message.ChunkStored stored -> owner.feed(site).onChunkStored(stored);
+      case Message.Forward forward -> {
+        if (owner.feed(site).forwards.add(forward.proposalId())
+            && !owner.order(
+                forward.proposalId(),
+                forward.bornNanos(),
+                forward.durableCommit(),
+                forward.command())) {
+          peers.send(site, new Message.Declined(forward.proposalId()));
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private void onCanvass(int site, Message.RequestVote canvass) {
+    // Our view of the owner's silence may lag the candidate's by a heartbeat or two.
+    long silenceNanos = pace.electionNanos() - 3 * pace.heartbeatNanos();
+    boolean ownerAlive =
+        leader != null
+            || (follower != null
+                && follower.ownerSite != site
+                && follower.ownerClock.heardWithin(silenceNanos, env.nowNanos()));
+    if (!snapshotReceiver.isComplete()) {
+      election.onCanvass(site, canvass, ownerAlive);
+    }
+  }
+
+  private void onVote(Message.Vote vote) {
+    if (leader != null || snapshotReceiver.isComplete()) {
+      return;
+    }
+    long term = hardState.term();
+    if (election.onVote(vote)) {
+      env.count(Environment.Event.ELECTION_WON);
+      leaveRole();
+      leader = new Leader(env, pace, hardState, peers, applier);
+    } else if (hardState.term() > term) {
+      forgetOwner();
+    }
+  }
+
+  private Follower follow(int site) {
+    check(
+        leader == null && (follower == null || follower.ownerSite == site), "one owner in a term");
+    election.postpone(site);
+    if (follower == null) {
+      follower = new Follower(site, env, pace, hardState, peers, applier, snapshotReceiver);
+    }
+    return follower;
+  }
+
+  private void leaveRole() {
+    if (leader != null) {
+      leader.close();
+      leader = null;
+    }
+    forgetOwner();
+    election.postpone(NO_OWNER);
+  }
+
+  private void forgetOwner() {
+    follower = null;
+    snapshotReceiver.abandon();
+    queries.restart();
+  }
+
+  private void onNewGeneration(int site) {
+    if (leader != null) {
+      leader.feed(site).forget();
+    } else if (follower != null && follower.ownerSite == site) {
+      forgetOwner();
+    }
+  }
+
+  private void advance() {
+    applier.applyCommitted();
+    queries.onApplied(applier.appliedIndex());
+    dispatch();
+  }
+
+  /** Hands waiting proposals and queries to the owner, if there is one. */
+  private void dispatch() {
+    if (owner() == NO_OWNER) {
+      return;
+    }
+    long term = hardState.term();
+    for (Proposal<R> next = proposals.takeFor(term); next != null; next = proposals.takeFor(term)) {
+      if (follower != null) {
+        follower.forward(next);
+      } else if (leader != null
+          && !leader.order(next.id, next.bornNanos, next.durableCommit, next.command)) {
+        proposals.onDeclined(next.id, term);
+      }
+    }
+    if (queries.needsProbe()) {
+      if (follower != null) {
+        peers.send(follower.ownerSite, queries.probe(0));
+      } else if (leader != null) {
+        peers.sendToBoth(queries.probe(leader.readIndex()));
+      }
+    }
+  }
+}

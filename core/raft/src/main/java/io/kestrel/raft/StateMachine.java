@@ -1,0 +1,38 @@
+package io.kestrel.raft;
+
+/**
+ * The state that the log replicates.
+ *
+ * @param <R> the result of a command
+ */
+public interface StateMachine<R> {
+  /** Lets the owner write what it knows of time into a command, just before it is appended. */
+  void order(byte[] command, long bornNanos);
+
+  /** Applies a committed command. Every replica must reach the same state and result. */
+  R apply(long index, byte[] command);
+
+  /** The state as of now. Later commands do not change it. */
+  Source snapshot();
+
+  /** Begins to build a state from a snapshot's chunks. */
+  Sink restore();
+
+  /** The chunks of a snapshot: at least one. */
+  interface Source {
+    boolean hasNext();
+
+    byte[] next();
+
+    void close();
+  }
+
+  /** A state under construction. Exactly one of {@link #install} and {@link #abort} ends it. */
+  interface Sink {
+    void accept(byte[] chunk);
+
+    void install();
+
+    void abort();
+  }
+}

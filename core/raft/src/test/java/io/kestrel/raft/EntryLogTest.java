@@ -1,0 +1,42 @@
+package io.kestrel.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class EntryLogTest {
+  @Test
+  void agreesWithAMapThroughOverwritesTrimsAndResets() {
+    var random = new Random(1);
+    var log = new EntryLog();
+    var model = new TreeMap<Long, Entry>();
+    for (int step = 0; step < 20_000; step++) {
+      long anyKept = random.nextLong(log.baseIndex(), log.lastIndex() + 1);
+      int action = random.nextInt(1000);
+      if (action == 0) {
+        log.reset(new Position(step, log.lastIndex() + random.nextInt(200)));
+        model.clear();
+      } else if (action < 6) {
+        long term = log.termAt(anyKept);
+        log.trimTo(anyKept);
+        model.headMap(anyKept, true).clear();
+        assertThat(log.positionAt(log.baseIndex())).isEqualTo(new Position(term, anyKept));
+      } else {
+        long index = 1 + (action < 10 ? anyKept : log.lastIndex());
+        byte[] command = new byte[random.nextInt(300)];
+        random.nextBytes(command);
+        model.tailMap(index).clear();
+        model.put(index, new Entry(step, random.nextLong(), random.nextBoolean(), command));
+        log.put(index, model.get(index));
+      }
+      assertThat(log.lastIndex() - log.baseIndex()).isEqualTo(model.size());
+      if (!model.isEmpty()) {
+        long index = random.nextLong(model.firstKey(), model.lastKey() + 1);
+        assertThat(log.get(index).command()).isEqualTo(model.get(index).command());
+        assertThat(log.termAt(index)).isEqualTo(model.get(index).term());
+      }
+    }
+  }
+}

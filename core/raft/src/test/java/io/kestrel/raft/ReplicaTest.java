@@ -1,0 +1,191 @@
+package io.kestrel.raft;
+
+import static io.kestrel.codec.Endpoint.SITES;
+import static io.kestrel.raft.Trio.MS;
+import static io.kestrel.raft.Trio.ROUND_TRIP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class ReplicaTest {
+  @Test
+  void aChangeAndAQueryTakeOneRoundTripFromEverySite() {
+    Trio trio = new Trio(1);
+    for (int site = 0; site < SITES; site++) {
+      Trio.Fate fate = trio.propose(site);
+      trio.run(200 * MS);
+      long start = trio.now();
+      long[] took = {0};
+      trio.sites[site].replica.query(current -> took[0] = current ? trio.now() - start : -1, start);
+      trio.run(200 * MS);
+      assertThat(fate.tookNanos).isBetween(ROUND_TRIP, ROUND_TRIP + 4 * MS);
+      assertThat(took[0]).isEqualTo(ROUND_TRIP);
+    }
+  }
+
+  @Test
+  void aChangeWaitsThroughTheLossOfTheOwner() {
+    Trio trio = new Trio(1);
+    trio.cutOff[0] = true;
+    Trio.Fate fate = trio.propose(2);
+    trio.run(1000 * MS);
+    assertThat(fate.tookNanos).isBetween(400 * MS, 700 * MS);
+  }
+
+  @Test
+  void aForwardThatALinkLostIsSentAgain() {
+    Trio trio = new Trio(1);
+    trio.cutOff[1] = true;
+    Trio.Fate fate = trio.propose(1);
+    trio.cutOff[1] = false;
+    trio.run(1000 * MS);
+    assertThat(fate.tookNanos).isBetween(ROUND_TRIP, 500 * MS);
+    assertThat(trio.sites[0].values).containsExactly(fate.value);
+  }
+
+  @Test
+  void ownershipReturnsWithNoFailedChange() {
+    Trio trio = new Trio(1);
+    trio.cutOff[0] = true;
+    trio.run(2000 * MS);
+    trio.cutOff[0] = false;
+    List<Trio.Fate> fates = new ArrayList<>();
+    for (int i = 0; i < 400; i++) {
+      fates.add(trio.propose(1 + i % 2));
+      trio.run(10 * MS);
+    }
+    trio.run(500 * MS);
+    assertThat(trio.sites[1].replica.owner()).isZero();
+    assertThat(fates).allMatch(fate -> fate.applied && fate.tookNanos < 4 * ROUND_TRIP);
+  }
+
+  @Test
+  void aWipedReplicaWaitsForADeadSiteUntilItIsWaived() {
+    Trio trio = new Trio(1);
+    Trio.Fate kept = trio.propose(0);
+    trio.run(200 * MS);
+    trio.cutOff[1] = true;
+    trio.propose(0);
+    trio.run(200 * MS);
+    trio.cutOff[1] = false;
+    trio.cutOff[2] = true;
+    trio.restart(0, 0, false);
+    trio.run(5000 * MS);
+    assertThat(trio.sites[0].replica.awaitedSites()).isEqualTo(1 << 2);
+    assertThat(trio.sites[1].replica.owner()).isEqualTo(Replica.NO_OWNER);
+
+    trio.sites[0].replica.waive(2);
+    trio.run(3000 * MS);
+    Trio.Fate later = trio.propose(0);
+    trio.cutOff[2] = false;
+    trio.run(5000 * MS);
+    assertThat(trio.sites)
+        .allSatisfy(site -> assertThat(site.values).containsExactly(kept.value, later.value));
+  }
+
+  @Test
+  void aWaiverThatAnOldDiskRemembersDoesNotEmptyASiteThatHasReturned() {
+    Trio trio = new Trio(1);
+    trio.cutOff[2] = true;
+    trio.restart(0, 0, false);
+    trio.run(2000 * MS);
+    trio.sites[0].replica.waive(2);
+    trio.run(3000 * MS);
+    int duringWaiver = trio.sites[1].disk.size();
+    trio.cutOff[2] = false;
+    trio.run(5000 * MS);
+
+    trio.cutOff[0] = true;
+    trio.run(2000 * MS);
+    Trio.Fate atTwoSites = trio.propose(2);
+    trio.run(500 * MS);
+    assertThat(atTwoSites.applied).isTrue();
+    trio.restart(1, duringWaiver, false);
+    trio.restart(2, trio.sites[2].disk.size(), false);
+    trio.run(1000 * MS);
+    trio.cutOff[0] = false;
+    trio.run(5000 * MS);
+    assertThat(trio.sites).allSatisfy(site -> assertThat(site.values).contains(atTwoSites.value));
+  }
+
+  @Test
+  void aDiskFromBeforeAWaiverIsEmptiedEvenIfItsSiteHasSinceReturned() {
+    Trio trio = new Trio(1);
+    trio.cutOff[1] = true;
+    trio.run(2000 * MS);
+    for (int i = 0; i < 7; i++) {
+      trio.propose(2);
+      trio.run(300 * MS);
+    }
+    var beforeWaiver = List.copyOf(trio.sites[2].disk);
+    trio.cutOff[2] = true;
+    trio.restart(0, 0, false);
+    trio.cutOff[1] = false;
+    trio.run(2000 * MS);
+    trio.sites[0].replica.waive(2);
+    trio.run(5000 * MS);
+    Trio.Fate kept = trio.propose(0);
+    trio.restart(2, 0, false);
+    trio.cutOff[2] = false;
+    trio.run(6000 * MS);
+
+    trio.sites[2].disk.clear();
+    trio.sites[2].disk.addAll(beforeWaiver);
+    trio.restart(2, beforeWaiver.size(), false);
+    trio.run(6000 * MS);
+    assertThat(trio.sites).allSatisfy(site -> assertThat(site.values).containsExactly(kept.value));
+  }
+
+  @Property(tries = 300, seed = "1")
+  void noFaultLosesOrInventsAChangeOrShowsAStaleOne(@ForAll long seed) {
+    Trio trio = new Trio(seed);
+    Random random = trio.random;
+    trio.loss = random.nextBoolean() ? 0.05 : 0;
+    List<Trio.Fate> fates = new ArrayList<>();
+    for (int step = 0; step < 600; step++) {
+      int site = random.nextInt(SITES);
+      Trio.Site here = trio.sites[site];
+      int dice = random.nextInt(100);
+      if (dice < 3) {
+        trio.cutOff[site] = random.nextInt(3) == 0;
+      } else if (dice < 5) {
+        trio.restart(site, here.disk.size(), random.nextBoolean());
+      } else if (dice < 7
+          && Arrays.stream(trio.sites).noneMatch(one -> one.replica.isRecovering())) {
+        trio.restart(site, random.nextInt(here.disk.size()), false);
+      } else if (dice < 30 && !here.replica.isRecovering()) {
+        List<Long> acknowledged =
+            fates.stream().filter(fate -> fate.applied).map(fate -> fate.value).toList();
+        here.replica.query(
+            current ->
+                assertThat(!current || new HashSet<>(here.values).containsAll(acknowledged))
+                    .isTrue(),
+            trio.now());
+      } else if (!here.replica.isRecovering()) {
+        fates.add(trio.propose(site));
+      }
+      trio.run(random.nextLong(60 * MS));
+    }
+    Arrays.fill(trio.cutOff, false);
+    trio.loss = 0;
+    trio.run(10_000 * MS);
+    Trio.Fate last = trio.propose(0);
+    trio.run(500 * MS);
+
+    List<Long> values = trio.sites[0].values;
+    assertThat(values)
+        .doesNotHaveDuplicates()
+        .contains(last.value)
+        .isEqualTo(trio.sites[1].values)
+        .isEqualTo(trio.sites[2].values);
+    assertThat(fates).allMatch(fate -> values.contains(fate.value) ? !fate.refused : !fate.applied);
+    assertThat(trio.sites).noneMatch(site -> site.foreign);
+  }
+}

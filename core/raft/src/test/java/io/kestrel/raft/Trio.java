@@ -1,0 +1,330 @@
+package io.kestrel.raft;
+
+import static io.kestrel.codec.Endpoint.SITES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Three replicas of one partition, 30 ms apart, whose machine is the list of committed numbers. */
+final class Trio {
+  static final long MS = 1_000_000;
+  static final long ROUND_TRIP = 60 * MS;
+  private static final Pace PACE =
+      new Pace(ROUND_TRIP, 50 * MS, 400 * MS, 1000 * MS, 1500 * MS, 64, 16);
+
+  private record Step(long nanos, long order, Runnable action) {}
+
+  /** The fate of one proposal. */
+  static final class Fate {
+    final long value;
+    boolean applied;
+    boolean refused;
+    long tookNanos;
+
+    Fate(long value) {
+      this.value = value;
+    }
+  }
+
+  final Random random;
+  final Site[] sites = new Site[SITES];
+  final boolean[] cutOff = new boolean[SITES];
+  final Map<Environment.Event, Integer> events = new EnumMap<>(Environment.Event.class);
+  double loss;
+  private final PriorityQueue<Step> steps =
+      new PriorityQueue<>(Comparator.comparingLong(Step::nanos).thenComparingLong(Step::order));
+  private long now;
+  private long order;
+  private long lastValue;
+
+  Trio(long seed) {
+    random = new Random(seed);
+    Arrays.setAll(sites, site -> new Site(site, new ArrayList<>(), false));
+    run(8000 * MS);
+  }
+
+  void run(long nanos) {
+    long end = now + nanos;
+    while (steps.peek().nanos <= end) {
+      Step step = steps.remove();
+      now = step.nanos;
+      step.action.run();
+    }
+    now = end;
+  }
+
+  /**
+   * Restarts a site with the first records of its disk. A doubted disk stays so until it flushes.
+   */
+  void restart(int site, int records, boolean vouched) {
+    insert(site, sites[site].disk.subList(0, records), vouched && sites[site].witnessed);
+  }
+
+  void insert(int site, List<byte[]> disk, boolean vouched) {
+    sites[site] = new Site(site, new ArrayList<>(disk), vouched);
+  }
+
+  Fate propose(int site) {
+    Fate fate = new Fate(++lastValue);
+    long start = now;
+    sites[site].replica.propose(
+        new Proposal<>(new Encoder().putLong(fate.value).toBytes(), false, now) {
+          @Override
+          protected void onApplied(Long result) {
+            fate.applied = true;
+            fate.tookNanos = now - start;
+          }
+
+          @Override
+          protected void onFailed(boolean mayTakeEffect) {
+            fate.refused = !mayTakeEffect;
+          }
+        });
+    return fate;
+  }
+
+  long now() {
+    return now;
+  }
+
+  private void after(long nanos, Runnable action) {
+    steps.add(new Step(now + nanos, order++, action));
+  }
+
+  final class Site implements Environment, StateMachine<Long> {
+    final List<byte[]> disk;
+    final Replica<Long> replica;
+    List<Long> values = new ArrayList<>();
+    boolean founder = true;
+    boolean foreign;
+    private final int site;
+
+    private final List<byte[]> open = new ArrayList<>();
+    private boolean wanted;
+    private boolean flushing;
+    private boolean finishing;
+    private boolean witnessed;
+
+    Site(int site, List<byte[]> disk, boolean vouched) {
+      this.site = site;
+      this.disk = disk;
+      witnessed = vouched;
+      replica = new Replica<>(0, site, PACE, this, this);
+      disk.forEach(record -> assertThat(replica.replay(new Decoder(record))).isTrue());
+      replica.start(vouched);
+      later(0, this::tick);
+    }
+
+    private void tick() {
+      replica.tick();
+      if (replica.isRecovering() && !finishing && replica.owner() != Replica.NO_OWNER) {
+        finishing = true;
+        replica.propose(
+            new Proposal<>(new Encoder().putLong(0).toBytes(), true, now) {
+              @Override
+              protected void onApplied(Long result) {
+                replica.finishRecovery();
+              }
+
+              @Override
+              protected void onFailed(boolean mayTakeEffect) {
+                finishing = false;
+              }
+            });
+      }
+      later(10 * MS, this::tick);
+    }
+
+    private void later(long nanos, Runnable action) {
+      after(
+          nanos,
+          () -> {
+            if (sites[site].equals(this)) {
+              action.run();
+            }
+          });
+    }
+
+    private void flush() {
+      if (wanted && !flushing) {
+        replica.onSeal();
+        wanted = false;
+        flushing = true;
+        List<byte[]> batch = List.copyOf(open);
+        open.clear();
+        later(
+            MS,
+            () -> {
+              disk.addAll(batch);
+              witnessed = true;
+              flushing = false;
+              replica.onFlushed();
+              flush();
+            });
+      }
+    }
+
+    @Override
+    public long nowNanos() {
+      return now;
+    }
+
+    @Override
+    public RandomGenerator random() {
+      return random;
+    }
+
+    @Override
+    public void write(Encodable record) {
+      open.add(Encoder.bytesOf(record));
+      requestFlush();
+    }
+
+    @Override
+    public void requestFlush() {
+      wanted = true;
+      later(0, this::flush);
+    }
+
+    @Override
+    public void send(Envelope envelope) {
+      byte[] bytes = Encoder.bytesOf(envelope);
+      if (!cutOff[envelope.from()] && !cutOff[envelope.to()] && random.nextDouble() >= loss) {
+        after(
+            ROUND_TRIP / 2 + (random.nextDouble() < loss ? random.nextLong(500 * MS) : 0),
+            () -> {
+              Site target = sites[envelope.to()];
+              target.replica.receive(Envelope.decode(new Decoder(bytes)), target::send);
+            });
+      }
+    }
+
+    @Override
+    public boolean canStreamTo(int to) {
+      return true;
+    }
+
+    @Override
+    public Fitness fitness() {
+      return replica.isRecovering() ? Fitness.UNFIT : Fitness.FIT;
+    }
+
+    @Override
+    public boolean isStalled() {
+      return false;
+    }
+
+    @Override
+    public boolean isTooSlowToOwn() {
+      return false;
+    }
+
+    @Override
+    public boolean isFounding() {
+      return founder;
+    }
+
+    @Override
+    public boolean mayHaveMoved() {
+      return false;
+    }
+
+    @Override
+    public boolean isPlacedHere() {
+      return true;
+    }
+
+    @Override
+    public boolean beginTransfer() {
+      return true;
+    }
+
+    @Override
+    public void endTransfer() {}
+
+    @Override
+    public void onSuperseded(boolean waived) {
+      assertThat(waived).as("only a waiver supersedes a site's one process").isTrue();
+      later(0, () -> restart(site, 0, false));
+    }
+
+    @Override
+    public void onForeign() {
+      foreign = true;
+    }
+
+    @Override
+    public void count(Event event) {
+      events.merge(event, 1, Integer::sum);
+    }
+
+    @Override
+    public void order(byte[] command, long bornNanos) {}
+
+    @Override
+    public Long apply(long index, byte[] command) {
+      long value = new Decoder(command).getLong();
+      if (value != 0) {
+        values.add(value);
+      }
+      return value;
+    }
+
+    @Override
+    public Source snapshot() {
+      Iterator<Long> each = Stream.concat(Stream.of(0L), List.copyOf(values).stream()).iterator();
+      return new Source() {
+        @Override
+        public boolean hasNext() {
+          return each.hasNext();
+        }
+
+        @Override
+        public byte[] next() {
+          Encoder chunk = new Encoder();
+          for (int i = 0; i < 100 && each.hasNext(); i++) {
+            chunk.putLong(each.next());
+          }
+          return chunk.toBytes();
+        }
+
+        @Override
+        public void close() {}
+      };
+    }
+
+    @Override
+    public Sink restore() {
+      List<Long> restored = new ArrayList<>();
+      return new Sink() {
+        @Override
+        public void accept(byte[] chunk) {
+          for (Decoder in = new Decoder(chunk); in.remaining() > 0; ) {
+            restored.add(in.getLong());
+          }
+        }
+
+        @Override
+        public void install() {
+          values = new ArrayList<>(restored.subList(1, restored.size()));
+        }
+
+        @Override
+        public void abort() {}
+      };
+    }
+  }
+}

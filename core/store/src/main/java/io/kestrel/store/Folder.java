@@ -1,0 +1,43 @@
+package io.kestrel.store;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+
+/**
+ * The files of one {@link Store}. Every call blocks. Two threads may call at once, on different
+ * files. Until it is synced, a change may be lost with the power, in whole or in part.
+ */
+public interface Folder {
+  /** The names of the files, sorted. */
+  List<String> list() throws IOException;
+
+  /**
+   * Starts an empty file, replacing any of that name.
+   *
+   * @param reserveBytes how many zeros may be kept behind the data, to make small syncs quick
+   */
+  Output create(String name, int reserveBytes) throws IOException;
+
+  InputStream read(String name) throws IOException;
+
+  /** Makes durable what an earlier process wrote to the file. */
+  void sync(String name) throws IOException;
+
+  /** Atomically replaces {@code to}. An open file stays open. */
+  void rename(String from, String to) throws IOException;
+
+  void delete(String name) throws IOException;
+
+  /** Makes every creation, renaming and deletion durable. */
+  void syncNames() throws IOException;
+
+  /** A file that is being written. */
+  interface Output extends Closeable {
+    /** Appends the first {@code length} bytes. */
+    void append(byte[] bytes, int length) throws IOException;
+
+    void sync() throws IOException;
+  }
+}

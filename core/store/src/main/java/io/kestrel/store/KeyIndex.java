@@ -1,0 +1,122 @@
+package io.kestrel.store;
+
+import io.kestrel.codec.Invariant;
+
+/**
+ * Finds {@link Rows} by the long at their offset 0, with linear probing in a table that is 3/8 to
+ * 3/4 full.
+ *
+ * <p>A slot has 4 bytes: the row + 1 in as many low bits as the slot's own number needs, and hash
+ * bits above them, so that a probe almost never reads a row in vain. An empty slot is 0.
+ */
+public final class KeyIndex {
+  private static final int MIN_SLOTS = 16;
+  private static final int MAX_SLOTS = 1 << 30;
+  private static final int PAGE_SHIFT = 14;
+  private static final int PAGE_SLOTS = 1 << PAGE_SHIFT;
+
+  private final Rows rows;
+  private final Memory memory;
+  private long[] pages = {};
+  private int mask;
+
+  public KeyIndex(Rows rows, Memory memory) {
+    this.rows = rows;
+    this.memory = memory;
+    rebuild();
+  }
+
+  /** The row with this key, or -1. */
+  public int find(long key) {
+    long hash = hash(key);
+    int tag = tag(hash);
+    for (int slot = (int) hash & mask; ; slot = slot + 1 & mask) {
+      int entry = memory.getInt(address(slot));
+      if (entry == 0) {
+        return -1;
+      }
+      int row = (entry & mask) - 1;
+      if ((entry & ~mask) == tag && rows.getLong(row, 0) == key) {
+        return row;
+      }
+    }
+  }
+
+  /** Appends a row for a key that has none, and returns it. */
+  public int add(long key) {
+    int row = rows.append();
+    rows.putLong(row, 0, key);
+    if (fits(mask + 1)) {
+      insert(key, row);
+    } else {
+      rebuild();
+    }
+    return row;
+  }
+
+  /** Indexes every row afresh, as is needed after {@link Rows#load}. */
+  public void rebuild() {
+    close();
+    int slots = MIN_SLOTS;
+    while (!fits(slots)) {
+      Invariant.check(slots < MAX_SLOTS, "a table's rows fit its index");
+      slots *= 2;
+    }
+    mask = slots - 1;
+    pages = new long[Math.ceilDiv(slots, PAGE_SLOTS)];
+    for (int page = 0; page < pages.length; page++) {
+      pages[page] = memory.allocate(pageBytes());
+      memory.zero(pages[page], pageBytes());
+    }
+    for (int row = 0; row < rows.size(); row++) {
+      insert(rows.getLong(row, 0), row);
+    }
+  }
+
+  /** The memory that the index holds, without the rows. */
+  public long bytes() {
+    return (long) pages.length * pageBytes();
+  }
+
+  /** Gives the index's memory back, but not that of the rows. */
+  public void close() {
+    for (long page : pages) {
+      memory.release(page, pageBytes());
+    }
+    pages = new long[0];
+  }
+
+  private void insert(long key, int row) {
+    long hash = hash(key);
+    int slot = (int) hash & mask;
+    while (memory.getInt(address(slot)) != 0) {
+      slot = slot + 1 & mask;
+    }
+    memory.putInt(address(slot), tag(hash) | row + 1);
+  }
+
+  private boolean fits(int slots) {
+    return rows.size() <= slots / 4 * 3;
+  }
+
+  private long address(int slot) {
+    return pages[slot >>> PAGE_SHIFT] + (long) (slot & PAGE_SLOTS - 1) * Integer.BYTES;
+  }
+
+  private int pageBytes() {
+    return Math.min(mask + 1, PAGE_SLOTS) * Integer.BYTES;
+  }
+
+  private int tag(long hash) {
+    return (int) (hash >>> 32) & ~mask;
+  }
+
+  /**
+   * MurmurHash3's finaliser. It is not the hash that picks partitions, whose top bits are alike.
+   */
+  private static long hash(long key) {
+    long z = (key ^ key >>> 33) * 0xff51afd7ed558ccdL;
+    z = (z ^ z >>> 33) * 0xc4ceb9fe1a85ec53L;
+    return z ^ z >>> 33;
+  }
+}

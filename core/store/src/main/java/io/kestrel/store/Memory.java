@@ -1,0 +1,129 @@
+package io.kestrel.store;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
+import static java.lang.ref.Reference.reachabilityFence;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * One thread's pages off the Java heap. Freed pages are pooled, and all are returned to the system
+ * once this object is unreachable. {@code MaxDirectMemorySize} does not limit them.
+ *
+ * <p>Pages are plain addresses, which saves a cache miss on each access. This package checks the
+ * bounds, and the fences keep the memory alive during an access.
+ */
+public final class Memory {
+  private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+  private static final long FIRST_CHUNK_BYTES = 64 << 10;
+  private static final long MAX_CHUNK_BYTES = 32 << 20;
+  private static final int CACHE_LINE_BYTES = 64;
+
+  private final Arena lifetime = Arena.ofAuto();
+  private final Map<Integer, ArrayDeque<Long>> freeBySize = new HashMap<>();
+  private long chunkBytes = FIRST_CHUNK_BYTES;
+  private long next;
+  private long end;
+
+  /** A page of at most 64 KiB, with any contents. */
+  long allocate(int bytes) {
+    Long freed = free(bytes).pollLast();
+    if (freed != null) {
+      return freed;
+    }
+    if (next + bytes > end) {
+      next = Chunks.allocate(chunkBytes, lifetime);
+      end = next + chunkBytes;
+      chunkBytes = Math.min(2 * chunkBytes, MAX_CHUNK_BYTES);
+    }
+    long page = next;
+    next += bytes + CACHE_LINE_BYTES - 1 & -CACHE_LINE_BYTES;
+    return page;
+  }
+
+  void release(long page, int bytes) {
+    free(bytes).addLast(page);
+  }
+
+  long getLong(long address) {
+    try {
+      return ALL.get(JAVA_LONG_UNALIGNED, address);
+    } finally {
+      reachabilityFence(this);
+    }
+  }
+
+  int getInt(long address) {
+    try {
+      return ALL.get(JAVA_INT_UNALIGNED, address);
+    } finally {
+      reachabilityFence(this);
+    }
+  }
+
+  short getShort(long address) {
+    try {
+      return ALL.get(JAVA_SHORT_UNALIGNED, address);
+    } finally {
+      reachabilityFence(this);
+    }
+  }
+
+  void getBytes(long address, byte[] into, int length) {
+    try {
+      MemorySegment.copy(ALL, JAVA_BYTE, address, into, 0, length);
+    } finally {
+      reachabilityFence(this);
+    }
+  }
+
+  void putLong(long address, long value) {
+    try {
+      ALL.set(JAVA_LONG_UNALIGNED, address, value);
+    } finally {
+      reachabilityFence(this);
+    }
+  }
+
+  void putInt(long address, int value) {
+    try {
+      ALL.set(JAVA_INT_UNALIGNED, address, value);
+    } finally {
+      reachabilityFence(this);
+    }
+  }
+
+  void putShort(long address, short value) {
+    try {
+      ALL.set(JAVA_SHORT_UNALIGNED, address, value);
+    } finally {
+      reachabilityFence(this);
+    }
+  }
+
+  void putBytes(long address, byte[] from, int offset, int length) {
+    try {
+      MemorySegment.copy(from, offset, ALL, JAVA_BYTE, address, length);
+    } finally {
+      reachabilityFence(this);
+    }
+  }
+
+  void zero(long address, int length) {
+    try {
+      ALL.asSlice(address, length).fill((byte) 0);
+    } finally {
+      reachabilityFence(this);
+    }
+  }
+
+  private ArrayDeque<Long> free(int bytes) {
+    return freeBySize.computeIfAbsent(bytes, _ -> new ArrayDeque<>());
+  }
+}

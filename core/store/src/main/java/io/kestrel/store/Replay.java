@@ -1,0 +1,16 @@
+package io.kestrel.store;
+
+import io.kestrel.codec.Decoder;
+import java.util.Iterator;
+
+/** Receives a store's contents: every snapshot, then every batch in order. */
+public interface Replay {
+  /**
+   * The snapshot covers the batches up to {@code position}. The iterator may throw {@link
+   * DamagedException}: let it through, and keep nothing of that snapshot.
+   */
+  void snapshot(int partition, long position, Iterator<Decoder> chunks);
+
+  /** Numbers rise, with a gap where a damaged log was cut below a snapshot. */
+  void batch(long number, Decoder records);
+}

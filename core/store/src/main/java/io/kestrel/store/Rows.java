@@ -1,0 +1,173 @@
+package io.kestrel.store;
+
+import io.kestrel.codec.Invariant;
+import io.kestrel.codec.MalformedException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/** A table of fixed-size rows off the Java heap. New rows are zero, and none is ever removed. */
+public final class Rows {
+  private static final int MAX_PAGE_BYTES = 64 << 10;
+
+  private final int rowBytes;
+  private final Memory memory;
+  private final int pageShift;
+  private final int rowMask;
+  private final List<Image> images = new ArrayList<>();
+  private long[] pages = new long[1];
+  private int size;
+  private boolean imaged;
+
+  public Rows(int rowBytes, Memory memory) {
+    Invariant.check(rowBytes > 0 && rowBytes <= MAX_PAGE_BYTES, "a row fits a page");
+    this.rowBytes = rowBytes;
+    this.memory = memory;
+    int rowsPerPage = Integer.highestOneBit(MAX_PAGE_BYTES / rowBytes);
+    pageShift = Integer.numberOfTrailingZeros(rowsPerPage);
+    rowMask = rowsPerPage - 1;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** The memory that the table holds. */
+  public long bytes() {
+    return (long) pageCount() * pageBytes();
+  }
+
+  /** Adds a row and returns its number. */
+  public int append() {
+    growTo(size + 1);
+    return size - 1;
+  }
+
+  /** Adds rows until there are at least {@code newSize}. */
+  public void growTo(int newSize) {
+    while (size < newSize) {
+      int count = Math.min(newSize - size, roomInPage());
+      memory.zero(extend(count), count * rowBytes);
+    }
+  }
+
+  public long getLong(int row, int offset) {
+    return memory.getLong(address(row, offset, Long.BYTES));
+  }
+
+  public int getInt(int row, int offset) {
+    return memory.getInt(address(row, offset, Integer.BYTES));
+  }
+
+  /** An unsigned 16-bit value. */
+  public int getShort(int row, int offset) {
+    return memory.getShort(address(row, offset, Short.BYTES)) & 0xffff;
+  }
+
+  public void getBytes(int row, int offset, byte[] into, int length) {
+    memory.getBytes(address(row, offset, length), into, length);
+  }
+
+  public void putLong(int row, int offset, long value) {
+    memory.putLong(writable(row, offset, Long.BYTES), value);
+  }
+
+  public void putInt(int row, int offset, int value) {
+    memory.putInt(writable(row, offset, Integer.BYTES), value);
+  }
+
+  public void putShort(int row, int offset, int value) {
+    memory.putShort(writable(row, offset, Short.BYTES), (short) value);
+  }
+
+  public void putBytes(int row, int offset, byte[] from) {
+    memory.putBytes(writable(row, offset, from.length), from, 0, from.length);
+  }
+
+  /** A view of the rows as they are now. Several may be open. */
+  public Image image() {
+    Image image = new Image(this, size, pageCount());
+    images.add(image);
+    imaged = true;
+    return image;
+  }
+
+  /** Appends the rows of one chunk of an {@link Image}. */
+  public void load(byte[] chunk) {
+    if (chunk.length % rowBytes != 0) {
+      throw new MalformedException(chunk.length + " bytes are not rows of " + rowBytes);
+    }
+    for (int offset = 0; offset < chunk.length; ) {
+      int count = Math.min((chunk.length - offset) / rowBytes, roomInPage());
+      memory.putBytes(extend(count), chunk, offset, count * rowBytes);
+      offset += count * rowBytes;
+    }
+  }
+
+  /** Gives the memory back. Open images stay whole. */
+  public void close() {
+    for (int page = 0; page < pageCount(); page++) {
+      preserve(page);
+      memory.release(pages[page], pageBytes());
+    }
+    size = 0;
+  }
+
+  /** The part of a page that a table of {@code rows} rows uses. */
+  byte[] copy(int page, int rows) {
+    byte[] bytes = new byte[Math.min(rows - (page << pageShift), rowMask + 1) * rowBytes];
+    memory.getBytes(pages[page], bytes, bytes.length);
+    return bytes;
+  }
+
+  void forget(Image image) {
+    images.remove(image);
+    imaged = !images.isEmpty();
+  }
+
+  private long address(int row, int offset, int length) {
+    Objects.checkIndex(row, size);
+    Objects.checkFromIndexSize(offset, length, rowBytes);
+    return pages[row >>> pageShift] + (long) (row & rowMask) * rowBytes + offset;
+  }
+
+  private long writable(int row, int offset, int length) {
+    if (imaged) {
+      preserve(row >>> pageShift);
+    }
+    return address(row, offset, length);
+  }
+
+  private void preserve(int page) {
+    for (int i = 0; i < images.size(); i++) {
+      images.get(i).preserve(page);
+    }
+  }
+
+  /** Adds rows, with any contents, within one page, and returns the address of the first. */
+  private long extend(int count) {
+    int first = size;
+    if ((first & rowMask) == 0) {
+      int page = first >>> pageShift;
+      if (page == pages.length) {
+        pages = Arrays.copyOf(pages, 2 * page);
+      }
+      pages[page] = memory.allocate(pageBytes());
+    }
+    size = Math.addExact(first, count);
+    return address(first, 0, rowBytes);
+  }
+
+  private int roomInPage() {
+    return rowMask + 1 - (size & rowMask);
+  }
+
+  private int pageCount() {
+    return size + rowMask >>> pageShift;
+  }
+
+  private int pageBytes() {
+    return rowBytes << pageShift;
+  }
+}

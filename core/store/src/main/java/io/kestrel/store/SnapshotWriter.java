@@ -1,0 +1,66 @@
+package io.kestrel.store;
+
+import io.kestrel.codec.Invariant;
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a partition's snapshot, which replaces the last one when it is finished. */
+public final class SnapshotWriter {
+  /** Little is ever dirty, so the log's sync never queues behind a long write. */
+  private static final int SYNC_EVERY_BYTES = 512 << 10;
+
+  private final StoredFile file;
+  private final Worker worker;
+  private final Snapshots snapshots;
+  private boolean finished;
+
+  // Only the snapshot thread touches these.
+  private @Nullable RecordWriter writer;
+  private int unsyncedBytes;
+
+  SnapshotWriter(Folder folder, StoredFile file, Worker worker, Snapshots snapshots) {
+    this.file = file;
+    this.worker = worker;
+    this.snapshots = snapshots;
+    worker.submit(() -> writer = file.create(folder, 0));
+  }
+
+  /** Several chunks may be queued. The array is the store's until {@code written} runs. */
+  public void write(byte[] chunk, Runnable written) {
+    Invariant.check(!finished, "a finished snapshot takes no more chunks");
+    worker.submit(() -> append(chunk), written);
+  }
+
+  /** Runs {@code installed} once the snapshot is durable. */
+  public void finish(Runnable installed) {
+    Invariant.check(!finished, "a snapshot is finished once");
+    finished = true;
+    snapshots.install(file, this::install, installed);
+  }
+
+  boolean isFinished() {
+    return finished;
+  }
+
+  long position() {
+    return file.header().position();
+  }
+
+  private void append(byte[] chunk) throws IOException {
+    RecordWriter out = Objects.requireNonNull(writer);
+    out.write(chunk, chunk.length);
+    unsyncedBytes += chunk.length;
+    if (unsyncedBytes >= SYNC_EVERY_BYTES) {
+      out.sync();
+      unsyncedBytes = 0;
+    }
+  }
+
+  private void install() throws IOException {
+    RecordWriter out = Objects.requireNonNull(writer);
+    out.end();
+    out.install();
+    out.close();
+  }
+}

@@ -1,0 +1,149 @@
+package io.kestrel.store;
+
+import io.kestrel.codec.Invariant;
+import io.kestrel.store.Witness.Slot;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's disk: a write-ahead log of numbered batches, and a snapshot for each partition.
+ *
+ * <p>Only the owner's thread may call it. Jobs block on the two I/O executors, each of which runs
+ * them in order. Callbacks run on the owner's executor, and I/O failures are thrown there.
+ */
+public final class Store {
+  private static final long SEGMENT_BYTES = 64 << 20;
+
+  private final Folder folder;
+  private final Witness witness;
+  private final Keyring keys;
+  private final RandomGenerator random;
+  private final Worker logWorker;
+  private final Worker snapshotWorker;
+  private final Log log;
+  private final Snapshots snapshots;
+  private @Nullable SnapshotWriter lastBegun;
+
+  public Store(
+      Folder folder,
+      Witness witness,
+      Keyring keys,
+      RandomGenerator random,
+      Executor logThread,
+      Executor snapshotThread,
+      Executor owner) {
+    this(folder, witness, keys, random, logThread, snapshotThread, owner, SEGMENT_BYTES);
+  }
+
+  public Store(
+      Folder folder,
+      Witness witness,
+      Keyring keys,
+      RandomGenerator random,
+      Executor logThread,
+      Executor snapshotThread,
+      Executor owner,
+      long segmentBytes) {
+    this.folder = folder;
+    this.witness = witness;
+    this.keys = keys;
+    this.random = random;
+    logWorker = new Worker(logThread, owner);
+    snapshotWorker = new Worker(snapshotThread, owner);
+    log = new Log(folder, witness, keys, random, segmentBytes);
+    snapshots = new Snapshots(folder, witness, snapshotWorker);
+  }
+
+  /**
+   * Replays the disk and makes all of that durable. It blocks, and is called once, first.
+   *
+   * @throws UnreadableException for a wrong master key or a newer format
+   */
+  public Opened open(Replay replay) {
+    try {
+      Scan scan = new Scan(folder, keys);
+      scan.replay(replay);
+      boolean vouched = scan.isVouchedBy(witness);
+      if (!vouched) {
+        // First, because the repairs below remove the evidence.
+        witness.set(Slot.ID, 0);
+      }
+      repair(scan);
+      return new Opened(vouched, log.lastBatch(), scan.damage());
+    } catch (IOException e) {
+      throw Worker.diskFailure(e);
+    }
+  }
+
+  /** Writes the next batch, one at a time. The array is the store's until {@code durable} runs. */
+  public void append(byte[] records, int length, Runnable durable) {
+    log.append(logWorker, records, length, durable);
+  }
+
+  /**
+   * Has the witness vouch for the disk from now on, under a new id. After an open that was not
+   * vouched for, call it once the log durably says that a recovery is needed.
+   */
+  public void vouch(Runnable done) {
+    long id = Identity.draw(random);
+    logWorker.submit(
+        () -> {
+          Identity.write(folder, id);
+          witness.set(Slot.ID, id);
+        },
+        done);
+  }
+
+  /** Begins a snapshot that covers the batches up to {@code position}, one at a time. */
+  public SnapshotWriter beginSnapshot(int partition, long position) {
+    Invariant.check(lastBegun == null || lastBegun.isFinished(), "one snapshot at a time");
+    Invariant.check(position <= log.lastBatch(), "a snapshot covers durable batches alone");
+    Header header =
+        Header.fresh(Kind.SNAPSHOT, keys, random, partition, position)
+            .after(log.anchor(position), position);
+    StoredFile file = StoredFile.of(header, keys);
+    lastBegun = new SnapshotWriter(folder, file, snapshotWorker, snapshots);
+    return lastBegun;
+  }
+
+  public void deleteSnapshot(int partition) {
+    snapshots.delete(partition);
+  }
+
+  /**
+   * The batches up to {@code position} are no longer needed. The segments from each snapshot's
+   * position on are kept regardless, since it could not be used without them.
+   */
+  public void truncate(long position) {
+    long oldest = snapshots.oldestPosition();
+    if (lastBegun != null && !lastBegun.isFinished()) {
+      oldest = Math.min(oldest, lastBegun.position());
+    }
+    log.truncate(snapshotWorker, Math.min(position, oldest - 1));
+  }
+
+  private void repair(Scan scan) throws IOException {
+    for (String name : scan.rejected()) {
+      folder.delete(name);
+    }
+    // The last run may have been killed before a sync, and what was replayed now counts.
+    folder.syncNames();
+    if (!scan.segments().isEmpty()) {
+      // A sync that fails may succeed at the next start, with nothing written.
+      try {
+        folder.sync(scan.segments().getLast().name());
+      } catch (IOException e) {
+        witness.set(Slot.ID, 0);
+        throw e;
+      }
+    }
+    long position = scan.lastValid();
+    for (StoredFile snapshot : scan.snapshots()) {
+      position = Math.max(position, snapshot.header().position());
+    }
+    log.start(scan.segments(), scan.lastValid(), position);
+    snapshots.start(scan.snapshots());
+  }
+}

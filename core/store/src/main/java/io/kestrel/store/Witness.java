@@ -1,0 +1,27 @@
+package io.kestrel.store;
+
+/**
+ * A few numbers that outlive the process but not the machine, and say what the disk must hold. All
+ * are 0 after a reboot. Each write is atomic, and a thread's writes take effect in order.
+ */
+public interface Witness {
+  /** The order is part of the witness file's format. */
+  enum Slot {
+    /** The disk that is vouched for, or 0 for none. */
+    ID,
+    /** The log reaches this batch. */
+    LAST_BATCH,
+    /** The log lacks no batch above this one. */
+    TRUNCATED,
+    /** The digest of the set of snapshots. */
+    SNAPSHOTS,
+    /** The same, once a change that is under way has been made. */
+    NEXT_SNAPSHOTS,
+    /** The id of the newest segment that counts. */
+    SEGMENT
+  }
+
+  long get(Slot slot);
+
+  void set(Slot slot, long value);
+}

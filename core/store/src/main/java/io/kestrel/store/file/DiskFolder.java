@@ -1,0 +1,108 @@
+package io.kestrel.store.file;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.kestrel.store.Folder;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A directory, locked against other processes until it is closed or the process ends. */
+public final class DiskFolder implements Folder, Closeable {
+  private static final String LOCK = "lock";
+  private static final int READ_BYTES = 256 << 10;
+
+  private final Path directory;
+  private final FileChannel lock;
+
+  /** Creates the directory if it is missing. */
+  public DiskFolder(Path directory) throws IOException {
+    this.directory = directory.toAbsolutePath();
+    createDurably(this.directory);
+    lock = FileChannel.open(directory.resolve(LOCK), CREATE, WRITE);
+    if (!tryLock()) {
+      lock.close();
+      throw new IOException(directory + " is in use by another node: stop that one first");
+    }
+  }
+
+  @Override
+  public List<String> list() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
+    }
+  }
+
+  @Override
+  public Output create(String name, int reserveBytes) throws IOException {
+    return new DiskOutput(
+        FileChannel.open(directory.resolve(name), CREATE, TRUNCATE_EXISTING, WRITE), reserveBytes);
+  }
+
+  @Override
+  public InputStream read(String name) throws IOException {
+    return new BufferedInputStream(Files.newInputStream(directory.resolve(name)), READ_BYTES);
+  }
+
+  @Override
+  public void sync(String name) throws IOException {
+    force(directory.resolve(name));
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    Files.move(directory.resolve(from), directory.resolve(to), ATOMIC_MOVE);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Files.deleteIfExists(directory.resolve(name));
+  }
+
+  @Override
+  public void syncNames() throws IOException {
+    force(directory);
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private boolean tryLock() throws IOException {
+    try {
+      return lock.tryLock() != null;
+    } catch (OverlappingFileLockException e) {
+      return false;
+    }
+  }
+
+  private static void createDurably(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDurably(parent);
+      Files.createDirectories(
+          directory,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      force(parent);
+    }
+  }
+
+  private static void force(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.kestrel.store.file;
+
+import io.kestrel.store.Folder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+
+/**
+ * Appends to a file. With a reserve, it writes zeros ahead of the data: a sync that neither grows
+ * the file nor allocates blocks need not wait for the file system's journal.
+ */
+class DiskOutput implements Folder.Output {
+  private final FileChannel channel;
+  private final ByteBuffer zeros;
+  private long dataEnd;
+  private long syncedEnd;
+  private long fileEnd;
+
+  DiskOutput(FileChannel channel, int reserveBytes) {
+    this.channel = channel;
+    zeros = ByteBuffer.allocate(reserveBytes);
+  }
+
+  @Override
+  public void append(byte[] bytes, int length) throws IOException {
+    dataEnd = write(ByteBuffer.wrap(bytes, 0, length), dataEnd);
+  }
+
+  @Override
+  public void sync() throws IOException {
+    // Large batches would use a reserve up at once, and only double the bytes written.
+    boolean small = dataEnd - syncedEnd < zeros.capacity() / 4;
+    if (small && dataEnd > fileEnd) {
+      fileEnd = write(zeros.clear(), dataEnd);
+    }
+    try {
+      force();
+    } catch (IOException e) {
+      // Linux keeps the unwritten pages as clean, so the next start would take them for durable.
+      channel.truncate(syncedEnd);
+      throw e;
+    }
+    syncedEnd = dataEnd;
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  void force() throws IOException {
+    channel.force(false);
+  }
+
+  private long write(ByteBuffer bytes, long position) throws IOException {
+    long end = position;
+    while (bytes.hasRemaining()) {
+      end += channel.write(bytes, end);
+    }
+    return end;
+  }
+}

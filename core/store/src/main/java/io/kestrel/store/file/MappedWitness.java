@@ -1,0 +1,66 @@
+package io.kestrel.store.file;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.kestrel.store.Witness;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileChannel.MapMode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+
+/**
+ * A witness in a mapped file.
+ *
+ * <pre>
+ * version 8 | each slot 8
+ * </pre>
+ */
+public final class MappedWitness implements Witness {
+  private static final long VERSION = 1;
+  private static final VarHandle LONG = JAVA_LONG.varHandle();
+  private static final Set<String> IN_MEMORY = Set.of("tmpfs", "ramfs");
+
+  private final MemorySegment memory;
+
+  /**
+   * Creates the file and its directories if they are missing. They must be in memory, as under
+   * {@code /run} or {@code /dev/shm}: on a disk, a witness could grow old together with the data.
+   */
+  public MappedWitness(Path file) throws IOException {
+    Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+    if (!IN_MEMORY.contains(Files.getFileStore(directory).type())) {
+      throw new IOException(
+          "the witness " + file + " must be in memory: put it under /run or /dev/shm");
+    }
+    try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
+      long bytes = (1L + Slot.values().length) * Long.BYTES;
+      memory = channel.map(MapMode.READ_WRITE, 0, bytes, Arena.ofAuto());
+    }
+    if (memory.get(JAVA_LONG, 0) != VERSION) {
+      memory.fill((byte) 0);
+      LONG.setVolatile(memory, 0L, VERSION);
+    }
+  }
+
+  @Override
+  public long get(Slot slot) {
+    return (long) LONG.getVolatile(memory, offset(slot));
+  }
+
+  @Override
+  public void set(Slot slot, long value) {
+    LONG.setVolatile(memory, offset(slot), value);
+  }
+
+  private static long offset(Slot slot) {
+    return (1L + slot.ordinal()) * Long.BYTES;
+  }
+}

@@ -1,0 +1,90 @@
+package io.kestrel.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RowsTest {
+  private final Memory memory = new Memory();
+  private final Rows rows = new Rows(112, memory);
+
+  @Test
+  void fieldsKeepTheirValuesAndBounds() {
+    rows.growTo(2);
+    rows.putLong(0, 1, -2);
+    rows.putInt(0, 9, -3);
+    rows.putShort(0, 13, 0xfffe);
+    rows.putBytes(0, 109, new byte[] {1, 2, 3});
+    byte[] bytes = new byte[4];
+    rows.getBytes(0, 109, bytes, 3);
+    assertThat(rows.getLong(0, 1)).isEqualTo(-2);
+    assertThat(rows.getInt(0, 9)).isEqualTo(-3);
+    assertThat(rows.getShort(0, 13)).isEqualTo(0xfffe);
+    assertThat(bytes).containsExactly(1, 2, 3, 0);
+    assertThatThrownBy(() -> rows.getLong(2, 0)).isInstanceOf(IndexOutOfBoundsException.class);
+    assertThatThrownBy(() -> rows.putLong(0, 105, 1)).isInstanceOf(IndexOutOfBoundsException.class);
+  }
+
+  @Test
+  void rowsOnAReusedPageAreZero() {
+    fill(2000, 1);
+    rows.close();
+    Rows next = new Rows(112, memory);
+    next.growTo(2000);
+    assertThat(IntStream.range(0, 2000)).allMatch(row -> next.getLong(row, 104) == 0);
+  }
+
+  @Test
+  void imagesKeepTheirMomentThroughWritesAndClosing() {
+    fill(1300, 1);
+    Image first = rows.image();
+    fill(1700, 2);
+    Image second = rows.image();
+    rows.putLong(3, 104, 0);
+    rows.close();
+    new Rows(112, memory).growTo(2000);
+    assertHolds(first, 1300, 1);
+    assertHolds(second, 1700, 2);
+  }
+
+  @Test
+  void theIndexFindsEveryKeyInUnderElevenBytesARow() {
+    KeyIndex index = new KeyIndex(rows, memory);
+    int count = 200_000;
+    assertThat(IntStream.range(0, count)).allMatch(row -> index.add(3L * row) == row);
+    assertThat(index.bytes()).isLessThan(11L * count);
+
+    Rows copy = new Rows(112, memory);
+    KeyIndex rebuilt = new KeyIndex(copy, memory);
+    load(rows.image(), copy);
+    rebuilt.rebuild();
+    assertThat(IntStream.range(0, count))
+        .allMatch(row -> index.find(3L * row) == row && rebuilt.find(3L * row) == row)
+        .allMatch(row -> index.find(3L * row + 1) == -1);
+  }
+
+  private void fill(int size, long factor) {
+    rows.growTo(size);
+    for (int row = 0; row < size; row++) {
+      rows.putLong(row, 104, factor * (row + 1));
+    }
+  }
+
+  private void assertHolds(Image image, int size, long factor) {
+    Rows copy = new Rows(112, memory);
+    load(image, copy);
+    assertThat(copy.size()).isEqualTo(size);
+    assertThat(IntStream.range(0, size)).allMatch(r -> copy.getLong(r, 104) == factor * (r + 1));
+  }
+
+  private static void load(Image image, Rows into) {
+    try (image) {
+      for (int i = 0; i < image.chunks(); i++) {
+        into.load(image.next());
+      }
+      assertThat(image.hasNext()).isFalse();
+    }
+  }
+}

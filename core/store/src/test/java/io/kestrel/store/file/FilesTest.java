@@ -1,0 +1,35 @@
+package io.kestrel.store.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.store.Witness.Slot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FilesTest {
+  @Test
+  void aFolderHasOneUserAtATime(@TempDir Path directory) throws IOException {
+    try (DiskFolder _ = new DiskFolder(directory.resolve("a/b"))) {
+      assertThatThrownBy(() -> new DiskFolder(directory.resolve("a/b")))
+          .hasMessageContaining("in use by another node");
+    }
+    new DiskFolder(directory.resolve("a/b")).close();
+  }
+
+  @Test
+  void theWitnessOutlivesItsUser() throws IOException {
+    Path file = Files.createTempFile(Path.of("/dev/shm"), "kestrel", ".witness");
+    try {
+      new MappedWitness(file).set(Slot.NEXT_SNAPSHOTS, 7);
+      MappedWitness again = new MappedWitness(file);
+      assertThat(again.get(Slot.NEXT_SNAPSHOTS)).isEqualTo(7);
+      assertThat(again.get(Slot.ID)).isZero();
+    } finally {
+      Files.delete(file);
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package io.kestrel.api;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.kestrel.aka.Sqn;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Checks single values. A message never quotes one: a misplaced column may hold a key. */
+public final class Fields {
+  public static final long MAX_SQN = sqnOf(Sqn.MAX_SEQ);
+
+  /** MCC, MNC and at least one digit of MSIN (TS 23.003 2.2). */
+  private static final int MIN_IMSI_DIGITS = 6;
+
+  private static final int KEY_BYTES = 16;
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+
+  private static final int MAX_APN_CHARS = 63;
+  private static final Pattern APN = Pattern.compile("\\w[\\w-]*(\\.[\\w-]+)*");
+
+  private Fields() {}
+
+  public static long imsi(@Nullable String text) {
+    long imsi = text == null || text.length() < MIN_IMSI_DIGITS ? Digits.NONE : Digits.pack(text);
+    if (imsi == Digits.NONE) {
+      throw ApiException.invalid("imsi must be 6 to 15 digits");
+    }
+    return imsi;
+  }
+
+  public static long msisdn(String text) {
+    long msisdn = Digits.pack(text.startsWith("+") ? text.substring(1) : text);
+    if (msisdn == Digits.NONE) {
+      throw ApiException.invalid("msisdn must be 1 to 15 digits");
+    }
+    return msisdn;
+  }
+
+  public static byte[] key(String field, String text) {
+    return hex(field, text, KEY_BYTES);
+  }
+
+  public static int amf(String text) {
+    return Short.toUnsignedInt(ByteBuffer.wrap(hex("amf", text, Short.BYTES)).getShort());
+  }
+
+  public static long seqOf(long sqn) {
+    return Sqn.seq(inRange("sqn", sqn, 0, MAX_SQN));
+  }
+
+  /** The highest SQN that has this SEQ. */
+  public static long sqnOf(long seq) {
+    return Sqn.of(Math.min(seq, Sqn.MAX_SEQ), Sqn.IND_COUNT - 1);
+  }
+
+  /** An APN's network identifier (TS 23.003 9.1), in lower case since its case means nothing. */
+  public static String apn(@Nullable String text) {
+    if (text == null || text.length() > MAX_APN_CHARS || !APN.matcher(text).matches()) {
+      throw ApiException.invalid(
+          "an APN must be up to 63 letters, digits and hyphens, in labels with dots between");
+    }
+    return text.toLowerCase(Locale.ROOT);
+  }
+
+  /** The name of a profile or a site. */
+  public static String name(String field, @Nullable String text) {
+    if (text == null || !NAME.matcher(text).matches()) {
+      throw ApiException.invalid(
+          field + " must be 1 to 63 letters, digits, dots, hyphens or underscores");
+    }
+    return text;
+  }
+
+  public static long inRange(String field, long value, long min, long max) {
+    if (value < min || value > max) {
+      throw ApiException.invalid(field + " must be from " + min + " to " + max);
+    }
+    return value;
+  }
+
+  static int optional(String field, @Nullable Integer value, int usual, int min, int max) {
+    return (int) inRange(field, requireNonNullElse(value, usual), min, max);
+  }
+
+  /** Sixteen hex digits that change with anything in the profile. */
+  public static String fingerprint(Profile profile) {
+    return HexFormat.of()
+        .toHexDigits(UUID.nameUUIDFromBytes(Encoder.bytesOf(profile)).getLeastSignificantBits());
+  }
+
+  private static byte[] hex(String field, String text, int bytes) {
+    try {
+      if (text.length() == 2 * bytes) {
+        return HexFormat.of().parseHex(text);
+      }
+    } catch (IllegalArgumentException _) {
+      // Reported below, without the value.
+    }
+    throw ApiException.invalid(field + " must be " + 2 * bytes + " hex digits");
+  }
+}

@@ -1,0 +1,119 @@
+package io.kestrel.backup;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Subscriber;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.TreeMap;
+import javax.crypto.Cipher;
+
+/** Reads a backup's subscribers in constant memory. Damage throws {@link UncheckedIOException}. */
+public final class BackupReader implements Iterator<BackupReader.Entry> {
+  private static final int MAX_FRAME_BYTES = 64 << 20;
+
+  /** A deleted subscriber has only its IMSI and SEQ. */
+  public record Entry(Subscriber subscriber, boolean deleted) {}
+
+  private final DataInputStream in;
+  private final Envelope envelope;
+  private final Map<String, Profile> profiles = new TreeMap<>();
+  private final Deque<Entry> entries = new ArrayDeque<>();
+  private long frames;
+  private boolean ended;
+
+  public BackupReader(InputStream in, PrivateKey key) throws IOException {
+    this.in = new DataInputStream(new BufferedInputStream(in));
+    try {
+      envelope = Envelope.open(this.in, key);
+    } catch (GeneralSecurityException e) {
+      throw unreadable(e);
+    }
+    // Until a frame has been opened, nothing vouches for the header.
+    readFrame();
+  }
+
+  public String id() {
+    return Envelope.idOf(envelope.header());
+  }
+
+  public Instant taken() {
+    return Envelope.takenOf(envelope.header());
+  }
+
+  /** Complete once every entry has been read. */
+  public List<Profile> profiles() {
+    return List.copyOf(profiles.values());
+  }
+
+  @Override
+  public boolean hasNext() {
+    try {
+      while (entries.isEmpty() && !ended) {
+        readFrame();
+      }
+      return !entries.isEmpty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public Entry next() {
+    if (!hasNext()) {
+      throw new NoSuchElementException();
+    }
+    return entries.removeFirst();
+  }
+
+  private void readFrame() throws IOException {
+    Decoder frame = new Decoder(openFrame());
+    frames++;
+    switch (frame.getEnum(Envelope.Kind.values())) {
+      case PROFILES ->
+          frame.getAll(Profile::decode).forEach(profile -> profiles.put(profile.name(), profile));
+      case SUBSCRIBERS -> {
+        frame.getAll(Subscriber::decode).forEach(each -> entries.add(new Entry(each, false)));
+        frame.getAll(Subscriber::decode).forEach(each -> entries.add(new Entry(each, true)));
+      }
+      case END -> ended = true;
+    }
+  }
+
+  private byte[] openFrame() throws IOException {
+    try {
+      int length = in.readInt();
+      if (length <= 0 || length > MAX_FRAME_BYTES) {
+        throw new GeneralSecurityException("a frame of " + length + " bytes");
+      }
+      byte[] sealed = new byte[length];
+      in.readFully(sealed);
+      return envelope.next(Cipher.DECRYPT_MODE, sealed);
+    } catch (EOFException e) {
+      throw new IOException("the backup is cut short", e);
+    } catch (GeneralSecurityException e) {
+      throw unreadable(e);
+    }
+  }
+
+  private IOException unreadable(GeneralSecurityException cause) {
+    return new IOException(
+        frames == 0
+            ? "the backup was made for another key, or its start is damaged"
+            : "the backup is damaged in frame " + frames,
+        cause);
+  }
+}

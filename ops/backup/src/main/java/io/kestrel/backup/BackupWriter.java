@@ -1,0 +1,75 @@
+package io.kestrel.backup;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Subscriber;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PublicKey;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import javax.crypto.Cipher;
+
+/** Writes a backup that only the holder of the private key can read. */
+public final class BackupWriter {
+  /** Ends the file in the clear, so that one can tell a cut download without the key. */
+  private static final byte[] TRAILER = "KHSS-END-OF-FILE".getBytes(US_ASCII);
+
+  private final DataOutputStream out;
+  private final Envelope envelope;
+
+  /** The time is when the first subscriber had yet to be read. */
+  public BackupWriter(OutputStream out, PublicKey recipient, Instant taken) throws IOException {
+    this.out = new DataOutputStream(out);
+    try {
+      envelope = Envelope.create(recipient, taken);
+    } catch (GeneralSecurityException e) {
+      throw new IOException("the backup key cannot be used", e);
+    }
+    out.write(envelope.header());
+  }
+
+  /** Whether a file was written to its end. Only reading it shows that it is sound. */
+  public static boolean isFinished(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      in.skipNBytes(Math.max(0, Files.size(file) - TRAILER.length));
+      return Arrays.equals(in.readAllBytes(), TRAILER);
+    }
+  }
+
+  /** A later profile replaces an earlier one of its name. */
+  public void writeProfiles(List<Profile> profiles) throws IOException {
+    Encoder frame = new Encoder().putEnum(Envelope.Kind.PROFILES);
+    write(frame.putAll(profiles, frame::put));
+  }
+
+  public void writeSubscribers(List<Subscriber> subscribers, List<Subscriber> deleted)
+      throws IOException {
+    Encoder frame = new Encoder().putEnum(Envelope.Kind.SUBSCRIBERS);
+    write(frame.putAll(subscribers, frame::put).putAll(deleted, frame::put));
+  }
+
+  public void finish() throws IOException {
+    write(new Encoder().putEnum(Envelope.Kind.END));
+    out.write(TRAILER);
+    out.flush();
+  }
+
+  private void write(Encoder frame) throws IOException {
+    try {
+      byte[] sealed = envelope.next(Cipher.ENCRYPT_MODE, frame.toBytes());
+      out.writeInt(sealed.length);
+      out.write(sealed);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK has AES-GCM", e);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.kestrel.cli;
+
+import io.kestrel.lab.command.LabCommand;
+import io.kestrel.lab.trial.BenchCommand;
+import io.kestrel.lab.trial.DemoCommand;
+import io.kestrel.load.CheckCommand;
+import io.kestrel.load.LoadCommand;
+import io.kestrel.operator.AuditCommand;
+import io.kestrel.operator.ForgetCommand;
+import io.kestrel.operator.ProfileCommand;
+import io.kestrel.operator.ResetCommand;
+import io.kestrel.operator.SiteCommand;
+import io.kestrel.operator.StatusCommand;
+import io.kestrel.operator.SubscriberCommand;
+import io.kestrel.operator.TraceCommand;
+import io.kestrel.operator.cluster.ClusterCommand;
+import io.kestrel.operator.cluster.InitCommand;
+import io.kestrel.operator.transfer.BackupCommand;
+import io.kestrel.operator.transfer.ExportCommand;
+import io.kestrel.operator.transfer.ImportCommand;
+import io.kestrel.operator.transfer.RestoreCommand;
+import io.kestrel.process.AgentCommand;
+import io.kestrel.process.NodeCommand;
+import io.kestrel.simulator.SimulateCommand;
+import java.time.Duration;
+import java.util.ResourceBundle;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The {@code hss} command. Each module brings its own subcommands. */
+@Command(
+    name = "hss",
+    description = "Kestrel HSS: a home subscriber server for three sites.",
+    mixinStandardHelpOptions = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    versionProvider = Hss.Version.class,
+    subcommands = {
+      DemoCommand.class,
+      InitCommand.class,
+      ClusterCommand.class,
+      NodeCommand.class,
+      AgentCommand.class,
+      StatusCommand.class,
+      SubscriberCommand.class,
+      ProfileCommand.class,
+      ImportCommand.class,
+      ExportCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
+      AuditCommand.class,
+      SiteCommand.class,
+      ResetCommand.class,
+      ForgetCommand.class,
+      TraceCommand.class,
+      LabCommand.class,
+      SimulateCommand.class,
+      BenchCommand.class,
+      LoadCommand.class,
+      CheckCommand.class,
+      CommandLine.HelpCommand.class,
+    })
+public final class Hss {
+  private Hss() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Hss())
+        .registerConverter(Duration.class, Durations::parse)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler((e, _) -> Errors.reportUsage(e))
+        .setExecutionExceptionHandler((e, command, _) -> Errors.reportFailure(e, command));
+  }
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = ResourceBundle.getBundle("io.kestrel.cli.build").getString("version");
+      return new String[] {"Kestrel HSS " + version};
+    }
+  }
+}

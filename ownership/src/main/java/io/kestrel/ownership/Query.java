@@ -1,8 +1,0 @@
-package io.kestrel.ownership;
-
-/** A read that must see every change that was committed before it began. */
-@FunctionalInterface
-public interface Query {
-  /** Called once: either the state may be read now, or the owner was not reached in time. */
-  void onDone(boolean current);
-}

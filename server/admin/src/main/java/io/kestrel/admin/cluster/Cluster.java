@@ -1,0 +1,208 @@
+package io.kestrel.admin.cluster;
+
+import io.kestrel.api.ApiException;
+import io.kestrel.client.NodeClient;
+import io.kestrel.client.Provisioning;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Timings;
+import io.kestrel.protocol.Topology;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes, for threads other than the reactor's. */
+public final class Cluster {
+  /** Starts work on the reactor's thread, which must end in one answer. */
+  @FunctionalInterface
+  public interface Operation {
+    void start(Consumer<Answer> done);
+  }
+
+  private static final int ATTEMPTS = 4;
+  private static final long RETRY_PAUSE_NANOS = 250_000_000;
+
+  private final Executor reactor;
+  private final NodeClient client;
+  private final Provisioning provisioning;
+  private final List<String> siteNames;
+  private final int site;
+  private volatile Topology topology;
+  private volatile boolean restoring;
+  private volatile @Nullable SqnMark sqnMark;
+
+  public Cluster(
+      Executor reactor, NodeClient client, List<String> siteNames, int site, Topology topology) {
+    this.reactor = reactor;
+    this.client = client;
+    this.provisioning = new Provisioning(client);
+    this.siteNames = siteNames;
+    this.site = site;
+    this.topology = topology;
+  }
+
+  public void reconfigure(Topology topology) {
+    this.topology = topology;
+  }
+
+  public void setRestoring(boolean restoring) {
+    this.restoring = restoring;
+  }
+
+  public boolean isRestoring() {
+    return restoring;
+  }
+
+  public Topology topology() {
+    return topology;
+  }
+
+  public List<String> siteNames() {
+    return siteNames;
+  }
+
+  /** The agent's own site. */
+  public int site() {
+    return site;
+  }
+
+  public int siteNamed(String name) {
+    int index = siteNames.indexOf(name);
+    if (index < 0) {
+      throw new ApiException(
+          ApiException.NOT_FOUND, "no such site; the sites are " + String.join(", ", siteNames));
+    }
+    return index;
+  }
+
+  public Executor reactor() {
+    return reactor;
+  }
+
+  /** For use inside an {@link Operation} alone. */
+  public Provisioning provisioning() {
+    return provisioning;
+  }
+
+  /** It is asked for once: it never changes, and another cluster takes a restart of the agent. */
+  public SqnMark sqnMark() {
+    SqnMark known = sqnMark;
+    if (known == null) {
+      known = SqnMark.of(this);
+      sqnMark = known;
+    }
+    return known;
+  }
+
+  public boolean isReady() {
+    return CompletableFuture.supplyAsync(client::isReady, reactor).join();
+  }
+
+  /** The clock by which calls are timed. */
+  public long nowNanos() {
+    return CompletableFuture.supplyAsync(client::nowNanos, reactor).join();
+  }
+
+  public Timings timings() {
+    return client.timings();
+  }
+
+  public Operation call(Request request) {
+    return done -> client.call(request, client.nowNanos(), done);
+  }
+
+  /** As {@link #call}, but BUSY from a time on. Nodes refuse a call that was held up after that. */
+  public Operation callBefore(long deadlineNanos, Request request) {
+    return done -> {
+      if (client.nowNanos() - deadlineNanos < 0) {
+        call(request).start(done);
+      } else {
+        done.accept(Refusal.BUSY.answer());
+      }
+    };
+  }
+
+  public Operation callShard(Endpoint shard, Request request) {
+    return done -> client.callShard(shard, request, done);
+  }
+
+  /** Starts the operations in one batch, and waits for their answers. */
+  public List<Answer> runAll(List<Operation> operations) {
+    List<CompletableFuture<Answer>> answers =
+        operations.stream().map(_ -> new CompletableFuture<Answer>()).toList();
+    reactor.execute(() -> {
+      for (int i = 0; i < operations.size(); i++) {
+        operations.get(i).start(answers.get(i)::complete);
+      }
+    });
+    return answers.stream().map(CompletableFuture::join).toList();
+  }
+
+  /** Runs an operation, and repeats it through a handover while nothing has happened. */
+  public Answer run(Operation operation) {
+    for (int attempt = 1; ; attempt++) {
+      Answer answer = runAll(List.of(operation)).getFirst();
+      if (attempt == ATTEMPTS || !Refusals.isBusy(answer)) {
+        return answer;
+      }
+      LockSupport.parkNanos(RETRY_PAUSE_NANOS);
+    }
+  }
+
+  /** Asks what may be asked twice, and throws unless it is served. */
+  public <A extends Answer> A ask(Request request, Class<A> expected) {
+    return Refusals.expect(askAll(List.of(request)).getFirst(), expected);
+  }
+
+  /** Asks each site's own replica, once. */
+  public List<Answer> askEverySite(Request request) {
+    return runAll(
+        IntStream.range(0, Endpoint.SITES)
+            .<Operation>mapToObj(at -> done -> client.callSite(at, request, done))
+            .toList());
+  }
+
+  public List<Answer> askEveryPartition(IntFunction<Request> request) {
+    return askAll(IntStream.range(0, topology.partitions()).mapToObj(request).toList());
+  }
+
+  /** Every partition's copy of every profile. */
+  public List<Profile> profileCopies() {
+    return askEveryPartition(Request.GetProfiles::new).stream()
+        .flatMap(answer -> Refusals.expect(answer, Answer.Profiles.class).profiles().stream())
+        .toList();
+  }
+
+  /** Asks, all at once, what may be asked twice, and gives the answers in order. */
+  public List<Answer> askAll(List<? extends Request> requests) {
+    return repeatAll(requests.stream().map(this::call).toList());
+  }
+
+  /** As {@link #runAll}, for what may happen twice: it repeats those that fail for a moment. */
+  public List<Answer> repeatAll(List<Operation> calls) {
+    List<Answer> answers = new ArrayList<>(runAll(calls));
+    for (int attempt = 1;
+        attempt < ATTEMPTS && answers.stream().anyMatch(Refusals::isTransient);
+        attempt++) {
+      LockSupport.parkNanos(RETRY_PAUSE_NANOS);
+      List<Integer> open =
+          IntStream.range(0, calls.size())
+              .filter(i -> Refusals.isTransient(answers.get(i)))
+              .boxed()
+              .toList();
+      Iterator<Answer> again = runAll(open.stream().map(calls::get).toList()).iterator();
+      open.forEach(i -> answers.set(i, again.next()));
+    }
+    return answers;
+  }
+}

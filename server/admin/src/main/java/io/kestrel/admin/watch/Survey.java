@@ -1,0 +1,207 @@
+package io.kestrel.admin.watch;
+
+import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.api.ClusterStatus;
+import io.kestrel.api.ClusterStatus.State;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.ReplicaStatus;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Topology;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What every shard said about itself at one time. */
+public final class Survey {
+  private final List<String> siteNames;
+  private final int seenFrom;
+  private final Topology topology;
+  private final Map<Endpoint, Answer.Status> reports;
+  private final boolean restoring;
+
+  Survey(
+      List<String> siteNames,
+      int seenFrom,
+      Topology topology,
+      Map<Endpoint, Answer.Status> reports,
+      boolean restoring) {
+    this.siteNames = siteNames;
+    this.seenFrom = seenFrom;
+    this.topology = topology;
+    this.reports = reports;
+    this.restoring = restoring;
+  }
+
+  public static Survey take(Cluster cluster) {
+    Topology topology = cluster.topology();
+    List<Endpoint> shards = topology.endpoints();
+    List<Answer> answers =
+        cluster.runAll(
+            shards.stream()
+                .map(shard -> cluster.callShard(shard, new Request.GetStatus()))
+                .toList());
+    Map<Endpoint, Answer.Status> reports = new LinkedHashMap<>();
+    for (int i = 0; i < shards.size(); i++) {
+      if (answers.get(i) instanceof Answer.Status status) {
+        reports.put(shards.get(i), status);
+      }
+    }
+    return new Survey(
+        cluster.siteNames(), cluster.site(), topology, reports, cluster.isRestoring());
+  }
+
+  public ClusterStatus status() {
+    List<Integer> owners = owners();
+    List<ClusterStatus.Site> sites =
+        IntStream.range(0, Endpoint.SITES).mapToObj(site -> site(site, owners)).toList();
+    List<ClusterStatus.SiteLink> links = new ArrayList<>();
+    for (int from = 0; from < Endpoint.SITES; from++) {
+      for (int to = from + 1; to < Endpoint.SITES; to++) {
+        // Only its ends can tell of a link.
+        if (!isSilent(from) || !isSilent(to)) {
+          links.add(
+              new ClusterStatus.SiteLink(
+                  siteNames.get(from), siteNames.get(to), isLinked(from, to)));
+        }
+      }
+    }
+    return new ClusterStatus(
+        siteNames.get(seenFrom),
+        sites.stream().mapToLong(ClusterStatus.Site::subscribers).max().orElse(0),
+        sites,
+        links,
+        owners,
+        Alarms.of(this, sites, links, owners));
+  }
+
+  /** Whether a site answers this agent, or any node that does. */
+  public boolean isAlive(int site) {
+    return !isSilent(site)
+        || IntStream.range(0, Endpoint.SITES).anyMatch(listener -> hears(listener, site));
+  }
+
+  boolean isRestoring() {
+    return restoring;
+  }
+
+  List<ReplicaStatus> replicas(int site) {
+    return reportsOf(site)
+        .flatMap(report -> report.replicas().stream())
+        .filter(replica -> replica.readiness() != Readiness.GONE)
+        .toList();
+  }
+
+  private Stream<Answer.Status> reportsOf(int site) {
+    return reports.entrySet().stream()
+        .filter(entry -> entry.getKey().site() == site)
+        .map(Map.Entry::getValue);
+  }
+
+  private boolean isLinked(int one, int other) {
+    return hears(one, other)
+        ? hears(other, one) || isSilent(other)
+        : isSilent(one) && hears(other, one);
+  }
+
+  private boolean hears(int listener, int site) {
+    return reportsOf(listener)
+        .flatMap(report -> report.reachable().stream())
+        .anyMatch(shard -> shard.site() == site);
+  }
+
+  private boolean isSilent(int site) {
+    return reportsOf(site).findAny().isEmpty();
+  }
+
+  /** Believes the serving replica with the highest term. */
+  private List<Integer> owners() {
+    List<Integer> owners = new ArrayList<>(Collections.nCopies(topology.partitions(), -1));
+    reports.values().stream()
+        .flatMap(report -> report.replicas().stream())
+        .filter(replica -> replica.readiness() == Readiness.SERVING && replica.owner() >= 0)
+        .sorted(Comparator.comparingLong(ReplicaStatus::term))
+        .forEach(replica -> owners.set(replica.partition(), replica.owner()));
+    return owners;
+  }
+
+  private ClusterStatus.Site site(int site, List<Integer> owners) {
+    List<ReplicaStatus> replicas = replicas(site);
+    List<ReplicaStatus> owned =
+        replicas.stream().filter(replica -> replica.owner() == site).toList();
+    int serving = count(replicas, Readiness.SERVING);
+    int recovering = count(replicas, Readiness.RECOVERING);
+    State state;
+    if (isSilent(site)) {
+      state = State.UNREACHABLE;
+    } else if (serving == topology.partitions()) {
+      state = State.SERVING;
+    } else if (recovering > 0) {
+      state = State.RECOVERING;
+    } else {
+      state = serving == 0 ? State.ISOLATED : State.DEGRADED;
+    }
+    return new ClusterStatus.Site(
+        siteNames.get(site),
+        state,
+        reports.values().stream()
+            .flatMap(report -> report.replicas().stream())
+            .anyMatch(replica -> (replica.drainedSites() >> site & 1) != 0),
+        Collections.frequency(owners, site),
+        serving,
+        recovering,
+        replicas.stream().mapToLong(ReplicaStatus::subscribers).sum(),
+        lagEntries(replicas),
+        owned.stream().mapToLong(ReplicaStatus::noticesOwed).sum(),
+        topology.endpoints().stream()
+            .filter(shard -> shard.site() == site)
+            .map(this::shard)
+            .toList());
+  }
+
+  /** How many entries the replicas have yet to apply, of those that another site has applied. */
+  private long lagEntries(List<ReplicaStatus> replicas) {
+    long[] applied = new long[topology.partitions()];
+    reports
+        .values()
+        .forEach(report ->
+            report
+                .replicas()
+                .forEach(each ->
+                    applied[each.partition()] =
+                        Math.max(applied[each.partition()], each.appliedIndex())));
+    return replicas.stream()
+        .mapToLong(replica -> applied[replica.partition()] - replica.appliedIndex())
+        .sum();
+  }
+
+  private ClusterStatus.Shard shard(Endpoint shard) {
+    Answer.Status report = reports.get(shard);
+    Map<String, Long> counters = new TreeMap<>();
+    if (report != null) {
+      report.counters().forEach(counter -> counters.put(counter.name(), counter.value()));
+    }
+    return new ClusterStatus.Shard(
+        shard.process(),
+        shard.thread(),
+        report != null,
+        report == null ? 0 : report.replicas().size(),
+        counters);
+  }
+
+  private static int count(List<ReplicaStatus> replicas, Readiness readiness) {
+    return (int)
+        replicas.stream()
+            .filter(replica -> replica.readiness() == readiness)
+            .mapToInt(ReplicaStatus::partition)
+            .distinct()
+            .count();
+  }
+}

@@ -1,0 +1,110 @@
+package io.kestrel.admin;
+
+import io.kestrel.client.NodeClient;
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Link;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
+import io.kestrel.protocol.ToAgent;
+import io.kestrel.protocol.ToNode;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/** The node of a one-partition cluster, with one profile, where every subscriber exists. */
+final class PlayedNode implements Link {
+  final List<Request> served = new CopyOnWriteArrayList<>();
+  volatile Profile profile = Profile.DEFAULT;
+
+  /** Runs on the client's thread, once a request has been answered. */
+  volatile Consumer<Request> afterAnswer = _ -> {};
+
+  private final NodeClient client;
+  private final Queue<ToNode.Call> calls = new ArrayDeque<>();
+  private final Map<Long, Answer.Claim> claims = new HashMap<>();
+
+  PlayedNode(NodeClient client) {
+    this.client = client;
+    client.onOpen(this);
+    say(new ToAgent.Hosting(0, 1, Readiness.SERVING));
+  }
+
+  /** One turn of the client's thread. */
+  void turn(long nanos) {
+    client.setTime(client.nowNanos() + nanos);
+    say(new ToAgent.Heartbeat(client.nowNanos(), true));
+    for (ToNode.Call call; (call = calls.poll()) != null; ) {
+      served.add(call.request());
+      say(new ToAgent.Reply(call.id(), serve(call.request())));
+      afterAnswer.accept(call.request());
+    }
+    client.endTurn();
+  }
+
+  Answer serve(Request request) {
+    return switch (request) {
+      case Request.FindNumber find -> claim(find.msisdn());
+      case Request.ClaimNumber(long key, long claimant, int takeOverVersion) -> {
+        Answer.Claim held = claim(key);
+        if (held.imsi() == Digits.NONE
+            || held.imsi() == claimant
+            || held.version() == takeOverVersion) {
+          claims.put(key, new Answer.Claim(claimant, held.version() + 1));
+        }
+        yield claim(key);
+      }
+      case Request.Get get -> {
+        var stored = new Subscriber(get.imsi(), 0, new byte[0], 0, 1, "default", false, List.of());
+        yield new Answer.Found(
+            new SubscriberState(stored, 1, List.of(), false, 0, List.of(), List.of()));
+      }
+      case Request.Put _ -> new Answer.Stored(2, false);
+      case Request.GetProfiles _ -> new Answer.Profiles(List.of(profile));
+      case Request.PutProfile put -> {
+        profile = put.profile();
+        yield Answer.DONE;
+      }
+      default -> throw new AssertionError(request);
+    };
+  }
+
+  @Override
+  public Endpoint peer() {
+    return new Endpoint(Endpoint.Role.NODE, 0, 1, 0);
+  }
+
+  @Override
+  public void send(Encodable message) {
+    if (ToNode.decode(new Decoder(Encoder.bytesOf(message))) instanceof ToNode.Call call) {
+      calls.add(call);
+    }
+  }
+
+  @Override
+  public boolean isWritable() {
+    return true;
+  }
+
+  @Override
+  public void close() {}
+
+  private Answer.Claim claim(long key) {
+    return claims.getOrDefault(key, new Answer.Claim(Digits.NONE, 0));
+  }
+
+  private void say(ToAgent message) {
+    client.onMessage(this, new Decoder(Encoder.bytesOf(message)));
+  }
+}

@@ -1,0 +1,77 @@
+package io.kestrel.admin.watch;
+
+import static io.kestrel.codec.Endpoint.Role.NODE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.admin.access.AuditLog;
+import io.kestrel.api.ClusterStatus.SiteLink;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Counter;
+import io.kestrel.protocol.Topology;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SurveyTest {
+  private static final Endpoint A = new Endpoint(NODE, 0, 1, 0);
+  private static final Endpoint B = new Endpoint(NODE, 1, 1, 0);
+  private static final Endpoint C = new Endpoint(NODE, 2, 1, 0);
+
+  @Test
+  void aSiteThatOnlyTheThirdHearsIsBehindACutLink() {
+    Survey survey = seenFromA(List.of(A, C));
+    assertThat(survey.isAlive(2)).isTrue();
+    assertThat(survey.status().alarms().toString())
+        .contains("LINK_DOWN")
+        .doesNotContain("SITE_UNREACHABLE");
+  }
+
+  @Test
+  void aSiteThatNobodyHearsIsUnreachable() {
+    Survey survey = seenFromA(List.of(A));
+    assertThat(survey.isAlive(2)).isFalse();
+    assertThat(survey.status().alarms().toString())
+        .contains("SITE_UNREACHABLE")
+        .doesNotContain("LINK_DOWN");
+  }
+
+  @Test
+  void aSiteThatIsAloneSaysNothingOfTheLinkBetweenTheOthers() {
+    Survey survey = seenFromA(Map.of(A, hearing(List.of())));
+    assertThat(survey.status().links())
+        .containsExactly(new SiteLink("a", "b", false), new SiteLink("a", "c", false));
+  }
+
+  @Test
+  void metricsKeepNothingThatIsNoLongerReported(@TempDir Path folder) throws IOException {
+    String link = "hss_link_up{from=\"b\",to=\"c\"}";
+    String counter = "hss_shard_vectors_total{node=\"1\",shard=\"0\",site=\"a\"}";
+    var report = new Answer.Status(List.of(), List.of(new Counter("vectors_total", 7)), List.of(B));
+    try (var audit = new AuditLog(folder.resolve("audit.log"));
+        var metrics = new Metrics(new AgentCounts(List.of()), audit)) {
+      assertThat(metrics.scrape(seenFromA(Map.of(A, report, B, hearing(List.of(A, C)))).status()))
+          .contains(link + " 1", counter + " 7");
+      assertThat(metrics.scrape(seenFromA(Map.of()).status())).doesNotContain(link, counter);
+    }
+  }
+
+  private static Survey seenFromA(List<Endpoint> heardByB) {
+    return seenFromA(Map.of(A, hearing(List.of(B)), B, hearing(heardByB)));
+  }
+
+  private static Survey seenFromA(Map<Endpoint, Answer.Status> reports) {
+    var topology =
+        new Topology(
+            1, IntStream.range(0, 3).mapToObj(at -> new Topology.Node(at, 1, 1, false)).toList());
+    return new Survey(List.of("a", "b", "c"), 0, topology, reports, false);
+  }
+
+  private static Answer.Status hearing(List<Endpoint> shards) {
+    return new Answer.Status(List.of(), List.of(), shards);
+  }
+}

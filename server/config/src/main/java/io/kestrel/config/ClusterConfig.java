@@ -1,0 +1,232 @@
+package io.kestrel.config;
+
+import static io.kestrel.config.InvalidSetting.require;
+import static io.kestrel.config.InvalidSetting.requireRange;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.protocol.Timings;
+import io.kestrel.protocol.Topology;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster file, of which every host has the same copy. It holds no secret.
+ *
+ * @param hssHost the Origin-Host that every agent shows
+ * @param roundTripMillis the longest round trip between two sites
+ */
+public record ClusterConfig(
+    String realm,
+    String hssHost,
+    @Default("" + Topology.DEFAULT_PARTITIONS) int partitions,
+    @Default("60") int roundTripMillis,
+    List<Site> sites,
+    DiameterConfig diameter) {
+
+  private static final int HIGHEST_ID = 9999;
+  private static final int MOST_THREADS = 64;
+
+  public ClusterConfig {
+    requireHost("realm", realm);
+    requireHost("hssHost", hssHost);
+    requireRange("partitions", partitions, 1, 4096);
+    requireRange("roundTripMillis", roundTripMillis, 0, 2000);
+    require(sites.size() == Endpoint.SITES, "sites", "list exactly three sites");
+    diameter.settings(hssHost, hssHost, realm);
+    Set<String> names = new HashSet<>();
+    Map<Address, String> listeners = new HashMap<>();
+    for (int i = 0; i < sites.size(); i++) {
+      Site site = sites.get(i);
+      require(names.add(site.name), "sites/" + i + "/name", "give each site its own name");
+      site.claimPorts(listeners, "sites/" + i);
+    }
+  }
+
+  /** A site. Its place in the list is its index, for life. */
+  public record Site(String name, List<Node> nodes, List<Agent> agents) {
+    public Site {
+      require(
+          name.matches("[a-z][a-z0-9-]{0,31}"),
+          "name",
+          "use up to 32 lower-case letters, digits and dashes, with a letter first");
+      require(
+          nodes.stream().anyMatch(node -> !node.leaving),
+          "nodes",
+          "keep at least one node that is not leaving");
+      require(!agents.isEmpty(), "agents", "list at least one agent");
+      requireDistinct("nodes", nodes.stream().map(Node::id).toList());
+      requireDistinct("agents", agents.stream().map(Agent::id).toList());
+    }
+
+    private void claimPorts(Map<Address, String> listeners, String path) {
+      for (int i = 0; i < nodes.size(); i++) {
+        Node node = nodes.get(i);
+        for (int shard = 0; shard < node.shards; shard++) {
+          String other = listeners.put(node.address(shard), name + "-node" + node.id);
+          require(
+              other == null,
+              path + "/nodes/" + i + "/port",
+              other + " also uses " + node.address(shard) + "; a node needs one port a shard");
+        }
+      }
+    }
+
+    private static void requireDistinct(String list, List<Integer> ids) {
+      for (int i = 0; i < ids.size(); i++) {
+        require(ids.indexOf(ids.get(i)) == i, list + "/" + i + "/id", "use each id once a site");
+      }
+    }
+  }
+
+  /**
+   * A node process.
+   *
+   * @param host where it listens and is reached
+   * @param leaving whether it gives its partitions to the site's other nodes
+   */
+  public record Node(
+      int id,
+      String host,
+      @Default("7400") int port,
+      @Default("4") int shards,
+      @Default("false") boolean leaving) {
+    public Node {
+      requireRange("id", id, 1, HIGHEST_ID);
+      requireHost("host", host);
+      requireRange("shards", shards, 1, MOST_THREADS);
+      requireRange("port", port, 1, Address.HIGHEST_PORT + 1L - shards);
+    }
+
+    public Address address(int shard) {
+      return new Address(host, port + shard);
+    }
+  }
+
+  /**
+   * An agent process.
+   *
+   * @param diameter where it listens for Diameter over TCP, if not on the usual port of its host
+   * @param diameterTls where it listens for Diameter over TLS, if it does
+   * @param diameterSctp where it listens for Diameter over SCTP, if it does
+   * @param peerHost its name in the capabilities exchange, if that is not hssHost
+   */
+  public record Agent(
+      int id,
+      String host,
+      @Nullable Address diameter,
+      @Nullable Address diameterTls,
+      @Nullable Address diameterSctp,
+      @Default("127.0.0.1:8080") Address admin,
+      @Default("4") int threads,
+      @Nullable String peerHost) {
+    public Agent {
+      requireRange("id", id, 1, HIGHEST_ID);
+      requireHost("host", host);
+      if (peerHost != null) {
+        requireHost("peerHost", peerHost);
+      }
+      requireRange("threads", threads, 1, MOST_THREADS);
+    }
+
+    public Address diameterAddress() {
+      return diameter == null ? new Address(host, 3868) : diameter;
+    }
+  }
+
+  public static ClusterConfig read(Path file) {
+    return YamlFile.open(file).as(ClusterConfig.class);
+  }
+
+  /** Checks a text before it becomes the contents of {@code file}. */
+  public static ClusterConfig parse(Path file, String text) {
+    return new YamlFile(file, text).as(ClusterConfig.class);
+  }
+
+  public Topology topology() {
+    List<Topology.Node> nodes = new ArrayList<>();
+    for (int site = 0; site < sites.size(); site++) {
+      for (Node node : sites.get(site).nodes) {
+        nodes.add(new Topology.Node(site, node.id, node.shards, node.leaving));
+      }
+    }
+    return new Topology(partitions, List.copyOf(nodes));
+  }
+
+  public Timings timings() {
+    return Timings.forRoundTrip(Duration.ofMillis(roundTripMillis));
+  }
+
+  public List<String> siteNames() {
+    return sites.stream().map(Site::name).toList();
+  }
+
+  public int siteIndex(String name) {
+    int index = siteNames().indexOf(name);
+    if (index < 0) {
+      throw new ConfigException(
+          "there is no site '" + name + "'; use one of " + String.join(", ", siteNames()));
+    }
+    return index;
+  }
+
+  /** Every process, by site, with nodes before agents. */
+  public List<Member> members() {
+    List<Member> members = new ArrayList<>();
+    for (int index = 0; index < sites.size(); index++) {
+      Site site = sites.get(index);
+      for (Node node : site.nodes) {
+        members.add(new Member(Endpoint.Role.NODE, index, site.name, node.id, node.host));
+      }
+      for (Agent agent : site.agents) {
+        members.add(new Member(Endpoint.Role.AGENT, index, site.name, agent.id, agent.host));
+      }
+    }
+    return members;
+  }
+
+  public Optional<Member> member(String name) {
+    return members().stream().filter(member -> member.name().equals(name)).findFirst();
+  }
+
+  public Node node(int site, int id) {
+    return sites.get(site).nodes.stream().filter(node -> node.id == id).findFirst().orElseThrow();
+  }
+
+  public Agent agent(int site, int id) {
+    return sites.get(site).agents.stream().filter(a -> a.id == id).findFirst().orElseThrow();
+  }
+
+  /** Refuses changes that would strand data: the partitions, the sites and a node's shards. */
+  public void checkSuccessorOf(ClusterConfig earlier) {
+    if (partitions != earlier.partitions) {
+      throw new ConfigException("partitions cannot change; set it back to " + earlier.partitions);
+    }
+    if (!siteNames().equals(earlier.siteNames())) {
+      throw new ConfigException("sites keep their names and order: " + earlier.siteNames());
+    }
+    for (Member member : members()) {
+      if (member.isNode() && earlier.member(member.name()).isPresent()) {
+        int shards = earlier.node(member.site(), member.id()).shards;
+        if (node(member.site(), member.id()).shards != shards) {
+          throw new ConfigException(
+              member.name() + " keeps its " + shards + " shards; replace the node to resize it");
+        }
+      }
+    }
+  }
+
+  private static void requireHost(String path, String host) {
+    require(
+        host.matches("[A-Za-z0-9:][A-Za-z0-9.:-]{0,252}"),
+        path,
+        "use a DNS name or an IP address, not '" + host + "'");
+  }
+}

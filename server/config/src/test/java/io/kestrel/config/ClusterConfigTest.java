@@ -1,0 +1,86 @@
+package io.kestrel.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.protocol.Topology;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterConfigTest {
+  private static final String EXAMPLE = YamlFile.textOf(Path.of("../../packaging/cluster.yaml"));
+
+  @Test
+  void theExampleGivesATopologyWithDefaults() {
+    ClusterConfig cluster = parse(EXAMPLE);
+    assertThat(cluster.topology().nodes()).hasSize(3).contains(new Topology.Node(2, 1, 4, false));
+    assertThat(cluster.agent(1, 1).admin()).isEqualTo(new Address("127.0.0.1", 8080));
+    assertThat(cluster.members()).extracting(Member::commonName).contains("agent-2-1");
+  }
+
+  @Test
+  void aByteOrderMarkAndWindowsLineEndsChangeNothing() {
+    assertThat(parse("\uFEFF" + EXAMPLE.replace("\n", "\r\n"))).isEqualTo(parse(EXAMPLE));
+  }
+
+  @Test
+  void whatIsWrittenReadsBack() {
+    assertThat(parse(YamlFile.format(parse(EXAMPLE)))).isEqualTo(parse(EXAMPLE));
+  }
+
+  @Test
+  void leadingZerosSurviveWithoutQuotes() {
+    assertThat(parse(EXAMPLE + "  homePlmns: [00101]\n").diameter().homePlmns())
+        .containsExactly("00101");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          partitions: 256 | partitons: 256  | f:4: partitons: no such setting; use realm,
+          partitions: 256 | partitions: 0   | f:4: partitions: use a number from 1 to 4096
+          partitions: 256 | partitions: 2.5 | f:4: partitions: use a whole number
+          partitions: 256 | realm: x        | f:4: correct the YAML here: Duplicate field 'realm'
+          shards: 4       | shards: 99      | f:9: sites[0].nodes[0].shards: use a number from 1
+          192.0.2.11:3868 | 3868            | f:11: sites[0].agents[0].diameter: use host:port
+          name: b         | name: a         | f:12: sites[1].name: give each site its own name
+          name: b         | name: [b]       | f:12: sites[1].name: use a single value
+          "id: 1, host: 192.0.2.21" | id: 1 | f:14: sites[1].nodes[0]: add the setting 'host'
+          192.0.2.31      | 192.0.2.21      | f:19: sites[2].nodes[0].port: b-node1 also uses
+          shards: 4       | leaving: true   | f:8: sites[0].nodes: keep at least one node
+          [mme]           | [sgsn]          | f:28: diameter.peers[1].roles[0]: use one of [mme, sms-
+          [mme]           | []              | f:28: diameter.peers[1]: give the peer
+          [mme]           | mme             | f:28: diameter.peers[1].roles: use a list
+          [mme]           | [mme            | f:28: correct the YAML here
+          """)
+  void aMistakeIsNamedWithItsLine(String right, String wrong, String message) {
+    assertThatThrownBy(() -> parse(EXAMPLE.replace(right, wrong)))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageStartingWith(message)
+        .hasMessageNotContaining("\n");
+  }
+
+  @Test
+  void anEmptyFileSaysWhatBelongsInIt() {
+    assertThatThrownBy(() -> parse("")).hasMessageContaining("f:1: write settings as");
+  }
+
+  @Test
+  void aSuccessorKeepsThePartitionsAndTheShards() {
+    ClusterConfig first = parse(EXAMPLE);
+    assertThatThrownBy(() -> parse(EXAMPLE.replace("256", "128")).checkSuccessorOf(first))
+        .hasMessageContaining("set it back to 256");
+    assertThatThrownBy(
+            () -> parse(EXAMPLE.replace("shards: 4", "shards: 2")).checkSuccessorOf(first))
+        .hasMessageContaining("a-node1 keeps its 4 shards");
+  }
+
+  private static ClusterConfig parse(String text) {
+    return ClusterConfig.parse(Path.of("f"), text);
+  }
+}

@@ -1,0 +1,271 @@
+package io.kestrel.config.setup;
+
+import static io.kestrel.codec.Endpoint.Role.AGENT;
+import static io.kestrel.codec.Endpoint.Role.NODE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.config.Address;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.Configuration;
+import io.kestrel.config.Member;
+import io.kestrel.config.ProcessConfig;
+import io.kestrel.config.ProcessConfig.Access;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DeploymentTest {
+  @TempDir Path dir;
+  private Path clusterFile;
+  private Path host;
+  private Deployment deployment;
+
+  @BeforeEach
+  void init() throws Exception {
+    clusterFile = Files.copy(Path.of("../../packaging/cluster.yaml"), dir.resolve("cluster.yaml"));
+    deployment = new Deployment(dir.resolve("out"));
+    host = dir.resolve("out/hosts/192.0.2.11");
+    assertThat(update()).hasSize(6);
+  }
+
+  @Test
+  void eachProcessLoadsWithItsSecrets() {
+    assertThat(node().masterKeys()).singleElement().satisfies(key -> assertThat(key).hasSize(32));
+    assertThat(node().addressOf(new Endpoint(NODE, 1, 1, 2))).isEqualTo(new Address("gate", 7402));
+    assertThat(node().addressOf(new Endpoint(NODE, 2, 1, 0)).host()).isEqualTo("192.0.2.31");
+    assertThat(agent().adminTokens())
+        .extracting(Configuration.Token::role)
+        .containsExactly(Access.READ_WRITE, Access.READ_ONLY);
+    assertThat(agent().agentSettings().ruleFor("m1.mme." + agent().cluster().realm())).isNotNull();
+    assertThat(host.resolve("ca-key.pem")).doesNotExist();
+    assertThat(host.resolve("backup.key")).doesNotExist();
+    assertThat(agent().process().backupKey()).content().contains("BEGIN PUBLIC KEY");
+  }
+
+  @Test
+  void aRenewedCertificateHasTheSameNameAndAuthority() throws Exception {
+    X509Certificate first = certificate("a-node1.pem");
+    deployment.renewCertificates();
+    X509Certificate second = certificate("a-node1.pem");
+    second.verify(certificate("ca.pem").getPublicKey());
+    assertThat(second.getSubjectX500Principal().getName()).isEqualTo("CN=node-0-1");
+    assertThat(second.getPublicKey()).isNotEqualTo(first.getPublicKey());
+  }
+
+  @Test
+  void aNewNodeAddsOnlyWhatIsMissing() throws Exception {
+    String key = Files.readString(host.resolve("a-node1-key.pem"));
+    new ClusterEditor(clusterFile).add(0, new ClusterConfig.Node(2, "192.0.2.12", 7400, 4, false));
+    assertThat(update()).extracting(Member::name).containsExactly("a-node2");
+    assertThat(host.resolve("a-node1-key.pem")).hasContent(key);
+    assertThat(node().cluster().topology().nodes()).hasSize(4);
+    assertThat(dir.resolve("out/hosts/192.0.2.12").resolve(masterKey().getFileName()))
+        .hasSameTextualContentAs(masterKey());
+  }
+
+  @Test
+  void editsKeepCommentsAndNeverReuseAnId() throws Exception {
+    var editor = new ClusterEditor(clusterFile);
+    String original = Files.readString(clusterFile);
+    assertThatThrownBy(() -> editor.markLeaving(editor.node("a-node1")))
+        .hasMessageContaining("keep at least one node");
+    editor.add(0, new ClusterConfig.Node(2, "192.0.2.12", 7400, 4, false));
+    update();
+    editor.markLeaving(editor.node("a-node2"));
+    assertThat(ClusterConfig.read(clusterFile).node(0, 2).leaving()).isTrue();
+    editor.remove(editor.node("a-node2"));
+    update();
+    deployment.clearDeparted();
+
+    assertThat(dir.resolve("out/hosts/192.0.2.12")).doesNotExist();
+    assertThat(clusterFile).hasContent(original);
+    assertThat(deployment.nextNodeId("a")).isEqualTo(3);
+  }
+
+  @Test
+  void aProcessThatMovesLeavesNoKeyAndItsNeighbourLosesNothing() throws Exception {
+    String masterKey = masterKey().getFileName().toString();
+    edit("a-node1.yaml", "\\z", "# mine\n");
+    var editor = new ClusterEditor(clusterFile);
+    editor.move(editor.node("a-node1"), "192.0.2.13");
+    update();
+
+    assertThat(deployment.clearDeparted())
+        .singleElement()
+        .satisfies(file -> assertThat(file).content().contains("# mine"));
+    assertThat(host.toFile().list()).doesNotContain(masterKey, "a-node1.pem", "a-node1-key.pem");
+    assertThat(agent().adminTokens()).hasSize(2);
+    host = dir.resolve("out/hosts/192.0.2.13");
+    assertThat(node().masterKeys()).hasSize(1);
+    assertThat(deployment.clearDeparted()).isEmpty();
+  }
+
+  @Test
+  void aHostThatLeavesKeepsOnlyWhatIsTheOperators() throws Exception {
+    Path copy = Files.createDirectory(dir.resolve("out/hosts/before"));
+    for (String file : host.toFile().list()) {
+      Files.copy(host.resolve(file), copy.resolve(file));
+    }
+    String[] copied = copy.toFile().list();
+    Files.writeString(host.resolve("notes.txt"), "mine");
+    Files.writeString(clusterFile, Files.readString(clusterFile).replace("2.11", "2.13"));
+    Files.writeString(host.resolve("monitor.token"), "the only copy");
+    update();
+
+    assertThat(deployment.clearDeparted()).hasSize(2);
+    assertThat(host.toFile().list()).containsExactlyInAnyOrder("notes.txt", "monitor.token");
+    assertThat(copy.toFile().list()).containsExactlyInAnyOrder(copied);
+  }
+
+  @Test
+  void aNewMasterKeyComesFirstAndTheOldOneStays() throws Exception {
+    byte[] old = node().masterKeys().getFirst();
+    deployment.addMasterKey();
+    assertThat(node().masterKeys()).hasSize(2).endsWith(old);
+    assertThat(node().masterKeys().getFirst()).isNotEqualTo(old);
+  }
+
+  @Test
+  void aNewNodeGetsNoRetiredMasterKey() throws Exception {
+    Path retired = masterKey().getFileName();
+    Path key = deployment.addMasterKey().getFileName();
+    edit("a-node1.yaml", "(?m)^.*master-1-.*\n", "");
+    new ClusterEditor(clusterFile).add(0, new ClusterConfig.Node(2, "192.0.2.12", 7400, 4, false));
+    update();
+    Path added = dir.resolve("out/hosts/192.0.2.12");
+    assertThat(added.resolve(retired)).doesNotExist();
+    assertThat(ProcessConfig.read(added.resolve("a-node2.yaml")).masterKeys())
+        .containsExactly(added.resolve(key));
+  }
+
+  @Test
+  void aNewAgentGetsNoRetiredTokenOrBackupKey() throws Exception {
+    edit("a-agent1.yaml", "admin.token", "second.token");
+    Files.writeString(host.resolve("second.token"), "new token");
+    Files.writeString(host.resolve("backup.pub"), "new key");
+    Path added = dir.resolve("out/hosts/192.0.2.21");
+    for (String file : List.of("b-agent1.yaml", "admin.token", "backup.pub")) {
+      Files.delete(added.resolve(file));
+    }
+    assertThat(update()).extracting(Member::name).containsExactly("b-agent1");
+    assertThat(added.resolve("admin.token")).doesNotExist();
+    assertThat(added.resolve("second.token")).hasContent("new token");
+    assertThat(added.resolve("backup.pub")).hasContent("new key");
+    assertThat(added.resolve("b-agent1.yaml"))
+        .content()
+        .contains("second.token")
+        .doesNotContain("admin.token", host.toString());
+  }
+
+  private void edit(String file, String pattern, String replacement) throws Exception {
+    Files.writeString(
+        host.resolve(file), Files.readString(host.resolve(file)).replaceAll(pattern, replacement));
+  }
+
+  @Test
+  void aKeyWithTheNameOfAnEarlierReleaseIsKeptAndCounted() throws Exception {
+    Path key = masterKey().getFileName();
+    for (Path folder : List.of(host, dir.resolve("out/authority"))) {
+      Files.move(folder.resolve(key), folder.resolve("master-1.key"));
+    }
+    edit("a-node1.yaml", key.toString(), "master-1.key");
+    assertThat(deployment.addMasterKey().getFileName().toString()).startsWith("master-2-");
+    assertThat(node().process().masterKeys()).hasSize(2).endsWith(host.resolve("master-1.key"));
+  }
+
+  @Test
+  void aClusterForARestoreSharesOnlyTheBackupKeyAndAdmitsNobodyUntilItIsOpened() throws Exception {
+    Path backupKey = dir.resolve("out/authority/backup.key");
+    assertThatThrownBy(() -> deployment.foundForRestore(clusterFile, backupKey))
+        .hasMessageContaining("name a new folder");
+    Path oldHost = host;
+    Path oldKey = masterKey();
+    deployment = new Deployment(dir.resolve("new"));
+    host = dir.resolve("new/hosts/192.0.2.11");
+    assertThatThrownBy(() -> deployment.foundForRestore(clusterFile, oldKey))
+        .hasMessageContaining("not an X25519 private key");
+    deployment.foundForRestore(clusterFile, backupKey);
+    update();
+
+    assertThat(host.resolve(oldKey.getFileName())).doesNotExist();
+    assertThat(masterKey()).content().isNotEqualTo(Files.readString(oldKey));
+    assertThat(host.resolve("backup.pub")).hasSameTextualContentAs(oldHost.resolve("backup.pub"));
+    assertThat(dir.resolve("new/authority/backup.key")).hasSameTextualContentAs(backupKey);
+    assertThat(agent().agentSettings().peers()).isEmpty();
+    deployment.open();
+    assertThatThrownBy(deployment::open).hasMessageContaining("open already");
+    assertThat(agent().agentSettings().peers()).isNotEmpty();
+    Files.delete(host.resolve("a-agent1.yaml"));
+    update();
+    assertThat(agent().agentSettings().peers()).isNotEmpty();
+  }
+
+  @Test
+  void aLostAuthorityIsNotReplaced() throws Exception {
+    Files.move(dir.resolve("out/authority"), dir.resolve("elsewhere"));
+    assertThatThrownBy(this::update).hasMessageContaining("restore that folder");
+  }
+
+  @Test
+  void aSecretThatOthersCanReadIsRefused() throws Exception {
+    Files.setPosixFilePermissions(masterKey(), PosixFilePermissions.fromString("rw-r-----"));
+    assertThatThrownBy(this::node).hasMessageMatching(".*a-node1.yaml:\\d+: .*chmod 600.*");
+  }
+
+  @Test
+  void aMasterKeyInTheDataFolderIsRefusedThroughALinkToo() throws Exception {
+    Files.createDirectories(dir.resolve("data"));
+    Files.createSymbolicLink(dir.resolve("data/a-node1"), host);
+    assertThatThrownBy(this::node).hasMessageContaining("move the key out of dataDir");
+  }
+
+  @Test
+  void theAdminApiLeavesLoopbackOnlyWithTls() throws Exception {
+    Files.writeString(clusterFile, Files.readString(clusterFile).replace("127.0.0.1", "0.0.0.0"));
+    String plain = Files.readString(host.resolve("a-agent1.yaml"));
+    update();
+    assertThat(agent().process().adminTls()).isEqualTo(agent().process().tls());
+    Files.writeString(host.resolve("a-agent1.yaml"), plain);
+    assertThatThrownBy(this::agent).hasMessageContaining("add 'adminTls'");
+  }
+
+  @Test
+  void theWrongCommandForAFileIsNamed() {
+    assertThatThrownBy(() -> Configuration.load(host.resolve("a-node1.yaml"), AGENT))
+        .hasMessageEndingWith("start a-node1 with 'hss node'");
+  }
+
+  private List<Member> update() throws Exception {
+    return deployment.update(
+        clusterFile,
+        new Deployment.Layout(dir.resolve("data"), dir.resolve("run"), _ -> Map.of("b", "gate")));
+  }
+
+  private Path masterKey() {
+    return node().process().masterKeys().getFirst();
+  }
+
+  private Configuration node() {
+    return Configuration.load(host.resolve("a-node1.yaml"), NODE);
+  }
+
+  private Configuration agent() {
+    return Configuration.load(host.resolve("a-agent1.yaml"), AGENT);
+  }
+
+  private X509Certificate certificate(String name) throws Exception {
+    try (InputStream in = Files.newInputStream(host.resolve(name))) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+    }
+  }
+}

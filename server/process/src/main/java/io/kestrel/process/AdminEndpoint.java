@@ -1,0 +1,96 @@
+package io.kestrel.process;
+
+import io.kestrel.admin.AdminServer;
+import io.kestrel.admin.AdminSettings;
+import io.kestrel.admin.access.Token;
+import io.kestrel.admin.cluster.AgentThread;
+import io.kestrel.agent.Agent;
+import io.kestrel.client.NodeClient;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.Configuration;
+import io.kestrel.config.ProcessConfig;
+import io.kestrel.protocol.Topology;
+import io.kestrel.transport.Reactor;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+
+/** An agent's admin API, on a reactor and links of its own so that it never delays Diameter. */
+final class AdminEndpoint implements Closeable {
+  private final Reactor reactor = new Reactor("admin");
+  private final NodeClient client;
+  private final AdminServer server;
+
+  AdminEndpoint(Configuration configuration, ClusterLinks links, Threads<Agent> agents)
+      throws IOException {
+    ClusterConfig cluster = configuration.cluster();
+    int site = configuration.self().site();
+    // It announces no Diameter connection, so no notice comes to it.
+    client = new NodeClient(site, cluster.topology(), cluster.timings(), _ -> {});
+    links.start(reactor, client, configuration.agent().threads());
+    var settings =
+        new AdminSettings(
+            configuration.agent().admin().resolve(),
+            tls(configuration),
+            tokens(configuration),
+            cluster.siteNames(),
+            site,
+            cluster.topology(),
+            configuration.process().dataDir().resolve("audit.log"),
+            Optional.ofNullable(configuration.process().backupKey()));
+    List<AgentThread> threads = new ArrayList<>();
+    agents.forEach((thread, agent) -> threads.add(new AgentThread(agent, thread)));
+    server = new AdminServer(settings, reactor, client, threads);
+    server.reportCertificateExpiry(configuration.certificateExpiry());
+    server.setRestoring(configuration.process().awaitsRestore());
+  }
+
+  /** Reads all that a reload needs, and returns the step that applies it. */
+  Runnable prepareReload(Configuration next) throws IOException {
+    List<Token> tokens = tokens(next);
+    Optional<SSLContext> tls = tls(next);
+    Topology topology = next.cluster().topology();
+    Instant expiry = next.certificateExpiry();
+    return () -> {
+      reactor.execute(() -> client.reconfigure(topology));
+      server.reconfigure(topology, tokens, tls);
+      server.reportCertificateExpiry(expiry);
+      server.setRestoring(next.process().awaitsRestore());
+    };
+  }
+
+  Reactor reactor() {
+    return reactor;
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+    reactor.close();
+  }
+
+  private static List<Token> tokens(Configuration configuration) {
+    return configuration.adminTokens().stream()
+        .map(token ->
+            new Token(
+                token.name(), token.secret(), token.role() == ProcessConfig.Access.READ_WRITE))
+        .toList();
+  }
+
+  private static Optional<SSLContext> tls(Configuration configuration) throws SSLException {
+    ProcessConfig.Tls files = configuration.process().adminTls();
+    if (files == null) {
+      return Optional.empty();
+    }
+    var builder = SslContextBuilder.forServer(files.certificate().toFile(), files.key().toFile());
+    return Optional.of(((JdkSslContext) builder.sslProvider(SslProvider.JDK).build()).context());
+  }
+}

@@ -1,0 +1,60 @@
+package io.kestrel.process;
+
+import io.kestrel.config.ConfigException;
+import io.kestrel.config.Member;
+import io.kestrel.store.file.DiskFolder;
+import io.kestrel.store.file.MappedWitness;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A node's data folder and witness folder, locked against other processes.
+ *
+ * <p>Each shard's subfolder is named for all that its data depends on, as in {@code
+ * node-0-1.shard-2-of-4.partitions-256}. So another node's data is refused, and there is no label
+ * file to damage. Another cluster's data is refused by its master key.
+ */
+final class DataFolder implements Closeable {
+  private static final String SHARD = ".shard-";
+
+  private final Path data;
+  private final Path witnesses;
+  private final List<String> names;
+  private final DiskFolder dataLock;
+  private final DiskFolder witnessLock;
+
+  DataFolder(Path data, Path witnesses, Member self, int shards, int partitions)
+      throws IOException {
+    this.data = data;
+    this.witnesses = witnesses;
+    String format = self.commonName() + SHARD + "%d-of-" + shards + ".partitions-" + partitions;
+    names = IntStream.range(0, shards).mapToObj(format::formatted).toList();
+    dataLock = new DiskFolder(data);
+    for (String found : dataLock.list()) {
+      if (found.contains(SHARD) && !names.contains(found)) {
+        dataLock.close();
+        throw new ConfigException(
+            "%s holds %s, but %s needs %s; correct the configuration, or give it an empty dataDir"
+                .formatted(data, found, self.name(), names.getFirst()));
+      }
+    }
+    witnessLock = new DiskFolder(witnesses);
+  }
+
+  DiskFolder folder(int shard) throws IOException {
+    return new DiskFolder(data.resolve(names.get(shard)));
+  }
+
+  MappedWitness witness(int shard) throws IOException {
+    return new MappedWitness(witnesses.resolve(names.get(shard)));
+  }
+
+  @Override
+  public void close() throws IOException {
+    witnessLock.close();
+    dataLock.close();
+  }
+}

@@ -1,0 +1,50 @@
+package io.kestrel.process;
+
+import io.kestrel.config.ProcessConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Notices changes to a process's file and to those that it names. It polls, which also sees a
+ * symbolic link being pointed elsewhere.
+ */
+final class FileWatch {
+  private final Path processFile;
+  private final Map<Path, Map<String, Object>> stamps = new HashMap<>();
+  private boolean changing;
+
+  FileWatch(Path processFile, ProcessConfig process) {
+    this.processFile = processFile;
+    follow(process);
+  }
+
+  /** Watches the files that this version of the process's file names. */
+  void follow(ProcessConfig process) {
+    List<Path> files = new ArrayList<>(process.files());
+    files.add(processFile);
+    stamps.keySet().retainAll(files);
+    files.forEach(file -> stamps.computeIfAbsent(file, FileWatch::stamp));
+  }
+
+  /** True at the first quiet poll after a change, so that a file is not read half written. */
+  boolean hasSettledOnChange() {
+    var before = Map.copyOf(stamps);
+    stamps.replaceAll((file, _) -> stamp(file));
+    boolean wasChanging = changing;
+    changing = !stamps.equals(before);
+    return wasChanging && !changing;
+  }
+
+  private static Map<String, Object> stamp(Path file) {
+    try {
+      return Files.readAttributes(file, "unix:ino,size,ctime");
+    } catch (IOException missing) {
+      return Map.of();
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.kestrel.process;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.config.ConfigException;
+import io.kestrel.config.Configuration;
+import io.kestrel.transport.Reactor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandleProxies;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.nio.file.Path;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Option;
+
+/** What nodes and agents have in common: start, reload when told or when files change, and stop. */
+final class Lifecycle {
+  private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
+  private static final long POLL_MILLIS = 250;
+
+  interface Starter {
+    Service start(Configuration configuration) throws IOException, InterruptedException;
+  }
+
+  private enum Signal {
+    HUP,
+    TERM,
+    INT
+  }
+
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The process's file, as 'hss init' made it.")
+  Path file = Path.of("");
+
+  @Option(
+      names = "--notify-socket",
+      paramLabel = "PATH",
+      description = "Where to report readiness and health to systemd: its $$NOTIFY_SOCKET.")
+  String notifySocket = "";
+
+  private final BlockingQueue<Signal> signals = new LinkedBlockingQueue<>();
+
+  /** Returns once the service has been told to stop, and has. */
+  void run(Endpoint.Role role, Starter starter) throws IOException, InterruptedException {
+    // Until the service has started, the other signals keep their meaning: exit at once.
+    handle(Signal.HUP);
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Reactor.stopProcess(failure));
+    Configuration running = Configuration.load(file, role);
+    FileWatch watch = new FileWatch(file, running.process());
+    Service service = starter.start(running);
+    handle(Signal.TERM);
+    handle(Signal.INT);
+    Systemd systemd = new Systemd(notifySocket, service.reactors());
+    systemd.ready();
+    LOG.info("{} has started", running.self().name());
+    Signal signal;
+    while ((signal = signals.poll(POLL_MILLIS, TimeUnit.MILLISECONDS)) == null
+        || signal == Signal.HUP) {
+      systemd.aliveIfTurning();
+      if (watch.hasSettledOnChange() || signal != null) {
+        running = reload(service, running, watch);
+      }
+    }
+    LOG.info("{} is stopping", running.self().name());
+    service.stop();
+    LOG.info("{} has stopped", running.self().name());
+  }
+
+  private Configuration reload(Service service, Configuration running, FileWatch watch) {
+    try {
+      Configuration next = Configuration.load(file, running.self().role());
+      watch.follow(next.process());
+      next.checkReloadOf(running);
+      service.reload(next);
+      LOG.info("Reloaded the configuration");
+      return next;
+    } catch (ConfigException | IOException | UncheckedIOException | IllegalArgumentException e) {
+      LOG.warn("Keeping the running configuration: {}", e.getMessage());
+      return running;
+    }
+  }
+
+  /** sun.misc.Signal is the JDK's only way, and naming it is a warning that cannot be silenced. */
+  private void handle(Signal signal) {
+    Runnable action = () -> signals.add(signal);
+    try {
+      Class<?> signalClass = Class.forName("sun.misc.Signal");
+      Class<?> handlerClass = Class.forName("sun.misc.SignalHandler");
+      var run = MethodHandles.lookup().bind(action, "run", MethodType.methodType(void.class));
+      Object handler =
+          MethodHandleProxies.asInterfaceInstance(
+              handlerClass, MethodHandles.dropArguments(run, 0, signalClass));
+      signalClass
+          .getMethod("handle", signalClass, handlerClass)
+          .invoke(
+              null, signalClass.getConstructor(String.class).newInstance(signal.name()), handler);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot handle SIG" + signal, e);
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package io.kestrel.process;
+
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.ConfigException;
+import io.kestrel.config.Configuration;
+import io.kestrel.node.Shard;
+import io.kestrel.node.ShardSettings;
+import io.kestrel.node.SupersededException;
+import io.kestrel.node.Tuning;
+import io.kestrel.process.warmup.WarmUp;
+import io.kestrel.protocol.Topology;
+import io.kestrel.store.Folder;
+import io.kestrel.store.Keyring;
+import io.kestrel.store.Store;
+import io.kestrel.transport.Reactor;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node: for each shard, a reactor, a store with its two disk threads, and a port. */
+final class NodeProcess implements Service {
+  private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
+
+  /** The exit status on which a supervisor must not start the node again. */
+  private static final int SUPERSEDED = 3;
+
+  private static final long MEASURE_SECONDS = 2;
+
+  private final Configuration started;
+  private final DataFolder data;
+  private final Keyring keys;
+  private final List<Folder> folders = new ArrayList<>();
+  private final Vitals vitals;
+  private final ScheduledExecutorService measuring =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("vitals").daemon().factory());
+  private final ClusterLinks links;
+  private final Threads<Shard> shards = new Threads<>();
+  private volatile Keyring currentKey;
+  private volatile Instant certificateExpiry;
+
+  NodeProcess(Configuration configuration, boolean founding)
+      throws IOException, InterruptedException {
+    started = configuration;
+    ClusterConfig.Node node = configuration.node();
+    List<byte[]> masterKeys = configuration.masterKeys();
+    keys = new Keyring(masterKeys.getFirst(), masterKeys);
+    currentKey = new Keyring(masterKeys.getFirst(), List.of());
+    links = new ClusterLinks(configuration);
+    certificateExpiry = configuration.certificateExpiry();
+    data =
+        new DataFolder(
+            configuration.process().dataDir(),
+            configuration.witnessDir(),
+            configuration.self(),
+            node.shards(),
+            configuration.cluster().partitions());
+    awaitTurnToStart(configuration.witnessDir().resolve("starts"));
+    vitals = new Vitals(configuration.process().dataDir(), folders);
+    List<Reactor> reactors = new ArrayList<>();
+    List<CompletableFuture<Shard>> replays = new ArrayList<>();
+    for (int index = 0; index < node.shards(); index++) {
+      reactors.add(new Reactor("shard-" + index, Reactor.DEFAULT_PACE, NodeProcess::onFailure));
+      replays.add(replay(index, reactors.get(index), founding));
+    }
+    // Meanwhile the shards read their disks.
+    WarmUp.run(configuration.witnessDir().resolve("warm-up"), BufferedDrbg::new);
+    for (int index = 0; index < node.shards(); index++) {
+      Shard core = replays.get(index).join();
+      shards.add(reactors.get(index), core);
+      links.start(reactors.get(index), core, index).listen(node.address(index).resolve());
+    }
+    links.dial();
+    if (!vitals.opensAll(currentKey)) {
+      rewriteFiles();
+    }
+    var _ = measuring.scheduleWithFixedDelay(this::measure, 0, MEASURE_SECONDS, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void reload(Configuration next) throws IOException {
+    Restarts.refuseChange("port", started, next, each -> each.node().port());
+    Restarts.refuseChange("dataDir", started, next, each -> each.process().dataDir());
+    Restarts.refuseChange("witnessDir", started, next, Configuration::witnessDir);
+    List<byte[]> masterKeys = next.masterKeys();
+    long keyId = keys.currentId();
+    if (masterKeys.stream().noneMatch(key -> new Keyring(key, List.of()).currentId() == keyId)) {
+      throw new ConfigException(
+          "masterKeys lacks the key in use; put a new key first, and keep the old one after it");
+    }
+    if (!vitals.opensAll(new Keyring(masterKeys.getFirst(), masterKeys))) {
+      throw new ConfigException(
+          "masterKeys lacks an old key that files still need; put it back before the next start, and keep it until 'hss status' says that none does");
+    }
+    Instant expiry = next.certificateExpiry();
+    links.reload(next);
+    certificateExpiry = expiry;
+    keys.replace(masterKeys.getFirst(), masterKeys);
+    if (keys.currentId() != keyId) {
+      currentKey = new Keyring(masterKeys.getFirst(), List.of());
+      rewriteFiles();
+    }
+    Topology topology = next.cluster().topology();
+    shards.tell(shard -> shard.reconfigure(topology));
+  }
+
+  @Override
+  public void stop() throws IOException {
+    measuring.close();
+    shards.stop(Shard::stop);
+    data.close();
+  }
+
+  @Override
+  public List<Reactor> reactors() {
+    return shards.reactors();
+  }
+
+  private static void awaitTurnToStart(Path file) throws IOException, InterruptedException {
+    Duration wait = StartLimit.count(file, Instant.now());
+    if (wait.isPositive()) {
+      LOG.warn(
+          "Too many starts: waiting {} s. Deleting {} resets the count", wait.toSeconds(), file);
+      Thread.sleep(wait);
+    }
+  }
+
+  private void rewriteFiles() {
+    LOG.info("The master key has changed: writing every partition afresh");
+    shards.tell(Shard::rewriteFiles);
+  }
+
+  private void measure() {
+    try {
+      vitals.measure(currentKey, certificateExpiry);
+    } catch (IOException e) {
+      LOG.warn("Cannot measure the data folder: {}", e.toString());
+    }
+  }
+
+  private CompletableFuture<Shard> replay(int index, Reactor reactor, boolean founding)
+      throws IOException {
+    Folder folder = data.folder(index);
+    folders.add(folder);
+    Store store =
+        new Store(
+            folder,
+            data.witness(index),
+            keys,
+            new SecureRandom(),
+            diskThread("log-" + index),
+            diskThread("snapshot-" + index),
+            reactor);
+    var settings =
+        new ShardSettings(
+            started.self().endpoint(index),
+            started.cluster().topology(),
+            started.cluster().timings(),
+            founding,
+            Tuning.DEFAULT);
+    return CompletableFuture.supplyAsync(
+        () -> {
+          var core = new Shard(settings, store, new BufferedDrbg(), LOG::info);
+          core.report(vitals::latest);
+          // At once: the store's callbacks may come before the links do.
+          reactor.drive(core);
+          return core;
+        },
+        reactor);
+  }
+
+  private static void onFailure(Throwable failure) {
+    if (failure instanceof SupersededException) {
+      LOG.error("Stopping for good: {}", failure.getMessage());
+      Runtime.getRuntime().halt(SUPERSEDED);
+    }
+    Reactor.stopProcess(failure);
+  }
+
+  private static Executor diskThread(String name) {
+    return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory());
+  }
+}

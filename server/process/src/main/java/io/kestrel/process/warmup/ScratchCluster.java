@@ -1,0 +1,218 @@
+package io.kestrel.process.warmup;
+
+import io.kestrel.agent.Agent;
+import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.settings.PeerRule;
+import io.kestrel.agent.settings.Role;
+import io.kestrel.client.NodeClient;
+import io.kestrel.codec.Core;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.config.Member;
+import io.kestrel.config.setup.Authority;
+import io.kestrel.node.Shard;
+import io.kestrel.node.ShardSettings;
+import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Timings;
+import io.kestrel.protocol.Topology;
+import io.kestrel.store.Keyring;
+import io.kestrel.store.Store;
+import io.kestrel.store.Witness;
+import io.kestrel.store.file.DiskFolder;
+import io.kestrel.transport.Reactor;
+import io.kestrel.transport.diameter.DiameterListener;
+import io.kestrel.transport.diameter.DiameterSockets;
+import io.kestrel.transport.link.Complaints;
+import io.kestrel.transport.link.LinkSettings;
+import io.kestrel.transport.link.LinkTls;
+import io.kestrel.transport.link.Links;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Three shards and an agent on loopback, under an authority and a master key of their own. They
+ * share nothing with the real cluster but its code, sockets and TLS included.
+ */
+final class ScratchCluster implements Closeable {
+  static final String REALM = "invalid";
+
+  private static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  private static final Duration PACE = Duration.ofNanos(100_000);
+  private static final long SEGMENT_BYTES = 1 << 20;
+  private static final Topology TOPOLOGY =
+      new Topology(
+          6,
+          IntStream.range(0, Endpoint.SITES)
+              .mapToObj(site -> new Topology.Node(site, 1, 1, false))
+              .toList());
+
+  /** A short log and little patience, so that checkpoints, transfers and handovers happen soon. */
+  private static final Tuning TUNING =
+      new Tuning(
+          Tuning.DEFAULT.windowSeqs(),
+          Tuning.DEFAULT.ceilingEpochs(),
+          64,
+          Tuning.DEFAULT.windowEntries(),
+          SEGMENT_BYTES,
+          SEGMENT_BYTES,
+          100_000_000);
+
+  /** Completes if any of the threads fails. */
+  final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+  final NodeClient operator = new NodeClient(0, TOPOLOGY, Timings.DEFAULT, _ -> {});
+
+  private final Path folder;
+  private final Supplier<RandomGenerator> randoms;
+  private final ArrayDeque<Closeable> opened = new ArrayDeque<>();
+  private final Map<Endpoint, InetSocketAddress> addresses = new HashMap<>();
+  private final List<Links> callers = new ArrayList<>();
+  private Runnable stopLastShard = () -> {};
+  private int disks;
+
+  ScratchCluster(Path folder, Supplier<RandomGenerator> randoms) {
+    this.folder = folder;
+    this.randoms = randoms;
+  }
+
+  /** Starts the shards and the agent, and returns the agent's Diameter address. */
+  InetSocketAddress start() throws IOException, GeneralSecurityException {
+    Authority.create(folder.resolve("ca.pem"), folder.resolve("ca-key.pem"));
+    for (Endpoint shard : TOPOLOGY.endpoints()) {
+      startShard(shard, true);
+    }
+    var self = new Endpoint(Endpoint.Role.AGENT, 0, 1, 0);
+    var settings =
+        AgentSettings.of(
+            "hss." + REALM, REALM, List.of(PeerRule.of("*." + REALM, Role.MME, Role.SMS_CENTRE)));
+    var agent =
+        new Agent(
+            self,
+            TOPOLOGY,
+            Timings.DEFAULT,
+            settings,
+            randoms.get(),
+            System::currentTimeMillis,
+            _ -> {});
+    Reactor reactor = newReactor();
+    call(link(reactor, agent, self));
+    var listener =
+        new DiameterListener(
+            ANY_PORT,
+            List.of(new DiameterListener.Loop(new DiameterSockets(reactor), agent::accept)));
+    return listener.address();
+  }
+
+  /** Returns the thread of {@link #operator}, which then has its links. */
+  Reactor startOperator() throws IOException, GeneralSecurityException {
+    Reactor reactor = newReactor();
+    call(link(reactor, operator, new Endpoint(Endpoint.Role.AGENT, 0, 2, 0)));
+    return reactor;
+  }
+
+  void loseSite() {
+    stopLastShard.run();
+  }
+
+  /** The lost site comes back with an empty disk. */
+  void rebuildSite() throws IOException, GeneralSecurityException {
+    startShard(TOPOLOGY.endpoints().getLast(), false);
+    callers.forEach(links -> links.dial(Map.copyOf(addresses)));
+  }
+
+  @Override
+  public void close() throws IOException {
+    while (!opened.isEmpty()) {
+      opened.pop().close();
+    }
+  }
+
+  private void startShard(Endpoint self, boolean founding)
+      throws IOException, GeneralSecurityException {
+    RandomGenerator random = randoms.get();
+    byte[] key = new byte[Keyring.KEY_BYTES];
+    random.nextBytes(key);
+    var data = new DiskFolder(folder.resolve("data-" + ++disks));
+    opened.push(data);
+    ExecutorService disk = Executors.newSingleThreadExecutor();
+    opened.push(disk::close);
+    Reactor reactor = newReactor();
+
+    var store =
+        new Store(
+            data,
+            new Forgetful(),
+            new Keyring(key, List.of()),
+            random,
+            disk,
+            disk,
+            reactor,
+            SEGMENT_BYTES);
+    var settings = new ShardSettings(self, TOPOLOGY, Timings.DEFAULT, founding, TUNING);
+    Links links = link(reactor, new Shard(settings, store, random, _ -> {}), self);
+    addresses.remove(self);
+    links.dial(Map.copyOf(addresses));
+    addresses.put(self, links.listen(ANY_PORT));
+    stopLastShard = reactor::close;
+  }
+
+  private void call(Links links) {
+    callers.add(links);
+    links.dial(Map.copyOf(addresses));
+  }
+
+  private Links link(Reactor reactor, Core core, Endpoint self)
+      throws IOException, GeneralSecurityException {
+    Path authority = folder.resolve("ca.pem");
+    Path certificate = folder.resolve("certificate.pem");
+    Path key = folder.resolve("key.pem");
+    new Authority(authority, folder.resolve("ca-key.pem"))
+        .issue(
+            new Member(self.role(), self.site(), "scratch", self.process(), REALM),
+            REALM,
+            certificate,
+            key);
+    LinkTls tls = LinkTls.load(self, authority, certificate, key);
+    var settings =
+        new LinkSettings(
+            TOPOLOGY.partitions(),
+            Timings.DEFAULT.roundTripNanos(),
+            () -> tls,
+            _ -> true,
+            new Complaints(_ -> {}));
+    return Links.start(reactor, core, self, settings);
+  }
+
+  /** No scratch disk is ever opened twice, so none is vouched for. */
+  private static final class Forgetful implements Witness {
+    @Override
+    public long get(Slot slot) {
+      return 0;
+    }
+
+    @Override
+    public void set(Slot slot, long value) {}
+  }
+
+  private Reactor newReactor() {
+    var reactor = new Reactor("warm-up", PACE, failure::complete);
+    opened.push(reactor::close);
+    return reactor;
+  }
+}

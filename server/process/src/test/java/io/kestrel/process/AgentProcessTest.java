@@ -1,0 +1,167 @@
+package io.kestrel.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.config.setup.Deployment;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** A real agent process, with no node to reach. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class AgentProcessTest {
+  private static final String NEW_TOKEN = "0123456789abcdef".repeat(4);
+
+  @TempDir Path root;
+  private final List<ServerSocket> silentNodes = new ArrayList<>();
+  private Deployment deployment;
+  private Path host;
+  private int adminPort;
+  private Process agent;
+  private BufferedReader log;
+
+  /** The child's entry point. */
+  static final class Main {
+    public static void main(String[] args) {
+      System.exit(new CommandLine(new AgentCommand()).execute(args));
+    }
+
+    private Main() {}
+  }
+
+  @BeforeEach
+  void start() throws Exception {
+    StringBuilder cluster = new StringBuilder("realm: example.org\nhssHost: hss.example.org\n");
+    cluster.append("diameter: {peers: [{host: mme.example.org, roles: [mme]}]}\nsites:\n");
+    for (String site : List.of("c", "b", "a")) {
+      silentNodes.add(listen());
+      try (ServerSocket diameter = listen();
+          ServerSocket admin = listen()) {
+        adminPort = admin.getLocalPort();
+        cluster.append(
+            """
+            - name: %s
+              nodes: [{id: 1, host: 127.0.0.1, port: %d, shards: 1}]
+              agents: [{id: 1, host: 127.0.0.1, threads: 1, diameter: '127.0.0.1:%d', admin: '127.0.0.1:%d'}]
+            """
+                .formatted(
+                    site,
+                    silentNodes.getLast().getLocalPort(),
+                    diameter.getLocalPort(),
+                    adminPort));
+      }
+    }
+    deployment = new Deployment(root.resolve("deployment"));
+    deployment.update(
+        Files.writeString(root.resolve("cluster.yaml"), cluster),
+        new Deployment.Layout(root.resolve("data"), root.resolve("witness"), _ -> Map.of()));
+    Path file = deployment.processFile(deployment.cluster().member("a-agent1").orElseThrow());
+    host = file.getParent();
+    agent =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "--config",
+                file.toString())
+            .redirectErrorStream(true)
+            .start();
+    log = agent.inputReader();
+    awaitLine("a-agent1 has started");
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    agent.destroyForcibly().waitFor();
+    for (ServerSocket node : silentNodes) {
+      node.close();
+    }
+  }
+
+  @Test
+  void aChangeIsAppliedWholeOrNotAtAllAndSigtermExitsCleanly() throws Exception {
+    String certificate = Files.readString(host.resolve("a-agent1.pem"));
+    Files.writeString(host.resolve("a-agent1.pem"), Files.readString(host.resolve("b-agent1.pem")));
+    Files.writeString(host.resolve("admin.token"), NEW_TOKEN);
+    assertThat(awaitLine("Keeping the running configuration")).contains("a-agent1.pem");
+    assertThat(status(NEW_TOKEN)).isEqualTo(401);
+    assertThat(status(deployment.adminToken())).isEqualTo(200);
+
+    Files.writeString(host.resolve("a-agent1.pem"), certificate);
+    awaitLine("Reloaded");
+    assertThat(status(NEW_TOKEN)).isEqualTo(200);
+    assertThat(status(deployment.adminToken())).isEqualTo(401);
+
+    Path cluster = host.resolve("cluster.yaml");
+    Files.writeString(cluster, Files.readString(cluster).replace("threads: 1", "threads: 2"));
+    assertThat(awaitLine("Keeping the running configuration")).contains("needs a restart");
+
+    agent.toHandle().destroy();
+    awaitLine("a-agent1 has stopped");
+    assertThat(agent.waitFor()).isZero();
+  }
+
+  @Test
+  void anotherClustersFilesAreRefusedButTheAuthorityCanChangeInSteps() throws Exception {
+    var other = new Deployment(root.resolve("other"));
+    other.update(
+        root.resolve("cluster.yaml"),
+        new Deployment.Layout(root.resolve("data"), root.resolve("witness"), _ -> Map.of()));
+    Path otherHost = root.resolve("other/hosts/127.0.0.1");
+    String ours = Files.readString(host.resolve("ca.pem"));
+    String theirs = Files.readString(otherHost.resolve("ca.pem"));
+    for (String file : List.of("ca.pem", "a-agent1.pem", "a-agent1-key.pem", "admin.token")) {
+      Files.writeString(host.resolve(file), Files.readString(otherHost.resolve(file)));
+    }
+    assertThat(awaitLine("configuration")).contains("Keeping", "another cluster's files");
+    assertThat(status(deployment.adminToken())).isEqualTo(200);
+    assertThat(status(other.adminToken())).isEqualTo(401);
+
+    for (String authorities : List.of(ours + theirs, theirs)) {
+      Files.writeString(host.resolve("ca.pem"), authorities);
+      assertThat(awaitLine("configuration")).contains("Reloaded");
+    }
+  }
+
+  private String awaitLine(String part) {
+    var seen = new ArrayList<String>();
+    return log.lines()
+        .peek(seen::add)
+        .filter(line -> line.contains(part))
+        .findFirst()
+        .orElseThrow(() -> new AssertionError("no '" + part + "' in " + seen));
+  }
+
+  private int status(String token) throws Exception {
+    var request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + adminPort + "/v1/status"))
+            .header("Authorization", "Bearer " + token)
+            .build();
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+    }
+  }
+
+  private static ServerSocket listen() throws IOException {
+    return new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  }
+}

@@ -1,0 +1,30 @@
+package io.kestrel.process.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WarmUpTest {
+  @Test
+  void attachesCompleteAndLeaveNothingBehind(@TempDir Path folder) throws Exception {
+    Path scratch = folder.resolve("warm-up");
+    assertThat(WarmUp.play(scratch, SplittableRandom::new, Duration.ofMinutes(2)))
+        .isGreaterThanOrEqualTo(60_000);
+    assertThat(scratch).doesNotExist();
+    assertThat(Thread.getAllStackTraces().keySet())
+        .noneMatch(thread ->
+            thread.getName().equals("warm-up") && thread.getState() == Thread.State.TIMED_WAITING);
+  }
+
+  @Test
+  void aFolderThatCannotBeWrittenDoesNotStopTheStart(@TempDir Path folder) throws Exception {
+    Path file = Files.writeString(folder.resolve("file"), "kept");
+    WarmUp.run(file.resolve("warm-up"), SplittableRandom::new);
+    assertThat(file).hasContent("kept");
+  }
+}

@@ -1,5 +1,0 @@
-/** Gets a node's hot paths compiled before it takes its load. */
-@NullMarked
-package io.kestrel.server.warmup;
-
-import org.jspecify.annotations.NullMarked;

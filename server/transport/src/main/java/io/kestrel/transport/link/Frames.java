@@ -1,0 +1,59 @@
+package io.kestrel.transport.link;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Link;
+import io.kestrel.codec.MalformedException;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a stream into messages, each behind a little-endian 32-bit length. They are read in place
+ * from one array, so that a message costs no buffer of its own.
+ */
+final class Frames {
+  private static final int USUAL_BYTES = 32 << 10;
+  private static final int KEPT_BYTES = 1 << 20;
+
+  private byte[] bytes = new byte[USUAL_BYTES];
+  private int start;
+  private int end;
+
+  /** Adds received bytes. Decoders that were handed out before are void. */
+  void add(ByteBuf received) {
+    int held = end - start;
+    int length = received.readableBytes();
+    if (held == 0 && bytes.length > KEPT_BYTES) {
+      moveTo(new byte[Math.max(USUAL_BYTES, length)]);
+    } else if (held + length > bytes.length) {
+      moveTo(new byte[Math.max(held + length, 2 * bytes.length)]);
+    } else if (start > 0) {
+      moveTo(bytes);
+    }
+    received.readBytes(bytes, end, length);
+    end += length;
+  }
+
+  /** The next whole message, if there is one. */
+  @Nullable Decoder next() {
+    int body = start + Integer.BYTES;
+    if (body > end) {
+      return null;
+    }
+    int length = new Decoder(bytes, start, Integer.BYTES).getInt();
+    if (length < 0 || length > Link.MAX_MESSAGE_BYTES) {
+      throw new MalformedException("a message is longer than " + Link.MAX_MESSAGE_BYTES + " bytes");
+    }
+    if (length > end - body) {
+      return null;
+    }
+    start = body + length;
+    return new Decoder(bytes, body, length);
+  }
+
+  private void moveTo(byte[] target) {
+    System.arraycopy(bytes, start, target, 0, end - start);
+    bytes = target;
+    end -= start;
+    start = 0;
+  }
+}

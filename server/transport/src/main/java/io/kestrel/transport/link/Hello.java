@@ -1,0 +1,86 @@
+package io.kestrel.transport.link;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.MalformedException;
+
+/**
+ * The first message each way. A link speaks the highest wire version in both ranges. This layout
+ * never changes, though later versions may append to it.
+ *
+ * @param knowsPeer whether the sender's cluster file has the receiver
+ */
+record Hello(
+    int minVersion,
+    int maxVersion,
+    Endpoint from,
+    Endpoint to,
+    int partitions,
+    long roundTripNanos,
+    boolean knowsPeer)
+    implements Encodable {
+  static final int MIN_VERSION = 4;
+  static final int MAX_VERSION = 4;
+
+  static Hello of(Endpoint from, Endpoint to, LinkSettings settings) {
+    return new Hello(
+        MIN_VERSION,
+        MAX_VERSION,
+        from,
+        to,
+        settings.partitions(),
+        settings.roundTripNanos(),
+        settings.isMember().test(to));
+  }
+
+  static Hello decode(Decoder in) {
+    return new Hello(
+        in.getShort(),
+        in.getShort(),
+        Endpoint.decode(in),
+        Endpoint.decode(in),
+        in.getInt(),
+        in.getLong(),
+        // A hello of release 0.3.0 or earlier ends here.
+        in.remaining() == 0 || in.getBoolean());
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.putShort(minVersion).putShort(maxVersion).put(from).put(to);
+    out.putInt(partitions).putLong(roundTripNanos).putBoolean(knowsPeer);
+  }
+
+  /** Throws, with the reason, unless the peer's hello is a counterpart of ours. */
+  void requireMatch(Hello theirs) {
+    if (theirs.minVersion > maxVersion || theirs.maxVersion < minVersion) {
+      throw new MalformedException(
+          "it speaks wire versions %d to %d and we speak %d to %d; upgrade the older process"
+              .formatted(theirs.minVersion, theirs.maxVersion, minVersion, maxVersion));
+    }
+    if (!theirs.from.equals(to)) {
+      throw misdialled(to, theirs.from);
+    }
+    if (!theirs.to.equals(from)) {
+      throw misdialled(theirs.to, from);
+    }
+    if (theirs.partitions != partitions || theirs.roundTripNanos != roundTripNanos) {
+      throw new MalformedException(
+          "it has %s and we have %s; give both the same cluster file"
+              .formatted(theirs.terms(), terms()));
+    }
+  }
+
+  private String terms() {
+    return partitions + " partitions and a round trip of " + roundTripNanos / 1_000_000 + " ms";
+  }
+
+  private static MalformedException misdialled(Endpoint wanted, Endpoint reached) {
+    return new MalformedException(
+        "the address of %s shard %d leads to %s shard %d; check the cluster file"
+            .formatted(
+                wanted.commonName(), wanted.thread(), reached.commonName(), reached.thread()));
+  }
+}

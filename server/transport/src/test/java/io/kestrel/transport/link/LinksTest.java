@@ -1,0 +1,375 @@
+package io.kestrel.transport.link;
+
+import static io.kestrel.codec.Endpoint.Role.AGENT;
+import static io.kestrel.codec.Endpoint.Role.NODE;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.codec.Core;
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Link;
+import io.kestrel.codec.MalformedException;
+import io.kestrel.transport.Reactor;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class LinksTest {
+  private static final Endpoint SHARD = new Endpoint(NODE, 0, 1, 0);
+  private static final Endpoint LOOP = new Endpoint(AGENT, 1, 1, 0);
+  private static final InetSocketAddress FREE_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+  @TempDir Path folder;
+  private final List<Reactor> reactors = new ArrayList<>();
+  private X509Bundle authority;
+
+  @BeforeEach
+  void makeAuthority() throws Exception {
+    authority = newAuthority();
+  }
+
+  @AfterEach
+  void stop() {
+    reactors.forEach(Reactor::close);
+  }
+
+  @Test
+  void messagesOfAnySizeArriveWholeAndInOrder() throws Exception {
+    Peer node = new Peer(SHARD);
+    Peer agent = connect(node);
+    assertThat(node.link.peer()).isEqualTo(LOOP);
+    assertThat(agent.link.peer()).isEqualTo(SHARD);
+    Random random = new Random(1);
+    List<String> sent = new ArrayList<>();
+    for (int i = 0; i < 500; i++) {
+      byte[] body = new byte[i == 250 ? 5 << 20 : random.nextInt(i % 10 == 0 ? 100_000 : 50)];
+      random.nextBytes(body);
+      sent.add("message " + Arrays.hashCode(body));
+      agent.send(out -> out.putBytes(body));
+    }
+    for (String expected : sent) {
+      assertThat(node.next()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void aMalformedMessageClosesItsLinkAndTheDiallerReturns() throws Exception {
+    Peer node = new Peer(SHARD);
+    Peer agent = connect(node);
+    agent.send(out -> out.putInt(1000));
+    assertThat(List.of(node.next(), node.next())).containsExactly("close", "open");
+    assertThat(List.of(agent.next(), agent.next())).containsExactly("close", "open");
+    assertThat(node.failures).isEmpty();
+    node.awaitComplaint("Lost a link with agent-1-1: a field of 1000 bytes");
+    node.awaitComplaint("Linked with agent-1-1");
+  }
+
+  @Test
+  void aLinkThatHasJustClosedIsNotTakenForAFullOne() throws Exception {
+    Peer agent = connect(new Peer(SHARD));
+    var seen = new CompletableFuture<List<Boolean>>();
+    agent.reactor.execute(() -> {
+      agent.link.close();
+      seen.complete(List.of(agent.link.isWritable(), agent.link.isFull()));
+    });
+    assertThat(seen.get()).containsExactly(false, false);
+  }
+
+  @Test
+  void anyOtherExceptionFromTheCoreIsFatal() throws Exception {
+    Peer node = new Peer(SHARD);
+    connect(node).send(out -> out.putBytes(new byte[0]).putByte(1));
+    assertThat(node.failures.take()).hasMessage("planted");
+  }
+
+  @Test
+  void aNewerLinkClosesTheOlderFirst() throws Exception {
+    Peer node = new Peer(SHARD);
+    connect(node);
+    new Peer(LOOP).links.dial(Map.of(SHARD, node.address));
+    assertThat(List.of(node.next(), node.next())).containsExactly("close", "open");
+  }
+
+  @Test
+  void aRemovedProcessLosesItsLinkAndGetsNoOther() throws Exception {
+    Peer node = new Peer(SHARD);
+    connect(node);
+    node.welcoming = false;
+    assertThat(node.next()).isEqualTo("close");
+    node.awaitComplaint("agent-1-1: it is not in the cluster file");
+    assertThat(node.events.poll(1, SECONDS)).isNull();
+    node.welcoming = true;
+    assertThat(node.next()).isEqualTo("open");
+  }
+
+  @Test
+  void aProcessThatIsRefusedLearnsWhy() throws Exception {
+    Peer node = new Peer(SHARD);
+    node.welcoming = false;
+    Peer agent = new Peer(LOOP);
+    agent.links.dial(Map.of(SHARD, node.listen()));
+    agent.awaitComplaint("No link with node-0-1: its cluster file does not list agent-1-1");
+    assertThat(agent.complaints.poll(1, SECONDS)).isNull();
+    assertThat(agent.events).isEmpty();
+    node.welcoming = true;
+    agent.awaitComplaint("Linked with node-0-1");
+  }
+
+  @Test
+  void theShorterHelloOfAnEarlierReleaseIsAWelcome() {
+    Hello hello = new Hello(2, 2, SHARD, LOOP, 16, 0, true);
+    byte[] bytes = Encoder.bytesOf(hello);
+    assertThat(Hello.decode(new Decoder(Arrays.copyOf(bytes, bytes.length - 1)))).isEqualTo(hello);
+  }
+
+  @Test
+  void aShardThatLeavesTheDialSetIsDropped() throws Exception {
+    Peer node = new Peer(SHARD);
+    connect(node).links.dial(Map.of());
+    assertThat(node.next()).isEqualTo("close");
+    assertThat(node.events.poll(1, SECONDS)).isNull();
+  }
+
+  @Test
+  void aSilentLinkCloses() throws Exception {
+    Peer node = new Peer(SHARD);
+    Peer agent = connect(node);
+    agent.heartbeats = false;
+    node.awaitComplaint("fell silent");
+    assertThat(node.next()).isEqualTo("close");
+  }
+
+  @Test
+  void aPeerThatDoesNotReadMakesTheLinkUnwritableAndThenClosesIt() throws Exception {
+    Peer node = new Peer(SHARD);
+    Peer agent = connect(node);
+    var thaw = new Semaphore(0);
+    node.reactor.execute(thaw::acquireUninterruptibly);
+    var writable = new LinkedBlockingQueue<Boolean>();
+    byte[] body = new byte[4 << 20];
+    for (int i = 0; i < 24; i++) {
+      agent.send(out -> out.putBytes(body));
+      agent.reactor.execute(() -> writable.add(agent.link.isWritable()));
+      boolean roomLeft = writable.take();
+      assertThat(roomLeft && i >= 8).isFalse();
+    }
+    assertThat(agent.next()).isEqualTo("close");
+    thaw.release();
+    agent.awaitComplaint("does not keep up");
+  }
+
+  @Test
+  void aCertificateOfAnotherAuthorityIsRefused() throws Exception {
+    Peer node = new Peer(SHARD);
+    X509Bundle foreign = newAuthority();
+    String trusted = foreign.getCertificatePEM() + authority.getCertificatePEM();
+    Peer agent = new Peer(LOOP, tls(LOOP, foreign, trusted), 16);
+    agent.links.dial(Map.of(SHARD, node.listen()));
+    node.awaitComplaint("No link with");
+    agent.awaitComplaint("No link with node-0-1");
+    assertThat(node.events).isEmpty();
+    assertThat(agent.events).isEmpty();
+  }
+
+  @Test
+  void anAgentCannotPoseAsANode() throws Exception {
+    Peer node = new Peer(SHARD);
+    Peer impostor = new Peer(new Endpoint(NODE, 1, 1, 0), tls(LOOP), 16);
+    impostor.links.dial(Map.of(SHARD, node.listen()));
+    node.awaitComplaint("the certificate is for CN=agent-1-1, not node-1-1");
+    assertThat(node.events).isEmpty();
+  }
+
+  @Test
+  void anAddressThatLeadsToAnotherShardOpensNothing() throws Exception {
+    Peer node = new Peer(SHARD);
+    Peer agent = new Peer(LOOP);
+    agent.links.dial(Map.of(new Endpoint(NODE, 0, 1, 3), node.listen()));
+    agent.awaitComplaint("the address of node-0-1 shard 3 leads to node-0-1 shard 0");
+    assertThat(node.events).isEmpty();
+    assertThat(agent.events).isEmpty();
+  }
+
+  @Test
+  void bothEndsSayWhenTheirPartitionsDifferButOnlyOnce() throws Exception {
+    Peer node = new Peer(SHARD);
+    Peer agent = new Peer(LOOP, tls(LOOP), 32);
+    agent.links.dial(Map.of(SHARD, node.listen()));
+    node.awaitComplaint("it has 32 partitions");
+    agent.awaitComplaint("it has 16 partitions");
+    assertThat(node.complaints.poll(1, SECONDS)).isNull();
+    assertThat(node.events).isEmpty();
+  }
+
+  @Test
+  void wireVersionsMustOverlap() {
+    Hello ours = new Hello(2, 3, SHARD, LOOP, 16, 0, true);
+    ours.requireMatch(new Hello(1, 2, LOOP, SHARD, 16, 0, true));
+    ours.requireMatch(new Hello(3, 9, LOOP, SHARD, 16, 0, true));
+    for (int version : new int[] {1, 4}) {
+      Hello theirs = new Hello(version, version, LOOP, SHARD, 16, 0, true);
+      assertThatThrownBy(() -> ours.requireMatch(theirs))
+          .isInstanceOf(MalformedException.class)
+          .hasMessageContaining("we speak 2 to 3");
+    }
+  }
+
+  @Test
+  void aPortInUseGetsOneLine() throws Exception {
+    InetSocketAddress taken = new Peer(SHARD).listen();
+    Peer second = new Peer(SHARD);
+    assertThatThrownBy(() -> second.links.listen(taken))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(":" + taken.getPort())
+        .hasMessageNotContaining("\n");
+  }
+
+  @Test
+  void filesThatCannotMakeALinkAreRefusedWhenLoaded() throws Exception {
+    X509Bundle own = issue(SHARD, authority);
+    Path ca = write(authority.getCertificatePEM());
+    Path certificate = write(own.getCertificatePEM());
+    Path key = write(own.getPrivateKeyPEM());
+    Path otherKey = write(issue(SHARD, authority).getPrivateKeyPEM());
+    Path otherCa = write(newAuthority().getCertificatePEM());
+    Path junk = write("junk");
+    assertThatThrownBy(() -> LinkTls.load(LOOP, ca, certificate, key))
+        .hasMessageContaining("not agent-1-1");
+    assertThatThrownBy(() -> LinkTls.load(SHARD, ca, certificate, otherKey))
+        .isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> LinkTls.load(SHARD, otherCa, certificate, key))
+        .isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> LinkTls.load(SHARD, ca, junk, key)).isInstanceOf(IOException.class);
+  }
+
+  private Peer connect(Peer node) throws Exception {
+    Peer agent = new Peer(LOOP);
+    agent.links.dial(Map.of(SHARD, node.listen()));
+    assertThat(node.next()).isEqualTo("open");
+    assertThat(agent.next()).isEqualTo("open");
+    return agent;
+  }
+
+  private static X509Bundle newAuthority() throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=authority")
+        .setIsCertificateAuthority(true)
+        .buildSelfSigned();
+  }
+
+  private static X509Bundle issue(Endpoint self, X509Bundle issuer) throws Exception {
+    return new CertificateBuilder().subject("CN=" + self.commonName()).buildIssuedBy(issuer);
+  }
+
+  private LinkTls tls(Endpoint self) throws Exception {
+    return tls(self, authority, authority.getCertificatePEM());
+  }
+
+  private LinkTls tls(Endpoint self, X509Bundle issuer, String trusted) throws Exception {
+    X509Bundle own = issue(self, issuer);
+    return LinkTls.load(
+        self, write(trusted), write(own.getCertificatePEM()), write(own.getPrivateKeyPEM()));
+  }
+
+  private Path write(String pem) throws IOException {
+    return Files.writeString(Files.createTempFile(folder, "", ".pem"), pem);
+  }
+
+  /** A core that records its events, and sends empty messages as heartbeats. */
+  private final class Peer implements Core {
+    final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+    final BlockingQueue<String> complaints = new LinkedBlockingQueue<>();
+    final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+    final Reactor reactor = new Reactor("peer", Reactor.DEFAULT_PACE, failures::add);
+    final Links links;
+    InetSocketAddress address;
+    volatile Link link;
+    volatile boolean heartbeats = true;
+    volatile boolean welcoming = true;
+    private int turns;
+
+    Peer(Endpoint self) throws Exception {
+      this(self, tls(self), 16);
+    }
+
+    Peer(Endpoint self, LinkTls tls, int partitions) {
+      reactors.add(reactor);
+      var settings =
+          new LinkSettings(
+              partitions, 600_000_000, () -> tls, _ -> welcoming, new Complaints(complaints::add));
+      links = Links.start(reactor, this, self, settings);
+    }
+
+    InetSocketAddress listen() throws IOException {
+      address = links.listen(FREE_PORT);
+      return address;
+    }
+
+    void send(Encodable message) {
+      reactor.execute(() -> link.send(message));
+    }
+
+    String next() throws InterruptedException {
+      return events.take();
+    }
+
+    void awaitComplaint(String part) throws InterruptedException {
+      assertThat(complaints.take()).contains(part);
+    }
+
+    @Override
+    public void setTime(long nowNanos) {}
+
+    @Override
+    public void onOpen(Link opened) {
+      link = opened;
+      events.add("open");
+    }
+
+    @Override
+    public void onMessage(Link from, Decoder message) {
+      if (message.remaining() > 0) {
+        events.add("message " + Arrays.hashCode(message.getBytes()));
+      }
+      if (message.remaining() > 0) {
+        throw new IllegalStateException("planted");
+      }
+    }
+
+    @Override
+    public void onClose(Link closed) {
+      events.add("close");
+    }
+
+    @Override
+    public void endTurn() {
+      if (heartbeats && link != null && ++turns % 10 == 0) {
+        link.send(_ -> {});
+      }
+    }
+  }
+}

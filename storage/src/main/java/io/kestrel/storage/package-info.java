@@ -1,5 +1,0 @@
-/** Write-ahead log, snapshots, witness and off-heap tables. */
-@NullMarked
-package io.kestrel.storage;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,118 @@
+"""A seeded schedule of faults on a lab, through `hss lab` alone."""
+
+import asyncio
+import json
+import random
+import shutil
+from dataclasses import asdict
+from pathlib import Path
+
+from .record import SITES, Fault, Recorder
+
+HSS = Path(__file__).resolve().parents[2] / "bin" / "hss"
+KINDS = [
+    "kill_site",
+    "kill_node",
+    "kill_agent",
+    "pause_site",
+    "pause_node",
+    "pause_agent",
+    "wipe_site",
+    "reboot_site",
+    "reboot_all",
+    "old_disk",
+    "isolate",
+    "split_all",
+    "cut",
+    "restart_in_split",
+    "wipe_and_crash",
+    "resize",
+]
+
+
+class Campaign:
+    def __init__(self, recorder: Recorder, lab: Path, seed: int) -> None:
+        self._recorder, self._lab, self._rng = recorder, lab, random.Random(seed)
+
+    async def _hss(self, *words: str) -> None:
+        process = await asyncio.create_subprocess_exec(
+            HSS, "lab", *words, "--dir", self._lab, stdout=asyncio.subprocess.DEVNULL
+        )
+        if await process.wait():
+            raise RuntimeError(f"hss lab {' '.join(words)} failed")
+
+    async def _inject(self, fault: Fault, commands: list[str], seconds: float) -> None:
+        print(f"{fault.start:7.1f} {fault.name}: {'; '.join(commands)}", flush=True)
+        for command in commands:
+            await self._hss(*command.split())
+            fault.sure = fault.sure or self._recorder.now()
+        await asyncio.sleep(seconds)
+        fault.until = self._recorder.now()
+        self._recorder.note("fault", asdict(fault))
+
+    async def repair(self) -> None:
+        """Heals, starts what is down, and returns when all sites serve."""
+        await self._hss("up")
+
+    async def play(self, kinds: list[str]) -> None:
+        for kind in self._rng.sample(kinds, len(kinds)):
+            await asyncio.sleep(2)
+            await self._play(kind)
+            await self.repair()
+
+    async def lose_a_site(self) -> None:
+        await asyncio.sleep(2)
+        site = self._rng.choice(SITES)
+        await self._inject(Fault("lose_site", self._recorder.now(), 0, stopped=site, rebuilt=site), [f"wipe {site}"], 4)
+
+    async def _play(self, kind: str) -> None:
+        site, second, third = self._rng.sample(SITES, 3)
+        processes = [p for p in json.loads((self._lab / "lab.json").read_text())["processes"] if p["site"] == site]
+        node, agent = (self._rng.choice([p for p in processes if p["role"] == role]) for role in ("node", "agent"))
+        name, seconds = node["name"], self._rng.uniform(2, 4.5)
+        isolate = f"split {site} {second},{third}"
+
+        async def inject(*commands: str, split: bool = False, **sites: str) -> None:
+            await self._inject(Fault(kind, self._recorder.now(), 0, 0, split, **sites), list(commands), seconds)
+
+        match kind:
+            case "kill_site":
+                await inject(f"kill {site}", stopped=site, restarted=site)
+            case "kill_node":
+                await inject(f"kill {name}", stopped=site, restarted=site)
+            case "kill_agent":
+                await inject(f"kill {agent['name']}", stopped=site)
+            case "pause_site" | "pause_node" | "pause_agent":
+                target = {"pause_site": site, "pause_node": name, "pause_agent": agent["name"]}[kind]
+                await inject(f"pause {target}", stopped=site)
+                await self._hss("resume", target)
+            case "wipe_site":
+                await inject(f"wipe {site}", stopped=site, rebuilt=site)
+            case "reboot_site":
+                await inject(f"reboot {site}", stopped=site, restarted=site)
+            case "reboot_all":
+                await inject(*(f"reboot {each}" for each in SITES), stopped=SITES, restarted=SITES)
+            case "isolate":
+                await inject(isolate, split=True, alone=site)
+            case "split_all":
+                await inject("split a b c", split=True, alone=SITES)
+            case "cut":
+                await inject(f"cut {site} {second}", split=True)
+            case "restart_in_split":
+                await inject(isolate, f"kill {name}", f"start {name}", alone=site, restarted=site)
+                await inject(isolate, split=True, alone=site)
+            case "wipe_and_crash":  # What is acknowledged must now come from the other two sites' disks.
+                crash = (f"kill {second}", f"kill {third}", f"start {second}", f"start {third}")
+                await inject(f"wipe {site}", *crash, stopped=SITES, restarted=second + third, rebuilt=site)
+            case "old_disk":
+                data, copy = Path(node["dataDir"]), self._lab / "audit-old-disk"
+                await inject(f"kill {name}", stopped=site, restarted=site)
+                await asyncio.to_thread(shutil.copytree, data, copy)
+                await self.repair()
+                await asyncio.sleep(2)
+                await inject(f"kill {name}", stopped=site, rebuilt=site)
+                await asyncio.to_thread(shutil.rmtree, data)
+                copy.rename(data)
+            case "resize":
+                await inject(f"grow {site}", restarted=site)
+                await inject(f"shrink {site}", restarted=site)

@@ -1,0 +1,120 @@
+package io.kestrel.lab;
+
+import io.kestrel.api.ClusterStatus;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.Member;
+import io.kestrel.config.setup.ClusterEditor;
+import io.kestrel.config.setup.FileTrees;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+
+/** Grows, shrinks and restarts a running lab, by the steps that an operator takes. */
+public final class Maintenance {
+  private static final Duration MOVE_LIMIT = Duration.ofMinutes(30);
+
+  private final Lab lab;
+  private final LabFolder folder;
+  private final ClusterEditor editor;
+
+  public Maintenance(Lab lab) {
+    this.lab = lab;
+    folder = lab.folder();
+    editor = new ClusterEditor(folder.clusterFile());
+  }
+
+  /** Adds a node to the site and starts it. Its partitions then move in by themselves. */
+  public Member addNode(String site)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    lab.network().requireRunning();
+    ClusterConfig cluster = folder.cluster();
+    int index = cluster.siteIndex(site);
+    int shards = folder.shape().shards();
+    int port =
+        cluster.members().stream()
+            .flatMap(member -> Ports.of(cluster, member).stream())
+            .mapToInt(address -> address.port() + 1)
+            .max()
+            .orElseThrow();
+    if (!Ports.areFree(port, shards)) {
+      port = Ports.findFree(shards);
+    }
+    int id = folder.deployment().nextNodeId(site);
+    editor.add(index, new ClusterConfig.Node(id, LabShape.HOST, port, shards, false));
+    List<Member> added = publish();
+    lab.processes().start(added);
+    return added.getFirst();
+  }
+
+  /** Has the site's newest node give up its partitions. */
+  public Member beginRemoval(String site)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    lab.network().requireRunning();
+    List<Member> nodes = lab.processes().named(site).stream().filter(Member::isNode).toList();
+    if (nodes.size() == 1) {
+      throw new LabException("site " + site + " has one node, which it must keep");
+    }
+    editor.markLeaving(nodes.getLast());
+    publish();
+    return nodes.getLast();
+  }
+
+  /** Waits until the node hosts nothing, then stops it and deletes its data. */
+  public void finishRemoval(Member node)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    awaitPlacement();
+    Waiting.until(
+        node.name() + " to give up its partitions",
+        MOVE_LIMIT,
+        () -> lab.status().filter(status -> ClusterEditor.hasLeft(node, status)).isPresent());
+    lab.processes().stop(List.of(node));
+    editor.remove(node);
+    publish();
+    FileTrees.delete(folder.dataDir(node));
+    FileTrees.delete(folder.witnessDir(node));
+  }
+
+  /** Waits until every shard hosts as many partitions as the cluster file gives it, and serves. */
+  public void awaitPlacement() throws IOException, InterruptedException {
+    ClusterConfig cluster = folder.cluster();
+    Waiting.until(
+        "the partitions to move",
+        MOVE_LIMIT,
+        () -> {
+          lab.processes().requireRunning(cluster.members());
+          return lab.status().filter(status -> isPlaced(cluster, status)).isPresent();
+        });
+    lab.awaitServing();
+  }
+
+  /** One step of a rolling restart: the next may begin when it returns. */
+  public void restart(Member member) throws IOException, InterruptedException {
+    lab.processes().stop(List.of(member));
+    lab.processes().start(List.of(member));
+    lab.awaitServing();
+  }
+
+  private List<Member> publish()
+      throws IOException, InterruptedException, GeneralSecurityException {
+    List<Member> added = folder.deploy();
+    lab.network().reload();
+    folder.writeManifest();
+    return added;
+  }
+
+  private static boolean isPlaced(ClusterConfig cluster, ClusterStatus status) {
+    for (int site = 0; site < Endpoint.SITES; site++) {
+      List<Endpoint> placement = cluster.topology().placement(site);
+      for (ClusterStatus.Shard shard : status.sites().get(site).shards()) {
+        var endpoint = new Endpoint(Endpoint.Role.NODE, site, shard.node(), shard.shard());
+        if (shard.replicas() != Collections.frequency(placement, endpoint)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,157 @@
+package io.kestrel.simulator;
+
+import static io.kestrel.codec.Endpoint.SITES;
+import static io.kestrel.simulator.world.World.MS;
+
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.SubscriberState;
+import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.model.Attachment;
+import io.kestrel.simulator.model.Line;
+import io.kestrel.simulator.model.Step;
+import io.kestrel.simulator.model.Visit;
+import io.kestrel.simulator.traffic.Belief;
+import io.kestrel.simulator.traffic.Clients;
+import io.kestrel.simulator.traffic.Customers;
+import io.kestrel.simulator.traffic.Mme;
+import io.kestrel.simulator.traffic.Reply;
+import io.kestrel.simulator.traffic.Violation;
+import io.kestrel.simulator.traffic.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** What a healed cluster must show. */
+final class Ending {
+  /** Longer than a request that was given up can still take effect. */
+  private static final long LINGER_NANOS = 700 * MS;
+
+  /** Longer than the gap between two steps of a profile's sweep, and the commit of one. */
+  private static final long SWEEP_STEP_NANOS = 200 * MS;
+
+  private static final int MAX_SWEEP_STEPS = 30;
+
+  private final Simulation simulation;
+  private final Cluster cluster;
+  private final Clients clients;
+  private final Customers customers;
+
+  Ending(Simulation simulation) {
+    this.simulation = simulation;
+    cluster = simulation.cluster();
+    clients = simulation.clients();
+    customers = simulation.customers();
+  }
+
+  void run() {
+    simulation.awaitServing();
+    checkQuiet();
+    attachEveryone();
+    attachCustomers();
+    checkQuiet();
+    checkAlerts();
+  }
+
+  private void checkQuiet() {
+    settle();
+    forEachSubscriber(subscriber -> clients.centre().query(subscriber, subscriber % SITES));
+    simulation.history().quiet();
+    Stored stored = new Stored(simulation);
+    List<Reply> probes = new ArrayList<>();
+    for (int each : customers.followed()) {
+      customers.requireStored(
+          each, stored.record(each), stored.attachment(each), stored.profiles(each));
+      checkBeliefs(stored, each);
+      probes.add(customers.requireAuthentication(each, each % SITES, stored.profile(each)));
+    }
+    IntStream.range(0, clients.subscribers()).forEach(each -> checkBeliefs(stored, each));
+    probes.forEach(simulation::await);
+  }
+
+  private void settle() {
+    simulation.require(
+        "every call ends", () -> simulation.history().isIdle() && customers.isIdle());
+    simulation.world().run(LINGER_NANOS);
+    // A changed profile owes its notices a few at a time.
+    long applied = -1;
+    for (int step = 0; cluster.appliedEntries() != applied; step++) {
+      if (step == MAX_SWEEP_STEPS) {
+        throw new Violation("PROGRESS the log never rests" + cluster.describe());
+      }
+      simulation.require("every notice is delivered", cluster::isSettled);
+      applied = cluster.appliedEntries();
+      simulation.world().run(SWEEP_STEP_NANOS);
+    }
+  }
+
+  /** No MME but the registered one serves the subscriber, and that one has its last change. */
+  private void checkBeliefs(Stored stored, int subscriber) {
+    boolean anyOrder = simulation.history().jumps().haveHappened();
+    Attachment truth = stored.attachment(subscriber);
+    SubscriberState state = stored.record(subscriber);
+    Profile profile = stored.profile(subscriber);
+    for (Mme mme : clients.mmes()) {
+      Belief belief = mme.belief(subscriber);
+      String who = " of subscriber %d: MME %d ".formatted(subscriber, mme.number());
+      require("BELIEF" + who, belief.fault(mme.number(), truth, anyOrder));
+      if (state != null && profile != null && truth.isServedBy(mme.number())) {
+        Line line = Line.of(state.subscriber());
+        require("SUBSCRIPTION" + who, belief.fault(line, profile, truth.sms(), anyOrder));
+      }
+    }
+  }
+
+  private static void require(String subject, Optional<String> fault) {
+    if (fault.isPresent()) {
+      throw new Violation(subject + fault.get());
+    }
+  }
+
+  /** Every site issues vectors that each SIM takes, and registers it. */
+  private void attachEveryone() {
+    Mme mme = clients.mmes().getFirst();
+    forEachSubscriber(subscriber -> clients.operator().create(subscriber, subscriber % SITES));
+    for (int round = 0; round < SITES; round++) {
+      int shift = round;
+      requireForAll("an authentication", each -> mme.authenticate(each, (each + shift) % SITES, 1));
+    }
+    requireForAll("a registration", each -> mme.register(each, each % SITES));
+  }
+
+  /** Each customer can take texts again, which makes every alert due. */
+  private void attachCustomers() {
+    simulation.restoreCustomers(customers.restoreProfiles());
+    for (Step step : List.of(new Step.Register(0, Visit.USUAL), new Step.Ready(0, true))) {
+      List<Reply> replies =
+          customers.followed().stream()
+              .map(each -> customers.send(each, step, List.of(each % SITES), Mme.PATIENT_NANOS))
+              .toList();
+      replies.forEach(reply -> simulation.requireSuccess(step.toString(), reply));
+    }
+  }
+
+  /** A deletion drops the list of waiting centres. */
+  private void checkAlerts() {
+    for (int each = Workload.DELETABLE; each < clients.subscribers(); each++) {
+      if (clients.centre().awaited().contains(TestSubscribers.msisdn(each))) {
+        throw new Violation("ALERT the SMS centre was not told that " + each + " is back");
+      }
+    }
+  }
+
+  private void requireForAll(String what, IntFunction<Reply> call) {
+    List<Reply> replies = forEachSubscriber(call);
+    for (int each = 0; each < replies.size(); each++) {
+      simulation.requireSuccess(what + " of subscriber " + each, replies.get(each));
+    }
+  }
+
+  private List<Reply> forEachSubscriber(IntFunction<Reply> call) {
+    List<Reply> replies = IntStream.range(0, clients.subscribers()).mapToObj(call).toList();
+    replies.forEach(simulation::await);
+    return replies;
+  }
+}

@@ -1,0 +1,138 @@
+package io.kestrel.simulator.cluster;
+
+import io.kestrel.agent.Agent;
+import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.settings.PeerRule;
+import io.kestrel.agent.settings.Role;
+import io.kestrel.client.NodeClient;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Invariant;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Timings;
+import io.kestrel.protocol.Topology;
+import io.kestrel.simulator.world.Loop;
+import io.kestrel.simulator.world.SimProcess;
+import io.kestrel.simulator.world.Socket;
+import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A machine that runs an agent: one loop for Diameter and, at a site's first, one for the operator.
+ */
+public final class AgentHost extends Host {
+  public static final String REALM = "epc.mnc001.mcc001.3gppnetwork.org";
+  private static final AgentSettings SETTINGS =
+      AgentSettings.of(
+          "hss." + REALM,
+          REALM,
+          List.of(PeerRule.of("*." + REALM, Role.MME, Role.SMS_CENTRE, Role.RELAY)));
+
+  private record Front(Agent agent, Loop loop, Station station) {}
+
+  private record Admin(NodeClient client, Loop loop, Station station) {}
+
+  private final List<Consumer<Answer>> waiting = new ArrayList<>();
+  private @Nullable Front front;
+  private @Nullable Admin admin;
+
+  AgentHost(Mesh mesh, int site, int id, Topology topology) {
+    super(mesh, "agent", site, id, topology);
+  }
+
+  public boolean isReady() {
+    return isWorking() && front().agent.isReady() && (admin == null || admin.client.isReady());
+  }
+
+  /** Opens a Diameter connection, and returns the caller's end. The agent must be up. */
+  public Socket connect(SimProcess from) {
+    Socket socket = mesh.network().connect(from, process());
+    new AgentConnection(socket.peer(), front().loop).open(front().agent::accept);
+    return socket;
+  }
+
+  /** Makes an operator's call. If the agent dies first, its fate is unknown. */
+  public void administer(BiConsumer<NodeClient, Consumer<Answer>> call, Consumer<Answer> done) {
+    Admin through = admin;
+    if (through == null || !isUp()) {
+      world.after(0, () -> done.accept(Refusal.BUSY.answer()));
+      return;
+    }
+    Consumer<Answer> once = answer -> world.after(0, () -> done.accept(answer));
+    waiting.add(once);
+    through.loop.execute(() ->
+        call.accept(
+            through.client,
+            answer -> {
+              Invariant.check(waiting.remove(once), "a call gets one answer");
+              once.accept(answer);
+            }));
+  }
+
+  @Override
+  void boot() {
+    process().onEnd(_ -> abandonCalls());
+    Loop loop = process().newLoop();
+    Endpoint self = new Endpoint(Endpoint.Role.AGENT, site(), id(), 0);
+    Agent agent =
+        new Agent(
+            self,
+            topology(),
+            Timings.DEFAULT,
+            SETTINGS,
+            world.random().split(),
+            () -> world.nowNanos() / World.MS,
+            this::trace);
+    front = new Front(agent, loop, new Station(mesh, self, loop, agent));
+    front.station.dial(topology().endpoints());
+    if (id() == 1) {
+      Loop adminLoop = process().newLoop();
+      Endpoint adminSelf = new Endpoint(Endpoint.Role.AGENT, site(), id(), 1);
+      NodeClient client = new NodeClient(site(), topology(), Timings.DEFAULT, _ -> {});
+      admin = new Admin(client, adminLoop, new Station(mesh, adminSelf, adminLoop, client));
+      admin.station.dial(topology().endpoints());
+    }
+  }
+
+  @Override
+  void apply(Topology next) {
+    Front current = front();
+    current.loop.execute(() -> {
+      current.agent.reconfigure(next);
+      current.station.dial(next.endpoints());
+    });
+    Admin operator = admin;
+    if (operator != null) {
+      operator.loop.execute(() -> {
+        operator.client.reconfigure(next);
+        operator.station.dial(next.endpoints());
+      });
+    }
+  }
+
+  @Override
+  int askToStop(Runnable stopped) {
+    Front current = front();
+    current.loop.execute(() -> current.agent.stop(stopped));
+    return 1;
+  }
+
+  @Override
+  boolean isExpected(RuntimeException failure) {
+    return false;
+  }
+
+  private void abandonCalls() {
+    waiting.forEach(done -> done.accept(Refusal.FATE_UNKNOWN.answer()));
+    waiting.clear();
+  }
+
+  private Front front() {
+    return Objects.requireNonNull(front);
+  }
+}

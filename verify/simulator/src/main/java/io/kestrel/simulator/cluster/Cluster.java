@@ -1,0 +1,203 @@
+package io.kestrel.simulator.cluster;
+
+import static io.kestrel.codec.Endpoint.SITES;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.ReplicaStatus;
+import io.kestrel.protocol.Topology;
+import io.kestrel.simulator.world.Network;
+import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Three sites of nodes and agents, and the operator's cluster file. */
+public final class Cluster {
+  private final Mesh mesh;
+  private final Tally tally = new Tally();
+  private final List<NodeHost> nodes = new ArrayList<>();
+  private final List<AgentHost> agents = new ArrayList<>();
+  private Topology topology;
+  private int lastNodeId;
+  private Consumer<NodeHost> onNodeEnd = _ -> {};
+
+  /** Builds a new cluster, with nothing started. */
+  public Cluster(World world, Shape shape) {
+    mesh = new Mesh(world, new Network(world, shape.oneWayNanos(), shape.jitterNanos()), shape);
+    List<Topology.Node> wanted = new ArrayList<>();
+    for (int site = 0; site < SITES; site++) {
+      for (int id = 1; id <= shape.nodesPerSite(); id++) {
+        wanted.add(new Topology.Node(site, id, shape.shardsPerNode(), false));
+      }
+    }
+    lastNodeId = shape.nodesPerSite();
+    topology = new Topology(shape.partitions(), wanted);
+    wanted.forEach(node -> nodes.add(newNode(node.site(), node.id(), true)));
+    for (int site = 0; site < SITES; site++) {
+      for (int id = 1; id <= shape.agentsPerSite(); id++) {
+        agents.add(new AgentHost(mesh, site, id, topology));
+      }
+    }
+  }
+
+  /** The listener is told of each node whose process ends from now on. */
+  public void onNodeEnd(Consumer<NodeHost> listener) {
+    onNodeEnd = listener;
+  }
+
+  public Network network() {
+    return mesh.network();
+  }
+
+  public Shape shape() {
+    return mesh.shape();
+  }
+
+  public Topology topology() {
+    return topology;
+  }
+
+  public Tally tally() {
+    return tally;
+  }
+
+  public List<NodeHost> nodes() {
+    return List.copyOf(nodes);
+  }
+
+  public List<NodeHost> nodes(int site) {
+    return nodes.stream().filter(node -> node.site() == site).toList();
+  }
+
+  public List<AgentHost> agents() {
+    return List.copyOf(agents);
+  }
+
+  /** The agent that also takes the operator's calls. */
+  public AgentHost firstAgent(int site) {
+    return agents.get(site * mesh.shape().agentsPerSite());
+  }
+
+  public List<Host> hosts() {
+    return Stream.<Host>concat(nodes.stream(), agents.stream()).toList();
+  }
+
+  public List<Host> hosts(int site) {
+    return hosts().stream().filter(host -> host.site() == site).toList();
+  }
+
+  /** Adds a node to the cluster file. No other host knows until it is reconfigured. */
+  public NodeHost addNode(int site) {
+    var added = new Topology.Node(site, ++lastNodeId, mesh.shape().shardsPerNode(), false);
+    edit(Stream.concat(topology.nodes().stream(), Stream.of(added)));
+    nodes.add(newNode(site, added.id(), false));
+    return nodes.getLast();
+  }
+
+  /** Says in the cluster file that a node should give its partitions away. */
+  public void markLeaving(NodeHost host) {
+    edit(
+        topology.nodes().stream()
+            .map(n -> is(n, host) ? new Topology.Node(n.site(), n.id(), n.shards(), true) : n));
+  }
+
+  /** Takes a node out of the cluster file. Its process is left as it is. */
+  public void remove(NodeHost host) {
+    edit(topology.nodes().stream().filter(node -> !is(node, host)));
+    nodes.remove(host);
+  }
+
+  /** Gives a node's name and address to a new machine. The old one is left as it is. */
+  public NodeHost replace(NodeHost old) {
+    NodeHost fresh = newNode(old.site(), old.id(), false);
+    old.markReplaced();
+    nodes.set(nodes.indexOf(old), fresh);
+    return fresh;
+  }
+
+  /** The replica of a partition on the shard where it belongs, if that is running. */
+  public Optional<ReplicaStatus> replica(int site, int partition) {
+    Endpoint place = topology.placement(site).get(partition);
+    return nodes(site).stream()
+        .filter(node -> node.id() == place.process() && node.isUp())
+        .map(node -> node.status().get(place.thread()))
+        .map(Answer.Status::replicas)
+        .flatMap(List::stream)
+        .filter(replica -> replica.partition() == partition)
+        .findFirst();
+  }
+
+  /** Whether each of the site's replicas is in its place, and has finished any recovery. */
+  public boolean hasRecovered(int site) {
+    return allReplicas(site, r -> r == Readiness.SERVING || r == Readiness.ISOLATED);
+  }
+
+  public boolean isServing() {
+    return hosts().stream().allMatch(Host::isWorking)
+        && agents.stream().allMatch(AgentHost::isReady)
+        && IntStream.range(0, SITES).allMatch(s -> allReplicas(s, r -> r == Readiness.SERVING));
+  }
+
+  /** Whether the sites have applied the same entries, and no notice is owed. */
+  public boolean isSettled() {
+    for (int partition = 0; partition < topology.partitions(); partition++) {
+      long applied = replica(0, partition).map(ReplicaStatus::appliedIndex).orElse(-1L);
+      for (int site = 0; site < SITES; site++) {
+        if (replica(site, partition)
+            .filter(r -> r.appliedIndex() == applied && r.noticesOwed() == 0)
+            .isEmpty()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** How many entries the first site has applied, in all partitions. */
+  public long appliedEntries() {
+    return IntStream.range(0, topology.partitions())
+        .mapToLong(p -> replica(0, p).map(ReplicaStatus::appliedIndex).orElse(0L))
+        .sum();
+  }
+
+  /** One line for each shard, to explain why something did not happen. */
+  public String describe() {
+    StringBuilder text = new StringBuilder();
+    for (NodeHost node : nodes) {
+      node.status().forEach(shard -> text.append("\n  " + node + " " + shard.replicas()));
+    }
+    return text.toString();
+  }
+
+  private NodeHost newNode(int site, int id, boolean founding) {
+    return new NodeHost(
+        mesh,
+        site,
+        id,
+        topology,
+        founding,
+        node -> {
+          node.lastStatus().forEach(shard -> tally.addAll(shard.counters()));
+          onNodeEnd.accept(node);
+        });
+  }
+
+  private boolean allReplicas(int site, Predicate<Readiness> such) {
+    return IntStream.range(0, topology.partitions())
+        .allMatch(p -> replica(site, p).map(ReplicaStatus::readiness).filter(such).isPresent());
+  }
+
+  private void edit(Stream<Topology.Node> wanted) {
+    topology = new Topology(topology.partitions(), wanted.toList());
+  }
+
+  private static boolean is(Topology.Node node, NodeHost host) {
+    return node.site() == host.site() && node.id() == host.id();
+  }
+}

@@ -1,0 +1,14 @@
+package io.kestrel.simulator.cluster;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.simulator.world.Network;
+import io.kestrel.simulator.world.World;
+import java.util.HashMap;
+import java.util.Map;
+
+/** What all stations share: the network, and who listens at each endpoint's address. */
+record Mesh(World world, Network network, Shape shape, Map<Endpoint, Station> listeners) {
+  Mesh(World world, Network network, Shape shape) {
+    this(world, network, shape, new HashMap<>());
+  }
+}

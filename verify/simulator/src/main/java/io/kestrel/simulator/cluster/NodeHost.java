@@ -1,0 +1,192 @@
+package io.kestrel.simulator.cluster;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.node.Shard;
+import io.kestrel.node.ShardSettings;
+import io.kestrel.node.SupersededException;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Timings;
+import io.kestrel.protocol.Topology;
+import io.kestrel.simulator.world.Disk;
+import io.kestrel.simulator.world.IoThread;
+import io.kestrel.simulator.world.Loop;
+import io.kestrel.store.Keyring;
+import io.kestrel.store.Store;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** A machine that runs a node, with a disk for each shard. */
+public final class NodeHost extends Host {
+  private static final Comparator<Endpoint> DIAL_ORDER =
+      Comparator.comparingInt(Endpoint::site)
+          .thenComparingInt(Endpoint::process)
+          .thenComparingInt(Endpoint::thread);
+
+  private record Running(
+      Endpoint self, Shard shard, Loop loop, Station station, FlushWatch flushes) {}
+
+  private final Consumer<NodeHost> onEnd;
+  private final List<Disk> disks;
+  private final List<Running> shards = new ArrayList<>();
+  private final List<byte[]> keys = new ArrayList<>(List.of(new byte[Keyring.KEY_BYTES]));
+  private final Keyring keyring = new Keyring(keys.getLast(), List.of());
+  private boolean founding;
+  private boolean replaced;
+  private boolean full;
+  private boolean wasFull;
+
+  NodeHost(
+      Mesh mesh, int site, int id, Topology topology, boolean founding, Consumer<NodeHost> onEnd) {
+    super(mesh, "node", site, id, topology);
+    this.onEnd = onEnd;
+    this.founding = founding;
+    disks =
+        Stream.generate(() -> new Disk(mesh.world())).limit(mesh.shape().shardsPerNode()).toList();
+  }
+
+  public List<Disk> disks() {
+    return disks;
+  }
+
+  /** The status of each shard, or nothing while the node is down. */
+  public List<Answer.Status> status() {
+    return isUp() ? lastStatus() : List.of();
+  }
+
+  /** All that its latest process did before this time is on disk. */
+  public long flushedNanos() {
+    return shards.stream().mapToLong(s -> s.flushes.flushedNanos()).min().orElse(world.nowNanos());
+  }
+
+  /** Whether the log had heard of every lane's last restart, as far as its latest process knew. */
+  public boolean hasReportedLanes() {
+    return lastStatus().stream()
+        .flatMap(shard -> shard.counters().stream())
+        .noneMatch(counter -> counter.name().equals("lanes_unreported") && counter.value() > 0);
+  }
+
+  public List<Disk.Copy> copyDisks() {
+    return disks.stream().map(Disk::copy).toList();
+  }
+
+  /** Kills the node and puts older files back. */
+  public void restoreDisks(List<Disk.Copy> copies) {
+    kill();
+    trace("gets other files");
+    for (int shard = 0; shard < disks.size(); shard++) {
+      disks.get(shard).restore(copies.get(shard));
+    }
+  }
+
+  public void wipe() {
+    restoreDisks(disks.stream().map(_ -> Disk.Copy.EMPTY).toList());
+  }
+
+  public void setFull(boolean full) {
+    this.full = full;
+    wasFull |= full;
+    trace(full ? "has a full disk" : "has room again");
+    disks.forEach(disk -> disk.setFull(full));
+  }
+
+  public void setSlow(long nanos) {
+    trace("has a disk delay of " + nanos + " ns");
+    disks.forEach(disk -> disk.setSlow(nanos));
+  }
+
+  /** Takes a new master key, keeps the old ones, and has every file written afresh. */
+  public void rotateKey() {
+    trace("gets a new master key");
+    byte[] key = new byte[Keyring.KEY_BYTES];
+    world.random().nextBytes(key);
+    keyring.replace(key, keys);
+    keys.add(key);
+    shards.forEach(running -> running.loop.execute(running.shard::rewriteFiles));
+  }
+
+  /** Begins a start, and kills it after some changes to the first disk. */
+  public void startAndDie(int diskSteps) {
+    if (!isUp()) {
+      disks.getFirst().interrupt(diskSteps, this::start);
+      kill();
+    }
+  }
+
+  @Override
+  public void losePower() {
+    super.losePower();
+    disks.forEach(Disk::losePower);
+  }
+
+  @Override
+  void boot() {
+    shards.clear();
+    wasFull = full;
+    process().onEnd(_ -> onEnd.accept(this));
+    for (Disk disk : disks) {
+      Endpoint self = new Endpoint(Endpoint.Role.NODE, site(), id(), shards.size());
+      Loop loop = process().newLoop();
+      IoThread log = new IoThread(world, process(), disk);
+      Store store =
+          new Store(
+              disk,
+              disk,
+              keyring,
+              world.random().split(),
+              log,
+              new IoThread(world, process(), disk),
+              loop,
+              mesh.shape().segmentBytes());
+      var settings =
+          new ShardSettings(self, topology(), Timings.DEFAULT, founding, mesh.shape().tuning());
+      Shard shard = new Shard(settings, store, world.random().split(), this::trace);
+      Station station = new Station(mesh, self, loop, shard);
+      Running running = new Running(self, shard, loop, station, new FlushWatch(world, loop, log));
+      shards.add(running);
+      dial(running, topology());
+    }
+    founding = false;
+  }
+
+  @Override
+  void apply(Topology topology) {
+    for (Running running : shards) {
+      running.loop.execute(() -> {
+        running.shard.reconfigure(topology);
+        dial(running, topology);
+      });
+    }
+  }
+
+  @Override
+  int askToStop(Runnable stopped) {
+    shards.forEach(running -> running.loop.execute(() -> running.shard.stop(stopped)));
+    return shards.size();
+  }
+
+  @Override
+  boolean isExpected(RuntimeException failure) {
+    return failure instanceof SupersededException
+        ? replaced
+        : wasFull && failure instanceof UncheckedIOException;
+  }
+
+  void markReplaced() {
+    replaced = true;
+  }
+
+  List<Answer.Status> lastStatus() {
+    return shards.stream().map(running -> running.shard.status()).toList();
+  }
+
+  private static void dial(Running running, Topology topology) {
+    running.station.dial(
+        topology.endpoints().stream()
+            .filter(other -> DIAL_ORDER.compare(running.self, other) < 0)
+            .toList());
+  }
+}

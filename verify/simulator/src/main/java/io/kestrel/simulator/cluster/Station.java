@@ -1,0 +1,157 @@
+package io.kestrel.simulator.cluster;
+
+import static io.kestrel.simulator.world.World.MS;
+
+import io.kestrel.codec.Core;
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Invariant;
+import io.kestrel.codec.Link;
+import io.kestrel.simulator.world.Loop;
+import io.kestrel.simulator.world.SimProcess;
+import io.kestrel.simulator.world.Socket;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * One core's links. Like the real transport, it dials until it gets through, and drops the idle.
+ */
+final class Station {
+  private static final long SWEEP_NANOS = 100 * MS;
+  private static final int IDLE_SWEEPS = 20;
+
+  private final Mesh mesh;
+  private final Endpoint self;
+  private final Loop loop;
+  private final SimProcess process;
+  private final Core core;
+  private final Map<Endpoint, SocketLink> open = new LinkedHashMap<>();
+  private final Set<Endpoint> dialling = new HashSet<>();
+  private List<Endpoint> wanted = List.of();
+
+  Station(Mesh mesh, Endpoint self, Loop loop, Core core) {
+    this.mesh = mesh;
+    this.self = self;
+    this.loop = loop;
+    this.process = loop.process();
+    this.core = core;
+    mesh.listeners().put(self, this);
+    loop.start(core);
+    process.after(mesh.world().random().nextLong(SWEEP_NANOS / 10), this::sweep);
+  }
+
+  /** Keeps links to just these shards from now on. */
+  void dial(List<Endpoint> shards) {
+    for (SocketLink link : List.copyOf(open.values())) {
+      if (wanted.contains(link.peer) && !shards.contains(link.peer)) {
+        link.close();
+      }
+    }
+    wanted = shards;
+  }
+
+  private void sweep() {
+    for (SocketLink link : List.copyOf(open.values())) {
+      if (++link.silentSweeps > IDLE_SWEEPS) {
+        link.close();
+      }
+    }
+    for (Endpoint peer : wanted) {
+      if (!open.containsKey(peer) && dialling.add(peer)) {
+        long handshakeNanos = peer.site() == self.site() ? MS : 4 * mesh.shape().oneWayNanos();
+        process.after(handshakeNanos, () -> connect(peer));
+      }
+    }
+    process.after(SWEEP_NANOS, this::sweep);
+  }
+
+  private void connect(Endpoint peer) {
+    Station other = mesh.listeners().get(peer);
+    if (other == null
+        || other.process.isPaused()
+        || !mesh.network().connects(process, other.process)) {
+      dialling.remove(peer);
+      return;
+    }
+    Socket socket = mesh.network().connect(process, other.process);
+    adopt(socket, peer);
+    other.adopt(socket.peer(), self);
+  }
+
+  private void adopt(Socket socket, Endpoint peer) {
+    SocketLink link = new SocketLink(socket, peer);
+    socket.listen(bytes -> loop.execute(() -> link.receive(bytes)), () -> loop.execute(link::end));
+    loop.execute(() -> {
+      SocketLink older = open.get(peer);
+      if (older != null) {
+        older.close();
+        older.end();
+      }
+      dialling.remove(peer);
+      open.put(peer, link);
+      core.onOpen(link);
+    });
+  }
+
+  private final class SocketLink implements Link {
+    private final Socket socket;
+    private final Endpoint peer;
+    private long unwrittenBytes;
+    private int silentSweeps;
+    private boolean closed;
+
+    SocketLink(Socket socket, Endpoint peer) {
+      this.socket = socket;
+      this.peer = peer;
+    }
+
+    @Override
+    public Endpoint peer() {
+      return peer;
+    }
+
+    @Override
+    public void send(Encodable message) {
+      if (!closed) {
+        byte[] bytes = Encoder.bytesOf(message);
+        Invariant.check(bytes.length <= MAX_MESSAGE_BYTES, "a message fits a link");
+        mesh.world().traceMessage(() -> socket + " " + message);
+        unwrittenBytes += bytes.length;
+        loop.write(() -> {
+          unwrittenBytes -= bytes.length;
+          socket.send(bytes);
+        });
+      }
+    }
+
+    @Override
+    public boolean isWritable() {
+      return !closed && unwrittenBytes + socket.queuedBytes() < mesh.shape().linkBytes();
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+      loop.write(socket::close);
+    }
+
+    void receive(byte[] bytes) {
+      if (!closed) {
+        silentSweeps = 0;
+        core.onMessage(this, new Decoder(bytes));
+      }
+    }
+
+    void end() {
+      closed = true;
+      if (open.remove(peer, this)) {
+        core.onClose(this);
+      }
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.kestrel.simulator.faults;
+
+import static io.kestrel.codec.Endpoint.SITES;
+import static io.kestrel.simulator.world.World.MS;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.simulator.traffic.Operator;
+import io.kestrel.simulator.world.Disk;
+import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Faults and moves after which a site must get its data back from the other two. */
+final class DataFaults {
+  private static final int MAX_NODES_PER_SITE = 3;
+
+  private record Backup(NodeHost node, List<Disk.Copy> copies) {}
+
+  private final World world;
+  private final Cluster cluster;
+  private final Operator operator;
+  private final Outages outages;
+  private final HostFaults hosts;
+  private final List<Backup> backups = new ArrayList<>();
+  private int unaware;
+  private boolean waiving;
+
+  DataFaults(World world, Cluster cluster, Operator operator, Outages outages, HostFaults hosts) {
+    this.world = world;
+    this.cluster = cluster;
+    this.operator = operator;
+    this.outages = outages;
+    this.hosts = hosts;
+  }
+
+  /** Keeps a copy of some node's files for a later fault. */
+  void copyDisks() {
+    NodeHost node = world.pick(cluster.nodes());
+    backups.add(new Backup(node, node.copyDisks()));
+  }
+
+  void wipeNode() {
+    spoil(true, backup -> backup.node.wipe());
+  }
+
+  void restoreOldDisks() {
+    spoil(false, backup -> backup.node.restoreDisks(backup.copies));
+  }
+
+  void damageFile() {
+    spoil(
+        false,
+        backup -> {
+          int shard = world.between(0, backup.copies.size() - 1);
+          backup.node.kill();
+          world.trace(() -> backup.node + " has a file damaged");
+          backup.node.disks().get(shard).damageOneFile(backup.copies.get(shard));
+        });
+  }
+
+  /** A site dies, another reboots, and the operator lets that one recover without the dead one. */
+  void waiveSite() {
+    NodeHost rebooted = world.pick(cluster.nodes());
+    int lost = (rebooted.site() + world.between(1, 2)) % SITES;
+    if (!outages.mayRiskData() || unaware > 0) {
+      return;
+    }
+    world.trace(() -> "site " + lost + " is given up");
+    waiving = true;
+    outages.dropData(lost, true, () -> !waiving && cluster.isServing(), () -> {});
+    cluster.nodes(lost).forEach(Host::kill);
+    hosts.reboot(rebooted);
+    world.after(world.roughly(100 * MS, 4000 * MS), () -> waive(rebooted, lost));
+  }
+
+  /** A partition that moves is copied from the other sites, so a move counts as a loss. */
+  void addOrRemoveNode() {
+    if (!outages.mayRiskData() || unaware > 0) {
+      return;
+    }
+    NodeHost node = world.pick(cluster.nodes());
+    int site = node.site();
+    int count = cluster.nodes(site).size();
+    if (count == 1 || (count < MAX_NODES_PER_SITE && world.chance(0.5))) {
+      outages.dropData(site, false, () -> unaware == 0, () -> {});
+      NodeHost added = cluster.addNode(site);
+      world.trace(() -> added + " is added");
+      outages.repairAfter(world.roughly(MS, 500 * MS), added::start);
+    } else {
+      outages.dropData(site, false, () -> unaware == 0, () -> retire(node));
+      world.trace(() -> node + " is to leave");
+      cluster.markLeaving(node);
+    }
+    publish();
+  }
+
+  boolean isPublishing() {
+    return unaware > 0;
+  }
+
+  private void waive(NodeHost through, int lost) {
+    cluster.nodes(lost).forEach(Host::kill);
+    var shard = new Endpoint(Endpoint.Role.NODE, through.site(), through.id(), 0);
+    operator.waive(shard, lost);
+    world.after(
+        world.roughly(100 * MS, 3000 * MS),
+        () -> {
+          waiving = false;
+          cluster.nodes(lost).forEach(hosts::bringUp);
+        });
+  }
+
+  private void retire(NodeHost node) {
+    cluster.remove(node);
+    node.kill();
+    publish();
+  }
+
+  /** Each host reads the cluster file in its own time. */
+  private void publish() {
+    for (Host host : cluster.hosts()) {
+      unaware++;
+      outages.repairAfter(
+          world.roughly(MS, 1000 * MS),
+          () -> {
+            unaware--;
+            host.reconfigure(cluster.topology());
+          });
+    }
+  }
+
+  private void spoil(boolean emptied, Consumer<Backup> how) {
+    Backup backup = world.pick(backups);
+    NodeHost node = backup.node;
+    if (outages.mayRiskData() && cluster.nodes().contains(node)) {
+      outages.spoilData(node.site(), emptied);
+      outages.disturb(node.site(), outages.drawNanos(), () -> hosts.bringUp(node));
+      if (world.chance(0.3)) {
+        node.losePower();
+      }
+      how.accept(backup);
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package io.kestrel.simulator.faults;
+
+import static io.kestrel.codec.Endpoint.SITES;
+import static io.kestrel.simulator.world.World.MS;
+import static io.kestrel.simulator.world.World.SECOND;
+
+import io.kestrel.protocol.Request;
+import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.simulator.traffic.ClockJumps;
+import io.kestrel.simulator.traffic.Operator;
+import io.kestrel.simulator.world.World;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Faults of processes and machines that destroy nothing that was synced. */
+final class HostFaults {
+  private final World world;
+  private final Cluster cluster;
+  private final Operator operator;
+  private final Outages outages;
+  private final ClockJumps jumps;
+
+  HostFaults(World world, Cluster cluster, Operator operator, Outages outages, ClockJumps jumps) {
+    this.world = world;
+    this.cluster = cluster;
+    this.operator = operator;
+    this.outages = outages;
+    this.jumps = jumps;
+  }
+
+  void killNode() {
+    takeDown(List.of(node()), Host::kill);
+  }
+
+  void killAgent() {
+    takeDown(List.of(world.pick(cluster.agents())), Host::kill);
+  }
+
+  void killSite() {
+    takeDown(cluster.hosts(site()), Host::kill);
+  }
+
+  void rebootHost() {
+    reboot(world.chance(0.8) ? node() : host());
+  }
+
+  void rebootEverything() {
+    for (Host host : cluster.hosts()) {
+      outages.repairAfter(world.roughly(1, 50 * MS), () -> reboot(host));
+    }
+  }
+
+  void stopGracefully() {
+    takeDown(List.of(host()), Host::stop);
+  }
+
+  /** The node dies while it is opening its store. */
+  void killWhileStarting() {
+    NodeHost node = node();
+    takeDown(List.of(node), Host::kill);
+    node.startAndDie(world.between(0, 12));
+  }
+
+  void pause() {
+    Host host = host();
+    outages.disturb(host.site(), outages.drawNanos(), host::resume);
+    host.pause();
+  }
+
+  void jumpClock() {
+    Host host = host();
+    outages.disturb(host.site(), 0, () -> {});
+    long nanos = world.roughly(10 * MS, 100 * SECOND);
+    host.jumpClock(nanos);
+    reportJump(host, nanos);
+  }
+
+  void slowDisk() {
+    NodeHost node = node();
+    node.setSlow(world.roughly(5 * MS, SECOND));
+    outages.repairAfter(outages.drawNanos(), () -> node.setSlow(0));
+  }
+
+  void fillDisk() {
+    NodeHost node = node();
+    outages.disturb(
+        node.site(),
+        outages.drawNanos(),
+        () -> {
+          node.setFull(false);
+          node.kill(); // It may have met the fault and not yet stopped.
+          bringUp(node);
+        });
+    node.setFull(true);
+  }
+
+  void rotateKey() {
+    node().rotateKey();
+  }
+
+  void drainSite() {
+    int site = site();
+    long nanos = outages.drawNanos();
+    world.trace(() -> "site " + site + " is drained");
+    for (int each = 0; each < cluster.topology().partitions(); each++) {
+      int partition = each;
+      operator
+          .call(site(), new Request.Drain(partition, site, true))
+          .then(_ -> world.after(nanos, () -> undrain(partition, site)));
+    }
+  }
+
+  /** Starts a host that is still part of the cluster, as soon as it has stopped. */
+  void bringUp(Host host) {
+    if (host.isStopping()) {
+      world.after(20 * MS, () -> bringUp(host));
+    } else if (cluster.hosts().contains(host)) {
+      host.start();
+    }
+  }
+
+  void reboot(Host host) {
+    takeDown(List.of(host), Host::losePower);
+  }
+
+  /** A paused process meets the jump when it resumes. */
+  private void reportJump(Host host, long nanos) {
+    jumps.onJump(nanos);
+    if (host.isUp() && host.process().isPaused()) {
+      world.after(200 * MS, () -> reportJump(host, nanos));
+    }
+  }
+
+  private void takeDown(List<Host> hosts, Consumer<Host> how) {
+    long nanos = outages.drawNanos();
+    for (Host host : hosts) {
+      outages.disturb(host.site(), nanos, () -> bringUp(host));
+      how.accept(host);
+    }
+  }
+
+  private void undrain(int partition, int site) {
+    operator
+        .call(site(), new Request.Drain(partition, site, false))
+        .then(reply -> {
+          if (!reply.succeeded()) {
+            world.after(100 * MS, () -> undrain(partition, site));
+          }
+        });
+  }
+
+  private NodeHost node() {
+    return world.pick(cluster.nodes());
+  }
+
+  private Host host() {
+    return world.pick(cluster.hosts());
+  }
+
+  private int site() {
+    return world.between(0, SITES - 1);
+  }
+}

@@ -1,0 +1,139 @@
+package io.kestrel.simulator.faults;
+
+import static io.kestrel.codec.Endpoint.SITES;
+
+import io.kestrel.check.Fault;
+import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.traffic.Clients;
+import io.kestrel.simulator.traffic.History;
+import io.kestrel.simulator.traffic.Port;
+import io.kestrel.simulator.world.Network;
+import io.kestrel.simulator.world.Socket;
+import io.kestrel.simulator.world.World;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Splits, and connections that stall or break. */
+final class NetworkFaults {
+  private static final long MAX_DELAY_TO_AGENT_NANOS = 100 * World.MS;
+
+  private final World world;
+  private final Cluster cluster;
+  private final Clients clients;
+  private final History history;
+  private final Outages outages;
+  private boolean split;
+
+  NetworkFaults(World world, Cluster cluster, Clients clients, History history, Outages outages) {
+    this.world = world;
+    this.cluster = cluster;
+    this.clients = clients;
+    this.history = history;
+    this.outages = outages;
+  }
+
+  void isolateSite() {
+    int site = world.between(0, SITES - 1);
+    if (beginSplit("site " + site + " is cut off")) {
+      cluster.network().isolate(site);
+      // What the other sites sent before the cut has been stopped by it too.
+      history.mark(Fault.ISOLATED, site);
+    }
+  }
+
+  void cutLink() {
+    int site = world.between(0, SITES - 1);
+    if (beginSplit("sites " + site + " and " + (site + 1) % SITES + " are cut apart")) {
+      cluster.network().cut(site, (site + 1) % SITES);
+    }
+  }
+
+  /** Cuts any of the six directions, up to all of them. */
+  void cutDirections() {
+    if (beginSplit("some directions are cut")) {
+      double share = world.pick(List.of(0.25, 0.5, 0.9));
+      for (int direction = 0; direction < 2 * SITES; direction++) {
+        int from = direction / 2;
+        int to = (from + 1 + direction % 2) % SITES;
+        if (world.chance(share)) {
+          world.trace(() -> "site " + from + " cannot reach site " + to);
+          cluster.network().cutOneWay(from, to);
+        }
+      }
+    }
+  }
+
+  void stallConnection() {
+    onAnySocket(this::stall);
+  }
+
+  /** What an agent writes to an MME is held back, ULAs and cancels included. */
+  void stallMme() {
+    Port port = world.pick(clients.mmes()).port();
+    port.sockets(world.pick(port.sites())).forEach(socket -> stall(socket.peer()));
+  }
+
+  void resetConnection() {
+    onAnySocket(this::reset);
+  }
+
+  private void stall(Socket socket) {
+    boolean fromClient = clients.ports().stream().anyMatch(port -> port.owns(socket));
+    long nanos = fromClient ? world.roughly(1, MAX_DELAY_TO_AGENT_NANOS) : outages.drawNanos();
+    disturbIfLocal(socket, nanos);
+    world.trace(() -> socket + " stalls for " + nanos + " ns");
+    socket.setStalled(true);
+    outages.repairAfter(
+        nanos,
+        () -> {
+          socket.setStalled(false);
+          if (fromClient) {
+            history.onRequestsDelayed(nanos);
+          }
+        });
+  }
+
+  private void reset(Socket socket) {
+    disturbIfLocal(socket, 0);
+    world.trace(() -> socket + " is reset");
+    socket.reset();
+  }
+
+  void disconnectClient() {
+    Port port = world.pick(clients.ports());
+    port.sites().forEach(site -> outages.disturb(site, 0, () -> {}));
+    port.setAway(true);
+    outages.repairAfter(outages.drawNanos(), () -> port.setAway(false));
+  }
+
+  private boolean beginSplit(String what) {
+    if (split) {
+      return false;
+    }
+    split = true;
+    world.trace(() -> what);
+    history.mark(Fault.SPLIT, 0);
+    Network network = cluster.network();
+    outages.repairAfter(
+        outages.drawNanos(),
+        () -> {
+          split = false;
+          history.mark(Fault.HEALED, 0);
+          network.heal();
+        });
+    return true;
+  }
+
+  private void disturbIfLocal(Socket socket, long nanos) {
+    if (socket.owner().site() == socket.peer().owner().site()) {
+      outages.disturb(socket.owner().site(), nanos, () -> {});
+    }
+  }
+
+  private void onAnySocket(Consumer<Socket> fault) {
+    List<Socket> sockets = cluster.network().sockets();
+    if (!sockets.isEmpty()) {
+      fault.accept(world.pick(sockets));
+    }
+  }
+}

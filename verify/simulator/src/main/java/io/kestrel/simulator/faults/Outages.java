@@ -1,0 +1,145 @@
+package io.kestrel.simulator.faults;
+
+import static io.kestrel.codec.Endpoint.SITES;
+import static io.kestrel.simulator.world.World.MS;
+
+import io.kestrel.check.Fault;
+import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.traffic.History;
+import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The faults in force: when each ends, which sites must be serving, and whether a site may lose its
+ * data. Two copies of everything exist, so only one site at a time may.
+ */
+final class Outages {
+  private static final long WATCH_NANOS = 100 * MS;
+
+  /** Time for a site's processes to find each other again. */
+  private static final long GRACE_NANOS = 600 * MS;
+
+  private final World world;
+  private final Cluster cluster;
+  private final History history;
+  private final List<Runnable> repairs = new ArrayList<>();
+  private final int[] disturbances = new int[SITES];
+  private final long[] calmSinceNanos = new long[SITES];
+  private final boolean[] serving = {true, true, true};
+  private boolean dataAtRisk;
+
+  Outages(World world, Cluster cluster, History history) {
+    this.world = world;
+    this.cluster = cluster;
+    this.history = history;
+    watch();
+  }
+
+  /** Short faults race with the protocol, and long ones outlast its timers. */
+  long drawNanos() {
+    return world.chance(0.3) ? world.roughly(MS, 300 * MS) : world.roughly(300 * MS, 4000 * MS);
+  }
+
+  /** Runs the repair after a time, or when everything is healed. */
+  void repairAfter(long nanos, Runnable repair) {
+    Runnable once = () -> repair.run();
+    repairs.add(once);
+    world.after(
+        nanos,
+        () -> {
+          if (repairs.remove(once)) {
+            repair.run();
+          }
+        });
+  }
+
+  /** Call it before a fault that may keep the site from serving. */
+  void disturb(int site, long nanos, Runnable repair) {
+    history.mark(Fault.DISTURBED, site);
+    serving[site] = false;
+    disturbances[site]++;
+    repairAfter(
+        nanos,
+        () -> {
+          repair.run();
+          disturbances[site]--;
+          calmSinceNanos[site] = world.nowNanos();
+        });
+  }
+
+  boolean mayRiskData() {
+    return !dataAtRisk;
+  }
+
+  /** Lets a stopped node lose data, and no other site until this one has recovered. */
+  void spoilData(int site, boolean emptied) {
+    history.slots().onDiskLost(site, emptied);
+    riskData(site, () -> true, () -> {});
+  }
+
+  /** Lets a running site drop replicas and copy them afresh, at any time until it is safe. */
+  void dropData(int site, boolean waived, BooleanSupplier safe, Runnable afterwards) {
+    Runnable end = history.slots().beginRebuild(site, waived);
+    riskData(
+        site,
+        safe,
+        () -> {
+          end.run();
+          afterwards.run();
+        });
+  }
+
+  void repairAll() {
+    while (!repairs.isEmpty()) {
+      repairs.removeFirst().run();
+    }
+  }
+
+  private void riskData(int site, BooleanSupplier safe, Runnable afterwards) {
+    dataAtRisk = true;
+    history.mark(Fault.DISTURBED, site);
+    serving[site] = false;
+    disturbances[site]++;
+    when(
+        () -> safe.getAsBoolean() && cluster.hasRecovered(site),
+        () -> {
+          afterwards.run();
+          disturbances[site]--;
+          dataAtRisk = false;
+        });
+  }
+
+  private void when(BooleanSupplier condition, Runnable action) {
+    world.after(
+        WATCH_NANOS,
+        () -> {
+          if (condition.getAsBoolean()) {
+            action.run();
+          } else {
+            when(condition, action);
+          }
+        });
+  }
+
+  private void watch() {
+    for (int site = 0; site < SITES; site++) {
+      if (serving[site]) {
+        continue;
+      }
+      boolean calm =
+          disturbances[site] == 0
+              && cluster.hosts(site).stream().allMatch(Host::isWorking)
+              && cluster.hasRecovered(site);
+      if (!calm) {
+        calmSinceNanos[site] = world.nowNanos();
+      } else if (world.nowNanos() - calmSinceNanos[site] >= GRACE_NANOS) {
+        serving[site] = true;
+        history.mark(Fault.SERVING, site);
+      }
+    }
+    world.after(WATCH_NANOS, this::watch);
+  }
+}

@@ -1,0 +1,187 @@
+package io.kestrel.simulator.traffic;
+
+import io.kestrel.check.Outcome;
+import io.kestrel.check.Procedure;
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.client.NodeClient;
+import io.kestrel.client.Provisioning;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.model.Line;
+import io.kestrel.simulator.model.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Provisions through a site's first agent. Ordinary subscribers keep their own numbers. The
+ * contenders, which never attach, fight over a few other numbers.
+ */
+public final class Operator {
+  public static final List<Integer> CONTENDERS = List.of(100, 101, 102);
+  public static final List<Integer> CONTESTED_NUMBERS = List.of(200, 201);
+
+  private static final Map<Outcome, String> SUMMARIES =
+      Map.of(Outcome.SUCCESS, Step.DONE, Outcome.USER_UNKNOWN, Step.UNKNOWN);
+
+  private final Cluster cluster;
+  private final History history;
+  private final Phones phones;
+  private final TestSubscribers rule = new TestSubscribers(Phones.KEY_SEED);
+
+  Operator(Cluster cluster, History history, Phones phones) {
+    this.cluster = cluster;
+    this.history = history;
+    this.phones = phones;
+  }
+
+  /** Loads a subscriber before the history begins. A SEQ above 0 leaves its SIM behind. */
+  public Reply load(int subscriber, int site, long seq) {
+    if (seq > 0) {
+      phones.markOutOfStep(subscriber);
+    }
+    return run(site, put(subscriber, own(subscriber), seq), Operator::outcome);
+  }
+
+  /** Creates a subscriber, or changes nothing if it exists. */
+  public Reply create(int subscriber, int site) {
+    long call = history.sent(Procedure.CREATE, subscriber, 0, site);
+    Function<Answer, Outcome> created =
+        answer ->
+            answer instanceof Answer.Stored s && !s.created() ? Outcome.REFUSED : outcome(answer);
+    return record(run(site, put(subscriber, own(subscriber), 0), created), List.of(call));
+  }
+
+  public Reply delete(int subscriber, int site) {
+    long call = history.sent(Procedure.DELETE, subscriber, 0, site);
+    return record(run(site, remove(subscriber), Operator::outcome), List.of(call));
+  }
+
+  /** Gives a contender a number in place of any other. */
+  public Reply giveNumber(int contender, int number, int site) {
+    List<Long> calls = new ArrayList<>();
+    for (int each : CONTESTED_NUMBERS) {
+      Procedure procedure = each == number ? Procedure.GIVE_NUMBER : Procedure.RELEASE_NUMBER;
+      calls.add(history.sent(procedure, each, contender, site));
+    }
+    return record(run(site, put(contender, own(number), 0), Operator::outcome), calls);
+  }
+
+  /** Leaves a contender without a number, by deleting it or by changing it. */
+  public Reply releaseNumber(int contender, int site, boolean delete) {
+    List<Long> calls = new ArrayList<>();
+    CONTESTED_NUMBERS.forEach(
+        n -> calls.add(history.sent(Procedure.RELEASE_NUMBER, n, contender, site)));
+    var change = delete ? remove(contender) : put(contender, Digits.NONE, 0);
+    return record(run(site, change, Operator::outcome), calls);
+  }
+
+  /** Changes the default profile of one partition. */
+  public Reply setUplink(int partition, int site, long bitsPerSecond) {
+    Profile old = Profile.DEFAULT;
+    Profile profile =
+        new Profile(
+            old.name(),
+            bitsPerSecond,
+            old.downlinkBitsPerSecond(),
+            old.accessRestrictions(),
+            old.roaming(),
+            old.sms(),
+            old.periodicUpdateSeconds(),
+            old.apns());
+    return call(site, new Request.PutProfile(partition, profile));
+  }
+
+  /** Lets a shard's recovering replicas go on without a site. */
+  public Reply waive(Endpoint shard, int lostSite) {
+    return run(
+        shard.site(),
+        (client, done) -> client.callShard(shard, new Request.Waive(lostSite), done),
+        Operator::outcome);
+  }
+
+  /** Makes a call that the history does not record. */
+  public Reply call(int site, Request request) {
+    return run(
+        site, (client, done) -> client.call(request, client.nowNanos(), done), Operator::outcome);
+  }
+
+  Reply putCustomer(int customer, Line line, int site) {
+    return run(site, put(customer, line, 0), Operator::outcome);
+  }
+
+  Reply deleteCustomer(int customer, int site) {
+    return run(site, remove(customer), Operator::outcome);
+  }
+
+  private BiConsumer<NodeClient, Consumer<Answer>> put(int subscriber, long msisdn, long seq) {
+    return put(subscriber, new Line(msisdn, Profile.DEFAULT.name(), false, List.of()), seq);
+  }
+
+  private BiConsumer<NodeClient, Consumer<Answer>> put(int subscriber, Line line, long seq) {
+    Subscriber record =
+        new Subscriber(
+            TestSubscribers.packedImsi(subscriber),
+            line.msisdn(),
+            rule.keys(subscriber),
+            TestSubscribers.AMF,
+            seq,
+            line.profile(),
+            line.barred(),
+            line.addresses());
+    return (client, done) -> new Provisioning(client).put(record, OptionalInt.empty(), done);
+  }
+
+  private static BiConsumer<NodeClient, Consumer<Answer>> remove(int subscriber) {
+    long imsi = TestSubscribers.packedImsi(subscriber);
+    return (client, done) -> new Provisioning(client).delete(imsi, OptionalInt.empty(), done);
+  }
+
+  private static long own(int subscriber) {
+    return TestSubscribers.packedMsisdn(subscriber);
+  }
+
+  private Reply run(
+      int site, BiConsumer<NodeClient, Consumer<Answer>> call, Function<Answer, Outcome> judge) {
+    Reply reply = new Reply();
+    cluster
+        .firstAgent(site)
+        .administer(
+            call,
+            answer -> {
+              Outcome outcome = judge.apply(answer);
+              reply.end(outcome, SUMMARIES.getOrDefault(outcome, outcome.name()));
+            });
+    return reply;
+  }
+
+  private Reply record(Reply reply, List<Long> calls) {
+    reply.then(ended -> calls.forEach(call -> history.ended(call, ended.outcome(), 0)));
+    return reply;
+  }
+
+  private static Outcome outcome(Answer answer) {
+    return switch (answer) {
+      case Answer.Stored _, Answer.Done _ -> Outcome.SUCCESS;
+      case Answer.Claim _ -> Outcome.REFUSED;
+      case Answer.Refused(Refusal reason) ->
+          switch (reason) {
+            case BUSY -> Outcome.REFUSED;
+            case FATE_UNKNOWN -> Outcome.IN_DOUBT;
+            case USER_UNKNOWN -> Outcome.USER_UNKNOWN;
+            default -> Outcome.WRONG;
+          };
+      default -> Outcome.WRONG;
+    };
+  }
+}

@@ -1,0 +1,242 @@
+package io.kestrel.simulator.world;
+
+import static io.kestrel.simulator.world.World.MICROSECOND;
+
+import io.kestrel.store.Folder;
+import io.kestrel.store.Witness;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * A store's folder, and the witness in the same machine's memory. It promises no more than POSIX:
+ * at a power loss, any of the unsynced bytes and any of the unsynced changes of name may be lost.
+ */
+public final class Disk implements Folder, Witness {
+  /** The files at one moment. */
+  public record Copy(Map<String, byte[]> files) {
+    public static final Copy EMPTY = new Copy(Map.of());
+  }
+
+  /** Unwinds a job whose process has died. It is an error, so that the job cannot handle it. */
+  private static final class Interrupted extends Error {
+    private static final long serialVersionUID = 1;
+
+    Interrupted() {
+      super(null, null, false, false);
+    }
+  }
+
+  private static final class File {
+    byte[] bytes = new byte[0];
+    int length;
+    int syncedLength;
+  }
+
+  private final World world;
+  private final long[] witness = new long[Slot.values().length];
+  private final Map<String, File> files = new TreeMap<>();
+  private final Map<String, File> syncedNames = new TreeMap<>();
+  private final List<Consumer<Map<String, File>>> unsyncedNames = new ArrayList<>();
+  private long stepsLeft = Long.MAX_VALUE;
+  private long slowNanos;
+  private boolean full;
+
+  public Disk(World world) {
+    this.world = world;
+  }
+
+  /** Runs a job but kills it after some changes, and says whether it got to its end. */
+  public boolean interrupt(int steps, Runnable job) {
+    stepsLeft = steps;
+    try {
+      job.run();
+      return true;
+    } catch (Interrupted e) {
+      return false;
+    } finally {
+      stepsLeft = Long.MAX_VALUE;
+    }
+  }
+
+  public void losePower() {
+    Arrays.fill(witness, 0);
+    unsyncedNames.stream().filter(_ -> world.chance(0.5)).forEach(c -> c.accept(syncedNames));
+    unsyncedNames.clear();
+    files.clear();
+    files.putAll(syncedNames);
+    for (File file : files.values()) {
+      if (file.length > file.syncedLength && world.chance(0.7)) {
+        file.length = world.between(file.syncedLength, file.length);
+        int hole = world.between(file.syncedLength, file.length);
+        Arrays.fill(file.bytes, hole, world.between(hole, file.length), (byte) 0);
+      }
+      file.syncedLength = file.length;
+    }
+  }
+
+  public Copy copy() {
+    Map<String, byte[]> copy = new TreeMap<>();
+    files.forEach((name, file) -> copy.put(name, Arrays.copyOf(file.bytes, file.length)));
+    return new Copy(copy);
+  }
+
+  /** Replaces the files and leaves the witness. */
+  public void restore(Copy copy) {
+    files.clear();
+    copy.files.forEach((name, bytes) -> {
+      File file = new File();
+      file.bytes = bytes.clone();
+      file.length = bytes.length;
+      file.syncedLength = bytes.length;
+      files.put(name, file);
+    });
+    commitNames();
+  }
+
+  /** Flips a bit of one file, or deletes it, or puts back what {@code older} has of it. */
+  public void damageOneFile(Copy older) {
+    Map<String, byte[]> damaged = copy().files;
+    if (!damaged.isEmpty()) {
+      String name = world.pick(List.copyOf(damaged.keySet()));
+      damaged.compute(
+          name,
+          (_, bytes) -> {
+            if (bytes == null || bytes.length == 0 || world.chance(0.4)) {
+              return older.files.get(name);
+            }
+            bytes[world.between(0, bytes.length - 1)] ^= (byte) (1 << world.between(0, 7));
+            return bytes;
+          });
+      restore(new Copy(damaged));
+    }
+  }
+
+  /** Each job takes about this much longer. */
+  public void setSlow(long nanos) {
+    slowNanos = nanos;
+  }
+
+  public void setFull(boolean full) {
+    this.full = full;
+  }
+
+  @Override
+  public List<String> list() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public Output create(String name, int reserveBytes) {
+    File file = new File();
+    changeNames(names -> names.put(name, file));
+    return new Output() {
+      @Override
+      public void append(byte[] bytes, int length) throws IOException {
+        int written = full || stepsLeft == 0 ? world.between(0, length) : length;
+        if (file.length + written > file.bytes.length) {
+          file.bytes = Arrays.copyOf(file.bytes, 2 * (file.length + written));
+        }
+        System.arraycopy(bytes, 0, file.bytes, file.length, written);
+        file.length += written;
+        step();
+        if (full) {
+          throw new IOException("No space left on device");
+        }
+      }
+
+      @Override
+      public void sync() {
+        syncFile(file);
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public InputStream read(String name) throws IOException {
+    File file = find(name);
+    return new ByteArrayInputStream(file.bytes, 0, file.length);
+  }
+
+  @Override
+  public void sync(String name) throws IOException {
+    syncFile(find(name));
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    File file = find(from);
+    changeNames(names -> {
+      names.remove(from);
+      names.put(to, file);
+    });
+  }
+
+  @Override
+  public void delete(String name) {
+    changeNames(names -> names.remove(name));
+  }
+
+  @Override
+  public void syncNames() {
+    step();
+    commitNames();
+  }
+
+  @Override
+  public long get(Slot slot) {
+    return witness[slot.ordinal()];
+  }
+
+  @Override
+  public void set(Slot slot, long value) {
+    step();
+    witness[slot.ordinal()] = value;
+  }
+
+  long jobNanos() {
+    return world.roughly(80 * MICROSECOND, 3000 * MICROSECOND)
+        + world.random().nextLong(slowNanos / 2, slowNanos + 1);
+  }
+
+  private void syncFile(File file) {
+    step();
+    file.syncedLength = file.length;
+  }
+
+  private void changeNames(Consumer<Map<String, File>> change) {
+    step();
+    change.accept(files);
+    unsyncedNames.add(change);
+  }
+
+  private void commitNames() {
+    unsyncedNames.clear();
+    syncedNames.clear();
+    syncedNames.putAll(files);
+  }
+
+  private File find(String name) throws IOException {
+    File file = files.get(name);
+    if (file == null) {
+      throw new NoSuchFileException(name);
+    }
+    return file;
+  }
+
+  private void step() {
+    if (stepsLeft-- <= 0) {
+      throw new Interrupted();
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.kestrel.simulator.world;
+
+import static io.kestrel.simulator.world.World.MICROSECOND;
+
+import io.kestrel.codec.Endpoint;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The delays and silent cuts between the sites, and the open connections. */
+public final class Network {
+  private static final long LOCAL_NANOS = 300 * MICROSECOND;
+
+  private final World world;
+  private final long oneWayNanos;
+  private final long jitterNanos;
+  private final boolean[][] cut = new boolean[Endpoint.SITES][Endpoint.SITES];
+  private final List<Socket> sockets = new ArrayList<>();
+
+  public Network(World world, long oneWayNanos, long jitterNanos) {
+    this.world = world;
+    this.oneWayNanos = oneWayNanos;
+    this.jitterNanos = jitterNanos;
+  }
+
+  /** Stops the traffic in one direction. It is held, as TCP holds it, and nobody is told. */
+  public void cutOneWay(int from, int to) {
+    cut[from][to] = true;
+  }
+
+  public void cut(int site, int other) {
+    cutOneWay(site, other);
+    cutOneWay(other, site);
+  }
+
+  public void isolate(int site) {
+    cut(site, (site + 1) % Endpoint.SITES);
+    cut(site, (site + 2) % Endpoint.SITES);
+  }
+
+  public void heal(int site, int other) {
+    cut[site][other] = false;
+    cut[other][site] = false;
+    sockets().forEach(Socket::retransmit);
+  }
+
+  public void heal() {
+    for (int site = 0; site < Endpoint.SITES; site++) {
+      heal(site, (site + 1) % Endpoint.SITES);
+    }
+  }
+
+  /** The ends of the connections that may still carry something. */
+  public List<Socket> sockets() {
+    sockets.removeIf(Socket::isSpent);
+    return List.copyOf(sockets);
+  }
+
+  /** The machine on which this process ended is back, and its kernel answers again. */
+  public void powerUp(SimProcess ended) {
+    if (ended.isDark()) {
+      ended.powerUp();
+      sockets().stream()
+          .filter(end -> end.peer().owner().equals(ended))
+          .forEach(Socket::retransmit);
+    }
+  }
+
+  /** Whether a connection can be opened now. */
+  public boolean connects(SimProcess from, SimProcess to) {
+    return from.isAlive() && to.isAlive() && carries(from, to) && carries(to, from);
+  }
+
+  /** Opens a connection, and returns the end of {@code from}. */
+  public Socket connect(SimProcess from, SimProcess to) {
+    Socket socket = new Socket(world, this, from, to);
+    sockets.add(socket);
+    sockets.add(socket.peer());
+    return socket;
+  }
+
+  boolean carries(SimProcess from, SimProcess to) {
+    return !cut[from.site()][to.site()] && !to.isDark();
+  }
+
+  long delayNanos(SimProcess from, SimProcess to) {
+    return from.site() == to.site()
+        ? world.random().nextLong(LOCAL_NANOS)
+        : oneWayNanos + world.random().nextLong(jitterNanos + 1);
+  }
+}

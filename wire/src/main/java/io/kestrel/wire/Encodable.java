@@ -1,7 +1,0 @@
-package io.kestrel.wire;
-
-/** A value with a binary form. */
-@FunctionalInterface
-public interface Encodable {
-  void encode(Encoder out);
-}

@@ -1,5 +1,0 @@
-/** Bytes between processes: encoding, links and the event contract of a core. */
-@NullMarked
-package io.kestrel.wire;
-
-import org.jspecify.annotations.NullMarked;
