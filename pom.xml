@@ -37,6 +37,7 @@
     <module>verify/lab</module>
     <module>verify/simulator</module>
     <module>ops/cli</module>
+    <module>verify/system-tests</module>
     <module>verify/interop</module>
   </modules>
 

@@ -1,6 +1,6 @@
-package io.kestrel.cli;
+package io.kestrel.system;
 
-import static io.kestrel.cli.Run.hss;
+import static io.kestrel.system.Run.hss;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;

@@ -1,4 +1,4 @@
-package io.kestrel.cli;
+package io.kestrel.system;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;

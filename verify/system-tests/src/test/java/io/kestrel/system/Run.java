@@ -1,4 +1,4 @@
-package io.kestrel.cli;
+package io.kestrel.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,4 +1,4 @@
-package io.kestrel.cli;
+package io.kestrel.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,10 +1,11 @@
-package io.kestrel.cli;
+package io.kestrel.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.Json;
+import io.kestrel.cli.Hss;
 import io.kestrel.config.Member;
 import io.kestrel.config.setup.Deployment;
 import java.io.IOException;

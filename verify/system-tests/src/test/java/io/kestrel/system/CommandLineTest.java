@@ -1,7 +1,7 @@
-package io.kestrel.cli;
+package io.kestrel.system;
 
-import static io.kestrel.cli.Run.hss;
-import static io.kestrel.cli.Run.hssIn;
+import static io.kestrel.system.Run.hss;
+import static io.kestrel.system.Run.hssIn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -11,11 +11,9 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import picocli.CommandLine;
 
 class CommandLineTest {
   @TempDir Path dir;
@@ -33,18 +31,6 @@ class CommandLineTest {
     Files.createFile(lib.resolve("kestrel-cli-0.1.0.jar"));
     Files.createFile(lib.resolve("kestrel-cli-0.2.0.jar"));
     assertOneLine(Run.of(List.of("bash", launcher.toString(), "--version")), 1, "several releases");
-  }
-
-  @Test
-  void everyCommandHasHelp() {
-    assertHelp(Hss.commandLine());
-  }
-
-  @Test
-  void timesTakeUnits() {
-    assertThat(Durations.parse("30ms")).isEqualTo(Duration.ofMillis(30));
-    assertThat(Durations.parse("1.5M")).isEqualTo(Duration.ofSeconds(90));
-    assertThat(Durations.parse("0")).isZero();
   }
 
   @Test
@@ -151,11 +137,6 @@ class CommandLineTest {
     assertThat(Run.onTerminal(script, "import --dry-run '" + cards + "'").output())
         .containsPattern("Check +\\d+% \\[")
         .endsWith(summary);
-  }
-
-  private static void assertHelp(CommandLine command) {
-    assertThat(command.getUsageMessage()).as(command.getCommandName()).contains("--help");
-    command.getSubcommands().values().forEach(CommandLineTest::assertHelp);
   }
 
   private static void assertOneLine(Run run, int exitCode, String text) {

@@ -1,0 +1,26 @@
+package io.kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+class HssTest {
+  @Test
+  void everyCommandHasHelp() {
+    assertHelp(Hss.commandLine());
+  }
+
+  @Test
+  void timesTakeUnits() {
+    assertThat(Durations.parse("30ms")).isEqualTo(Duration.ofMillis(30));
+    assertThat(Durations.parse("1.5M")).isEqualTo(Duration.ofSeconds(90));
+    assertThat(Durations.parse("0")).isZero();
+  }
+
+  private static void assertHelp(CommandLine command) {
+    assertThat(command.getUsageMessage()).as(command.getCommandName()).contains("--help");
+    command.getSubcommands().values().forEach(HssTest::assertHelp);
+  }
+}
