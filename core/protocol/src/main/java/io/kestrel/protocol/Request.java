@@ -21,6 +21,19 @@ public sealed interface Request extends Encodable {
     int partition();
   }
 
+  /** A request that a replica can apply. No other may enter the log. */
+  sealed interface Change extends Request {
+    static Change decode(Decoder in) {
+      if (Request.decode(in) instanceof Change change) {
+        return change;
+      }
+      throw new MalformedException("a request that changes nothing");
+    }
+  }
+
+  /** A peer's news of a phone, which a later registration may have outdated. */
+  sealed interface Report extends Keyed, Change {}
+
   /** SM-Delivery-Cause (TS 29.338 5.3.3.19), in the order of its values. */
   enum DeliveryCause {
     MEMORY_FULL,
@@ -78,7 +91,7 @@ public sealed interface Request extends Encodable {
       boolean retransmitted,
       int ratRestriction,
       int flags)
-      implements Keyed {
+      implements Keyed, Change {
     public static final int ROAMING = 1;
 
     /** The MME has not announced that it enforces bars. */
@@ -111,7 +124,7 @@ public sealed interface Request extends Encodable {
   }
 
   /** PUR. Answered with {@link Answer.Done}, or refused as not from the serving node. */
-  record Purge(long imsi, long hostKey) implements Keyed {
+  record Purge(long imsi, long hostKey) implements Report {
     @Override
     public long key() {
       return imsi;
@@ -127,7 +140,7 @@ public sealed interface Request extends Encodable {
    * Cancels a barred subscriber at an MME that would go on serving it (TS 29.272 7.3.10). Answered
    * with {@link Answer.Done}, or refused as a conflict if the subscriber is not barred.
    */
-  record EnforceBar(long imsi, long hostKey) implements Keyed {
+  record EnforceBar(long imsi, long hostKey) implements Keyed, Change {
     @Override
     public long key() {
       return imsi;
@@ -146,7 +159,7 @@ public sealed interface Request extends Encodable {
       boolean readyForSm,
       boolean memoryAvailable,
       boolean removeSmsRegistration)
-      implements Keyed {
+      implements Report {
     @Override
     public long key() {
       return imsi;
@@ -170,7 +183,7 @@ public sealed interface Request extends Encodable {
    * @param waitingCentre one or none: who is to be alerted if the subscriber is absent
    */
   record RouteSms(long imsi, long msisdn, List<ServiceCentre> waitingCentre, boolean priority)
-      implements Keyed {
+      implements Keyed, Change {
     @Override
     public long key() {
       return imsi;
@@ -189,7 +202,7 @@ public sealed interface Request extends Encodable {
   /** RDR. Answered with {@link Answer.Done}. The MSISDN is checked as in {@link RouteSms}. */
   record ReportDelivery(
       long imsi, long msisdn, ServiceCentre centre, DeliveryCause cause, boolean singleAttempt)
-      implements Keyed {
+      implements Report {
     @Override
     public long key() {
       return imsi;
@@ -228,7 +241,7 @@ public sealed interface Request extends Encodable {
    * version. Answered with the {@link Answer.Claim} that then stands. Each success raises its
    * version.
    */
-  record ClaimNumber(long msisdn, long imsi, int takeOverVersion) implements Keyed {
+  record ClaimNumber(long msisdn, long imsi, int takeOverVersion) implements Keyed, Change {
     @Override
     public long key() {
       return msisdn;
@@ -244,7 +257,7 @@ public sealed interface Request extends Encodable {
    * Raises a record's version to show that it lacks the number. Answered with {@link Answer.Done},
    * or refused as a conflict if it has the number.
    */
-  record Disown(long imsi, long msisdn) implements Keyed {
+  record Disown(long imsi, long msisdn) implements Keyed, Change {
     @Override
     public long key() {
       return imsi;
@@ -273,7 +286,7 @@ public sealed interface Request extends Encodable {
    * Writes a record whose version is as expected; 0 is that of an IMSI never seen. The number must
    * have been claimed since that version was read. Answered with {@link Answer.Stored}.
    */
-  record Put(Subscriber subscriber, int expectedVersion) implements Keyed {
+  record Put(Subscriber subscriber, int expectedVersion) implements Keyed, Change {
     @Override
     public long key() {
       return subscriber.imsi();
@@ -286,7 +299,7 @@ public sealed interface Request extends Encodable {
   }
 
   /** Answered with {@link Answer.Done}. */
-  record Delete(long imsi, int expectedVersion) implements Keyed {
+  record Delete(long imsi, int expectedVersion) implements Keyed, Change {
     @Override
     public long key() {
       return imsi;
@@ -299,7 +312,7 @@ public sealed interface Request extends Encodable {
   }
 
   /** Answered with {@link Answer.Done}. Attached subscribers are then told, at a measured pace. */
-  record PutProfile(int partition, Profile profile) implements Partitioned {
+  record PutProfile(int partition, Profile profile) implements Partitioned, Change {
 
     @Override
     public void encode(Encoder out) {
@@ -308,7 +321,7 @@ public sealed interface Request extends Encodable {
   }
 
   /** Answered with {@link Answer.Done}, or refused as a conflict while subscribers have it. */
-  record DeleteProfile(int partition, String name) implements Partitioned {
+  record DeleteProfile(int partition, String name) implements Partitioned, Change {
 
     @Override
     public void encode(Encoder out) {
@@ -345,7 +358,7 @@ public sealed interface Request extends Encodable {
   }
 
   /** Moves ownership away from a site, or lets it return. Answered with {@link Answer.Done}. */
-  record Drain(int partition, int site, boolean drained) implements Partitioned {
+  record Drain(int partition, int site, boolean drained) implements Partitioned, Change {
 
     @Override
     public void encode(Encoder out) {
@@ -362,7 +375,7 @@ public sealed interface Request extends Encodable {
   }
 
   /** A retransmitted or held-up PUR, NOR or RDR, which must not undo a later registration. */
-  record Retransmitted(Keyed original) implements Keyed {
+  record Retransmitted(Report original) implements Keyed, Change {
     @Override
     public long key() {
       return original.key();
@@ -375,7 +388,7 @@ public sealed interface Request extends Encodable {
   }
 
   /** Drops every notice that is owed to a retired peer. Answered with {@link Answer.Forgotten}. */
-  record Forget(int partition, long hostKey) implements Partitioned {
+  record Forget(int partition, long hostKey) implements Partitioned, Change {
     @Override
     public void encode(Encoder out) {
       out.putByte(21).putShort(partition).putLong(hostKey);
@@ -437,10 +450,10 @@ public sealed interface Request extends Encodable {
       case 18 -> new GetStatus();
       case 19 -> new Waive(in.getByte());
       case 20 -> {
-        if (decode(in) instanceof Keyed original) {
+        if (decode(in) instanceof Report original) {
           yield new Retransmitted(original);
         }
-        throw new MalformedException("only a subscriber's request is retransmitted");
+        throw new MalformedException("only a PUR, NOR or RDR is marked as retransmitted");
       }
       case 21 -> new Forget(in.getShort(), in.getLong());
       case 22 -> new EnforceBar(in.getLong(), in.getLong());

@@ -64,8 +64,10 @@ public final class Procedures {
       case Request.GetProfiles _ ->
           read(
               true, arrivedNanos, reply, () -> new Answer.Profiles(log.state().records.profiles()));
-      case Request.Put _, Request.Delete _ -> provision(request, arrivedNanos, reply);
-      default -> change(request, arrivedNanos, reply);
+      case Request.Put put -> provision(put, arrivedNanos, reply);
+      case Request.Delete delete -> provision(delete, arrivedNanos, reply);
+      case Request.Change change -> change(change, arrivedNanos, reply);
+      case Request.GetStatus _, Request.Waive _ -> reply.accept(Refusal.NOT_HERE.answer());
     }
   }
 
@@ -89,7 +91,7 @@ public final class Procedures {
     return held.isEmpty();
   }
 
-  private void change(Request request, long arrivedNanos, Consumer<Answer> done) {
+  private void change(Request.Change request, long arrivedNanos, Consumer<Answer> done) {
     log.submit(new Command.Call(context.site(), request), arrivedNanos, done);
   }
 
@@ -190,7 +192,7 @@ public final class Procedures {
   }
 
   /** Each site authenticates from its own copy, so a change waits briefly for the third as well. */
-  private void provision(Request request, long arrivedNanos, Consumer<Answer> reply) {
+  private void provision(Request.Change request, long arrivedNanos, Consumer<Answer> reply) {
     change(
         request,
         arrivedNanos,

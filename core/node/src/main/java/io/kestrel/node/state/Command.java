@@ -16,7 +16,7 @@ public sealed interface Command extends Encodable {
   }
 
   /** A caller's change, taken at a site. */
-  record Call(int site, Request request) implements Command {
+  record Call(int site, Request.Change request) implements Command {
     @Override
     public boolean needsDurableCommit() {
       return request instanceof Request.Put || request instanceof Request.Delete;
@@ -172,7 +172,7 @@ public sealed interface Command extends Encodable {
   static Command decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
-      case 1 -> new Call(in.getByte(), Request.decode(in));
+      case 1 -> new Call(in.getByte(), Request.Change.decode(in));
 
       case 3 -> new RaiseOffset(in.getLong(), in.getLong());
       case 4 -> new Walk(in.getLong(), in.getByte());

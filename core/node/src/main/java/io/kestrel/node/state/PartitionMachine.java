@@ -131,7 +131,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
     }
   }
 
-  private Answer apply(long index, Horizons horizons, int site, Request request) {
+  private Answer apply(long index, Horizons horizons, int site, Request.Change request) {
     return switch (request) {
       case Request.UpdateLocation update ->
           state.registrations.updateLocation(index, horizons, site, update);
@@ -155,7 +155,6 @@ public final class PartitionMachine implements StateMachine<Answer> {
             state.drainedSites & ~(1 << drain.site()) | (drain.drained() ? 1 << drain.site() : 0);
         yield Answer.DONE;
       }
-      default -> throw new IllegalStateException("the log holds a request that changes nothing");
     };
   }
 

@@ -259,11 +259,11 @@ class PartitionMachineTest {
     return call(new Request.ReportDelivery(imsi, Digits.NONE, centre, cause, false));
   }
 
-  private Answer call(Request request) {
+  private Answer call(Request.Change request) {
     return call(request, new Horizons(index, false, index, index));
   }
 
-  private Answer call(Request request, Horizons horizons) {
+  private Answer call(Request.Change request, Horizons horizons) {
     byte[] entry = PartitionMachine.encode(new Command.Call(0, request), 0);
     horizons.writeInto(entry);
     return machine.apply(++index, entry);
