@@ -15,19 +15,32 @@ import java.nio.ByteOrder;
  * @param quietIndex the ULA of an entry up to here can no longer be on its way
  * @param guardsReports false in an earlier release's entry, which must be replayed as it was
  *     applied
+ * @param format5 the same, for the rules that came with format 5
  */
 record Horizons(
     long arrivalIndex,
     boolean stale,
     long retransmissionIndex,
     long quietIndex,
-    boolean guardsReports) {
+    boolean guardsReports,
+    boolean format5) {
   static final int BYTES = 3 * Long.BYTES + 1;
   private static final int STALE = 1;
   private static final int GUARDS_REPORTS = 1 << 1;
+  private static final int FORMAT_5 = 1 << 2;
 
   Horizons(long arrivalIndex, boolean stale, long retransmissionIndex, long quietIndex) {
-    this(arrivalIndex, stale, retransmissionIndex, quietIndex, true);
+    this(arrivalIndex, stale, retransmissionIndex, quietIndex, true, true);
+  }
+
+  /** Of an entry in an earlier format. */
+  Horizons(
+      long arrivalIndex,
+      boolean stale,
+      long retransmissionIndex,
+      long quietIndex,
+      boolean guardsReports) {
+    this(arrivalIndex, stale, retransmissionIndex, quietIndex, guardsReports, false);
   }
 
   static Horizons decode(Decoder in) {
@@ -38,7 +51,8 @@ record Horizons(
         (flags & STALE) != 0,
         in.getLong(),
         in.getLong(),
-        (flags & GUARDS_REPORTS) != 0);
+        (flags & GUARDS_REPORTS) != 0,
+        (flags & FORMAT_5) != 0);
   }
 
   /** For a request that may be as old as any retransmission. */
@@ -48,7 +62,8 @@ record Horizons(
         true,
         retransmissionIndex,
         quietIndex,
-        guardsReports);
+        guardsReports,
+        format5);
   }
 
   /** The request may not undo a registration made after this entry. */
@@ -60,7 +75,11 @@ record Horizons(
   void writeInto(byte[] command) {
     ByteBuffer head = ByteBuffer.wrap(command).order(ByteOrder.LITTLE_ENDIAN);
     head.putLong(Math.max(arrivalIndex, head.getLong(0)))
-        .put((byte) ((stale ? STALE : 0) | (guardsReports ? GUARDS_REPORTS : 0)))
+        .put(
+            (byte)
+                ((stale ? STALE : 0)
+                    | (guardsReports ? GUARDS_REPORTS : 0)
+                    | (format5 ? FORMAT_5 : 0)))
         .putLong(retransmissionIndex)
         .putLong(quietIndex);
   }
