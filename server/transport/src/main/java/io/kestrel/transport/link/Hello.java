@@ -21,8 +21,8 @@ record Hello(
     long roundTripNanos,
     boolean knowsPeer)
     implements Encodable {
-  static final int MIN_VERSION = 4;
-  static final int MAX_VERSION = 4;
+  static final int MIN_VERSION = 5;
+  static final int MAX_VERSION = 5;
 
   static Hello of(Endpoint from, Endpoint to, LinkSettings settings) {
     return new Hello(
@@ -43,8 +43,7 @@ record Hello(
         Endpoint.decode(in),
         in.getInt(),
         in.getLong(),
-        // A hello of release 0.3.0 or earlier ends here.
-        in.remaining() == 0 || in.getBoolean());
+        in.getBoolean());
   }
 
   @Override
