@@ -47,12 +47,13 @@ public final class Lab {
    * Makes the lab in this shape, or restarts the one that is there with its own, and returns when
    * all sites serve. A failure leaves nothing running that this call started.
    */
-  public void up(LabShape shape, Consumer<String> progress)
+  public void up(LabShape shape, Hosting hosting, Consumer<String> progress)
       throws IOException, InterruptedException, GeneralSecurityException {
     boolean founding = !folder.isComplete();
     if (founding) {
       create(shape);
     }
+    folder.writeHosting(hosting);
     List<Member> members = folder.cluster().members();
     List<Daemon> started = new ArrayList<>();
     processes.stoppedAmong(members).forEach(member -> started.add(folder.daemon(member.name())));

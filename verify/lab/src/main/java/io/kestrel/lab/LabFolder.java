@@ -31,6 +31,7 @@ import java.util.stream.Stream;
  *
  * <pre>
  * shape.json     what it was made with; written first
+ * hosting.json   the cores and the release that it runs on
  * unfinished     there until the subscribers are loaded
  * cluster.yaml   its cluster file
  * deployment/    what 'hss init' makes of that
@@ -49,6 +50,7 @@ public final class LabFolder {
           "data",
           "logs",
           "run",
+          "hosting.json",
           "unfinished",
           "shape.json");
 
@@ -98,6 +100,10 @@ public final class LabFolder {
   public LabShape shape() {
     requireLab();
     return read(shapeFile(), LabShape.class);
+  }
+
+  public Hosting hosting() {
+    return Files.exists(hostingFile()) ? read(hostingFile(), Hosting.class) : Hosting.PLAIN;
   }
 
   /** Whether a lab was ever laid out here. */
@@ -185,6 +191,10 @@ public final class LabFolder {
     Files.deleteIfExists(unfinishedFile());
   }
 
+  void writeHosting(Hosting hosting) throws IOException {
+    write(hostingFile(), hosting);
+  }
+
   void writeCuts(Set<Link> cuts) throws IOException {
     write(cutsFile(), cuts);
   }
@@ -220,6 +230,10 @@ public final class LabFolder {
 
   private Path shapeFile() {
     return root.resolve("shape.json");
+  }
+
+  private Path hostingFile() {
+    return root.resolve("hosting.json");
   }
 
   private Path unfinishedFile() {

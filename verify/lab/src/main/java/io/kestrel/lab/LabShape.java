@@ -33,7 +33,8 @@ public record LabShape(
   /** A lab of up to so many is for trying things, and is sized for a quick start. */
   static final int SMALL_SUBSCRIBERS = 100_000;
 
-  private static final int FEW_CORES = 4;
+  /** Read once, before a run holds itself to the load's cores. */
+  private static final boolean CRAMPED = Runtime.getRuntime().availableProcessors() <= 4;
 
   public Duration wanDelay() {
     return Duration.ofNanos(wanDelayMicros * 1000);
@@ -51,9 +52,8 @@ public record LabShape(
     if (subscribers > SMALL_SUBSCRIBERS) {
       return "";
     }
-    boolean cramped = Runtime.getRuntime().availableProcessors() <= FEW_CORES;
     return "-Xms256m -XX:-AlwaysPreTouch"
-        + (cramped ? " -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmn32m" : "");
+        + (CRAMPED ? " -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmn32m" : "");
   }
 
   ClusterConfig cluster() {

@@ -10,6 +10,7 @@ public record Manifest(
     int subscribers,
     long seed,
     long wanDelayMicros,
+    List<Integer> loadCores,
     List<Site> sites,
     List<Entry> processes) {
 
@@ -28,6 +29,7 @@ public record Manifest(
         shape.subscribers(),
         shape.seed(),
         shape.wanDelayMicros(),
+        folder.hosting().toolCores(),
         cluster.sites().stream().map(Manifest::describe).toList(),
         cluster.members().stream()
             .map(m -> new Entry(m.name(), m.siteName(), m.roleName(), "" + folder.dataDir(m)))

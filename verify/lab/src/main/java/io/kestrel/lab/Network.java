@@ -61,7 +61,9 @@ public final class Network {
       daemon()
           .startHss(
               List.of("lab", "wan", "--dir", folder.root().toString()),
-              folder.shape().javaOptions());
+              folder.shape().javaOptions(),
+              folder.hosting().toolCores(),
+              null);
     }
   }
 

@@ -96,6 +96,7 @@ public final class Processes {
     List<Member> stopped = stoppedAmong(members);
     stopped.forEach(member -> Ports.requireFree(Ports.of(cluster, member)));
     folder.prepare();
+    Hosting hosting = folder.hosting();
     for (Member member : stopped) {
       PrivateFiles.createFolder(folder.dataDir(member));
       String config = folder.deployment().processFile(member).toString();
@@ -103,7 +104,13 @@ public final class Processes {
       if (founding && member.isNode()) {
         arguments.add("--create");
       }
-      folder.daemon(member.name()).startHss(arguments, folder.shape().javaOptions());
+      folder
+          .daemon(member.name())
+          .startHss(
+              arguments,
+              folder.shape().javaOptions(),
+              hosting.coresOf(member.site()),
+              hosting.launcher());
     }
     return stopped;
   }

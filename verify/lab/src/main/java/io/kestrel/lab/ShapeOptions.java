@@ -2,7 +2,11 @@ package io.kestrel.lab;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.kestrel.load.Affinity;
 import io.kestrel.protocol.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -25,6 +29,18 @@ public final class ShapeOptions {
       paramLabel = "S",
       description = "Fixes the subscribers' keys, and any traffic and faults (default: 1).")
   long seed = 1;
+
+  @Option(
+      names = "--cores-per-site",
+      paramLabel = "N",
+      description = "Hold each site to N cores of its own. The WAN and the load get the others.")
+  @Nullable Integer coresPerSite;
+
+  @Option(
+      names = "--launcher",
+      paramLabel = "FILE",
+      description = "Another release's bin/hss, to run the sites of a lab that it has made.")
+  @Nullable Path launcher;
 
   @Option(names = "--nodes-per-site", paramLabel = "K", description = "Default: 1.")
   int nodesPerSite = 1;
@@ -69,8 +85,10 @@ public final class ShapeOptions {
 
   /** For a lab that one machine can overload. */
   public void defaultToOneThread() {
-    shards = requireNonNullElse(shards, 1);
-    agentThreads = requireNonNullElse(agentThreads, 1);
+    if (coresPerSite == null) {
+      shards = requireNonNullElse(shards, 1);
+      agentThreads = requireNonNullElse(agentThreads, 1);
+    }
   }
 
   public long seed() {
@@ -81,6 +99,7 @@ public final class ShapeOptions {
     require("--subscribers", subscribers, 0, 1_000_000_000);
     require("--nodes-per-site", nodesPerSite, 1, 16);
     require("--agents-per-site", agentsPerSite, 1, 16);
+    require("--cores-per-site", requireNonNullElse(coresPerSite, 1), 1, 256);
     require("--wan-delay in ms", wanDelay.toMillis(), 0, 1000);
     int ports = shapeAt(0).ports();
     return shapeAt(
@@ -89,21 +108,43 @@ public final class ShapeOptions {
             : require("--base-port", basePort, 1, HIGHEST_PORT + 1 - ports));
   }
 
+  /** An existing lab keeps its number of cores unless another is given, and its cores while up. */
+  public Hosting hosting(Lab lab) throws IOException {
+    boolean exists = lab.folder().isComplete();
+    if (launcher != null && !(exists && Files.isExecutable(launcher))) {
+      throw new LabException(
+          "--launcher needs a release's bin/hss, and the --dir of a lab it made");
+    }
+    Hosting last = exists ? lab.folder().hosting() : Hosting.PLAIN;
+    int cores = requireNonNullElse(coresPerSite, last.coresPerSite());
+    String program = launcher == null ? null : launcher.toAbsolutePath().toString();
+    if (!exists || !lab.network().daemon().isRunning()) {
+      return Hosting.of(cores, Affinity.of(ProcessHandle.current().pid()), program);
+    }
+    if (cores != last.coresPerSite() || program != null && !program.equals(last.launcher())) {
+      throw new LabException(
+          "this lab runs on other cores or another release; 'lab down' it first");
+    }
+    return last;
+  }
+
   private LabShape shapeAt(int port) {
     boolean small = subscribers <= LabShape.SMALL_SUBSCRIBERS;
     // Three sites, the WAN and the load share the machine.
     int cores = Runtime.getRuntime().availableProcessors();
     int most = small ? SMALL_LAB_THREADS : MOST_THREADS;
+    int siteShards = coresPerSite == null ? cores / 8 : Math.ceilDiv(coresPerSite, 2);
+    int siteAgentThreads = coresPerSite == null ? cores / 10 : coresPerSite / 2;
     return new LabShape(
         subscribers,
         seed,
         nodesPerSite,
         agentsPerSite,
         shards == null
-            ? Math.clamp(cores / 8 / nodesPerSite, 1, most)
+            ? Math.clamp(siteShards / nodesPerSite, 1, most)
             : require("--shards", shards, 1, 64),
         agentThreads == null
-            ? Math.clamp(cores / 10 / agentsPerSite, 1, most)
+            ? Math.clamp(siteAgentThreads / agentsPerSite, 1, most)
             : require("--agent-threads", agentThreads, 1, 64),
         partitions == null
             ? (small ? SMALL_LAB_PARTITIONS : Topology.DEFAULT_PARTITIONS)

@@ -55,7 +55,8 @@ final class Layout {
 
     var ordinary = new Range(subscribers.first(), end - subscribers.first());
     Range mmes = new Range(0, options.mmes).part(part, options.parts);
-    int threads = Math.min(options.threads, Math.min(mmes.count() / LEAST_MMES, ordinary.count()));
+    int threads =
+        Math.min(options.threads(), Math.min(mmes.count() / LEAST_MMES, ordinary.count()));
     List<Share> shares = new ArrayList<>();
     for (int i = 0; i < threads; i++) {
       shares.add(new Share(null, mmes.part(i, threads), ordinary.part(i, threads)));

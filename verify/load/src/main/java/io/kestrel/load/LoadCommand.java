@@ -73,6 +73,9 @@ public final class LoadCommand implements Callable<Integer> {
     var rates = new Rates(air, ulr, srr);
     Rates surged = rates.times(surge);
     Target hss = target.target();
+    if (target.dir != null) {
+      options.holdTo(Target.loadCores(target.dir));
+    }
     if (reportDir != null) {
       Files.createDirectories(reportDir);
     }

@@ -1,8 +1,10 @@
 package io.kestrel.load;
 
 import io.kestrel.check.Sims;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -14,8 +16,10 @@ public final class LoadOptions {
 
   @Option(
       names = "--threads",
-      description = "Threads; allow one for 100,000 requests a second (default: ${DEFAULT-VALUE}).")
-  public int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 32);
+      description = "Threads; allow one for 100,000 requests a second (default: by cores).")
+  public @Nullable Integer threads;
+
+  public int defaultThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 32);
 
   @Option(
       names = "--parts",
@@ -77,12 +81,24 @@ public final class LoadOptions {
   /** Every stop of a node is passed to {@link Load#mark}, which makes one check stricter. */
   public boolean faultsMarked;
 
+  /** Moves this process to cores that it shares with the WAN alone. None stand for any. */
+  public void holdTo(List<Integer> cores) throws IOException, InterruptedException {
+    Affinity.hold(ProcessHandle.current().pid(), cores);
+    if (!cores.isEmpty()) {
+      defaultThreads = Math.clamp(cores.size() - 1, 1, 32);
+    }
+  }
+
+  int threads() {
+    return threads == null ? defaultThreads : threads;
+  }
+
   void validate() {
     require(
         parts >= 1 && parts <= 64 && part >= 1 && part <= parts,
         "--part must be 1 to --parts, and that 64 at most");
     require(mmes >= 3 * parts && mmes <= 10_000, "--mmes must be 3 for each part, to 10,000");
-    require(threads >= 1 && attempts >= 1, "--threads and --attempts must be 1 or more");
+    require(threads() >= 1 && attempts >= 1, "--threads and --attempts must be 1 or more");
     require(timeoutMillis >= 1 && timeoutMillis <= 30_000, "--timeout-ms must be 1 to 30,000");
     require(paceMicros >= 1 && paceMicros <= 20_000, "--pace-us must be 1 to 20,000");
     require(adversaryScale >= 0 && adversaryScale <= 100, "--adversary-scale must be 0 to 100");

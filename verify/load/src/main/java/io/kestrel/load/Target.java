@@ -38,13 +38,7 @@ public record Target(
 
   /** Reads the lab.json in a lab's folder. */
   public static Target ofLab(Path dir) throws IOException {
-    Path file = dir.resolve("lab.json");
-    JsonNode lab;
-    try {
-      lab = Json.MAPPER.readTree(Files.readAllBytes(file));
-    } catch (JsonProcessingException e) {
-      throw new IOException(file + " is not JSON", e);
-    }
+    JsonNode lab = manifest(dir);
     List<JsonNode> sites = lab.path("sites").valueStream().toList();
     return new Target(
         lab.path("realm").asText(),
@@ -54,6 +48,20 @@ public record Target(
         lab.path("subscribers").asInt(),
         lab.path("seed").asLong(),
         Duration.ofNanos(2000 * lab.path("wanDelayMicros").asLong()));
+  }
+
+  /** The cores that a lab leaves to the load. Empty if its sites are not held to any. */
+  static List<Integer> loadCores(Path dir) throws IOException {
+    return manifest(dir).path("loadCores").valueStream().map(JsonNode::asInt).toList();
+  }
+
+  private static JsonNode manifest(Path dir) throws IOException {
+    Path file = dir.resolve("lab.json");
+    try {
+      return Json.MAPPER.readTree(Files.readAllBytes(file));
+    } catch (JsonProcessingException e) {
+      throw new IOException(file + " is not JSON", e);
+    }
   }
 
   /** The same HSS, reached at other addresses. */

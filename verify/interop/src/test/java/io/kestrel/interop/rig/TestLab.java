@@ -10,6 +10,7 @@ import io.kestrel.config.Member;
 import io.kestrel.config.setup.Deployment;
 import io.kestrel.config.setup.FileTrees;
 import io.kestrel.config.setup.PrivateFiles;
+import io.kestrel.lab.Hosting;
 import io.kestrel.lab.Lab;
 import io.kestrel.lab.LabShape;
 import io.kestrel.lab.Ports;
@@ -151,7 +152,7 @@ public final class TestLab {
     Integer wanted = Integer.getInteger("hss.basePort");
     int basePort = wanted == null ? Ports.findFree(ports + 1 + SPARE_PORTS) : wanted;
     tlsPort = basePort + ports;
-    lab.up(shapeAt(basePort), _ -> {});
+    lab.up(shapeAt(basePort), Hosting.PLAIN, _ -> {});
     lab.agents().forEach(agent -> admins.add(lab.admin(agent)));
     allow("");
     configure("limits: {watchdogSeconds: 6}");

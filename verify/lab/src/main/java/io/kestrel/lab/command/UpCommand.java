@@ -23,7 +23,7 @@ final class UpCommand implements Callable<Integer> {
     if (lab.folder().isComplete()) {
       System.out.println("this lab exists, so it keeps its subscribers, shape and ports");
     }
-    lab.up(shape.shape(), System.out::println);
+    lab.up(shape.shape(), shape.hosting(lab), System.out::println);
     System.out.println("all sites serve; addresses and token: " + lab.folder().manifestFile());
     return 0;
   }

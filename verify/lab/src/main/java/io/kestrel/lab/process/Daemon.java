@@ -1,5 +1,6 @@
 package io.kestrel.lab.process;
 
+import io.kestrel.load.Affinity;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A background process, known by its pid file, so that a later command can find it. */
 public record Daemon(String name, Path pidFile, Path log) {
@@ -23,19 +25,24 @@ public record Daemon(String name, Path pidFile, Path log) {
   }
 
   /**
-   * Starts {@code hss} from this program's own jars, so that a rebuild changes nothing.
+   * Starts {@code hss}.
    *
    * @param javaOptions used unless HSS_JAVA_OPTS is set
+   * @param cores empty for any
+   * @param launcher another release's; null for this program's own jars, which no rebuild changes
    */
-  public void startHss(List<String> arguments, String javaOptions) throws IOException {
-    List<String> command = new ArrayList<>(List.of(System.getProperty("hss.launcher", "hss")));
+  public void startHss(
+      List<String> arguments, String javaOptions, List<Integer> cores, @Nullable String launcher)
+      throws IOException {
+    List<String> command = new ArrayList<>(Affinity.prefix(cores));
+    command.add(launcher == null ? System.getProperty("hss.launcher", "hss") : launcher);
     command.addAll(arguments);
     String users = System.getenv().getOrDefault("HSS_JAVA_OPTS", "");
     start(
         command,
         Map.of(
             "JAVA_HOME", System.getProperty("java.home"),
-            "HSS_CLASSPATH", System.getProperty("java.class.path"),
+            "HSS_CLASSPATH", launcher == null ? System.getProperty("java.class.path") : "",
             "HSS_JAVA_OPTS", users.isBlank() ? javaOptions : users));
   }
 

@@ -52,6 +52,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (returns ? killAfter == null : outage.emptyDisk) {
       throw new LabException("--return needs --kill-after, and --empty-disk needs both");
     }
+    options.siteAStaysDead = Duration.ZERO.equals(killAfter) && !returns;
     return Trial.run(options, traffic, trial -> play(trial, rates), this::print);
   }
 

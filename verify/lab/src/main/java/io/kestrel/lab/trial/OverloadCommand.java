@@ -56,7 +56,7 @@ public final class OverloadCommand implements Callable<Integer> {
 
   public OverloadCommand() {
     // With its retries, the load sends about eight times what the site serves.
-    traffic.threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+    traffic.defaultThreads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
   }
 
   @Override

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kestrel.config.Member;
 import io.kestrel.lab.Faults;
+import io.kestrel.lab.Hosting;
 import io.kestrel.lab.Lab;
 import io.kestrel.lab.LabShape;
 import io.kestrel.load.Adversary;
+import io.kestrel.load.Affinity;
 import io.kestrel.load.Load;
 import io.kestrel.load.LoadOptions;
 import io.kestrel.load.Target;
@@ -19,6 +21,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
@@ -82,8 +85,10 @@ public final class Trial {
     LoadReport report;
     try (var stage = new Stage(options.dir)) {
       try {
-        stage.lab().up(shape, OUT::println);
+        stage.lab().up(shape, options.shape.hosting(stage.lab()), OUT::println);
+        placeTools(stage.lab(), options.siteAStaysDead, traffic);
         report = play(stage.lab(), approach.to(stage.lab()), traffic, script);
+        placeTools(stage.lab(), false, traffic);
       } catch (IOException | RuntimeException e) {
         stage.keepFiles(true);
         throw e;
@@ -157,6 +162,18 @@ public final class Trial {
   public String progress() {
     long violations = load.violations();
     return load.progress() + (violations > 0 ? "  VIOLATIONS " + violations : "");
+  }
+
+  /** Keeps the load off the cores of the sites that will serve it. */
+  private static void placeTools(Lab lab, boolean siteAStaysDead, LoadOptions traffic)
+      throws IOException, InterruptedException {
+    Hosting hosting = lab.folder().hosting();
+    List<Integer> cores = new ArrayList<>(hosting.toolCores());
+    if (siteAStaysDead) {
+      cores.addAll(hosting.coresOf(0));
+    }
+    Affinity.hold(lab.network().daemon().stat().orElseThrow().pid(), cores);
+    traffic.holdTo(cores);
   }
 
   private static LoadReport play(Lab lab, Target target, LoadOptions traffic, Script script)

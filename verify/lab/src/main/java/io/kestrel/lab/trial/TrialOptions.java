@@ -22,6 +22,9 @@ public final class TrialOptions {
 
   @Mixin ShapeOptions shape;
 
+  /** It is killed before any load, so the load may have its cores. */
+  boolean siteAStaysDead;
+
   public TrialOptions(int defaultSubscribers) {
     shape = new ShapeOptions(defaultSubscribers);
   }
