@@ -14,16 +14,28 @@ import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Carries the requests that are not ours to another peer, and their answers back. */
 final class Relay {
   private static final int MAX_RELAYED_BYTES = 16 << 20;
 
+  /** The request itself may be what ends each connection. */
+  private static final int MAX_RESENDS = 2;
+
+  /** What became of a request that was to be carried. */
+  sealed interface Outcome {}
+
+  record Answered(Message answer) implements Outcome {}
+
+  enum Unanswered implements Outcome {
+    NO_WAY,
+    TIMED_OUT,
+    CONNECTION_LOST
+  }
+
   /** Takes a request to the first of some hosts that can be reached, from whichever thread. */
   interface Carrier {
-    /** {@code done} gets the answer, or null if there was none. */
-    void carry(List<String> hosts, byte[] request, Consumer<byte @Nullable []> done);
+    void carry(List<String> hosts, byte[] request, Consumer<Outcome> done);
   }
 
   private final MessageWriter out = new MessageWriter();
@@ -56,7 +68,7 @@ final class Relay {
   }
 
   /** Sends a request that any thread has prepared, if this one has a way to the host. */
-  boolean send(String host, byte[] bytes, Consumer<byte @Nullable []> done) {
+  boolean send(String host, byte[] bytes, Consumer<Outcome> done) {
     Message request = new Message().wrap(bytes, 0);
     PeerLink link = peers.toward(host, request.command().application());
     if (link == null) {
@@ -66,7 +78,11 @@ final class Relay {
     link.await(
         request.wrap(out.array(), 0),
         Digits.NONE,
-        answer -> done.accept(answer == null ? null : answer.copy()));
+        answer ->
+            done.accept(
+                answer != null
+                    ? new Answered(new Message().wrap(answer.copy(), 0))
+                    : isGone(link) ? Unanswered.CONNECTION_LOST : Unanswered.TIMED_OUT));
     return true;
   }
 
@@ -79,20 +95,41 @@ final class Relay {
     relayedBytes += bytes.length;
     link.begin();
     peers.metrics().count(AgentMetrics.Event.FORWARDED);
+    carry(
+        link,
+        hosts,
+        bytes,
+        MAX_RESENDS,
+        outcome -> {
+          relayedBytes -= bytes.length;
+          link.end();
+          if (outcome instanceof Answered(Message answer)) {
+            out.beginLike(answer, envelope.hopByHopId()).putAvpsOf(answer).end();
+            link.connection().send(out);
+          } else {
+            rejectUndelivered(link, envelope, command);
+          }
+        });
+  }
+
+  /** A request that was pending on a lost connection takes another way (RFC 6733 5.5.4). */
+  private void carry(
+      PeerLink sender, List<String> hosts, byte[] bytes, int resends, Consumer<Outcome> done) {
     carrier.carry(
         hosts,
         bytes,
-        answered -> {
-          relayedBytes -= bytes.length;
-          link.end();
-          if (answered == null) {
-            rejectUndelivered(link, envelope, command);
+        outcome -> {
+          if (outcome == Unanswered.CONNECTION_LOST && resends > 0 && !isGone(sender)) {
+            new Message().wrap(bytes, 0).markRetransmitted();
+            carry(sender, hosts, bytes, resends - 1, done);
           } else {
-            Message answer = new Message().wrap(answered, 0);
-            out.beginLike(answer, envelope.hopByHopId()).putAvpsOf(answer).end();
-            link.connection().send(out);
+            done.accept(outcome);
           }
         });
+  }
+
+  private boolean isGone(PeerLink link) {
+    return peers.find(link.id()) == null;
   }
 
   private void rejectUndelivered(PeerLink link, Envelope envelope, Command command) {

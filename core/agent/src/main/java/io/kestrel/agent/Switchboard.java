@@ -4,7 +4,6 @@ import io.kestrel.protocol.Hashes;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The agent threads of one process. A relayed request may need a connection that another of them
@@ -28,9 +27,9 @@ public final class Switchboard {
   /**
    * Sends a request to the first of the hosts that any thread can reach, the caller's own first.
    *
-   * @param done gets the answer or null, on the caller's thread
+   * @param done runs on the caller's thread
    */
-  void carry(Agent from, List<String> hosts, byte[] request, Consumer<byte @Nullable []> done) {
+  void carry(Agent from, List<String> hosts, byte[] request, Consumer<Relay.Outcome> done) {
     if (!from.relay().send(hosts.getFirst(), request, done)) {
       int home = indexOf(from);
       offer(
@@ -38,14 +37,14 @@ public final class Switchboard {
           1,
           hosts,
           request,
-          answer -> lines.get(home).thread.execute(() -> done.accept(answer)));
+          outcome -> lines.get(home).thread.execute(() -> done.accept(outcome)));
     }
   }
 
   private void offer(
-      int home, int attempt, List<String> hosts, byte[] request, Consumer<byte @Nullable []> done) {
+      int home, int attempt, List<String> hosts, byte[] request, Consumer<Relay.Outcome> done) {
     if (attempt == hosts.size() * lines.size()) {
-      done.accept(null);
+      done.accept(Relay.Unanswered.NO_WAY);
       return;
     }
     Line line = lines.get((home + attempt) % lines.size());

@@ -75,6 +75,11 @@ public final class Message {
     return (flags() & RETRANSMITTED) != 0;
   }
 
+  /** Sets the T flag, in the bytes that this views. */
+  public void markRetransmitted() {
+    bytes[offset + 4] |= RETRANSMITTED;
+  }
+
   /** UNKNOWN unless the code and the application id belong together. */
   public Command command() {
     return command;

@@ -1,0 +1,90 @@
+package io.kestrel.agent;
+
+import static io.kestrel.agent.Rig.IMSI;
+import static io.kestrel.agent.Rig.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.settings.PeerRule;
+import io.kestrel.agent.settings.Role;
+import io.kestrel.agent.settings.Route;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.Result;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** RFC 6733 5.5.4. */
+class RelayFailoverTest {
+  private static final String FIRST = "first.old.example";
+  private static final String SECOND = "second.old.example";
+  private static final AgentSettings SETTINGS =
+      Rig.settings(
+          List.of(PeerRule.of("*.old.example", Role.HSS), Rig.ANYONE),
+          List.of(),
+          List.of(new Route("", "00101", "00101", List.of(FIRST, SECOND))));
+
+  private final Rig rig = new Rig(SETTINGS);
+  private final TestPeer mme = rig.open("mme1");
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aPendingRequestGoesToTheNextPeerWithTheTFlag(int onOtherThread) {
+    List<Rig> threads = List.of(rig, new Rig(SETTINGS));
+    var switchboard =
+        new Switchboard(
+            threads.stream().map(each -> new Switchboard.Line(each.agent, Runnable::run)).toList());
+    threads.forEach(each -> each.agent.join(switchboard, (_, _, _) -> {}));
+    TestPeer first = threads.get(onOtherThread & 1).open(FIRST);
+    TestPeer second = threads.get(onOtherThread >> 1).open(SECOND);
+
+    mme.write(mme.ulr(IMSI));
+    assertThat(first.read().isRetransmitted()).isFalse();
+    first.agent.onClose();
+    assertThat(mme.inbox).isEmpty();
+    Message again = second.read();
+    assertThat(again.isRetransmitted()).isTrue();
+    assertThat(again.endToEndId()).isEqualTo(mme.lastId);
+    assertThat(TestPeer.all(again.avps(), Avp.ROUTE_RECORD)).hasSize(1);
+    second.write(second.answer(again, Result.SUCCESS));
+    assertThat(mme.inbox.element().hopByHopId()).isEqualTo(mme.lastId);
+    assertThat(mme.result()).isEqualTo(Result.SUCCESS);
+
+    mme.write(mme.ulr(IMSI));
+    assertThat(second.read().isRetransmitted()).as("one that was never sent").isFalse();
+  }
+
+  @Test
+  void aRequestThatKillsEachPeerIsNotSentForEver() {
+    List<TestPeer> connections = Stream.generate(() -> rig.open(FIRST)).limit(4).toList();
+    mme.write(mme.air(IMSI));
+    for (TestPeer each : connections.subList(0, 3)) {
+      assertThat(each.inbox).hasSize(1);
+      each.agent.onClose();
+    }
+    assertThat(connections.getLast().inbox).isEmpty();
+    assertThat(mme.result()).isEqualTo(Result.UNABLE_TO_DELIVER);
+  }
+
+  @Test
+  void aRequestIsNotSentAgainOnceItsSenderOrItsTimeHasGone() {
+    TestPeer first = rig.open(FIRST);
+    TestPeer second = rig.open(SECOND);
+    TestPeer leaving = rig.open("mme2");
+    mme.write(mme.ulr(IMSI));
+    rig.advance(10_100 * MS);
+    assertThat(Result.of(mme.inbox.getLast())).isEqualTo(Result.UNABLE_TO_DELIVER);
+
+    leaving.write(leaving.ulr(IMSI));
+    assertThat(first.inbox)
+        .filteredOn(each -> each.command() == Command.UPDATE_LOCATION)
+        .hasSize(2);
+    leaving.agent.onClose();
+    first.agent.onClose();
+    assertThat(second.inbox).extracting(Message::command).doesNotContain(Command.UPDATE_LOCATION);
+  }
+}
