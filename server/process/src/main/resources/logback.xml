@@ -1,10 +1,5 @@
 <configuration>
-  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
-    <target>System.err</target>
-    <encoder>
-      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level [%thread] %msg%n</pattern>
-    </encoder>
-  </appender>
+  <appender name="stderr" class="io.kestrel.process.QueuedLog"/>
   <logger name="io.javalin" level="WARN"/>
   <logger name="org.eclipse.jetty" level="WARN"/>
   <logger name="io.netty" level="WARN"/>

@@ -11,6 +11,7 @@ import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.watch.AgentCounts;
 import io.kestrel.admin.watch.Metrics;
+import io.kestrel.admin.watch.Pulse;
 import io.kestrel.api.Json;
 import io.kestrel.client.NodeClient;
 import io.kestrel.protocol.Topology;
@@ -22,7 +23,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
-import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 
 /** The HTTP server. Each request has a virtual thread, which waits for the nodes' answers. */
@@ -60,7 +60,7 @@ public final class AdminServer implements AutoCloseable {
     http = Javalin.create(config -> configure(config, settings));
     var routes = new Routes(http, cluster);
     routes.guard(gate, audit);
-    routes.watch(metrics, counts);
+    routes.watch(metrics, counts, new Pulse(agents.stream().map(AgentThread::executor).toList()));
     routes.provision(audit);
     routes.operate(agents, settings.backupKey());
     try {
@@ -131,7 +131,7 @@ public final class AdminServer implements AutoCloseable {
     config.staticFiles.add("/io/kestrel/admin/console");
     config.jsonMapper(new JavalinJackson(Json.MAPPER, true));
     config.jetty.addConnector((server, _) -> {
-      var connector = new ServerConnector(server, tls.orElse(null));
+      var connector = new BoundedConnector(server, tls.orElse(null));
       connector.setHost(settings.listen().getHostString());
       connector.setPort(settings.listen().getPort());
       connector.setAcceptQueueSize(ACCEPT_QUEUE);

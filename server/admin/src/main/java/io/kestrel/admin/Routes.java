@@ -19,6 +19,7 @@ import io.kestrel.admin.provision.ProfileRoutes;
 import io.kestrel.admin.provision.SubscriberRoutes;
 import io.kestrel.admin.watch.AgentCounts;
 import io.kestrel.admin.watch.Metrics;
+import io.kestrel.admin.watch.Pulse;
 import io.kestrel.admin.watch.Survey;
 import io.kestrel.api.ApiException;
 import java.io.IOException;
@@ -50,6 +51,7 @@ final class Routes {
                 "Content-Security-Policy",
                 "default-src 'self'; frame-ancestors 'none'; form-action 'none'"));
     http.before("/v1/*", gate::admit);
+    http.before("/v1/*", BoundedConnector::keep);
     http.after("/v1/*", audit::record);
     http.exception(ApiException.class, (e, request) -> refuse(request, e.status(), e.reason()));
     http.exception(
@@ -69,9 +71,9 @@ final class Routes {
         });
   }
 
-  void watch(Metrics metrics, AgentCounts counts) {
+  void watch(Metrics metrics, AgentCounts counts, Pulse pulse) {
     http.get("/healthz", request -> request.json(Map.of("alive", true)));
-    http.get("/readyz", this::ready);
+    http.get("/readyz", request -> ready(request, pulse));
     http.get(
         "/metrics",
         request ->
@@ -118,7 +120,10 @@ final class Routes {
     http.post("/v1/subscribers/{imsi}/trace", agent::trace);
   }
 
-  private void ready(Context request) {
+  private void ready(Context request, Pulse pulse) {
+    if (!pulse.beats()) {
+      throw new ApiException(ApiException.UNAVAILABLE, "a Diameter thread has stood still for 1 s");
+    }
     if (!cluster.isReady()) {
       throw new ApiException(
           ApiException.UNAVAILABLE, "some partitions are not served at this site");

@@ -13,9 +13,12 @@ import io.kestrel.api.SubscriberWrite;
 import io.kestrel.client.NodeClient;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -178,6 +181,41 @@ class AdminServerTest {
     server.reconfigure(TOPOLOGY, List.of(new Token("noc", "renewed", false)), Optional.empty());
     assertThat(statusOf("reader", "GET", "/v1/traffic")).isEqualTo(401);
     assertThat(statusOf("renewed", "GET", "/v1/traffic")).isEqualTo(200);
+  }
+
+  @Test
+  void idleCallersMakeWayForNewOnesAndATokensHolderKeepsItsConnection() throws IOException {
+    List<Socket> idle = new ArrayList<>();
+    try (Socket holder = connect()) {
+      assertThat(askOn(holder)).isEqualTo("HTTP/1.1 200 OK");
+      while (idle.size() < BoundedConnector.MAX_CONNECTIONS + 100) {
+        idle.add(connect());
+      }
+      assertThat(idle.getFirst().getInputStream().read()).isEqualTo(-1);
+      assertThat(statusOf("reader", "GET", "/v1/traffic")).isEqualTo(200);
+      assertThat(askOn(holder)).isEqualTo("HTTP/1.1 200 OK");
+    } finally {
+      for (Socket each : idle) {
+        each.close();
+      }
+    }
+  }
+
+  private Socket connect() throws IOException {
+    var socket = new Socket(InetAddress.getLoopbackAddress(), server.port());
+    socket.setSoTimeout(30_000);
+    return socket;
+  }
+
+  /** The status line of a request whose answer has no body. */
+  private static String askOn(Socket socket) throws IOException {
+    socket
+        .getOutputStream()
+        .write(
+            "HEAD /v1/traffic HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer reader\r\n\r\n"
+                .getBytes(UTF_8));
+    var head = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+    return head.lines().takeWhile(line -> !line.isEmpty()).toList().getFirst();
   }
 
   @Test

@@ -176,6 +176,11 @@ public final class PeerLink implements Peer.Handler {
   @Override
   public boolean admits(RemoteNode remote) {
     String objection = objectionTo(remote.host());
+    if (objection.isEmpty() && !peers.admit(this)) {
+      objection = "maxConnections is reached";
+      // With no CEA: after one with an error, freeDiameter waits five minutes or gives up for good.
+      peer.close(objection);
+    }
     if (!objection.isEmpty()) {
       peers.metrics().count(AgentMetrics.Event.PEER_REFUSED);
       refused = true;

@@ -13,9 +13,13 @@ import io.kestrel.diameter.peer.LocalNode;
 import io.kestrel.diameter.peer.Peer;
 import io.kestrel.protocol.Hashes;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +30,14 @@ public final class Peers implements ConnectionLimit.Connections {
     void onRequest(PeerLink link, Message request, long arrivedNanos);
   }
 
+  private static final int MAX_CALLERS = 1024;
+
   private final Map<Long, PeerLink> links = new LinkedHashMap<>();
+
+  /** Accepted connections that have yet to be admitted, oldest first. Anyone can open them. */
+  private final SequencedSet<PeerLink> callers = new LinkedHashSet<>();
+
+  private final Set<PeerLink> admitted = new HashSet<>();
   private final NodeClient client;
   private final AgentMetrics metrics;
   private final Traces traces;
@@ -156,20 +167,35 @@ public final class Peers implements ConnectionLimit.Connections {
     links.put(id, link);
     if (stopping) {
       link.peer().disconnect();
-    } else if (links.size() > settings.limits().maxConnections()) {
-      metrics.count(AgentMetrics.Event.PEER_REFUSED);
-      link.peer().close("maxConnections is reached");
     } else if (!dialledHost.isEmpty()) {
       link.peer().initiate();
     } else if (links.size() > overloadLimit && count() > overloadLimit) {
       metrics.count(AgentMetrics.Event.PEER_SHED);
       link.peer().reset("this thread is overloaded, and takes no more connections");
+    } else {
+      awaitCer(link);
     }
     return link.peer();
   }
 
+  /** Gives a peer one of the maxConnections places, if one is free. */
+  boolean admit(PeerLink link) {
+    callers.remove(link);
+    return admitted.size() < settings.limits().maxConnections() && admitted.add(link);
+  }
+
+  private void awaitCer(PeerLink link) {
+    callers.add(link);
+    if (callers.size() > MAX_CALLERS) {
+      metrics.count(AgentMetrics.Event.PEER_REFUSED);
+      callers.removeFirst().peer().reset("it had sent no CER when newer callers needed its place");
+    }
+  }
+
   void remove(PeerLink link) {
     links.remove(link.id());
+    callers.remove(link);
+    admitted.remove(link);
     client.disconnected(link.id());
   }
 

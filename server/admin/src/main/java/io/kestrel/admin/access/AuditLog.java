@@ -14,6 +14,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +41,7 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private final OutputStream file;
-  private long lost;
+  private final AtomicLong lost = new AtomicLong();
 
   public AuditLog(Path path) throws IOException {
     // It holds IMSIs and numbers.
@@ -79,16 +80,16 @@ public final class AuditLog implements AutoCloseable {
     };
   }
 
-  /** How many entries could not be written. */
-  public synchronized long lost() {
-    return lost;
+  /** How many entries could not be written. It does not wait for a write that hangs. */
+  public long lost() {
+    return lost.get();
   }
 
   private synchronized void append(byte[] line) {
     try {
       file.write(line);
     } catch (IOException e) {
-      if (lost++ == 0) {
+      if (lost.getAndIncrement() == 0) {
         LOG.error("Cannot write the audit log: {}", e.getMessage());
       }
     }
