@@ -1,25 +1,38 @@
 package io.kestrel.aka;
 
-import java.security.GeneralSecurityException;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
+import static io.kestrel.aka.BigEndian.getLong;
+import static io.kestrel.aka.BigEndian.putLong;
 
-/** Derives KASME (TS 33.401 Annex A.2). One thread reuses an instance. */
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Arrays;
+
+/**
+ * Derives KASME (TS 33.401 Annex A.2). One thread reuses an instance.
+ *
+ * <p>The HMAC is written out as its two hashes (RFC 2104). Each key is used once, and the JDK's
+ * {@code Mac} takes as long to set one up as to hash.
+ */
 public final class Kasme {
   public static final int BYTES = 32;
 
-  private static final String ALGORITHM = "HmacSHA256";
+  private static final int BLOCK_BYTES = 64;
   private static final int INPUT_BYTES = 14;
+  private static final long IPAD = 0x3636363636363636L;
+  private static final long OPAD = 0x5c5c5c5c5c5c5c5cL;
 
-  private final Mac hmac;
-  private final byte[] input = new byte[INPUT_BYTES];
+  private final MessageDigest sha256;
+  private final byte[] inner = new byte[BLOCK_BYTES + INPUT_BYTES];
+  private final byte[] outer = new byte[BLOCK_BYTES + BYTES];
 
   public Kasme() {
     try {
-      hmac = Mac.getInstance(ALGORITHM);
+      sha256 = MessageDigest.getInstance("SHA-256");
     } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("every JDK has HMAC-SHA-256", e);
+      throw new IllegalStateException("every JDK has SHA-256", e);
     }
+    Arrays.fill(inner, (byte) IPAD);
+    Arrays.fill(outer, (byte) OPAD);
   }
 
   /**
@@ -29,15 +42,21 @@ public final class Kasme {
    * @param maskedSqn SQN xor AK
    */
   public void derive(int visitedPlmn, long maskedSqn, byte[] keys, int offset) {
+    for (int at = 0; at < BYTES; at += Long.BYTES) {
+      long key = getLong(keys, offset + at);
+      putLong(inner, at, key ^ IPAD);
+      putLong(outer, at, key ^ OPAD);
+    }
     // FC = 0x10, the serving network and its length 3, the masked SQN and its length 6.
-    BigEndian.putLong(input, 0, 0x10L << 56 | (visitedPlmn & 0xffffffL) << 32 | 3 << 16);
-    BigEndian.putLong(input, 6, maskedSqn << 16 | 6);
+    putLong(inner, BLOCK_BYTES, 0x10L << 56 | (visitedPlmn & 0xffffffL) << 32 | 3 << 16);
+    putLong(inner, BLOCK_BYTES + 6, maskedSqn << 16 | 6);
     try {
-      hmac.init(new SecretKeySpec(keys, offset, BYTES, ALGORITHM));
-      hmac.update(input);
-      hmac.doFinal(keys, offset);
+      sha256.update(inner);
+      sha256.digest(outer, BLOCK_BYTES, BYTES);
+      sha256.update(outer);
+      sha256.digest(keys, offset, BYTES);
     } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("any 32 bytes are an HMAC key", e);
+      throw new IllegalStateException("the output has room for a hash", e);
     }
   }
 }
