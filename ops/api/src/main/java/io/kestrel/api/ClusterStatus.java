@@ -22,6 +22,11 @@ public record ClusterStatus(
     return sites.stream().flatMap(site -> site.shards().stream()).toList();
   }
 
+  /** A partition with no owner within reach may belong to a site that does not answer. */
+  public boolean knowsOwned(Site site) {
+    return site.answers() || !owners.contains(-1);
+  }
+
   public enum State {
     SERVING,
     DEGRADED,
@@ -31,7 +36,8 @@ public record ClusterStatus(
   }
 
   /**
-   * One site. Its counts are of partitions, where they name nothing else.
+   * One site. Its counts are of partitions, where they name nothing else. Unless it answers, they
+   * are unknown, and read 0.
    *
    * @param noticesOwed in the partitions that it owns
    */
@@ -45,7 +51,11 @@ public record ClusterStatus(
       long subscribers,
       long lagEntries,
       long noticesOwed,
-      List<Shard> shards) {}
+      List<Shard> shards) {
+    public boolean answers() {
+      return state != State.UNREACHABLE;
+    }
+  }
 
   public record Shard(
       int node, int shard, boolean reachable, int replicas, Map<String, Long> counters) {
@@ -57,6 +67,6 @@ public record ClusterStatus(
 
   public record SiteLink(String from, String to, boolean up) {}
 
-  /** Its name is a heading of the runbook. */
-  public record Alarm(String name, String site, String detail) {}
+  /** Its name is a heading of the runbook, and its action the first thing to do. */
+  public record Alarm(String name, String site, String detail, String action) {}
 }

@@ -28,8 +28,13 @@ public final class StatusCommand extends ApiCommand {
       return;
     }
     say(
-        "%,d subscribers in %d partitions, as seen from site %s"
-            .formatted(status.subscribers(), status.owners().size(), status.seenFrom()));
+        "%s subscribers in %d partitions, as seen from site %s"
+            .formatted(
+                status.sites().stream().anyMatch(ClusterStatus.Site::answers)
+                    ? "%,d".formatted(status.subscribers())
+                    : "An unknown number of",
+                status.owners().size(),
+                status.seenFrom()));
     List<List<Object>> rows =
         new ArrayList<>(
             List.of(
@@ -49,11 +54,11 @@ public final class StatusCommand extends ApiCommand {
               site.name(),
               site.state().name().toLowerCase(Locale.ROOT) + (site.drained() ? ", drained" : ""),
               up + "/" + site.shards().size(),
-              site.owned(),
-              site.serving(),
-              site.recovering(),
-              site.lagEntries(),
-              site.noticesOwed()));
+              figure(status.knowsOwned(site), site.owned()),
+              figure(site.answers(), site.serving()),
+              figure(site.answers(), site.recovering()),
+              figure(site.answers(), site.lagEntries()),
+              figure(site.answers(), site.noticesOwed())));
     }
     sayTable(rows);
     String links =
@@ -73,7 +78,13 @@ public final class StatusCommand extends ApiCommand {
                     + alarm.name()
                     + (alarm.site().isEmpty() ? "" : " at " + alarm.site())
                     + ": "
-                    + alarm.detail()));
+                    + alarm.detail()
+                    + ". "
+                    + alarm.action()));
+  }
+
+  private static String figure(boolean known, long value) {
+    return known ? Long.toString(value) : "?";
   }
 
   private static String describeMasterKey(List<ClusterStatus.Shard> shards) {

@@ -3,6 +3,7 @@ package io.kestrel.admin.watch;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.agent.watch.Series;
 import io.kestrel.api.Traffic;
+import io.kestrel.diameter.Result;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -15,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,6 +47,7 @@ public final class AgentCounts implements MultiCollector {
                 new Traffic.Procedure(
                     each.getKey(),
                     total(each.getValue()),
+                    declined(each.getValue()),
                     failed(each.getValue()),
                     LongStream.of(buckets(each.getValue())).boxed().toList()))
             .toList(),
@@ -54,6 +57,7 @@ public final class AgentCounts implements MultiCollector {
                     each.getKey(),
                     connections.getOrDefault(each.getKey(), 0),
                     total(each.getValue()),
+                    declined(each.getValue()),
                     failed(each.getValue())))
             .toList());
   }
@@ -174,7 +178,20 @@ public final class AgentCounts implements MultiCollector {
     return series.stream().mapToLong(Series::count).sum();
   }
 
+  private static long declined(List<Series> series) {
+    return total(series, AgentCounts::tellsOfSubscriber);
+  }
+
   private static long failed(List<Series> series) {
-    return series.stream().filter(one -> !one.result().isSuccess()).mapToLong(Series::count).sum();
+    return total(series, result -> !result.isSuccess() && !tellsOfSubscriber(result));
+  }
+
+  /** All of 3GPP's permanent results do (TS 29.272 7.4.3, TS 29.338 7.3). */
+  private static boolean tellsOfSubscriber(Result result) {
+    return result.experimental() && result.isPermanentFailure();
+  }
+
+  private static long total(List<Series> series, Predicate<Result> counted) {
+    return series.stream().filter(one -> counted.test(one.result())).mapToLong(Series::count).sum();
   }
 }

@@ -13,25 +13,37 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
 /** What an operator should look at. The runbook has an entry for each kind. */
 final class Alarms {
   enum Kind {
-    SITE_UNREACHABLE,
-    SHARD_UNREACHABLE,
-    LINK_DOWN,
-    NO_OWNER,
-    RECOVERING,
-    RECOVERY_BLOCKED,
-    REPLICATION_LAG,
-    NOTICE_BACKLOG,
-    EPOCHS_LOW,
-    DISK_STALLED,
-    DISK_FILLING,
-    SITE_DRAINED,
-    RESTORING
+    SITE_UNREACHABLE(
+        "Check its power, network and processes, and reboot no node elsewhere meanwhile."),
+    SHARD_UNREACHABLE("Read the end of each one's log, and start it."),
+    NO_AGENT("Read the end of its agents' logs, and start them."),
+    LINK_DOWN("Repair the network, or look for a refused certificate in the nodes' logs."),
+    NO_OWNER("Restore a link between any two sites, or start a site that is down."),
+    RECOVERING("Let this finish before any maintenance at another site."),
+    RECOVERY_BLOCKED("Read this alarm's entry in the runbook before you give a site up."),
+    REPLICATION_LAG("Check its disks, its CPU and the links' bandwidth, and slow any import."),
+    NOTICE_BACKLOG(
+        "Reconnect any MME that has no link. For one that is gone for good, run `hss forget`."),
+    EPOCHS_LOW("Stop whatever restarts its nodes, and restore a link."),
+    DISK_STALLED("Check the devices, and run `hss site drain SITE` for a repair."),
+    DISK_FILLING("Make room or enlarge them. Delete nothing in a node's data folder."),
+    SITE_DRAINED("After the maintenance, run `hss site undrain SITE`."),
+    RESTORING("After `hss restore`, run `hss cluster open --out FOLDER`.");
+
+    /** The first thing to do. SITE stands for the alarm's own. */
+    private final String action;
+
+    Kind(String action) {
+      this.action = action;
+    }
   }
 
   private static final long MAX_LAG_ENTRIES = 500_000;
@@ -46,11 +58,7 @@ final class Alarms {
   static List<Alarm> of(
       Survey survey, List<Site> sites, List<SiteLink> links, List<Integer> owners) {
     var alarms = new Alarms();
-    alarms.raiseIf(
-        survey.isRestoring(),
-        Kind.RESTORING,
-        "",
-        "this agent admits no Diameter peer: after `hss restore`, run `hss cluster open --out FOLDER`");
+    alarms.raiseIf(survey.isRestoring(), Kind.RESTORING, "", "this agent admits no Diameter peer");
     int unowned = Collections.frequency(owners, -1);
     alarms.raiseIf(
         unowned > 0,
@@ -81,6 +89,11 @@ final class Alarms {
     String name = site.name();
     List<Integer> nodes = nodesWhere(site, shard -> !shard.reachable());
     raiseIf(!nodes.isEmpty(), Kind.SHARD_UNREACHABLE, name, "no answer from nodes " + nodes);
+    raiseIf(
+        hasNoAgent(site),
+        Kind.NO_AGENT,
+        name,
+        "its nodes hear none of its agents, so it serves no peer");
     List<Integer> filling = nodesWhere(site, Alarms::isFilling);
     raiseIf(
         !filling.isEmpty(),
@@ -133,11 +146,15 @@ final class Alarms {
         Kind.EPOCHS_LOW,
         name,
         low + " cut-off partitions can restart at most " + RESTART_EPOCHS + " more times");
-    raiseIf(
-        site.drained(),
-        Kind.SITE_DRAINED,
-        name,
-        "it owns nothing until `hss site undrain " + name + "`");
+    raiseIf(site.drained(), Kind.SITE_DRAINED, name, "it is given nothing to own");
+  }
+
+  private static boolean hasNoAgent(Site site) {
+    return site.shards().stream()
+        .map(shard -> shard.counters().get("site_agent_links"))
+        .filter(Objects::nonNull)
+        .max(Long::compare)
+        .equals(Optional.of(0L));
   }
 
   /** A large disk may be mostly full and yet have room for years. */
@@ -156,7 +173,7 @@ final class Alarms {
 
   private void raiseIf(boolean condition, Kind kind, String site, String detail) {
     if (condition) {
-      raised.add(new Alarm(kind.name(), site, detail));
+      raised.add(new Alarm(kind.name(), site, detail, kind.action.replace("SITE", site)));
     }
   }
 }

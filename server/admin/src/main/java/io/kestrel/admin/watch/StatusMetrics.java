@@ -19,12 +19,18 @@ final class StatusMetrics {
   }
 
   private void addCluster(ClusterStatus status) {
-    add("subscribers", status.subscribers());
+    if (status.sites().stream().anyMatch(ClusterStatus.Site::answers)) {
+      add("subscribers", status.subscribers());
+    }
     for (ClusterStatus.Site site : status.sites()) {
-      add("partitions_owned", site.owned(), "site", site.name());
-      add("partitions_serving", site.serving(), "site", site.name());
-      add("replication_lag_entries", site.lagEntries(), "site", site.name());
-      add("notices_owed", site.noticesOwed(), "site", site.name());
+      if (status.knowsOwned(site)) {
+        add("partitions_owned", site.owned(), "site", site.name());
+      }
+      if (site.answers()) {
+        add("partitions_serving", site.serving(), "site", site.name());
+        add("replication_lag_entries", site.lagEntries(), "site", site.name());
+        add("notices_owed", site.noticesOwed(), "site", site.name());
+      }
       if (site.name().equals(status.seenFrom())) {
         site.shards().forEach(shard -> addShard(site.name(), shard));
       }

@@ -60,6 +60,27 @@ class SurveyTest {
     }
   }
 
+  @Test
+  void aSiteThatDoesNotAnswerHasNoFiguresInTheMetrics() {
+    assertThat(StatusMetrics.of(seenFromA(Map.of(A, hearing(List.of()))).status()))
+        .contains("hss_partitions_owned{site=\"a\"} 0", "hss_notices_owed{site=\"a\"} 0")
+        .doesNotContain("{site=\"b\"}");
+    assertThat(StatusMetrics.of(seenFromA(Map.of()).status())).doesNotContain("hss_subscribers");
+  }
+
+  @Test
+  void aSiteWhoseNodesHearNoAgentOfItsOwnRaisesAnAlarm() {
+    Survey survey = seenFromA(Map.of(A, withAgentLinks(2), B, withAgentLinks(0)));
+    assertThat(survey.status().alarms())
+        .filteredOn(alarm -> alarm.name().equals("NO_AGENT"))
+        .singleElement()
+        .satisfies(alarm -> assertThat(alarm.site()).isEqualTo("b"));
+  }
+
+  private static Answer.Status withAgentLinks(int count) {
+    return new Answer.Status(List.of(), List.of(new Counter("site_agent_links", count)), List.of());
+  }
+
   private static Survey seenFromA(List<Endpoint> heardByB) {
     return seenFromA(Map.of(A, hearing(List.of(B)), B, hearing(heardByB)));
   }
