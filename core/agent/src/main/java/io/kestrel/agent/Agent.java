@@ -127,13 +127,9 @@ public final class Agent implements Core {
     peers.stop();
   }
 
-  /**
-   * Sends a Reset to each MME that is connected to this thread.
-   *
-   * @param imsiPrefixes the subscribers that it covers; none means all
-   */
-  public void reset(List<String> imsiPrefixes, Duration gap, Consumer<Reset.Report> done) {
-    resets.add(new Reset(peers, requests, imsiPrefixes, gap.toNanos(), done));
+  /** Sends a Reset to each MME that this thread can reach. */
+  public void reset(Reset.Order order, Consumer<List<Reset.Outcome>> done) {
+    resets.add(new Reset(peers, requests, order, done));
   }
 
   /** Copies a subscriber's messages for a while. Either number may be {@link Digits#NONE}. */

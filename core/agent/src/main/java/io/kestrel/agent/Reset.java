@@ -3,81 +3,111 @@ package io.kestrel.agent;
 import io.kestrel.agent.messages.RequestEncoder;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
+import io.kestrel.agent.settings.Role;
+import io.kestrel.agent.watch.AgentMetrics.OpenPeer;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * One round of RSRs to the MMEs that were connected when it began. They go out one at a time, since
- * each MME answers with a ULR for every subscriber that it has.
+ * One thread's round of RSRs. They go out one at a time, since each MME answers with a ULR for
+ * every subscriber that it has.
  */
 public final class Reset {
-  /** The MMEs that answered with success, and the others. */
-  public record Report(List<String> confirmed, List<String> failed) {}
+  /**
+   * What a round covers.
+   *
+   * @param imsiPrefixes the subscribers; none means all
+   * @param throughRelays MMEs to try at every relay; with none, it is those seen on a connection
+   * @param confirmed the host keys of MMEs that need no further RSR
+   */
+  public record Order(
+      List<String> imsiPrefixes, Duration gap, List<Host> throughRelays, Set<Long> confirmed) {}
+
+  /** One RSR, and its result if it had one. */
+  public record Outcome(Host mme, Optional<Result> result) {
+    public boolean isConfirmed() {
+      return result.filter(Result::isSuccess).isPresent();
+    }
+  }
 
   private record Target(PeerLink link, Host mme) {}
 
   private final ArrayDeque<Target> targets = new ArrayDeque<>();
-  private final Report report = new Report(new ArrayList<>(), new ArrayList<>());
+  private final List<Outcome> outcomes = new ArrayList<>();
+  private final Set<Long> confirmed;
   private final RequestEncoder requests;
-  private final List<String> imsiPrefixes;
-  private final long gapNanos;
-  private final Consumer<Report> done;
+  private final Order order;
+  private final Consumer<List<Outcome>> done;
   private long nextNanos;
   private int open;
 
-  Reset(
-      Peers peers,
-      RequestEncoder requests,
-      List<String> imsiPrefixes,
-      long gapNanos,
-      Consumer<Report> done) {
+  Reset(Peers peers, RequestEncoder requests, Order order, Consumer<List<Outcome>> done) {
     this.requests = requests;
-    this.imsiPrefixes = imsiPrefixes;
-    this.gapNanos = gapNanos;
+    this.order = order;
     this.done = done;
+    confirmed = new HashSet<>(order.confirmed);
     nextNanos = peers.nowNanos();
+    List<String> relays =
+        peers.describe().stream().filter(OpenPeer::relay).map(OpenPeer::host).toList();
     for (PeerLink link : peers.open()) {
-      link.mmes().forEach(mme -> targets.add(new Target(link, mme)));
+      if (order.throughRelays.isEmpty()) {
+        link.mmes().forEach(mme -> targets.add(new Target(link, mme)));
+      } else if (link.has(Role.RELAY) && relays.contains(link.host())) {
+        order.throughRelays.forEach(mme -> targets.add(new Target(link, mme)));
+      }
     }
   }
 
   /** Sends what is due. True once the round is over and reported. */
   boolean poll(long nowNanos) {
     while (!targets.isEmpty() && nowNanos - nextNanos >= 0) {
-      nextNanos = nowNanos + gapNanos;
-      send(targets.remove());
+      Target target = targets.remove();
+      if (!confirmed.contains(target.mme.key())) {
+        nextNanos = nowNanos + order.gap.toNanos();
+        send(target);
+      }
     }
     if (!targets.isEmpty() || open > 0) {
       return false;
     }
-    done.accept(report);
+    done.accept(outcomes);
     return true;
   }
 
   private void send(Target target) {
     PeerLink link = target.link;
     if (!link.takes(Application.S6A)) {
-      report.failed.add(target.mme.name());
+      note(new Outcome(target.mme, Optional.empty()));
       return;
     }
     open++;
-    MessageWriter request = requests.reset(link.nextHopByHopId(), target.mme, imsiPrefixes);
+    MessageWriter request = requests.reset(link.nextHopByHopId(), target.mme, order.imsiPrefixes);
     link.connection().send(request);
     link.await(
         new Message().wrap(request.array(), 0),
         Digits.NONE,
         answer -> {
           open--;
-          boolean confirmed = answer != null && Result.of(answer).isSuccess();
-          (confirmed ? report.confirmed : report.failed).add(target.mme.name());
+          note(new Outcome(target.mme, Optional.ofNullable(answer).map(Result::of)));
         });
+  }
+
+  private void note(Outcome outcome) {
+    outcomes.add(outcome);
+    if (outcome.isConfirmed()) {
+      confirmed.add(outcome.mme.key());
+    }
   }
 }

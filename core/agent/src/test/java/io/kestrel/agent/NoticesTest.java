@@ -227,8 +227,10 @@ class NoticesTest {
   @Test
   void resetsGoOutOneAtATime() {
     TestPeer second = rig.open("mme2");
-    List<Reset.Report> reports = new ArrayList<>();
-    rig.agent.reset(List.of("00101"), Duration.ofSeconds(1), reports::add);
+    List<Reset.Outcome> outcomes = new ArrayList<>();
+    rig.agent.reset(
+        new Reset.Order(List.of("00101"), Duration.ofSeconds(1), List.of(), Set.of()),
+        outcomes::addAll);
     rig.advance(500 * MS);
     assertThat(second.inbox).isEmpty();
     Message rsr = mme.read();
@@ -238,7 +240,9 @@ class NoticesTest {
     assertThat(second.inbox)
         .extracting(Message::command)
         .containsExactlyInAnyOrder(Command.RESET, Command.DEVICE_WATCHDOG);
-    assertThat(reports).containsExactly(new Reset.Report(List.of(mme.host), List.of(second.host)));
+    assertThat(outcomes)
+        .extracting(outcome -> outcome.mme().name() + " " + outcome.isConfirmed())
+        .containsExactly(mme.host + " true", second.host + " false");
   }
 
   private Message probeAfterSilentCancel() {

@@ -149,6 +149,13 @@ public sealed interface Answer extends Encodable {
     }
   }
 
+  record Mmes(List<Host> hosts) implements Answer {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(30).putAll(hosts, out::put);
+    }
+  }
+
   static Answer decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
@@ -173,6 +180,7 @@ public sealed interface Answer extends Encodable {
               in.getAll(Counter::decode),
               in.getAll(Endpoint::decode));
       case 14 -> new Forgotten(in.getInt());
+      case 30 -> new Mmes(in.getAll(Host::decode));
       default -> throw MalformedException.unknown("Answer", tag);
     };
   }

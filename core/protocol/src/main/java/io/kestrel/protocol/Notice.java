@@ -9,12 +9,19 @@ import java.util.List;
 /** A request that we owe a peer until its answer is logged. */
 public sealed interface Notice extends Encodable {
 
-  /** CLR, of type SUBSCRIPTION_WITHDRAWAL or else MME_UPDATE_PROCEDURE. */
-  record Cancel(boolean withdrawal) implements Notice {
+  /**
+   * CLR, of type SUBSCRIPTION_WITHDRAWAL or else MME_UPDATE_PROCEDURE.
+   *
+   * @param reattach whether the phone is to attach again at once (TS 29.272 7.3.152)
+   */
+  record Cancel(boolean withdrawal, boolean reattach) implements Notice {
+    public Cancel(boolean withdrawal) {
+      this(withdrawal, false);
+    }
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(1).putBoolean(withdrawal);
+      out.putByte(1).putBoolean(withdrawal).putBoolean(reattach);
     }
   }
 
@@ -45,7 +52,7 @@ public sealed interface Notice extends Encodable {
   static Notice decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
-      case 1 -> new Cancel(in.getBoolean());
+      case 1 -> new Cancel(in.getBoolean(), in.getBoolean());
       case 2 -> new Update(Subscription.decode(in), in.getInt(), in.getAll(Decoder::getInt));
       case 3 -> new Alert(in.getLong(), in.getLong());
       default -> throw MalformedException.unknown("Notice", tag);

@@ -407,6 +407,48 @@ public sealed interface Request extends Encodable {
     }
   }
 
+  /**
+   * Ends a subscriber's registration. Answered with the {@link Answer.Mmes} that are being told.
+   */
+  record Cancel(long imsi) implements Keyed, Change {
+    @Override
+    public long key() {
+      return imsi;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(40).putLong(imsi);
+    }
+  }
+
+  /**
+   * Adds MMEs that may serve subscribers who have never registered here, as after a restore.
+   * Answered with {@link Answer.Done}, or refused as a conflict if they are too many.
+   */
+  record Suspect(int partition, List<Host> mmes) implements Partitioned, Change {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(41).putShort(partition).putAll(mmes, out::put);
+    }
+  }
+
+  /** Undoes every {@link Suspect}. Answered with {@link Answer.Done}. */
+  record EndSuspicion(int partition) implements Partitioned, Change {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(42).putShort(partition);
+    }
+  }
+
+  /** Answered with the {@link Answer.Mmes} that serve a subscriber, or may. */
+  record GetMmes(int partition) implements Partitioned {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(43).putShort(partition);
+    }
+  }
+
   static Request decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
@@ -457,6 +499,10 @@ public sealed interface Request extends Encodable {
       }
       case 21 -> new Forget(in.getShort(), in.getLong());
       case 22 -> new EnforceBar(in.getLong(), in.getLong());
+      case 40 -> new Cancel(in.getLong());
+      case 41 -> new Suspect(in.getShort(), in.getAll(Host::decode));
+      case 42 -> new EndSuspicion(in.getShort());
+      case 43 -> new GetMmes(in.getShort());
       default -> throw MalformedException.unknown("Request", tag);
     };
   }

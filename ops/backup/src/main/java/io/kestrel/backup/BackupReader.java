@@ -1,6 +1,7 @@
 package io.kestrel.backup;
 
 import io.kestrel.codec.Decoder;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Subscriber;
 import java.io.BufferedInputStream;
@@ -32,6 +33,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   private final Envelope envelope;
   private final Map<String, Profile> profiles = new TreeMap<>();
   private final Deque<Entry> entries = new ArrayDeque<>();
+  private List<Host> mmes = List.of();
   private long frames;
   private boolean ended;
 
@@ -57,6 +59,11 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   /** Complete once every entry has been read. */
   public List<Profile> profiles() {
     return List.copyOf(profiles.values());
+  }
+
+  /** Known once every entry has been read. Format 1 names none. */
+  public List<Host> mmes() {
+    return mmes;
   }
 
   @Override
@@ -89,6 +96,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
         frame.getAll(Subscriber::decode).forEach(each -> entries.add(new Entry(each, false)));
         frame.getAll(Subscriber::decode).forEach(each -> entries.add(new Entry(each, true)));
       }
+      case MMES -> mmes = frame.getAll(Host::decode);
       case END -> ended = true;
     }
   }

@@ -3,6 +3,7 @@ package io.kestrel.backup;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Subscriber;
 import java.io.DataOutputStream;
@@ -49,6 +50,12 @@ public final class BackupWriter {
   public void writeProfiles(List<Profile> profiles) throws IOException {
     Encoder frame = new Encoder().putEnum(Envelope.Kind.PROFILES);
     write(frame.putAll(profiles, frame::put));
+  }
+
+  /** The MMEs that serve the subscribers. */
+  public void writeMmes(List<Host> mmes) throws IOException {
+    Encoder frame = new Encoder().putEnum(Envelope.Kind.MMES);
+    write(frame.putAll(mmes, frame::put));
   }
 
   public void writeSubscribers(List<Subscriber> subscribers, List<Subscriber> deleted)

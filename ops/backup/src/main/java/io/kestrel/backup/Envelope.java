@@ -32,11 +32,13 @@ final class Envelope {
   enum Kind {
     PROFILES,
     SUBSCRIBERS,
-    END
+    END,
+    /** Since format 2. */
+    MMES
   }
 
   private static final byte[] MAGIC = "KHSSBACK".getBytes(US_ASCII);
-  private static final short VERSION = 1;
+  private static final short VERSION = 2;
   private static final int TIME_OFFSET = 10;
   private static final int CAPSULE_OFFSET = 18;
   private static final int HEADER_BYTES = 50;
@@ -71,9 +73,9 @@ final class Envelope {
       throw new IOException("this is not a Kestrel HSS backup");
     }
     short version = ByteBuffer.wrap(header).getShort(MAGIC.length);
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new IOException(
-          "the backup has format " + version + ", and this release reads format " + VERSION);
+          "the backup has format " + version + ", and this release reads formats 1 to " + VERSION);
     }
     return header;
   }

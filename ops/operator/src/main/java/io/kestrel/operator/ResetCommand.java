@@ -3,14 +3,18 @@ package io.kestrel.operator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.MmeList;
 import io.kestrel.api.ResetResult;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -19,8 +23,11 @@ import picocli.CommandLine.Option;
 @Command(
     name = "reset",
     description =
-        "Sends a Reset to each connected MME, one at a time, so that it registers its phones again.")
+        "Sends a Reset to each MME, one at a time, so that it registers its phones again.")
 public final class ResetCommand extends EveryAgentCommand {
+  private static final String UNREACHED =
+      "no connection of these agents leads to it; name every agent with --also";
+
   @Option(names = "--gap", description = "The pause between two MMEs (default: 1s).")
   Duration gap = Duration.ofSeconds(1);
 
@@ -31,31 +38,53 @@ public final class ResetCommand extends EveryAgentCommand {
       description = "Only for the IMSIs that begin so.")
   List<String> prefixes = new ArrayList<>();
 
+  @Option(
+      names = "--finish",
+      description =
+          "Send nothing, and declare that every attached phone has registered since the last Reset or restore.")
+  boolean finish;
+
   @Override
   protected void run(AdminClient api) throws IOException {
+    if (finish) {
+      api.call("DELETE", "/v1/unlocated", null, MmeList.class);
+      say("A subscriber that has not registered now counts as attached nowhere.");
+      return;
+    }
     String path =
         "/v1/reset?gapMillis="
             + gap.toMillis()
             + prefixes.stream()
                 .map(prefix -> "&prefix=" + URLEncoder.encode(prefix, UTF_8))
                 .collect(Collectors.joining());
-    List<ResetResult> results =
-        askAgents(1, path, ResetResult.class).stream().flatMap(Optional::stream).toList();
-    Set<String> confirmed =
-        results.stream().flatMap(result -> result.confirmed().stream()).collect(Collectors.toSet());
-    List<String> failed =
-        results.stream()
-            .flatMap(result -> result.failed().stream())
-            .filter(mme -> !confirmed.contains(mme))
-            .distinct()
-            .toList();
-    failed.forEach(mme -> warn(mme + " did not confirm"));
+    report(askAgents(1, path, ResetResult.class).stream().flatMap(Optional::stream).toList());
+  }
+
+  private void report(List<ResetResult> results) {
+    Set<String> confirmed = new HashSet<>();
+    Map<String, String> failed = new TreeMap<>();
+    for (ResetResult result : results) {
+      confirmed.addAll(result.confirmed());
+      result.unreached().forEach(mme -> failed.putIfAbsent(mme, UNREACHED));
+      result.reasons().forEach((mme, reason) -> failed.merge(mme, reason, ResetCommand::join));
+    }
+    failed.keySet().removeAll(confirmed);
+    failed.forEach((mme, reason) -> warn(mme + " did not confirm: " + reason));
     say(confirmed.size() + " MMEs confirmed the Reset, and " + failed.size() + " did not.");
-    if (confirmed.isEmpty() && failed.isEmpty()) {
+    if (!failed.isEmpty()) {
+      warn("Unless registered here already, their phones get no texts until they attach again.");
+    } else if (confirmed.isEmpty()) {
       warn("no MME is connected; run this again when they are");
     }
     if (confirmed.isEmpty() || !failed.isEmpty()) {
       fail();
     }
+  }
+
+  private static String join(String earlier, String reason) {
+    if (earlier.equals(UNREACHED)) {
+      return reason;
+    }
+    return earlier.contains(reason) ? earlier : earlier + "; " + reason;
   }
 }

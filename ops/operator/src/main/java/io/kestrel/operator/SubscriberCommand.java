@@ -8,6 +8,7 @@ import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Fields;
 import io.kestrel.api.Json;
+import io.kestrel.api.MmeList;
 import io.kestrel.api.SubscriberAtSites;
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberView;
@@ -36,6 +37,7 @@ import picocli.CommandLine.Parameters;
       SubscriberCommand.ListAll.class,
       SubscriberCommand.Add.class,
       SubscriberCommand.Change.class,
+      SubscriberCommand.Cancel.class,
       SubscriberCommand.Delete.class
     })
 public final class SubscriberCommand {
@@ -230,6 +232,30 @@ public final class SubscriberCommand {
     @Override
     protected void run(AdminClient api) throws IOException {
       send(api, "PATCH", ifMatch(version));
+    }
+  }
+
+  @Command(
+      name = "cancel",
+      description = "Detaches a subscriber's phone. It may attach again, unless it is barred.")
+  static final class Cancel extends ApiCommand {
+    @Parameters(paramLabel = "IMSI", description = "An IMSI, or an MSISDN behind a plus sign.")
+    String who = "";
+
+    @Override
+    protected void run(AdminClient api) {
+      String imsi = imsiOf(api, who);
+      List<String> mmes =
+          api
+              .call("POST", AdminClient.subscriberPath(imsi) + "/cancel", null, MmeList.class)
+              .mmes()
+              .stream()
+              .map(MmeList.Mme::host)
+              .toList();
+      say(
+          mmes.isEmpty()
+              ? "No MME serves " + imsi
+              : "Cancelling " + imsi + " at " + String.join(", ", mmes));
     }
   }
 

@@ -11,6 +11,7 @@ import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.operate.AgentRoutes;
 import io.kestrel.admin.operate.AuditRoute;
 import io.kestrel.admin.operate.BackupRoute;
+import io.kestrel.admin.operate.CancelRoutes;
 import io.kestrel.admin.operate.ForgetRoute;
 import io.kestrel.admin.operate.SiteRoutes;
 import io.kestrel.admin.provision.BulkRoute;
@@ -115,6 +116,10 @@ final class Routes {
     http.get("/v1/audit/{partition}", new AuditRoute(cluster)::get);
     http.post("/v1/backup", new BackupRoute(cluster, backupKey)::post);
 
+    var cancels = new CancelRoutes(cluster);
+    http.post("/v1/subscribers/{imsi}/cancel", cancels::cancel);
+    http.post("/v1/unlocated", cancels::suspect);
+    http.delete("/v1/unlocated", cancels::endSuspicion);
     var agent = new AgentRoutes(cluster, threads);
     http.post("/v1/reset", agent::reset);
     http.post("/v1/subscribers/{imsi}/trace", agent::trace);

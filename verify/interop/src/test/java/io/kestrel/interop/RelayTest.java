@@ -52,9 +52,7 @@ class RelayTest extends LabTest {
 
     lab.admin("b", "PATCH", phone.path(), "barred: true");
     mme.await("IDR");
-    assertThat(lab.admin("a", "POST", "/v1/reset?gapMillis=10", "").get("confirmed"))
-        .map(JsonNode::textValue)
-        .contains(mme.host());
+    assertThat(reset().get("confirmed")).map(JsonNode::textValue).contains(mme.host());
 
     peer("after-" + name, "c").get(ulr(phone).enforcingBars());
     Avps cancel = mme.await("CLR");
@@ -63,9 +61,32 @@ class RelayTest extends LabTest {
   }
 
   @Test
+  void aResetReachesAnMmeBehindARelayThatHasReconnected() throws Exception {
+    int port = lab.sparePort();
+    OtpPeer mme = closedLater(new OtpPeer("behind-dra-again", VISITED_REALM)).listen(port);
+    try (Relay relay = new Relay(lab, "dra-before", false, mme, port)) {
+      relay.awaitOpen(HSS);
+      mme.awaitConnections(1);
+      mme.get(ulr(lab.provision()));
+    }
+    mme.awaitConnections(0);
+    assertThat(reset().get("unreached")).map(JsonNode::textValue).contains(mme.host());
+    Relay relay = closedLater(new Relay(lab, "dra-again", false, mme, port));
+    relay.awaitOpen(HSS);
+    relay.awaitOpen(mme.host());
+    mme.awaitConnections(1);
+    assertThat(reset().get("confirmed")).map(JsonNode::textValue).contains(mme.host());
+    mme.await("RSR");
+  }
+
+  @Test
   void aRelayThatMustUseTlsIsRefusedWithout() throws Exception {
     RawPeer plain = closedLater(new RawPeer("dra-tls." + REALM, lab.port("a")));
     assertThat(plain.ask(plain.cer().putInt32(Avp.AUTH_APPLICATION_ID, -1)))
         .isEqualTo(Result.UNKNOWN_PEER);
+  }
+
+  private JsonNode reset() throws Exception {
+    return lab.admin("a", "POST", "/v1/reset?gapMillis=10", "");
   }
 }

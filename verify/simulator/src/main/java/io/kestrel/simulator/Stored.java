@@ -51,7 +51,7 @@ final class Stored {
     }
     var node = state.servingNode().getFirst();
     return new Attachment(
-        Mme.numberOf(node.host().name()), node.smsNumber() != Digits.NONE, state.purged());
+        Mme.numberOf(node.host().name()), node.smsNumber() != Digits.NONE, state.purged(), false);
   }
 
   /** Those of the subscriber's partition. */

@@ -15,6 +15,7 @@ public final class RequestEncoder {
   private static final int MME_UPDATE_PROCEDURE = 0;
   private static final int SUBSCRIPTION_WITHDRAWAL = 2;
   private static final int CLR_OVER_S6A = 1;
+  private static final int REATTACH_REQUIRED = 1 << 1;
   private static final int COUNTER_BITS = 22;
 
   private final MessageWriter out = new MessageWriter();
@@ -45,7 +46,7 @@ public final class RequestEncoder {
         .putInt32(
             Avp.CANCELLATION_TYPE,
             cancel.withdrawal() ? SUBSCRIPTION_WITHDRAWAL : MME_UPDATE_PROCEDURE)
-        .putInt32(Avp.CLR_FLAGS, CLR_OVER_S6A)
+        .putInt32(Avp.CLR_FLAGS, CLR_OVER_S6A | (cancel.reattach() ? REATTACH_REQUIRED : 0))
         .end();
   }
 

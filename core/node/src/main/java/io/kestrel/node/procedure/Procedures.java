@@ -61,6 +61,7 @@ public final class Procedures {
               get.fresh(), arrivedNanos, reply, () -> log.state().records.get(get.imsi(), nextSeq));
       case Request.Scan scan ->
           read(scan.fresh(), arrivedNanos, reply, () -> log.state().records.scan(scan, nextSeq));
+      case Request.GetMmes _ -> read(true, arrivedNanos, reply, () -> log.state().records.mmes());
       case Request.GetProfiles _ ->
           read(
               true, arrivedNanos, reply, () -> new Answer.Profiles(log.state().records.profiles()));

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,12 @@ final class Catalogue<T extends Encodable> {
   @Nullable T held(long wanted) {
     int id = (int) ids.get(wanted);
     return id == NONE || unheld.get(id) ? null : get(id);
+  }
+
+  Stream<T> held() {
+    return IntStream.rangeClosed(1, values.size())
+        .filter(id -> !unheld.get(id))
+        .mapToObj(this::get);
   }
 
   boolean hasRoomFor(T value) {

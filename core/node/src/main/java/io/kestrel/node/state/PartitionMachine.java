@@ -143,7 +143,13 @@ public final class PartitionMachine implements StateMachine<Answer> {
           state.messageWaiting.reportDelivery(index, horizons, site, report);
       case Request.Retransmitted copy ->
           apply(index, horizons.ofRetransmission(), site, copy.original());
-      case Request.Forget forget -> new Answer.Forgotten(state.notices.forget(forget.hostKey()));
+      case Request.Forget forget -> {
+        state.unlocated.forget(forget.hostKey());
+        yield new Answer.Forgotten(state.notices.forget(forget.hostKey()));
+      }
+      case Request.Cancel cancel -> state.provisioner.cancel(index, horizons, cancel);
+      case Request.Suspect suspect -> state.unlocated.suspect(suspect.mmes());
+      case Request.EndSuspicion _ -> state.unlocated.end();
       case Request.ClaimNumber claim -> state.numbers.claim(claim);
       case Request.Disown disown -> state.provisioner.disown(disown);
       case Request.Put put -> state.provisioner.put(index, horizons, put);

@@ -24,6 +24,7 @@ public final class PartitionState {
   public final MessageWaiting messageWaiting = new MessageWaiting(this);
   public final Records records = new Records(this);
   final Provisioner provisioner = new Provisioner(this);
+  final Unlocated unlocated = new Unlocated(this);
   final Profiles profiles = new Profiles();
   final Catalogue<ServingNode> mmes;
   final Catalogue<ServiceCentre> centres =

@@ -3,6 +3,7 @@ package io.kestrel.node.state;
 import io.kestrel.node.state.SubscriberTable.Flag;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
@@ -39,6 +40,12 @@ final class Provisioner {
     int row = table.findOrAdd(wanted.imsi());
     if (created) {
       create(row, profile, wanted);
+    } else if (horizons.format5() && endsService(row, profile, wanted)) {
+      if (!state.unlocated.hasRoomToCancel(row)) {
+        return Refusal.BUSY.answer();
+      }
+      state.registrations.cutOff(row, index, horizons);
+      change(row, index, horizons, profile, wanted);
     } else {
       change(row, index, horizons, profile, wanted);
     }
@@ -55,7 +62,12 @@ final class Provisioner {
     if (table.version(row) != request.expectedVersion()) {
       return Refusal.CONFLICT.answer();
     }
-    state.registrations.withdraw(row, index, horizons);
+    if (!state.unlocated.hasRoomToCancel(row)) {
+      return Refusal.BUSY.answer();
+    }
+    state.registrations.cutOff(row, index, horizons);
+    state.registrations.withdraw(
+        row, index, horizons); // Also where none served it, for stragglers.
     state.messageWaiting.clear(row);
     for (Owed owed : state.notices.of(request.imsi())) {
       if (owed.kind() == Owed.Kind.ALERT) {
@@ -78,6 +90,18 @@ final class Provisioner {
             false,
             List.of()));
     return Answer.DONE;
+  }
+
+  Answer cancel(long index, Horizons horizons, Request.Cancel request) {
+    int row = state.subscribers.find(request.imsi());
+    if (row == SubscriberTable.NO_ROW) {
+      return Refusal.USER_UNKNOWN.answer();
+    }
+    if (!state.unlocated.hasRoomToCancel(row)) {
+      return Refusal.BUSY.answer();
+    }
+    state.registrations.cutOff(row, index, horizons);
+    return new Answer.Mmes(state.registrations.withdrawalsOwed(row));
   }
 
   Answer disown(Request.Disown request) {
@@ -108,6 +132,28 @@ final class Provisioner {
     }
   }
 
+  /**
+   * An MME never checks the keys of an attached phone, so new ones must detach the old SIM. A
+   * restriction goes to a known MME as an update, but one that was lost track of is cancelled.
+   */
+  private boolean endsService(int row, int profile, Subscriber wanted) {
+    Subscriber before = state.records.subscriber(row, true);
+    if (!hasSameKeys(before, wanted)) {
+      return true;
+    }
+    Profile to = state.profiles.get(profile).profile;
+    Profile from = state.profileOf(row);
+    boolean restricts =
+        (wanted.barred() && !before.barred())
+            || (to.apns().isEmpty() && !from.apns().isEmpty())
+            || (from.roaming() && !to.roaming());
+    return restricts && state.registrations.mme(row) == null;
+  }
+
+  private static boolean hasSameKeys(Subscriber before, Subscriber wanted) {
+    return wanted.keys().length == 0 || Arrays.equals(before.keys(), wanted.keys());
+  }
+
   private void create(int row, int profile, Subscriber wanted) {
     SubscriberTable table = state.subscribers;
     if (table.hasOffset(row)) {
@@ -126,8 +172,7 @@ final class Provisioner {
             && before.profile().equals(wanted.profile())
             && before.barred() == wanted.barred()
             && before.staticAddresses().equals(wanted.staticAddresses());
-    boolean sameKeys = wanted.keys().length == 0 || Arrays.equals(before.keys(), wanted.keys());
-    if (sameService && sameKeys && before.amf() == wanted.amf()) {
+    if (sameService && hasSameKeys(before, wanted) && before.amf() == wanted.amf()) {
       return;
     }
     Profiles.Slot from = state.profiles.get(state.subscribers.profile(row));

@@ -15,6 +15,7 @@ import io.kestrel.protocol.Subscription;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 
 /** Turns rows into the records that callers get. It changes nothing. */
 public final class Records {
@@ -39,7 +40,7 @@ public final class Records {
   public Notice notice(Owed owed) {
     return switch (owed.kind()) {
       case CANCEL -> new Notice.Cancel(false);
-      case WITHDRAWAL -> new Notice.Cancel(true);
+      case WITHDRAWAL -> new Notice.Cancel(true, mayAttach(owed.imsi()));
       case ALERT ->
           new Notice.Alert(
               state.subscribers.msisdn(state.subscribers.find(owed.imsi())), owed.centreAddress());
@@ -80,6 +81,13 @@ public final class Records {
     return state.profiles.all();
   }
 
+  public Answer.Mmes mmes() {
+    return new Answer.Mmes(
+        Stream.concat(state.mmes.held().map(ServingNode::host), state.unlocated.mmes().stream())
+            .distinct()
+            .toList());
+  }
+
   int version(long imsi) {
     int row = state.subscribers.index.find(imsi);
     return row == SubscriberTable.NO_ROW ? 0 : state.subscribers.version(row);
@@ -100,6 +108,14 @@ public final class Records {
         state.profileOf(row).name(),
         table.has(row, Flag.BARRED),
         staticAddresses(row));
+  }
+
+  /** Without a call to attach again, a withdrawn phone may stay off until it is restarted. */
+  private boolean mayAttach(long imsi) {
+    int row = state.subscribers.find(imsi);
+    return row != SubscriberTable.NO_ROW
+        && !state.subscribers.has(row, Flag.BARRED)
+        && !state.profileOf(row).apns().isEmpty();
   }
 
   private SubscriberState describe(int row, boolean withKeys, IntToLongFunction nextSeq) {

@@ -8,6 +8,7 @@ import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +85,7 @@ public final class Registrations {
     }
     setMme(row, state.mmes.acquire(request.mme()));
     table.set(row, Flag.PURGED, false);
+    table.set(row, Flag.ROAMING, horizons.format5() && request.roaming());
     if (request.mme().smsNumber() != Digits.NONE) {
       state.messageWaiting.onReachable(row, site, false);
     }
@@ -146,13 +148,36 @@ public final class Registrations {
     state.subscribers.set(row, Flag.PURGED, false);
   }
 
+  /** Withdraws the subscriber from the MME that serves it, or else from each that may. */
+  void cutOff(int row, long index, Horizons horizons) {
+    if (mme(row) != null) {
+      withdraw(row, index, horizons);
+      return;
+    }
+    List<Long> told = withdrawalsOwed(row).stream().map(Host::key).toList();
+    for (Host suspect : state.unlocated.mmesOf(row)) {
+      if (!told.contains(suspect.key())) {
+        owe(row, horizons, Owed.Kind.WITHDRAWAL, suspect, Withdrawn.NOTHING);
+      }
+    }
+  }
+
+  List<Host> withdrawalsOwed(int row) {
+    return state.notices.of(state.subscribers.imsi(row)).stream()
+        .filter(owed -> owed.kind() == Owed.Kind.WITHDRAWAL)
+        .map(Owed::target)
+        .toList();
+  }
+
   /** Tells the serving MME that the subscription has changed. Returns whether there is one. */
   boolean update(int row, long index, Horizons horizons, Withdrawn withdrawn) {
     ServingNode mme = mme(row);
     if (mme == null || state.subscribers.has(row, Flag.PURGED)) {
       return false;
     }
-    if (state.profileOf(row).apns().isEmpty()) {
+    Profile profile = state.profileOf(row);
+    if (profile.apns().isEmpty()
+        || (state.subscribers.has(row, Flag.ROAMING) && !profile.roaming())) {
       withdraw(row, index, horizons);
     } else {
       owe(row, horizons, Owed.Kind.UPDATE, mme.host(), dropUpdate(row).and(withdrawn));

@@ -21,7 +21,8 @@ final class Snapshot implements StateMachine.Source {
     NUMBERS,
     NOTICES,
     ADDRESSES,
-    WAIVER
+    WAIVER,
+    UNLOCATED
   }
 
   private final ArrayDeque<Encodable> others = new ArrayDeque<>();
@@ -43,6 +44,9 @@ final class Snapshot implements StateMachine.Source {
     others.add(out -> out.putRaw(head.array(), 0, head.size()));
     long waiver = state.epochs.coveredWaiver;
     others.add(out -> out.putEnum(Kind.WAIVER).putLong(waiver));
+    Encoder unlocated = new Encoder().putEnum(Kind.UNLOCATED);
+    state.unlocated.save(unlocated);
+    others.add(out -> out.putRaw(unlocated.array(), 0, unlocated.size()));
     addInChunks(Kind.NOTICES, state.notices.all());
     addInChunks(
         Kind.ADDRESSES,
@@ -66,6 +70,7 @@ final class Snapshot implements StateMachine.Source {
         state.centres.load(in, ServiceCentre::decode);
       }
       case WAIVER -> state.epochs.coveredWaiver = in.getLong();
+      case UNLOCATED -> state.unlocated.load(in);
       case SUBSCRIBERS -> state.subscribers.rows.load(in.getRaw(in.remaining()));
       case NUMBERS -> state.numbers.rows.load(in.getRaw(in.remaining()));
       case NOTICES -> in.getAll(Owed::decode).forEach(state.notices::load);

@@ -29,7 +29,9 @@ public final class SubscriberTable {
     NOT_REACHABLE,
     /** MCEF. */
     MEMORY_FULL,
-    STATIC_ADDRESSES
+    STATIC_ADDRESSES,
+    /** The last ULR came from another network. */
+    ROAMING
   }
 
   private static final int KEYS = 8;

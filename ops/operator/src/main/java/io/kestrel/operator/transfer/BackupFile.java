@@ -4,6 +4,7 @@ import io.kestrel.backup.BackupKeys;
 import io.kestrel.backup.BackupReader;
 import io.kestrel.config.Secrets;
 import io.kestrel.operator.Progress;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Profile;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,6 +21,7 @@ record BackupFile(
     String id,
     Instant taken,
     List<Profile> profiles,
+    List<Host> mmes,
     long subscribers,
     long deleted) {
   interface Reading<T> {
@@ -44,6 +46,7 @@ record BackupFile(
               reader.id(),
               reader.taken(),
               reader.profiles(),
+              reader.mmes(),
               entries - deleted,
               deleted);
         });

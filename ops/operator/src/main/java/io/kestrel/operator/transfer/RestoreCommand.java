@@ -7,16 +7,19 @@ import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.Fields;
+import io.kestrel.api.MmeList;
 import io.kestrel.backup.Ledger;
 import io.kestrel.backup.RestoreRule;
 import io.kestrel.backup.RestoreRule.Restore;
 import io.kestrel.operator.ApiCommand;
+import io.kestrel.protocol.Host;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,6 +34,9 @@ import picocli.CommandLine.Parameters;
       "Every SQN jumps past what a cluster normally issues in the backup's age. docs/backup.md has the limits."
     })
 public final class RestoreCommand extends ApiCommand {
+  /** With the longest names, this many fit one body. */
+  private static final int MMES_A_CALL = 100;
+
   private static final String FOUND_ANOTHER =
       "found a new cluster with 'hss init --restoring BACKUP_KEY --out NEW_FOLDER'";
 
@@ -89,6 +95,9 @@ public final class RestoreCommand extends ApiCommand {
     if (!new Restorer(api, backup, restore.jump(), this::warn).run()) {
       fail();
     }
+    if (restoring) {
+      suspectMmes(api, backup);
+    }
     say(
         "Restored in %.1f s. Keep %s with the backups."
             .formatted((System.nanoTime() - began) / 1e9, ledger.fileFor(file)));
@@ -121,6 +130,18 @@ public final class RestoreCommand extends ApiCommand {
           "the ledger shows that this cluster's master key was in use before. If its disks were emptied since, "
               + FOUND_ANOTHER
               + ". If a restore broke off before its first subscriber, add --overwrite");
+    }
+  }
+
+  /** They go on serving their phones, so a bar or a deletion must still reach them. */
+  private void suspectMmes(AdminClient api, BackupFile backup) {
+    if (backup.mmes().isEmpty()) {
+      warn(
+          "The backup names no MME. A bar or a deletion detaches no phone until after 'hss reset'.");
+    }
+    for (List<Host> some :
+        backup.mmes().stream().gather(Gatherers.windowFixed(MMES_A_CALL)).toList()) {
+      api.call("POST", "/v1/unlocated", MmeList.of(some), MmeList.class);
     }
   }
 

@@ -4,22 +4,21 @@ import io.javalin.http.Context;
 import io.kestrel.admin.access.Queries;
 import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.admin.cluster.Cluster;
-import io.kestrel.agent.Reset;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Fields;
 import io.kestrel.api.ResetResult;
 import io.kestrel.api.Trace;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Request;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** What this agent alone can do: reset its MMEs, and trace its own traffic. */
 public final class AgentRoutes {
@@ -45,17 +44,14 @@ public final class AgentRoutes {
     }
     acquire(resets, "a Reset is already under way at this agent");
     try {
-      var result = new ResetResult(new ArrayList<>(), new ArrayList<>());
-      boolean sent = false;
-      // One thread after another, so that the pace holds for the whole agent.
-      for (AgentThread thread : threads) {
-        Thread.sleep(sent ? gap : Duration.ZERO);
-        var done = new CompletableFuture<Reset.Report>();
-        thread.executor().execute(() -> thread.agent().reset(prefixes, gap, done::complete));
-        Reset.Report report = done.join();
-        result.confirmed().addAll(report.confirmed());
-        result.failed().addAll(report.failed());
-        sent = !report.confirmed().isEmpty() || !report.failed().isEmpty();
+      var cancels = new CancelRoutes(cluster);
+      List<Host> known = cancels.knownMmes();
+      var round = new ResetRound(threads, prefixes, gap);
+      ResetResult result = round.run(known);
+      try {
+        cancels.suspect(Stream.concat(known.stream(), round.tried().stream()).distinct().toList());
+      } catch (ApiException e) {
+        throw new ApiException(e.status(), "the RSRs were sent, but " + e.reason());
       }
       http.json(result);
     } finally {

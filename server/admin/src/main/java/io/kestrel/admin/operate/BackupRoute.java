@@ -55,6 +55,7 @@ public final class BackupRoute {
       copySubscribers(backup, mark);
       // Again, for any that a subscriber was given during the scan.
       backup.writeProfiles(profiles());
+      backup.writeMmes(new CancelRoutes(cluster).knownMmes());
       backup.finish();
     } finally {
       running.release();

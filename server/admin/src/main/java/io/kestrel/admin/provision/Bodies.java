@@ -7,12 +7,12 @@ import io.kestrel.api.Json;
 import java.io.IOException;
 
 /** Reads a request's JSON. Javalin's own limit does not hold for a body that comes in chunks. */
-final class Bodies {
+public final class Bodies {
   private static final int MAX_BYTES = 64 * 1024;
 
   private Bodies() {}
 
-  static <T> T parse(Context http, Class<T> type) {
+  public static <T> T parse(Context http, Class<T> type) {
     try {
       byte[] bytes = http.bodyInputStream().readNBytes(MAX_BYTES + 1);
       if (bytes.length > MAX_BYTES) {

@@ -210,9 +210,28 @@ paths:
       responses:
         "200": {description: Done, content: {application/octet-stream: {schema: {type: string, format: binary}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/subscribers/{imsi}/cancel:
+    parameters: [{$ref: "#/components/parameters/imsi"}]
+    post:
+      summary: Detach the phone, and list the MMEs that are being told
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MmeList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/unlocated:
+    post:
+      summary: Add MMEs that may serve subscribers who have not registered here
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/MmeList"}}}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MmeList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Declare that every attached phone has registered here
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MmeList"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/reset:
     post:
-      summary: Send a Reset to each of this agent's MMEs, and answer at the end
+      summary: Send a Reset to each MME that this agent can reach, and answer at the end
       parameters:
         - {name: gapMillis, in: query, schema: {type: integer, minimum: 1, maximum: 600000, default: 1000}}
         - {name: prefix, in: query, schema: {type: array, items: {type: string}}}
@@ -237,6 +256,11 @@ components:
         as a number that is taken, 412 a failed condition, 503 try again.
       content: {application/json: {schema: {type: object, properties: {error: {type: string}}}}}
   schemas:
+    MmeList:
+      type: object
+      required: [mmes]
+      properties:
+        mmes: {type: array, items: {type: object, required: [host, realm], properties: {host: {type: string}, realm: {type: string}}}}
     Key: {type: string, pattern: "^[0-9a-fA-F]{32}$"}
     Addresses: {type: object, description: An IP address for each APN name, additionalProperties: {type: string}}
     SubscriberWrite:

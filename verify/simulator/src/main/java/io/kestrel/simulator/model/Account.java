@@ -18,6 +18,14 @@ public record Account(
     return new Account(profiles, null, Attachment.NONE, Waiting.NONE);
   }
 
+  /** Whether an MME serves it where, or although, its profile allows no service. */
+  public boolean isDueWithdrawal() {
+    return line != null
+        && attachment.mme() >= 0
+        && !attachment.purged()
+        && (profile().apns().isEmpty() || (attachment.abroad() && !profile().roaming()));
+  }
+
   Line provisioned() {
     return Objects.requireNonNull(line);
   }

@@ -67,12 +67,14 @@ public sealed interface Step {
     }
   }
 
-  /** In its own time, the HSS cancels a subscriber that has no APN left (TS 29.272 5.2.1.2). */
+  /**
+   * In its own time, the HSS cancels a subscriber that has no APN left, or may no longer roam (TS
+   * 29.272 5.2.1.2).
+   */
   record Withdraw() implements Step {
     @Override
     public Effect applyToKnown(Account account) {
-      boolean due = account.profile().apns().isEmpty() && !account.attachment().purged();
-      return done(due ? account.with(Attachment.NONE) : account);
+      return done(account.isDueWithdrawal() ? account.with(Attachment.NONE) : account);
     }
   }
 
@@ -92,7 +94,8 @@ public sealed interface Step {
         return new Effect(account, "e5004");
       }
       Waiting waiting = visit.sms() ? account.waiting().reachable(false) : account.waiting();
-      return done(account.with(new Attachment(mme, visit.sms(), false)).with(waiting));
+      return done(
+          account.with(new Attachment(mme, visit.sms(), false, visit.abroad())).with(waiting));
     }
   }
 
@@ -102,7 +105,7 @@ public sealed interface Step {
     public Effect applyToKnown(Account account) {
       Attachment old = account.attachment();
       return old.mme() == mme
-          ? done(account.with(new Attachment(mme, old.sms(), true)))
+          ? done(account.with(new Attachment(mme, old.sms(), true, old.abroad())))
           : new Effect(account, DONE + " unfrozen");
     }
   }
@@ -119,7 +122,8 @@ public sealed interface Step {
   record RemoveSms(int mme) implements Step {
     @Override
     public Effect applyToKnown(Account account) {
-      var withoutSms = new Attachment(mme, false, account.attachment().purged());
+      var withoutSms =
+          new Attachment(mme, false, account.attachment().purged(), account.attachment().abroad());
       return notified(account, mme, account.with(withoutSms));
     }
   }

@@ -154,7 +154,8 @@ public final class Customers {
     Predicate<Account> fits =
         a ->
             Objects.equals(a.line(), line)
-                && a.attachment().equals(attachment)
+                && a.attachment().shown().equals(attachment)
+                && !a.isDueWithdrawal()
                 && profiles.containsAll(a.profiles())
                 && a.waiting().centres() == centres;
     if (!of(customer).mayBe(fits, world.nowNanos())) {

@@ -1,0 +1,68 @@
+package io.kestrel.admin.operate;
+
+import io.javalin.http.Context;
+import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Refusals;
+import io.kestrel.admin.provision.Bodies;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.Fields;
+import io.kestrel.api.MmeList;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+
+/** Cuts a phone off, and keeps the list of MMEs that may serve phones which we lost track of. */
+public final class CancelRoutes {
+  private final Cluster cluster;
+
+  public CancelRoutes(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  public void cancel(Context http) {
+    var cancel = new Request.Cancel(Fields.imsi(http.pathParam("imsi")));
+    Answer answer = cluster.run(cluster.call(cancel));
+    http.json(MmeList.of(Refusals.expect(answer, Answer.Mmes.class).hosts()));
+  }
+
+  public void suspect(Context http) {
+    List<Host> mmes = Bodies.parse(http, MmeList.class).toHosts();
+    suspect(mmes);
+    http.json(MmeList.of(mmes));
+  }
+
+  public void endSuspicion(Context http) {
+    changeEveryPartition(Request.EndSuspicion::new);
+    http.json(MmeList.of(List.of()));
+  }
+
+  void suspect(List<Host> mmes) {
+    changeEveryPartition(partition -> new Request.Suspect(partition, mmes));
+  }
+
+  /** Every MME that serves a subscriber, or may. */
+  List<Host> knownMmes() {
+    Map<Long, Host> mmes = new TreeMap<>();
+    for (Answer answer : cluster.askEveryPartition(Request.GetMmes::new)) {
+      Refusals.expect(answer, Answer.Mmes.class).hosts().forEach(mme -> mmes.put(mme.key(), mme));
+    }
+    return List.copyOf(mmes.values());
+  }
+
+  private void changeEveryPartition(IntFunction<Request> change) {
+    List<Answer> answers = cluster.askEveryPartition(change);
+    if (answers.stream().anyMatch(Refusal.CONFLICT::matches)) {
+      throw ApiException.invalid("that would be more MMEs than a cluster can hold");
+    }
+    if (!answers.stream().allMatch(Answer.DONE::equals)) {
+      throw new ApiException(
+          ApiException.UNAVAILABLE,
+          "the list of MMEs may have changed in only some partitions: send it again");
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package io.kestrel.admin.operate;
+
+import io.kestrel.admin.cluster.AgentThread;
+import io.kestrel.agent.Reset;
+import io.kestrel.api.ResetResult;
+import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Host;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** One agent's Reset: first to the MMEs that it has seen, then through its relays to the others. */
+final class ResetRound {
+  private final List<AgentThread> threads;
+  private final List<String> prefixes;
+  private final Duration gap;
+
+  /** By host key, the outcome that says most. */
+  private final Map<Long, Reset.Outcome> outcomes = new LinkedHashMap<>();
+
+  private boolean justSent;
+
+  ResetRound(List<AgentThread> threads, List<String> prefixes, Duration gap) {
+    this.threads = threads;
+    this.prefixes = prefixes;
+    this.gap = gap;
+  }
+
+  /** A relay that has reconnected shows none of its MMEs, so the cluster's list is needed. */
+  ResetResult run(List<Host> known) throws InterruptedException {
+    send(List.of());
+    List<Host> unseen = known.stream().filter(mme -> !hasAnswered(mme)).toList();
+    if (!unseen.isEmpty()) {
+      send(unseen);
+    }
+    var result =
+        new ResetResult(new ArrayList<>(), new ArrayList<>(), new TreeMap<>(), new ArrayList<>());
+    for (Reset.Outcome outcome : outcomes.values()) {
+      String name = outcome.mme().name();
+      if (outcome.isConfirmed()) {
+        result.confirmed().add(name);
+      } else {
+        result.failed().add(name);
+        result.reasons().put(name, outcome.result().map(ResetRound::explain).orElse("no answer"));
+      }
+    }
+    known.stream()
+        .filter(mme -> !outcomes.containsKey(mme.key()))
+        .forEach(mme -> result.unreached().add(mme.name()));
+    return result;
+  }
+
+  List<Host> tried() {
+    return outcomes.values().stream().map(Reset.Outcome::mme).toList();
+  }
+
+  /** One thread after another, so that the pace holds for the whole agent. */
+  private void send(List<Host> throughRelays) throws InterruptedException {
+    for (AgentThread thread : threads) {
+      Thread.sleep(justSent ? gap : Duration.ZERO);
+      var order = new Reset.Order(prefixes, gap, throughRelays, confirmedKeys());
+      var done = new CompletableFuture<List<Reset.Outcome>>();
+      thread.executor().execute(() -> thread.agent().reset(order, done::complete));
+      List<Reset.Outcome> round = done.join();
+      for (Reset.Outcome next : round) {
+        if (next.isConfirmed() || !hasAnswered(next.mme())) {
+          outcomes.put(next.mme().key(), next);
+        }
+      }
+      justSent = !round.isEmpty();
+    }
+  }
+
+  private Set<Long> confirmedKeys() {
+    return outcomes.values().stream()
+        .filter(Reset.Outcome::isConfirmed)
+        .map(outcome -> outcome.mme().key())
+        .collect(Collectors.toSet());
+  }
+
+  private boolean hasAnswered(Host mme) {
+    Reset.Outcome outcome = outcomes.get(mme.key());
+    return outcome != null && outcome.result().filter(result -> !isUndelivered(result)).isPresent();
+  }
+
+  private static boolean isUndelivered(Result result) {
+    return result.equals(Result.UNABLE_TO_DELIVER) || result.equals(Result.REALM_NOT_SERVED);
+  }
+
+  private static String explain(Result result) {
+    if (result.equals(Result.COMMAND_UNSUPPORTED)) {
+      return result + ", it does not support Reset";
+    }
+    return isUndelivered(result) ? result + ", a relay has no way to it" : result.toString();
+  }
+}
