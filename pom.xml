@@ -44,7 +44,12 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
-    <argLine>--add-exports java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED</argLine>
+    <!-- Most tests end before the optimising compiler could repay its CPU time. -->
+    <quick.jvm>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</quick.jvm>
+    <test.jvm>${quick.jvm}</test.jvm>
+    <argLine>--add-exports java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED ${test.jvm}</argLine>
+    <!-- Test classes run side by side, in a JVM for every four cores. -->
+    <forkCount>0.25C</forkCount>
   </properties>
 
   <dependencyManagement>
@@ -178,8 +183,12 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <environmentVariables>
+            <!-- The labs' processes are started often and do little. -->
+            <HSS_JAVA_OPTS>${quick.jvm} -Xms128m -Xmn32m -XX:-AlwaysPreTouch -Dhss.warmUpMillis=0</HSS_JAVA_OPTS>
+          </environmentVariables>
           <systemPropertyVariables>
-            <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
+            <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
             <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>
           </systemPropertyVariables>
         </configuration>

@@ -11,6 +11,8 @@
   <description>Tests of a running lab against other people's programs</description>
   <properties>
     <jar.skipIfEmpty>true</jar.skipIfEmpty>
+    <!-- The classes share one lab, and the last reads what the others received. -->
+    <forkCount>1</forkCount>
   </properties>
   <dependencies>
     <dependency>
@@ -25,10 +27,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <environmentVariables>
-            <!-- The lab's processes are started often and do little. -->
-            <HSS_JAVA_OPTS>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</HSS_JAVA_OPTS>
-          </environmentVariables>
           <systemPropertyVariables>
             <hss.launcher>${project.basedir}/../../bin/hss</hss.launcher>
             <junit.jupiter.testclass.order.default>org.junit.jupiter.api.ClassOrderer$OrderAnnotation</junit.jupiter.testclass.order.default>

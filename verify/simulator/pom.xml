@@ -9,6 +9,9 @@
   </parent>
   <artifactId>kestrel-simulator</artifactId>
   <description>The whole cluster in one thread, driven by a seed</description>
+  <properties>
+    <test.jvm>-XX:+UseSerialGC</test.jvm>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>

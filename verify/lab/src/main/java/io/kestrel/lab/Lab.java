@@ -79,6 +79,13 @@ public final class Lab {
     }
   }
 
+  /** Lays out a lab whose data folders will come from elsewhere, and starts nothing. */
+  public void layOut(LabShape shape)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    create(shape);
+    folder.writeManifest();
+  }
+
   /** Stops every process. The data and the witnesses stay. */
   public void down() throws IOException, InterruptedException {
     List<Daemon> servers = new ArrayList<>(folder.daemons());

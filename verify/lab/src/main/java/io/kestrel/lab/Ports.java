@@ -1,21 +1,29 @@
 package io.kestrel.lab;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.kestrel.config.Address;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.Member;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Which of this machine's ports are free. */
 public final class Ports {
   private static final Path EPHEMERAL = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+  private static final Path TURN =
+      Path.of("/dev/shm/kestrel-next-port-" + System.getProperty("user.name"));
   private static final int USUAL_START = 24_000;
   private static final int SEARCH_WIDTH = 4000;
   private static final int FIRST_UNPRIVILEGED = 1024;
@@ -23,18 +31,37 @@ public final class Ports {
   private static final int MIN_WIDTH = 500;
   private static final int ATTEMPTS = 100;
 
+  /** A node that is added to a lab takes the ports after the lab's last. */
+  private static final int ROOM_TO_GROW = 8;
+
   record Range(int first, int last) {}
 
   private Ports() {}
 
-  /** The first of {@code count} free ports in a row. */
-  public static int findFree(int count) {
+  /**
+   * The first of {@code count} free ports in a row. All of a user's programs take ranges in turn,
+   * so nobody is given the ports of a lab that has yet to listen, or that is down for a moment.
+   */
+  public static synchronized int findFree(int count) {
     Range search = searchRange(ephemeral());
-    return ThreadLocalRandom.current()
-        .ints(ATTEMPTS, search.first, Math.max(search.first, search.last + 1 - count) + 1)
-        .filter(base -> areFree(base, count))
-        .findFirst()
-        .orElseThrow(() -> new LabException("found no " + count + " free ports; use --base-port"));
+    try (var turn = FileChannel.open(TURN, CREATE, READ, WRITE, NOFOLLOW_LINKS);
+        var _ = turn.lock()) {
+      var next = ByteBuffer.allocate(Integer.BYTES);
+      turn.read(next, 0);
+      int base = next.getInt(0);
+      for (int attempt = 0; attempt < ATTEMPTS; attempt++, base += count + ROOM_TO_GROW) {
+        if (base < search.first || base > search.last + 1 - count) {
+          base = search.first;
+        }
+        if (areFree(base, count)) {
+          turn.write(next.clear().putInt(0, base + count + ROOM_TO_GROW), 0);
+          return base;
+        }
+      }
+    } catch (IOException e) {
+      throw new LabException("cannot use " + TURN + "; use --base-port");
+    }
+    throw new LabException("found no " + count + " free ports; use --base-port");
   }
 
   /**

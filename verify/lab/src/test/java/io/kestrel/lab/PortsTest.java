@@ -3,10 +3,22 @@ package io.kestrel.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.lab.Ports.Range;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PortsTest {
+  @Test
+  void rangesOnWhichNobodyListensYetDoNotOverlap() {
+    int count = 10;
+    assertThat(
+            IntStream.generate(() -> Ports.findFree(count))
+                .limit(15)
+                .flatMap(base -> IntStream.range(base, base + count)))
+        .doesNotHaveDuplicates();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "32768, 60999, 24000, 27999",

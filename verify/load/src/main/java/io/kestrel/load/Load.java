@@ -136,7 +136,11 @@ public final class Load implements AutoCloseable {
    * Stops the traffic, waits for its answers, asks every site where subscribers are, waits for the
    * last cancels, and judges. Repair the faults first: cancels cannot arrive without two sites.
    */
-  public synchronized LoadReport finish() throws InterruptedException {
+  public LoadReport finish() throws InterruptedException {
+    return finish(CANCEL_LIMIT);
+  }
+
+  synchronized LoadReport finish(Duration cancelLimit) throws InterruptedException {
     tell(worker -> worker.active = false);
     phase("sweep");
     await(Worker::isIdle, DRAIN_LIMIT);
@@ -147,7 +151,7 @@ public final class Load implements AutoCloseable {
     tell(w -> w.sweep.start(w.checker.unsettledSubscribers(), w.workload.touched(), sample));
     await(worker -> worker.sweep.isDone(), SWEEP_LIMIT);
     phase("end");
-    await(worker -> !worker.checker.awaitsCancels(), CANCEL_LIMIT);
+    await(worker -> !worker.checker.awaitsCancels(), cancelLimit);
     tell(worker -> {
       worker.pool.add(new Event.Quiet(worker.pool.nowNanos()));
       worker.stop();

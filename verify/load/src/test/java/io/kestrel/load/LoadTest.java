@@ -131,7 +131,8 @@ class LoadTest {
       if (bug != Bug.CANCELS_THE_WINNER) {
         waitUntil(() -> load.violations() > 0, Duration.ofSeconds(30));
       }
-      return load.finish().verdicts().stream()
+      // A broken HSS may never send the cancels that it owes.
+      return load.finish(Duration.ofSeconds(2)).verdicts().stream()
           .filter(verdict -> verdict.violations() > 0)
           .map(Verdict::promise)
           .toList();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.config.ProcessConfig;
+import io.kestrel.lab.LabFolder;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -14,8 +15,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.util.HexFormat;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,10 +40,6 @@ class EarlierReleaseTest {
   private static final String DELETED = "001010000000098";
   private static final String CHANGED = "001010000000099";
 
-  /** These labs are started often and do little. */
-  private static final Map<String, String> QUICK_START =
-      Map.of("HSS_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Dhss.warmUpMillis=0");
-
   private final Path files;
   private final long highestSeqIssued;
   private final String mme;
@@ -61,20 +56,14 @@ class EarlierReleaseTest {
 
   @Test
   void itsDataFoldersServe() throws Exception {
-    try (var lab = new OperatedLab(work.resolve("lab"), 0, QUICK_START)) {
-      lab.ok("lab down");
-      for (String node : List.of("a-node1", "b-node1", "c-node1")) {
-        lab.ok("lab wipe", node);
-        lab.ok("lab reboot", node);
-      }
-      unzip(files.resolve("data.zip"), lab.dir.resolve("data"));
-      Path nodeFile = lab.dir.resolve("deployment/hosts/127.0.0.1/a-node1.yaml");
-      Files.write(
-          ProcessConfig.read(nodeFile).masterKeys().getFirst(),
-          Files.readAllBytes(files.resolve("master.key")));
-      Run up = Run.hssWith(QUICK_START, "lab up --dir", lab.dir);
-      assertThat(up.exitCode()).as(up.output()).isZero();
+    LabFolder folder = OperatedLab.layOut(work.resolve("lab")).folder();
+    unzip(files.resolve("data.zip"), folder.root().resolve("data"));
+    Path nodeFile = folder.root().resolve("deployment/hosts/127.0.0.1/a-node1.yaml");
+    Files.write(
+        ProcessConfig.read(nodeFile).masterKeys().getFirst(),
+        Files.readAllBytes(files.resolve("master.key")));
 
+    try (var lab = new OperatedLab(folder.root(), 0)) {
       try (AdminClient api = lab.api()) {
         assertThat(api.get(ATTACHED).state().mme()).startsWith(mme + ".");
         assertThat(api.get(ATTACHED).state().nextSeq()).isGreaterThan(highestSeqIssued);

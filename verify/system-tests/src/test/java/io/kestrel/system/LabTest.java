@@ -13,6 +13,7 @@ import io.kestrel.lab.Manifest;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
@@ -26,6 +27,9 @@ import org.junit.jupiter.api.io.TempDir;
 class LabTest {
   private static final String IMSI = "001019999999999";
   private static final String MSISDN = "4915100000001";
+
+  /** The other labs start quickly. This one has the collector and the warm-up that users get. */
+  private static final Map<String, String> AS_SHIPPED = Map.of("HSS_JAVA_OPTS", "");
 
   @TempDir static Path dir;
 
@@ -119,7 +123,7 @@ class LabTest {
   }
 
   private static String succeed(String words) throws Exception {
-    Run run = hss(words, "--dir", dir);
+    Run run = Run.hssWith(AS_SHIPPED, words, "--dir", dir);
     assertThat(run.exitCode()).as("hss %s printed:%n%s", words, run.output()).isZero();
     return run.output();
   }

@@ -8,6 +8,8 @@ import io.kestrel.api.Json;
 import io.kestrel.cli.Hss;
 import io.kestrel.config.Member;
 import io.kestrel.config.setup.Deployment;
+import io.kestrel.lab.Lab;
+import io.kestrel.lab.ShapeOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -22,9 +24,12 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
+import picocli.CommandLine;
 
 /** A small lab of real processes, and the operator's commands against it. */
 final class OperatedLab implements AutoCloseable {
+  private static final String SHAPE = "--partitions 8 --shards 1 --agent-threads 1 --wan-delay 2ms";
+
   final Path dir;
 
   /** All that the commands have printed. */
@@ -38,13 +43,15 @@ final class OperatedLab implements AutoCloseable {
       throws IOException, InterruptedException {
     this.dir = dir;
     Run up =
-        Run.hssWith(
-            variables,
-            "lab up --partitions 8 --shards 1 --agent-threads 1 --wan-delay 2ms --subscribers "
-                + subscribers
-                + " --dir",
-            dir);
+        Run.hssWith(variables, "lab up " + SHAPE + " --subscribers", subscribers, "--dir", dir);
     assertThat(up.exitCode()).as(up.output()).isZero();
+  }
+
+  /** Writes a lab's configuration, so that a test can give it data before it first starts. */
+  static Lab layOut(Path dir) throws Exception {
+    var lab = new Lab(dir);
+    lab.layOut(CommandLine.populateCommand(new ShapeOptions(0), SHAPE.split(" ", -1)).shape());
+    return lab;
   }
 
   /** Runs a command in this JVM, which is quicker than starting another. */
