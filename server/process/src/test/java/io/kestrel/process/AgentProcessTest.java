@@ -78,6 +78,7 @@ class AgentProcessTest {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
                 "-XX:TieredStopAtLevel=1",
+                "-Dhss.warmUpMillis=0",
                 "-cp",
                 System.getProperty("java.class.path"),
                 Main.class.getName(),

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.codec.Core;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
-import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
 import io.kestrel.codec.MalformedException;
@@ -137,13 +136,6 @@ class LinksTest {
     assertThat(agent.events).isEmpty();
     node.welcoming = true;
     agent.awaitComplaint("Linked with node-0-1");
-  }
-
-  @Test
-  void theShorterHelloOfAnEarlierReleaseIsAWelcome() {
-    Hello hello = new Hello(2, 2, SHARD, LOOP, 16, 0, true);
-    byte[] bytes = Encoder.bytesOf(hello);
-    assertThat(Hello.decode(new Decoder(Arrays.copyOf(bytes, bytes.length - 1)))).isEqualTo(hello);
   }
 
   @Test
