@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ public record ClusterConfig(
 
   private static final int HIGHEST_ID = 9999;
   private static final int MOST_THREADS = 64;
+  private static final String USUAL_ADMIN = "127.0.0.1:8080";
 
   public ClusterConfig {
     requireHost("realm", realm);
@@ -50,8 +52,12 @@ public record ClusterConfig(
     }
   }
 
-  /** A site. Its place in the list is its index, for life. */
-  public record Site(String name, List<Node> nodes, List<Agent> agents) {
+  /**
+   * A site. Its place in the list is its index, for life.
+   *
+   * @param agents those that are processes of their own; with none, every node holds one
+   */
+  public record Site(String name, List<Node> nodes, @Default("[]") List<Agent> agents) {
     public Site {
       require(
           name.matches("[a-z][a-z0-9-]{0,31}"),
@@ -61,9 +67,27 @@ public record ClusterConfig(
           nodes.stream().anyMatch(node -> !node.leaving),
           "nodes",
           "keep at least one node that is not leaving");
-      require(!agents.isEmpty(), "agents", "list at least one agent");
+
       requireDistinct("nodes", nodes.stream().map(Node::id).toList());
       requireDistinct("agents", agents.stream().map(Agent::id).toList());
+      for (int i = 0; i < agents.size(); i++) {
+        int id = agents.get(i).id;
+        require(
+            nodes.stream().noneMatch(node -> node.id == id && node.agent != null),
+            "agents/" + i + "/id",
+            "the agent inside node " + id + " has this id; use another");
+      }
+    }
+
+    /** Every agent: those that are processes of their own, then those inside nodes. */
+    public List<Agent> allAgents() {
+      return Stream.concat(
+              agents.stream(), nodes.stream().filter(this::holdsAgent).map(Node::innerAgent))
+          .toList();
+    }
+
+    private boolean holdsAgent(Node node) {
+      return node.agent != null || agents.isEmpty();
     }
 
     private void claimPorts(Map<Address, String> listeners, String path) {
@@ -75,6 +99,17 @@ public record ClusterConfig(
               other == null,
               path + "/nodes/" + i + "/port",
               other + " also uses " + node.address(shard) + "; a node needs one port a shard");
+        }
+        Address diameter = node.innerAgent().diameterAddress();
+        if (holdsAgent(node) && diameter.host().equals(node.host)) {
+          String other = listeners.put(diameter, name + "-node" + node.id);
+          require(
+              other == null,
+              path + "/nodes/" + i + "/agent/diameter",
+              other
+                  + " also uses port "
+                  + diameter.port()
+                  + "; give this node's agent addresses of its own");
         }
       }
     }
@@ -90,14 +125,17 @@ public record ClusterConfig(
    * A node process.
    *
    * @param host where it listens and is reached
+   * @param shards its threads, best one for each core
    * @param leaving whether it gives its partitions to the site's other nodes
+   * @param agent where the agent inside it listens
    */
   public record Node(
       int id,
       String host,
       @Default("7400") int port,
       @Default("4") int shards,
-      @Default("false") boolean leaving) {
+      @Default("false") boolean leaving,
+      @Nullable InnerAgent agent) {
     public Node {
       requireRange("id", id, 1, HIGHEST_ID);
       requireHost("host", host);
@@ -108,10 +146,40 @@ public record ClusterConfig(
     public Address address(int shard) {
       return new Address(host, port + shard);
     }
+
+    private Agent innerAgent() {
+      InnerAgent inner = agent == null ? InnerAgent.USUAL : agent;
+      return new Agent(
+          id,
+          host,
+          inner.diameter,
+          inner.diameterTls,
+          inner.diameterSctp,
+          inner.admin,
+          shards,
+          inner.peerHost);
+    }
+  }
+
+  /** The settings of an {@link Agent} that a node does not already give. */
+  public record InnerAgent(
+      @Nullable Address diameter,
+      @Nullable Address diameterTls,
+      @Nullable Address diameterSctp,
+      @Default(USUAL_ADMIN) Address admin,
+      @Nullable String peerHost) {
+    public static final InnerAgent USUAL =
+        new InnerAgent(null, null, null, Address.parse(USUAL_ADMIN), null);
+
+    public InnerAgent {
+      if (peerHost != null) {
+        requireHost("peerHost", peerHost);
+      }
+    }
   }
 
   /**
-   * An agent process.
+   * An agent.
    *
    * @param diameter where it listens for Diameter over TCP, if not on the usual port of its host
    * @param diameterTls where it listens for Diameter over TLS, if it does
@@ -124,7 +192,7 @@ public record ClusterConfig(
       @Nullable Address diameter,
       @Nullable Address diameterTls,
       @Nullable Address diameterSctp,
-      @Default("127.0.0.1:8080") Address admin,
+      @Default(USUAL_ADMIN) Address admin,
       @Default("4") int threads,
       @Nullable String peerHost) {
     public Agent {
@@ -183,7 +251,9 @@ public record ClusterConfig(
     for (int index = 0; index < sites.size(); index++) {
       Site site = sites.get(index);
       for (Node node : site.nodes) {
-        members.add(new Member(Endpoint.Role.NODE, index, site.name, node.id, node.host));
+        members.add(
+            new Member(
+                Endpoint.Role.NODE, index, site.name, node.id, node.host, site.holdsAgent(node)));
       }
       for (Agent agent : site.agents) {
         members.add(new Member(Endpoint.Role.AGENT, index, site.name, agent.id, agent.host));
@@ -201,7 +271,7 @@ public record ClusterConfig(
   }
 
   public Agent agent(int site, int id) {
-    return sites.get(site).agents.stream().filter(a -> a.id == id).findFirst().orElseThrow();
+    return sites.get(site).allAgents().stream().filter(a -> a.id == id).findFirst().orElseThrow();
   }
 
   /** Refuses changes that would strand data: the partitions, the sites and a node's shards. */

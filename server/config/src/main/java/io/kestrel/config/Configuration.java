@@ -44,7 +44,8 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
     process.via().keySet().forEach(site -> at(yaml, "/via/" + site, () -> cluster.siteIndex(site)));
     if (self.isNode()) {
       configuration.checkNode(yaml);
-    } else {
+    }
+    if (self.hasAgent()) {
       configuration.checkAgent(yaml);
     }
     return configuration;
@@ -108,7 +109,10 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
   public void checkReloadOf(Configuration running) {
     cluster.checkSuccessorOf(running.cluster);
     if (!self.equals(running.self)) {
-      throw new ConfigException("the name or host of " + running.self.name() + " needs a restart");
+      throw new ConfigException(
+          "a change of the name or host of "
+              + running.self.name()
+              + ", or of whether it holds an agent, needs a restart");
     }
   }
 

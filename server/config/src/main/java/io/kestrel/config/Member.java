@@ -3,8 +3,18 @@ package io.kestrel.config;
 import io.kestrel.codec.Endpoint;
 import java.util.Locale;
 
-/** Who one process of the cluster is. */
-public record Member(Endpoint.Role role, int site, String siteName, int id, String host) {
+/**
+ * Who one process of the cluster is.
+ *
+ * @param hasAgent whether it is an agent, or a node that holds one
+ */
+public record Member(
+    Endpoint.Role role, int site, String siteName, int id, String host, boolean hasAgent) {
+  /** A process with one role. */
+  public Member(Endpoint.Role role, int site, String siteName, int id, String host) {
+    this(role, site, siteName, id, host, role == Endpoint.Role.AGENT);
+  }
+
   /** What operators call it, as in {@code a-node1}. */
   public String name() {
     return siteName + "-" + roleName() + id;
@@ -26,5 +36,10 @@ public record Member(Endpoint.Role role, int site, String siteName, int id, Stri
 
   public Endpoint endpoint(int thread) {
     return new Endpoint(role, site, id, thread);
+  }
+
+  /** An agent inside a node has that node's id. */
+  public Endpoint agentEndpoint(int thread) {
+    return new Endpoint(Endpoint.Role.AGENT, site, id, thread);
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The file of one process: where its own things are. {@link Configuration} checks it.
  *
- * @param dataDir a node's logs and snapshots, or an agent's audit log
+ * @param dataDir a node's logs and snapshots, and an agent's audit log
  * @param witnessDir a node's folder in memory, which outlives the process but not the machine
  * @param tls for links between processes
  * @param masterKeys a node's key files: the first encrypts, and all decrypt

@@ -35,7 +35,8 @@ final class AdminEndpoint implements Closeable {
     int site = configuration.self().site();
     // It announces no Diameter connection, so no notice comes to it.
     client = new NodeClient(site, cluster.topology(), cluster.timings(), _ -> {});
-    links.start(reactor, client, configuration.agent().threads());
+    links.start(
+        reactor, client, configuration.self().agentEndpoint(configuration.agent().threads()));
     var settings =
         new AdminSettings(
             configuration.agent().admin().resolve(),

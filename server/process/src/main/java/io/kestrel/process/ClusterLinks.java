@@ -7,6 +7,7 @@ import io.kestrel.config.Certificates;
 import io.kestrel.config.ConfigException;
 import io.kestrel.config.Configuration;
 import io.kestrel.config.ProcessConfig;
+import io.kestrel.transport.LocalLink;
 import io.kestrel.transport.Reactor;
 import io.kestrel.transport.link.Complaints;
 import io.kestrel.transport.link.LinkSettings;
@@ -16,16 +17,22 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
-/** The links of all cores of a process. Agents dial every shard; a shard, those after it. */
+/**
+ * The links of all cores of a process. An agent is linked with every shard, and a shard with those
+ * after it.
+ */
 final class ClusterLinks {
   private static final Comparator<Endpoint> ORDER =
       Comparator.comparingInt(Endpoint::site)
@@ -33,6 +40,7 @@ final class ClusterLinks {
           .thenComparingInt(Endpoint::thread);
 
   private final Map<Endpoint, Links> all = new HashMap<>();
+  private final List<LocalLink.End> cores = new ArrayList<>();
   private final AtomicReference<LinkTls> tls;
   private final LinkSettings settings;
   private Configuration configuration;
@@ -55,11 +63,17 @@ final class ClusterLinks {
             new Complaints(LoggerFactory.getLogger(Links.class)::warn));
   }
 
-  /** Starts a core, which dials nobody yet. */
-  Links start(Reactor reactor, Core core, int thread) {
-    Endpoint self = configuration.self().endpoint(thread);
+  /** Starts a core, linked with the others of this process. It dials nobody yet. */
+  Links start(Reactor reactor, Core core, Endpoint self) {
     Links links = Links.start(reactor, core, self, settings);
     all.put(self, links);
+    var end = new LocalLink.End(reactor, core, self);
+    for (LocalLink.End other : cores) {
+      if (self.role() == Endpoint.Role.NODE || other.endpoint().role() == Endpoint.Role.NODE) {
+        LocalLink.connect(end, other);
+      }
+    }
+    cores.add(end);
     return links;
   }
 
@@ -93,7 +107,8 @@ final class ClusterLinks {
   private Map<Endpoint, InetSocketAddress> dialledBy(Endpoint self) {
     Map<Endpoint, InetSocketAddress> shards = new HashMap<>();
     for (Endpoint shard : configuration.cluster().topology().endpoints()) {
-      if (self.role() == Endpoint.Role.AGENT || ORDER.compare(shard, self) > 0) {
+      if (!all.containsKey(shard)
+          && (self.role() == Endpoint.Role.AGENT || ORDER.compare(shard, self) > 0)) {
         Address address = configuration.addressOf(shard);
         shards.put(shard, InetSocketAddress.createUnresolved(address.host(), address.port()));
       }
@@ -107,7 +122,10 @@ final class ClusterLinks {
 
   private static Set<Endpoint> membersOf(Configuration configuration) {
     return configuration.cluster().members().stream()
-        .map(member -> member.endpoint(0))
+        .flatMap(member ->
+            member.hasAgent()
+                ? Stream.of(member.endpoint(0), member.agentEndpoint(0))
+                : Stream.of(member.endpoint(0)))
         .collect(Collectors.toSet());
   }
 

@@ -9,7 +9,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code hss node}. */
-@Command(name = "node", description = "Runs a node, which holds subscribers.")
+@Command(
+    name = "node",
+    description = "Runs a node, which holds subscribers, and as a rule an agent too.")
 public final class NodeCommand implements Callable<Integer> {
   @Mixin Lifecycle lifecycle = new Lifecycle();
 

@@ -25,10 +25,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node: for each shard, a reactor, a store with its two disk threads, and a port. */
+/**
+ * A node: for each shard, a reactor, a store with its two disk threads, and a port. An agent inside
+ * it shares the reactors.
+ */
 final class NodeProcess implements Service {
   private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
 
@@ -47,6 +51,7 @@ final class NodeProcess implements Service {
           Thread.ofPlatform().name("vitals").daemon().factory());
   private final ClusterLinks links;
   private final Threads<Shard> shards = new Threads<>();
+  private final @Nullable AgentCores agent;
   private volatile Keyring currentKey;
   private volatile Instant certificateExpiry;
 
@@ -79,8 +84,11 @@ final class NodeProcess implements Service {
     for (int index = 0; index < node.shards(); index++) {
       Shard core = replays.get(index).join();
       shards.add(reactors.get(index), core);
-      links.start(reactors.get(index), core, index).listen(node.address(index).resolve());
+      links
+          .start(reactors.get(index), core, configuration.self().endpoint(index))
+          .listen(node.address(index).resolve());
     }
+    agent = configuration.self().hasAgent() ? new AgentCores(configuration, links, reactors) : null;
     links.dial();
     if (!vitals.opensAll(currentKey)) {
       rewriteFiles();
@@ -104,7 +112,9 @@ final class NodeProcess implements Service {
           "masterKeys lacks an old key that files still need; put it back before the next start, and keep it until 'hss status' says that none does");
     }
     Instant expiry = next.certificateExpiry();
+    Runnable reloadAgent = agent == null ? () -> {} : agent.prepareReload(next);
     links.reload(next);
+    reloadAgent.run();
     certificateExpiry = expiry;
     keys.replace(masterKeys.getFirst(), masterKeys);
     if (keys.currentId() != keyId) {
@@ -118,13 +128,17 @@ final class NodeProcess implements Service {
   @Override
   public void stop() throws IOException {
     measuring.close();
+    if (agent != null) {
+      agent.stop();
+    }
     shards.stop(Shard::stop);
+    shards.reactors().forEach(Reactor::close);
     data.close();
   }
 
   @Override
   public List<Reactor> reactors() {
-    return shards.reactors();
+    return agent == null ? shards.reactors() : agent.reactors();
   }
 
   private static void awaitTurnToStart(Path file) throws IOException, InterruptedException {

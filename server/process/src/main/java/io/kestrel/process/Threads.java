@@ -33,18 +33,16 @@ final class Threads<T> {
     cores.forEach((reactor, core) -> reactor.execute(() -> action.accept(core)));
   }
 
-  /** Has each core stop and call back, waits for all, and then closes their sockets. */
+  /** Has each core stop and call back, and waits for all. */
   void stop(BiConsumer<T, Runnable> stop) {
     var running = new CountDownLatch(cores.size());
     cores.forEach((reactor, core) -> reactor.execute(() -> stop.accept(core, running::countDown)));
     try {
       if (!running.await(STOP_SECONDS, TimeUnit.SECONDS)) {
         LoggerFactory.getLogger(Threads.class).warn("Stopping with work unfinished");
-        return;
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    cores.keySet().forEach(Reactor::close);
   }
 }

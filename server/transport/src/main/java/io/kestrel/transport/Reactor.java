@@ -16,23 +16,29 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * The thread of one {@link Core}. A turn is: socket events and queued tasks, {@link Core#endTurn},
- * then the flush hooks.
+ * The thread of an agent's {@link Core}, of a shard's, or of one of each. A turn is: socket events
+ * and queued tasks; for each core its local links and then {@link Core#endTurn}; and last the flush
+ * hooks.
  *
- * <p>System calls cost more than our own work, so a turn that did something is followed by a nap
- * until its pace has passed, and the next one finds a batch. An idle reactor reacts at once.
+ * <p>It never sleeps with work in hand. Batches form by themselves, since a long turn leaves more
+ * for the next.
  */
 public final class Reactor implements Executor, AutoCloseable {
   /** The least time between the starts of two busy turns. A JVM property can change it. */
   public static final Duration DEFAULT_PACE =
-      Duration.of(Long.getLong("hss.paceMicros", 400), ChronoUnit.MICROS);
+      Duration.of(Long.getLong("hss.paceMicros", 0), ChronoUnit.MICROS);
 
   private static final int BUSY_PERCENT = 70;
+  private static final long CLOSE_SECONDS = 3;
   private static final long IDLE_WAIT_NANOS = 5_000_000;
+
+  /** A turn that did something may have left a batch to close a moment later. */
+  private static final long BUSY_WAIT_NANOS = 1_000_000;
+
+  private record Seat(Core core, List<LocalLink> links) {}
 
   static {
     // It records a stack trace for one buffer in 128.
@@ -43,7 +49,9 @@ public final class Reactor implements Executor, AutoCloseable {
   private final Cadence cadence;
   private final Consumer<Throwable> onFailure;
   private final List<Runnable> flushHooks = new ArrayList<>();
-  private @Nullable Core core;
+  private final List<Seat> seats = new ArrayList<>();
+  private final List<LocalLink> localLinks = new ArrayList<>();
+  private boolean busy;
   private volatile boolean closing;
   private boolean inTurn;
   private long turnStartNanos;
@@ -62,7 +70,13 @@ public final class Reactor implements Executor, AutoCloseable {
     this.cadence = new Cadence(pace, BUSY_PERCENT);
     this.onFailure = onFailure;
     Thread thread = new FastThreadLocalThread(this::run, name);
-    this.loop = new ManualIoEventLoop(thread, EpollIoHandler.newFactory());
+    this.loop =
+        new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
+          @Override
+          protected boolean canBlock() {
+            return !hasUnread();
+          }
+        };
     thread.start();
   }
 
@@ -77,13 +91,25 @@ public final class Reactor implements Executor, AutoCloseable {
     return loop;
   }
 
-  /** Gives the core its time and its turns from now on. Any thread may call this. */
+  /**
+   * Gives the core its time and its turns from now on, after those before it. Any thread may call
+   * this.
+   */
   public void drive(Core core) {
-    onThread(() -> {
-      Invariant.check(this.core == null || this.core.equals(core), "a reactor drives one core");
-      this.core = core;
-      tick();
+    onThread(() -> seat(core));
+  }
+
+  void attach(Core core, LocalLink link) {
+    execute(() -> {
+      seat(core).links.add(link);
+      localLinks.add(link);
+      core.onOpen(link);
     });
+  }
+
+  /** Costs a system call only if the thread sleeps. */
+  void wake() {
+    loop.wakeup();
   }
 
   /** Adds a hook that runs at the end of every turn. Any thread may call this. */
@@ -98,8 +124,8 @@ public final class Reactor implements Executor, AutoCloseable {
       inTurn = true;
       turnStartNanos = nowNanos;
     }
-    if (core != null) {
-      core.setTime(nowNanos);
+    for (int i = 0; i < seats.size(); i++) {
+      seats.get(i).core.setTime(nowNanos);
     }
   }
 
@@ -136,11 +162,14 @@ public final class Reactor implements Executor, AutoCloseable {
     onFailure.accept(failure);
   }
 
-  /** Lets one more turn flush, closes every channel, and waits for the thread to end. */
+  /**
+   * Lets one more turn flush, closes every channel, and waits for a thread that is not stuck to
+   * end.
+   */
   @Override
   public void close() {
     closing = true;
-    loop.terminationFuture().awaitUninterruptibly();
+    loop.terminationFuture().awaitUninterruptibly(CLOSE_SECONDS, TimeUnit.SECONDS);
   }
 
   private void onThread(Runnable task) {
@@ -169,16 +198,52 @@ public final class Reactor implements Executor, AutoCloseable {
 
   private void turn() {
     inTurn = false;
-    boolean busy = loop.run(IDLE_WAIT_NANOS) > 0;
-    tick();
-    if (core != null) {
-      core.endTurn();
+    busy = loop.run(busy ? BUSY_WAIT_NANOS : IDLE_WAIT_NANOS) > 0;
+    // A shard comes before its thread's agent, so that a call to it is answered in the same turn.
+    for (int i = 0; i < seats.size(); i++) {
+      Seat seat = seats.get(i);
+      post();
+      for (int j = 0; j < seat.links.size(); j++) {
+        busy |= seat.links.get(j).deliver();
+        post();
+      }
+      tick();
+      seat.core.endTurn();
     }
+    tick();
+    post();
     for (int i = 0; i < flushHooks.size(); i++) {
       flushHooks.get(i).run();
     }
+    post();
     if (busy) {
       LockSupport.parkNanos(cadence.napNanos(System.nanoTime() - turnStartNanos));
     }
+  }
+
+  private void post() {
+    for (int i = 0; i < localLinks.size(); i++) {
+      localLinks.get(i).post();
+    }
+  }
+
+  private boolean hasUnread() {
+    for (int i = 0; i < localLinks.size(); i++) {
+      if (localLinks.get(i).hasUnread()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Seat seat(Core core) {
+    for (Seat seat : seats) {
+      if (seat.core.equals(core)) {
+        return seat;
+      }
+    }
+    seats.add(new Seat(core, new ArrayList<>()));
+    tick();
+    return seats.getLast();
   }
 }

@@ -141,7 +141,7 @@ public final class Lab {
   }
 
   public List<Member> agents() {
-    return folder.cluster().members().stream().filter(member -> !member.isNode()).toList();
+    return folder.cluster().members().stream().filter(Member::hasAgent).toList();
   }
 
   public AdminClient admin(Member agent) {

@@ -11,6 +11,7 @@ import java.util.List;
 /**
  * What a lab is made with.
  *
+ * @param agentsPerSite those that are processes of their own; with none, every node holds one
  * @param shards of each node
  * @param wanDelayMicros one way
  * @param basePort the first of {@link #ports()} in a row
@@ -41,7 +42,22 @@ public record LabShape(
   }
 
   public int ports() {
-    return SITES.size() * (2 * agentsPerSite + nodesPerSite * shards);
+    return SITES.size() * (2 * agentsPerSite + nodesPerSite * nodePorts());
+  }
+
+  int nodePorts() {
+    return shards + (agentsPerSite == 0 ? 2 : 0);
+  }
+
+  /** A node on {@link #nodePorts} from this one on. */
+  ClusterConfig.Node node(int id, int port) {
+    if (agentsPerSite > 0) {
+      return new ClusterConfig.Node(id, HOST, port, shards, false, null);
+    }
+    var agent =
+        new ClusterConfig.InnerAgent(
+            new Address(HOST, port), null, null, new Address(HOST, port + 1), null);
+    return new ClusterConfig.Node(id, HOST, port + 2, shards, false, agent);
   }
 
   /**
@@ -69,8 +85,8 @@ public record LabShape(
       }
       List<ClusterConfig.Node> nodes = new ArrayList<>();
       for (int id = 1; id <= nodesPerSite; id++) {
-        nodes.add(new ClusterConfig.Node(id, HOST, port, shards, false));
-        port += shards;
+        nodes.add(node(id, port));
+        port += nodePorts();
       }
       sites.add(new ClusterConfig.Site(site, nodes, agents));
     }

@@ -32,18 +32,18 @@ public final class Maintenance {
     lab.network().requireRunning();
     ClusterConfig cluster = folder.cluster();
     int index = cluster.siteIndex(site);
-    int shards = folder.shape().shards();
+    LabShape shape = folder.shape();
     int port =
         cluster.members().stream()
             .flatMap(member -> Ports.of(cluster, member).stream())
             .mapToInt(address -> address.port() + 1)
             .max()
             .orElseThrow();
-    if (!Ports.areFree(port, shards)) {
-      port = Ports.findFree(shards);
+    if (!Ports.areFree(port, shape.nodePorts())) {
+      port = Ports.findFree(shape.nodePorts());
     }
     int id = folder.deployment().nextNodeId(site);
-    editor.add(index, new ClusterConfig.Node(id, LabShape.HOST, port, shards, false));
+    editor.add(index, shape.node(id, port));
     List<Member> added = publish();
     lab.processes().start(added);
     return added.getFirst();

@@ -39,7 +39,7 @@ public record Manifest(
   private static Site describe(ClusterConfig.Site site) {
     return new Site(
         site.name(),
-        site.agents().stream().map(agent -> agent.diameterAddress().toString()).toList(),
-        "http://" + site.agents().getFirst().admin());
+        site.allAgents().stream().map(agent -> agent.diameterAddress().toString()).toList(),
+        "http://" + site.allAgents().getFirst().admin());
   }
 }

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -98,12 +99,16 @@ public final class Ports {
 
   /** Where a process listens. */
   static List<Address> of(ClusterConfig cluster, Member member) {
+    List<Address> addresses = new ArrayList<>();
     if (member.isNode()) {
       var node = cluster.node(member.site(), member.id());
-      return IntStream.range(0, node.shards()).mapToObj(node::address).toList();
+      IntStream.range(0, node.shards()).mapToObj(node::address).forEach(addresses::add);
     }
-    var agent = cluster.agent(member.site(), member.id());
-    return List.of(agent.diameterAddress(), agent.admin());
+    if (member.hasAgent()) {
+      var agent = cluster.agent(member.site(), member.id());
+      addresses.addAll(List.of(agent.diameterAddress(), agent.admin()));
+    }
+    return addresses;
   }
 
   static void requireFree(List<Address> addresses) {

@@ -61,6 +61,6 @@ public final class Relay {
   }
 
   private static ClusterConfig.Agent firstAgent(ClusterConfig cluster) {
-    return cluster.sites().getFirst().agents().getFirst();
+    return cluster.sites().getFirst().allAgents().getFirst();
   }
 }

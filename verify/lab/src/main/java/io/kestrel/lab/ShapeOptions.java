@@ -45,8 +45,12 @@ public final class ShapeOptions {
   @Option(names = "--nodes-per-site", paramLabel = "K", description = "Default: 1.")
   int nodesPerSite = 1;
 
-  @Option(names = "--agents-per-site", paramLabel = "A", description = "Default: 1.")
-  int agentsPerSite = 1;
+  @Option(
+      names = "--agents-per-site",
+      paramLabel = "A",
+      description =
+          "Agents that are processes of their own (default: none, and one inside each node).")
+  @Nullable Integer agentsPerSite;
 
   @Option(names = "--shards", paramLabel = "N", description = "Of each node (default: by cores).")
   @Nullable Integer shards;
@@ -54,7 +58,7 @@ public final class ShapeOptions {
   @Option(
       names = "--agent-threads",
       paramLabel = "N",
-      description = "Of each agent (default: by cores).")
+      description = "Of each such agent (default: by cores). It implies one a site.")
   @Nullable Integer agentThreads;
 
   @Option(
@@ -87,7 +91,9 @@ public final class ShapeOptions {
   public void defaultToOneThread() {
     if (coresPerSite == null) {
       shards = requireNonNullElse(shards, 1);
-      agentThreads = requireNonNullElse(agentThreads, 1);
+      if (separateAgents() > 0) {
+        agentThreads = requireNonNullElse(agentThreads, 1);
+      }
     }
   }
 
@@ -98,7 +104,7 @@ public final class ShapeOptions {
   public LabShape shape() {
     require("--subscribers", subscribers, 0, 1_000_000_000);
     require("--nodes-per-site", nodesPerSite, 1, 16);
-    require("--agents-per-site", agentsPerSite, 1, 16);
+    require("--agents-per-site", separateAgents(), 0, 16);
     require("--cores-per-site", requireNonNullElse(coresPerSite, 1), 1, 256);
     require("--wan-delay in ms", wanDelay.toMillis(), 0, 1000);
     int ports = shapeAt(0).ports();
@@ -133,24 +139,30 @@ public final class ShapeOptions {
     // Three sites, the WAN and the load share the machine.
     int cores = Runtime.getRuntime().availableProcessors();
     int most = small ? SMALL_LAB_THREADS : MOST_THREADS;
-    int siteShards = coresPerSite == null ? cores / 8 : Math.ceilDiv(coresPerSite, 2);
-    int siteAgentThreads = coresPerSite == null ? cores / 10 : coresPerSite / 2;
+    int agents = separateAgents();
+    int siteCores = requireNonNullElse(coresPerSite, cores / 4);
+    int siteAgentThreads = agents == 0 ? 0 : siteCores / 2;
+    int siteShards = siteCores - siteAgentThreads;
     return new LabShape(
         subscribers,
         seed,
         nodesPerSite,
-        agentsPerSite,
+        agents,
         shards == null
             ? Math.clamp(siteShards / nodesPerSite, 1, most)
             : require("--shards", shards, 1, 64),
         agentThreads == null
-            ? Math.clamp(siteAgentThreads / agentsPerSite, 1, most)
+            ? Math.clamp(siteAgentThreads / Math.max(1, agents), 1, most)
             : require("--agent-threads", agentThreads, 1, 64),
         partitions == null
             ? (small ? SMALL_LAB_PARTITIONS : Topology.DEFAULT_PARTITIONS)
             : require("--partitions", partitions, 1, 4096),
         wanDelay.toNanos() / 1000,
         port);
+  }
+
+  private int separateAgents() {
+    return requireNonNullElse(agentsPerSite, agentThreads == null ? 0 : 1);
   }
 
   private static int require(String option, long value, int least, int most) {

@@ -1,6 +1,7 @@
 package io.kestrel.operator.cluster;
 
 import io.kestrel.api.AdminClient;
+import io.kestrel.config.Address;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ConfigException;
 import io.kestrel.config.Member;
@@ -32,7 +33,18 @@ public final class ClusterCommand {
       @Option(names = "--port", paramLabel = "P", description = "Default: the last node's.")
           @Nullable Integer port,
       @Option(names = "--shards", paramLabel = "N", description = "Default: the last node's.")
-          @Nullable Integer shards)
+          @Nullable Integer shards,
+      @Option(
+              names = "--diameter",
+              paramLabel = "HOST:PORT",
+              description =
+                  "Where the agent inside it listens. Default: port 3868 of its host, at a site without separate agents.")
+          @Nullable String diameter,
+      @Option(
+              names = "--admin-address",
+              paramLabel = "HOST:PORT",
+              description = "That agent's admin API. Default: 127.0.0.1:8080.")
+          @Nullable String admin)
       throws Exception {
     ClusterConfig cluster = files.cluster();
     int index = cluster.siteIndex(site);
@@ -43,7 +55,15 @@ public final class ClusterCommand {
             host,
             port == null ? last.port() : port,
             shards == null ? last.shards() : shards,
-            false);
+            false,
+            diameter == null && admin == null
+                ? null
+                : new ClusterConfig.InnerAgent(
+                    diameter == null ? null : Address.parse(diameter),
+                    null,
+                    null,
+                    admin == null ? ClusterConfig.InnerAgent.USUAL.admin() : Address.parse(admin),
+                    null));
     files.editor().add(index, node);
     files.update();
     System.out.println("Then start the node, without --create. Its partitions move by themselves.");

@@ -73,7 +73,7 @@ public final class Authority {
       throws IOException, GeneralSecurityException {
     KeyPair keys = newKeys();
     GeneralName[] names =
-        Stream.of(member.host(), member.isNode() ? member.host() : hssHost, "127.0.0.1")
+        Stream.of(member.host(), member.hasAgent() ? hssHost : member.host(), "127.0.0.1")
             .distinct()
             .map(Authority::alternativeName)
             .toArray(GeneralName[]::new);

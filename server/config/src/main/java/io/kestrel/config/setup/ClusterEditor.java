@@ -35,7 +35,15 @@ public final class ClusterEditor {
     settings.put("host", node.host());
     settings.put("port", node.port());
     settings.put("shards", node.shards());
-    edit(site, (document, nodes) -> nodes.add(document.nodeOf(settings)));
+    edit(
+        site,
+        (document, nodes) -> {
+          ClusterConfig.InnerAgent agent = node.agent();
+          if (agent != null) {
+            settings.put("agent", document.plain(agent));
+          }
+          nodes.add(document.nodeOf(settings));
+        });
   }
 
   /** Has the node give its partitions to its site's other nodes. */

@@ -82,8 +82,10 @@ public final class Deployment {
       throws IOException, GeneralSecurityException {
     String text = YamlFile.textOf(clusterFile);
     ClusterConfig cluster = ClusterConfig.parse(clusterFile, text);
+    List<Member> known = new ArrayList<>(cluster.members());
     if (isFounded()) {
       cluster.checkSuccessorOf(cluster());
+      known.addAll(cluster().members());
       PrivateFiles.write(authority.resolve(CLUSTER), text);
     } else {
       found(text, BackupPair.generate(), false);
@@ -94,7 +96,8 @@ public final class Deployment {
         add(member, cluster, layout);
         added.add(member);
       }
-      if (!member.isNode()) {
+      if (member.hasAgent()) {
+        addAgentSecrets(member, known);
         addListenersTls(member, cluster);
       }
     }
@@ -260,32 +263,48 @@ public final class Deployment {
 
   private void add(Member member, ClusterConfig cluster, Layout layout)
       throws IOException, GeneralSecurityException {
-    SecretFiles secrets = secretsFor(member, cluster);
+    List<Path> masterKeys =
+        member.isNode() ? handOut(member, nodeSecrets(cluster.members())).masterKeys() : List.of();
     handOut(member, authority, List.of(CA));
-    handOut(member, secrets.folder(), secrets.inFolder());
-    ProcessConfig.Tls tls = issue(member, cluster);
-
     var process =
         new ProcessConfig(
             member.name(),
             CLUSTER,
             layout.dataRoot.resolve(member.name()),
             member.isNode() ? layout.witnessRoot.resolve(member.name()) : null,
-            tls,
-            secrets.masterKeys(),
-            secrets.tokens(),
-            secrets.backupKey(),
-            !member.isNode() && Files.exists(authority.resolve(RESTORING)) ? true : null,
+            issue(member, cluster),
+            masterKeys,
+            List.of(),
+            null,
+            null,
             null,
             null,
             layout.via.apply(member));
     PrivateFiles.write(processFile(member), YamlFile.format(process));
   }
 
+  /** For a new agent, and for a node that takes one in. */
+  private void addAgentSecrets(Member member, List<Member> known) throws IOException {
+    if (!ProcessConfig.read(processFile(member)).adminTokens().isEmpty()) {
+      return;
+    }
+    SecretFiles secrets = handOut(member, agentSecrets(known));
+    var document = new YamlDocument(YamlFile.textOf(processFile(member)));
+    document.setRecords("adminTokens", secrets.tokens());
+    Path backupKey = secrets.backupKey();
+    if (backupKey != null) {
+      document.set("backupKey", backupKey.toString());
+    }
+    if (Files.exists(authority.resolve(RESTORING))) {
+      document.set("restoring", true);
+    }
+    PrivateFiles.write(processFile(member), document.text());
+  }
+
   /** A listener that needs TLS and has no setting for it gets the agent's own certificate. */
   private void addListenersTls(Member member, ClusterConfig cluster) throws IOException {
     var agent = cluster.agent(member.site(), member.id());
-    ProcessConfig.read(processFile(member)); // A mistake in it gets its own message.
+
     var document = new YamlDocument(YamlFile.textOf(processFile(member)));
 
     boolean changed = !agent.admin().onLoopback() && document.copyIfAbsent("tls", "adminTls");
@@ -295,16 +314,31 @@ public final class Deployment {
     }
   }
 
-  /** Those of a process of the same role, if there is one: the first ones may have been retired. */
-  private SecretFiles secretsFor(Member member, ClusterConfig cluster) throws IOException {
-    for (Member other : cluster.members()) {
-      if (other.isNode() == member.isNode() && Files.exists(processFile(other))) {
-        return SecretFiles.namedIn(processFile(other));
-      }
-    }
-    return member.isNode()
-        ? new SecretFiles(authority, masterKeys(), List.of(), null)
-        : new SecretFiles(authority, List.of(), List.of(ADMIN, MONITOR), BACKUP_PUBLIC);
+  /** Those of another node, if there is one: the first ones may have been retired. */
+  private SecretFiles nodeSecrets(List<Member> members) throws IOException {
+    return secretsOf(members)
+        .map(SecretFiles::ofNode)
+        .filter(named -> !named.masterKeys().isEmpty())
+        .findFirst()
+        .orElse(new SecretFiles(authority, masterKeys(), List.of(), null));
+  }
+
+  /** The same for an agent. One that the cluster file has just dropped counts too. */
+  private SecretFiles agentSecrets(List<Member> members) {
+    return secretsOf(members)
+        .map(SecretFiles::ofAgent)
+        .filter(named -> !named.tokens().isEmpty())
+        .findFirst()
+        .orElse(new SecretFiles(authority, List.of(), List.of(ADMIN, MONITOR), BACKUP_PUBLIC));
+  }
+
+  private Stream<SecretFiles> secretsOf(List<Member> members) {
+    return members.stream().map(this::processFile).filter(Files::exists).map(SecretFiles::namedIn);
+  }
+
+  private SecretFiles handOut(Member member, SecretFiles secrets) throws IOException {
+    handOut(member, secrets.folder(), secrets.inFolder());
+    return secrets;
   }
 
   private ProcessConfig.Tls issue(Member member, ClusterConfig cluster)

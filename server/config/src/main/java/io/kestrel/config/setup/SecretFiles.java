@@ -35,4 +35,12 @@ record SecretFiles(
         .filter(file -> !file.isAbsolute())
         .toList();
   }
+
+  SecretFiles ofNode() {
+    return new SecretFiles(folder, masterKeys, List.of(), null);
+  }
+
+  SecretFiles ofAgent() {
+    return new SecretFiles(folder, List.of(), tokens, backupKey);
+  }
 }

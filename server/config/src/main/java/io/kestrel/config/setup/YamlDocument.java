@@ -1,5 +1,6 @@
 package io.kestrel.config.setup;
 
+import io.kestrel.config.YamlFile;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.util.List;
@@ -43,6 +44,16 @@ final class YamlDocument {
 
   void set(String name, Object value) {
     set(root, name, value);
+  }
+
+  /** Sets a value that is made of configuration records. */
+  void setRecords(String name, Object value) {
+    set(name, plain(value));
+  }
+
+  /** The maps, lists and scalars that stand for configuration records. */
+  Object plain(Object records) {
+    return yaml.load(YamlFile.format(records));
   }
 
   void set(Node mapping, String name, Object value) {

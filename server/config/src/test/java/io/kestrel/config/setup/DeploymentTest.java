@@ -65,7 +65,8 @@ class DeploymentTest {
   @Test
   void aNewNodeAddsOnlyWhatIsMissing() throws Exception {
     String key = Files.readString(host.resolve("a-node1-key.pem"));
-    new ClusterEditor(clusterFile).add(0, new ClusterConfig.Node(2, "192.0.2.12", 7400, 4, false));
+    new ClusterEditor(clusterFile)
+        .add(0, new ClusterConfig.Node(2, "192.0.2.12", 7400, 4, false, null));
     assertThat(update()).extracting(Member::name).containsExactly("a-node2");
     assertThat(host.resolve("a-node1-key.pem")).hasContent(key);
     assertThat(node().cluster().topology().nodes()).hasSize(4);
@@ -79,7 +80,7 @@ class DeploymentTest {
     String original = Files.readString(clusterFile);
     assertThatThrownBy(() -> editor.markLeaving(editor.node("a-node1")))
         .hasMessageContaining("keep at least one node");
-    editor.add(0, new ClusterConfig.Node(2, "192.0.2.12", 7400, 4, false));
+    editor.add(0, new ClusterConfig.Node(2, "192.0.2.12", 7400, 4, false, null));
     update();
     editor.markLeaving(editor.node("a-node2"));
     assertThat(ClusterConfig.read(clusterFile).node(0, 2).leaving()).isTrue();
@@ -140,7 +141,8 @@ class DeploymentTest {
     Path retired = masterKey().getFileName();
     Path key = deployment.addMasterKey().getFileName();
     edit("a-node1.yaml", "(?m)^.*master-1-.*\n", "");
-    new ClusterEditor(clusterFile).add(0, new ClusterConfig.Node(2, "192.0.2.12", 7400, 4, false));
+    new ClusterEditor(clusterFile)
+        .add(0, new ClusterConfig.Node(2, "192.0.2.12", 7400, 4, false, null));
     update();
     Path added = dir.resolve("out/hosts/192.0.2.12");
     assertThat(added.resolve(retired)).doesNotExist();

@@ -15,10 +15,10 @@ final class Frames {
   private static final int KEPT_BYTES = 1 << 20;
 
   private byte[] bytes = new byte[USUAL_BYTES];
+  private final Decoder view = new Decoder();
   private int start;
   private int end;
 
-  /** Adds received bytes. Decoders that were handed out before are void. */
   void add(ByteBuf received) {
     int held = end - start;
     int length = received.readableBytes();
@@ -33,13 +33,13 @@ final class Frames {
     end += length;
   }
 
-  /** The next whole message, if there is one. */
+  /** The next whole message, if there is one. It is valid until the next call. */
   @Nullable Decoder next() {
     int body = start + Integer.BYTES;
     if (body > end) {
       return null;
     }
-    int length = new Decoder(bytes, start, Integer.BYTES).getInt();
+    int length = view.wrap(bytes, start, Integer.BYTES).getInt();
     if (length < 0 || length > Link.MAX_MESSAGE_BYTES) {
       throw new MalformedException("a message is longer than " + Link.MAX_MESSAGE_BYTES + " bytes");
     }
@@ -47,7 +47,7 @@ final class Frames {
       return null;
     }
     start = body + length;
-    return new Decoder(bytes, body, length);
+    return view.wrap(bytes, body, length);
   }
 
   private void moveTo(byte[] target) {

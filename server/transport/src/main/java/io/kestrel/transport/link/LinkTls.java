@@ -52,7 +52,10 @@ public final class LinkTls {
   /** Throws unless the other end's certificate is that of the endpoint's process. */
   static void requirePeer(SslHandler handler, Endpoint claimed) throws SSLPeerUnverifiedException {
     String subject = handler.engine().getSession().getPeerPrincipal().getName();
-    if (!subject.equals("CN=" + claimed.commonName())) {
+    // An agent inside a node has that node's id, and its certificate.
+    var holder = new Endpoint(Endpoint.Role.NODE, claimed.site(), claimed.process(), 0);
+    if (!subject.equals("CN=" + claimed.commonName())
+        && !subject.equals("CN=" + holder.commonName())) {
       throw new SSLPeerUnverifiedException(
           "the certificate is for " + subject + ", not " + claimed.commonName());
     }

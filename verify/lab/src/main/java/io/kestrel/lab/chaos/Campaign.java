@@ -70,7 +70,7 @@ public final class Campaign {
     switch (episode) {
       case KILL_NODE -> faults.kill(List.of(node));
       case KILL_AGENT ->
-          faults.kill(List.of(pick(members.stream().filter(m -> !m.isNode()).toList())));
+          faults.kill(List.of(pick(members.stream().filter(Member::hasAgent).toList())));
       case KILL_SITE -> faults.kill(members);
       case KILL_TWO_SITES -> {
         faults.kill(members);

@@ -1,0 +1,83 @@
+package io.kestrel.process;
+
+import io.kestrel.agent.Agent;
+import io.kestrel.agent.Switchboard;
+import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.ConfigException;
+import io.kestrel.config.Configuration;
+import io.kestrel.protocol.Topology;
+import io.kestrel.transport.Reactor;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An agent, in a process of its own or in a node's: a core on each reactor, the Diameter listeners
+ * that they share, and the admin API.
+ */
+final class AgentCores {
+  private final Configuration started;
+  private final Threads<Agent> agents = new Threads<>();
+  private final DiameterEndpoint diameter;
+  private final AdminEndpoint admin;
+
+  AgentCores(Configuration configuration, ClusterLinks links, List<Reactor> reactors)
+      throws IOException {
+    started = configuration;
+    ClusterConfig cluster = configuration.cluster();
+    List<Switchboard.Line> lines = new ArrayList<>();
+    for (Reactor reactor : reactors) {
+      var self = configuration.self().agentEndpoint(lines.size());
+      Agent agent =
+          new Agent(
+              self,
+              cluster.topology(),
+              cluster.timings(),
+              configuration.agentSettings(),
+              new BufferedDrbg(),
+              System::currentTimeMillis,
+              LoggerFactory.getLogger(Agent.class)::info);
+      links.start(reactor, agent, self);
+      agents.add(reactor, agent);
+      lines.add(new Switchboard.Line(agent, reactor));
+    }
+    admin = new AdminEndpoint(configuration, links, agents);
+    diameter = new DiameterEndpoint(configuration, agents, new Switchboard(lines));
+  }
+
+  /** Reads and checks all that a reload needs, and returns the step that applies it. */
+  Runnable prepareReload(Configuration next) throws IOException {
+    Restarts.refuseChange(
+        "the agent's entry in the cluster file", started, next, Configuration::agent);
+    Restarts.refuseChange("dataDir", started, next, each -> each.process().dataDir());
+    AgentSettings settings = next.agentSettings();
+    if (!settings.hasNamesOf(started.agentSettings())) {
+      throw new ConfigException("a change of realm or hssHost needs a restart of every agent");
+    }
+    Runnable reloadAdmin = admin.prepareReload(next);
+    Runnable reloadDiameter = diameter.prepareReload(next);
+    Topology topology = next.cluster().topology();
+    return () -> {
+      reloadAdmin.run();
+      reloadDiameter.run();
+      agents.tell(agent -> {
+        agent.reconfigure(topology);
+        agent.reconfigure(settings);
+      });
+    };
+  }
+
+  /** Sends the peers away, and returns once their requests are answered. The reactors go on. */
+  void stop() throws IOException {
+    diameter.close();
+    agents.stop(Agent::stop);
+    admin.close();
+  }
+
+  List<Reactor> reactors() {
+    return Stream.concat(agents.reactors().stream(), Stream.of(admin.reactor())).toList();
+  }
+}
