@@ -9,9 +9,16 @@ import java.util.function.Function;
 
 /** Reads what {@link Encoder} wrote. Reading past the end throws {@link MalformedException}. */
 public final class Decoder {
-  private final byte[] bytes;
-  private final int end;
+  private static final byte[] NOTHING = {};
+
+  private byte[] bytes;
+  private int end;
   private int position;
+
+  /** Reads nothing until it is {@linkplain #wrap wrapped} round some bytes. */
+  public Decoder() {
+    this(NOTHING);
+  }
 
   public Decoder(byte[] bytes) {
     this(bytes, 0, bytes.length);
@@ -21,6 +28,16 @@ public final class Decoder {
     this.bytes = bytes;
     this.position = offset;
     this.end = offset + length;
+  }
+
+  public Decoder wrap(byte[] source, int offset, int length) {
+    // A reference store costs a collector's barrier, and most calls bring the same array.
+    if (bytes != source) {
+      bytes = source;
+    }
+    position = offset;
+    end = offset + length;
+    return this;
   }
 
   /** An unsigned byte. */
@@ -59,7 +76,7 @@ public final class Decoder {
 
   public byte[] getRaw(int length) {
     int at = take(length);
-    return Arrays.copyOfRange(bytes, at, at + length);
+    return length == 0 ? NOTHING : Arrays.copyOfRange(bytes, at, at + length);
   }
 
   public String getString() {
@@ -72,6 +89,9 @@ public final class Decoder {
     if (count < 0 || count > remaining()) {
       throw new MalformedException("a list of " + count + " does not fit its message");
     }
+    if (count == 0) {
+      return List.of();
+    }
     List<T> values = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       values.add(each.apply(this));
@@ -81,8 +101,31 @@ public final class Decoder {
 
   /** A decoder of the next value that was written with {@link Encoder#putSized}. */
   public Decoder getSized() {
+    return getSized(new Decoder());
+  }
+
+  /** The same, in a decoder that the caller reuses. */
+  public Decoder getSized(Decoder reused) {
     int length = getInt();
-    return new Decoder(bytes, take(length), length);
+    return reused.wrap(bytes, take(length), length);
+  }
+
+  public void skip(int length) {
+    take(length);
+  }
+
+  public int position() {
+    return position;
+  }
+
+  /** Goes back to an earlier {@link #position}. */
+  public void rewind(int earlier) {
+    position = earlier;
+  }
+
+  /** Whether these are the bytes that were read since an earlier {@link #position}. */
+  public boolean hasRead(int earlier, byte[] expected) {
+    return Arrays.equals(bytes, earlier, position, expected, 0, expected.length);
   }
 
   public int remaining() {

@@ -1,30 +1,105 @@
 package io.kestrel.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A Diameter node that we may have to address.
- *
- * @param key {@link Hashes#hostKey} of the name, carried along so that no replica reads the name
+ * A Diameter node that we may have to address. It keeps its binary forms, which most messages
+ * carry.
  */
-public record Host(String name, String realm, long key) implements Encodable {
+public final class Host implements Encodable {
+  /**
+   * The few hosts that messages keep naming, by their keys. Threads share it without a lock: a host
+   * is immutable, and a miss only costs a copy.
+   */
+  private static final @Nullable Host[] RECENT = new Host[1 << 15];
+
+  private final String name;
+  private final String realm;
+  private final long key;
+  private final long fingerprint;
+  private final byte[] nameOctets;
+  private final byte[] realmOctets;
+  private final byte[] encoded;
+
   public Host(String name, String realm) {
     this(name, realm, Hashes.hostKey(name));
   }
 
-  public static Host decode(Decoder in) {
-    return new Host(in.getString(), in.getString(), in.getLong());
+  private Host(String name, String realm, long key) {
+    this.name = name;
+    this.realm = realm;
+    this.key = key;
+    fingerprint = Hashes.mix(key + realm.hashCode());
+    nameOctets = name.getBytes(UTF_8);
+    realmOctets = realm.getBytes(UTF_8);
+    encoded = new Encoder().putBytes(nameOctets).putBytes(realmOctets).putLong(key).toBytes();
   }
 
-  @Override
-  public void encode(Encoder out) {
-    out.putString(name).putString(realm).putLong(key);
+  public static Host decode(Decoder in) {
+    int start = in.position();
+    in.skip(in.getInt());
+    in.skip(in.getInt());
+    int slot = (int) in.getLong() & RECENT.length - 1;
+    Host host = RECENT[slot];
+    if (host == null || !in.hasRead(start, host.encoded)) {
+      in.rewind(start);
+      host = new Host(in.getString(), in.getString(), in.getLong());
+      RECENT[slot] = host;
+    }
+    return host;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public String realm() {
+    return realm;
+  }
+
+  /** Not a copy. */
+  public byte[] nameOctets() {
+    return nameOctets;
+  }
+
+  /** Not a copy. */
+  public byte[] realmOctets() {
+    return realmOctets;
+  }
+
+  /** {@link Hashes#hostKey} of the name, carried along so that no replica reads the name. */
+  public long key() {
+    return key;
   }
 
   /** Stands for the name, without case, and the realm. */
   public long fingerprint() {
-    return Hashes.mix(key + realm.hashCode());
+    return fingerprint;
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.putRaw(encoded, 0, encoded.length);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Host host && Arrays.equals(encoded, host.encoded);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(fingerprint);
+  }
+
+  @Override
+  public String toString() {
+    return name + "@" + realm;
   }
 }

@@ -42,6 +42,23 @@ public final class KeyIndex {
     }
   }
 
+  /** Has {@link Memory#fetchExpected} read the slot at which a look-up of this key begins. */
+  public void expect(long key) {
+    memory.expect(address((int) hash(key) & mask), Integer.BYTES);
+  }
+
+  /** What {@link #find} would nearly always give, without reading any row. */
+  public int guess(long key) {
+    long hash = hash(key);
+    int tag = tag(hash);
+    for (int slot = (int) hash & mask; ; slot = slot + 1 & mask) {
+      int entry = memory.getInt(address(slot));
+      if (entry == 0 || (entry & ~mask) == tag) {
+        return (entry & mask) - 1;
+      }
+    }
+  }
+
   /** Appends a row for a key that has none, and returns it. */
   public int add(long key) {
     int row = rows.append();

@@ -24,12 +24,47 @@ public final class Memory {
   private static final long FIRST_CHUNK_BYTES = 64 << 10;
   private static final long MAX_CHUNK_BYTES = 32 << 20;
   private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_EXPECTED = 256;
 
   private final Arena lifetime = Arena.ofAuto();
   private final Map<Integer, ArrayDeque<Long>> freeBySize = new HashMap<>();
   private long chunkBytes = FIRST_CHUNK_BYTES;
   private long next;
   private long end;
+  private final long[] expected = new long[MAX_EXPECTED];
+  private int expectedCount;
+
+  /** Keeps the compiler from dropping loads whose values nobody needs. */
+  @SuppressWarnings("UnusedVariable")
+  private int fetched;
+
+  /**
+   * Reads all that is expected into the processor's cache. A look-up waits for each miss in turn,
+   * while the loads of this short loop overlap. Java has no prefetch instruction.
+   */
+  public void fetchExpected() {
+    int sum = 0;
+    for (int i = 0; i < expectedCount; i++) {
+      sum += ALL.get(JAVA_BYTE, expected[i]);
+    }
+    fetched = sum;
+    expectedCount = 0;
+    reachabilityFence(this);
+  }
+
+  /**
+   * Notes bytes that will soon be used. A page may be released meanwhile, since it stays mapped.
+   */
+  void expect(long address, int length) {
+    for (long line = address & -CACHE_LINE_BYTES;
+        line < address + length;
+        line += CACHE_LINE_BYTES) {
+      if (expectedCount == MAX_EXPECTED) {
+        fetchExpected();
+      }
+      expected[expectedCount++] = line;
+    }
+  }
 
   /** A page of at most 64 KiB, with any contents. */
   long allocate(int bytes) {

@@ -52,6 +52,13 @@ public final class Rows {
     }
   }
 
+  /** Has {@link Memory#fetchExpected} read the first bytes of a row, if there is such a row. */
+  public void expect(int row, int length) {
+    if (row >= 0 && row < size) {
+      memory.expect(address(row, 0, length), length);
+    }
+  }
+
   public long getLong(int row, int offset) {
     return memory.getLong(address(row, offset, Long.BYTES));
   }
