@@ -15,6 +15,7 @@ public final class Context {
   public final Endpoint self;
   public final Timings timings;
   public final RandomGenerator random;
+  public final PeerKeys hostKeys = new PeerKeys();
   private final long[] stats = new long[Stat.values().length];
   private final long[] events = new long[Environment.Event.values().length];
   private long nowNanos;

@@ -2,6 +2,7 @@ package io.kestrel.node.lane;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.node.context.PeerKeys;
 import io.kestrel.store.Rows;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -21,11 +22,12 @@ final class IndSlots {
   private final Rows rows;
   private final int offset;
   private final LaneDisk disk;
-  private final Long2LongHashMap ids = new Long2LongHashMap(0);
+  private final PeerKeys.Ids ids;
   private final Long2LongHashMap hostKeys = new Long2LongHashMap(0);
   private int lastId;
 
-  IndSlots(Rows rows, int offset, LaneDisk disk) {
+  IndSlots(Rows rows, int offset, LaneDisk disk, PeerKeys keys) {
+    ids = keys.newMap();
     this.rows = rows;
     this.offset = offset;
     this.disk = disk;
@@ -98,12 +100,14 @@ final class IndSlots {
 
   /** After 8,191 different MMEs the oldest id is used again, which at worst shares a slot. */
   private int idOf(long hostKey) {
-    if (ids.get(hostKey) == 0) {
-      var mme = new LaneRecord.MmeId(lastId % MAX_ID + 1, hostKey);
+    int id = ids.get(hostKey);
+    if (id == 0) {
+      id = lastId % MAX_ID + 1;
+      var mme = new LaneRecord.MmeId(id, hostKey);
       replay(mme);
       disk.write(mme, () -> {});
     }
-    return (int) ids.get(hostKey);
+    return id;
   }
 
   private LaneRecord.Slots recordOf(int row, int half) {

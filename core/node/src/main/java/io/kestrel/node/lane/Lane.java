@@ -58,7 +58,7 @@ public final class Lane {
     this.context = context;
     this.disk = disk;
     rows = new Rows(Long.BYTES + IndSlots.BYTES, memory);
-    slots = new IndSlots(rows, Long.BYTES, disk);
+    slots = new IndSlots(rows, Long.BYTES, disk, context.hostKeys);
   }
 
   /** Whether the lane has an epoch of this run on disk. */
@@ -171,6 +171,11 @@ public final class Lane {
     int half = durable.restarts() & 1;
     boolean fromTop = (durable.restarts() & EMPTY_DISK_RESTARTS) != 0;
     return context.site() * 2 * IndSlots.HALF_SLOTS + slots.take(row, half, fromTop, hostKey);
+  }
+
+  /** Has {@link Memory#fetchExpected} read a subscriber's counter and slots. */
+  public void expect(int row) {
+    rows.expect(row, Long.BYTES + IndSlots.BYTES);
   }
 
   /** Makes room ahead of need, so that no AIR waits for it. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.node.context.PeerKeys;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ class IndSlotsTest implements LaneDisk {
   private IndSlots restart() {
     Rows rows = new Rows(IndSlots.BYTES, new Memory());
     rows.growTo(1);
-    IndSlots slots = new IndSlots(rows, 0, this);
+    IndSlots slots = new IndSlots(rows, 0, this, new PeerKeys());
     for (byte[] bytes : disk) {
       switch (LaneRecord.decode(new Decoder(bytes))) {
         case LaneRecord.Slots changed -> slots.replay(changed);
