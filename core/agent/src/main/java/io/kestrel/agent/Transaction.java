@@ -3,7 +3,6 @@ package io.kestrel.agent;
 import io.kestrel.agent.messages.Asked;
 import io.kestrel.agent.messages.NodeRequests;
 import io.kestrel.agent.messages.RequestFields;
-import io.kestrel.agent.overload.Admission;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.diameter.Avp;
@@ -33,7 +32,6 @@ final class Transaction {
   /** Also set for a request that was held up: its sender may have repeated it another way. */
   final boolean retransmitted;
 
-  final boolean doic;
   final boolean hostRouted;
   final long arrivedNanos;
   final long readNanos;
@@ -60,7 +58,6 @@ final class Transaction {
     this.asked = Asked.of(request.command(), fields);
     this.subscriber = fields.subscriber();
     this.retransmitted = request.isRetransmitted() || link.isHeldUp();
-    this.doic = Admission.speaksDoic(request.command(), fields);
     this.hostRouted = fields.has(Avp.DESTINATION_HOST);
     this.arrivedNanos = arrivedNanos;
     this.readNanos = readNanos;

@@ -4,6 +4,7 @@ import io.kestrel.agent.messages.AnswerEncoder;
 import io.kestrel.agent.messages.NodeRequests;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.messages.Results;
+import io.kestrel.agent.messages.ServingNetworks;
 import io.kestrel.agent.overload.Admission;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
@@ -65,6 +66,11 @@ final class Transactions {
     RequestFields fields = link.fields();
     NodeRequests.validate(command, fields);
     link.authorise(origin, command.application());
+    if (command == Command.AUTHENTICATION_INFORMATION
+        && !ServingNetworks.allow(fields, origin.rule(), peers.settings())) {
+      peers.log().add(ServingNetworks.describeRefusal(fields));
+      throw new DiameterException(Result.AUTHORIZATION_REJECTED);
+    }
     if (envelope.heldBytes() > MAX_HELD_BYTES) {
       throw new DiameterException(Result.UNABLE_TO_COMPLY);
     }
@@ -91,7 +97,10 @@ final class Transactions {
   /** Answers a request that is at fault, or that cannot be routed. */
   void reject(
       PeerLink link, Envelope envelope, Command command, long subscriber, DiameterException fault) {
-    answers.begin(out, envelope, command, fault.result());
+    answers.begin(out, envelope, fault.result());
+    if (envelope.offersDoic()) {
+      Admission.putFeatures(out);
+    }
     fault.putFailedAvp(out);
     link.connection().send(envelope.endAnswer(out));
     link.metrics().record(command, fault.result(), 0);
@@ -214,8 +223,8 @@ final class Transactions {
       Transaction transaction, Result result, @Nullable Answer answer, long deadlineNanos) {
     PeerLink link = transaction.link;
     long nowNanos = client.nowNanos();
-    answers.begin(out, transaction.envelope, transaction.command(), result);
-    if (transaction.doic) {
+    answers.begin(out, transaction.envelope, result);
+    if (transaction.envelope.offersDoic()) {
       admission.putReport(out, transaction.origin.sender(), transaction.hostRouted, nowNanos);
     }
     if (answer != null && !result.isProtocolError()) {

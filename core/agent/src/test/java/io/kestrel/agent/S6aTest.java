@@ -29,6 +29,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class S6aTest {
   private final Rig rig = new Rig(Rig.settings(List.of(Rig.ANYONE), List.of(), List.of()));
@@ -92,7 +95,7 @@ class S6aTest {
 
   @Test
   void theBusyCodeIsSetForEachPeerAndReloads() {
-    PeerRule mild = new PeerRule(mme.host, Set.of(Role.MME), 5012, 3002, false, 0);
+    PeerRule mild = new PeerRule(mme.host, Set.of(Role.MME), 5012, 3002, false, 0, List.of());
     rig.agent.reconfigure(Rig.settings(List.of(mild, Rig.ANYONE), List.of(), List.of()));
     assertThat(resultOf(mme.ulr(IMSI), Refusal.BUSY).code()).isEqualTo(5012);
   }
@@ -116,8 +119,51 @@ class S6aTest {
     assertThat(asked(mme.ulr(IMSI).putTbcd(Avp.MME_NUMBER_FOR_MT_SMS, "4477")).mme().smsNumber())
         .isEqualTo(Digits.pack("4477"));
     assertThat(asked(mme.ulr(IMSI)).mme().smsNumber()).isEqualTo(Digits.NONE);
-    mme.write(mme.ulr(IMSI, 0x00f110, 1000, 0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1011, 13", "1014, 16", "1021, 17", "1024, 20", "1031, 21", "1034, 24"})
+  void eachSatelliteRadioHasItsRestriction(int ratType, int bit) {
+    assertThat(asked(mme.ulr(IMSI, 0x00f110, ratType, 2)).ratRestriction()).isEqualTo(1 << bit);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 1001, 1002, 1003, 1004})
+  void anSgsnsUpdateNeverReachesTheRegistration(int ratType) {
+    mme.write(mme.ulr(IMSI, 0x00f110, ratType, 0x20));
+    assertThat(rig.calls).isEmpty();
     assertThat(mme.result()).isEqualTo(Result.UNABLE_TO_COMPLY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "64, true", "4, false", "68, true"})
+  void anAlertReasonCountsUnlessItIsTheSgsns(int flags, boolean ready) {
+    mme.write(
+        mme.request(Command.NOTIFY, IMSI)
+            .putInt32(Avp.NOR_FLAGS, flags)
+            .putInt32(Avp.ALERT_REASON, 1));
+    var nor = (Request.Notify) rig.reply(Answer.DONE);
+    assertThat(List.of(nor.readyForSm(), nor.memoryAvailable())).containsOnly(ready);
+  }
+
+  @Test
+  void aSubscriberWithoutApnsIsNotToldToGiveEpsUp() {
+    mme.write(mme.ulr(IMSI));
+    rig.reply(Refusal.NO_EPS_SUBSCRIPTION.answer());
+    Message ula = mme.read();
+    assertThat(Result.of(ula)).isEqualTo(Result.tgpp(5420));
+    assertThat(ula.avps().find(Avp.ERROR_DIAGNOSTIC)).isFalse();
+    assertThat(ula.avps().find(Avp.VENDOR_SPECIFIC_APPLICATION_ID)).isFalse();
+  }
+
+  @Test
+  void anErrorAnswerStillSaysThatWeSpeakDoic() {
+    mme.write(mme.ulr("nobody").beginGroup(Avp.OC_SUPPORTED_FEATURES).endGroup());
+    Message ula = mme.read();
+    assertThat(Result.of(ula)).isEqualTo(Result.INVALID_AVP_VALUE);
+    assertThat(at(ula, Avp.OC_SUPPORTED_FEATURES, Avp.OC_FEATURE_VECTOR).int64()).isEqualTo(1);
+    mme.write(mme.ulr("nobody"));
+    assertThat(mme.read().avps().find(Avp.OC_SUPPORTED_FEATURES)).isFalse();
   }
 
   @Test

@@ -21,6 +21,7 @@ final class TestPeer implements Connection {
   final List<Long> deadlines = new ArrayList<>();
   final Connection.Listener agent;
   String originHost;
+  String originRealm = Rig.REALM;
   String destinationRealm = Rig.REALM;
   List<String> certified = List.of();
   boolean writable = true;
@@ -123,7 +124,7 @@ final class TestPeer implements Connection {
   }
 
   private MessageWriter origin(MessageWriter out) {
-    return out.putText(Avp.ORIGIN_HOST, originHost).putText(Avp.ORIGIN_REALM, Rig.REALM);
+    return out.putText(Avp.ORIGIN_HOST, originHost).putText(Avp.ORIGIN_REALM, originRealm);
   }
 
   @Override

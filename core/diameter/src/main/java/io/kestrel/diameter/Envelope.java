@@ -12,6 +12,7 @@ public final class Envelope {
   private final int hopByHopId;
   private final int endToEndId;
   private byte[] sessionId = NONE;
+  private boolean offersDoic;
   private @Nullable MessageWriter proxyInfo;
 
   /** Takes the header alone: pass the AVPs to {@link #keep} while reading them. */
@@ -36,7 +37,7 @@ public final class Envelope {
     }
   }
 
-  /** Keeps the reader's AVP if it is the Session-Id or a Proxy-Info. */
+  /** Keeps the reader's AVP if it is the Session-Id or a Proxy-Info, and notes DOIC. */
   public void keep(AvpReader avps) {
     if (avps.avp() == Avp.SESSION_ID && sessionId.length == 0) {
       sessionId = avps.encoded();
@@ -45,7 +46,14 @@ public final class Envelope {
         proxyInfo = new MessageWriter();
       }
       proxyInfo.putEncoded(avps.encoded());
+    } else if (avps.avp() == Avp.OC_SUPPORTED_FEATURES) {
+      offersDoic = true;
     }
+  }
+
+  /** Whether the request had OC-Supported-Features. TS 29.338 does not list that for S6c. */
+  public boolean offersDoic() {
+    return offersDoic && applicationId == Application.S6A.id();
   }
 
   public int hopByHopId() {

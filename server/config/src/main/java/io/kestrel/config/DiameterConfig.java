@@ -38,7 +38,8 @@ public record DiameterConfig(
             PeerRule.DEFAULT_BUSY_CODE,
             PeerRule.DEFAULT_FATE_UNKNOWN_CODE,
             false,
-            0);
+            0,
+            List.of());
     var limits = new LimitsEntry(null, null, null, null, null, null);
     return new DiameterConfig(List.of(peer), List.of(), List.of(), List.of(), List.of(), limits);
   }
@@ -50,12 +51,19 @@ public record DiameterConfig(
       @Default("" + PeerRule.DEFAULT_BUSY_CODE) int busyCode,
       @Default("" + PeerRule.DEFAULT_FATE_UNKNOWN_CODE) int fateUnknownCode,
       @Default("false") boolean requireTls,
-      @Default("0") int maxRequestsPerSecond)
+      @Default("0") int maxRequestsPerSecond,
+      @Default("[]") List<String> plmns)
       implements Entry<PeerRule> {
     @Override
     public PeerRule toSetting() {
       return new PeerRule(
-          host, Set.copyOf(roles), busyCode, fateUnknownCode, requireTls, maxRequestsPerSecond);
+          host,
+          Set.copyOf(roles),
+          busyCode,
+          fateUnknownCode,
+          requireTls,
+          maxRequestsPerSecond,
+          plmns);
     }
   }
 

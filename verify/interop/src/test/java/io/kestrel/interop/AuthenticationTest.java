@@ -17,6 +17,7 @@ import io.kestrel.interop.rig.Needs;
 import io.kestrel.interop.rig.OtpPeer;
 import io.kestrel.interop.rig.Phone;
 import io.kestrel.interop.rig.Request;
+import io.kestrel.interop.rig.TestLab;
 import io.kestrel.lab.LabShape;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -132,6 +133,11 @@ class AuthenticationTest extends LabTest {
   void kasmeIsBoundToTheVisitedNetworkAsItWasSent() throws Exception {
     Phone phone = lab.provision();
     OtpPeer mme = peer("visited", "a");
+    Request abroad = air(phone, 1).with("Visited-PLMN-Id", hex("130014"));
+    assertThat(mme.ask(abroad).result()).isEqualTo("5003");
+    closedLater(() -> lab.allow(""));
+    lab.allow("- {host: %s, roles: [mme], plmns: ['310410', '001001']}".formatted(mme.host()));
+    TestLab.await("the new networks", () -> mme.askOnce(abroad).result().equals("2001"));
     for (String plmn : List.of("130014", "001100")) {
       Avps vector = mme.get(air(phone, 1).with("Visited-PLMN-Id", hex(plmn))).one(EUTRAN);
       assertThat(new Card(phone).verifyEutran(vector, hex(plmn))).isPositive();

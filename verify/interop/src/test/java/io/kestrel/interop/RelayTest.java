@@ -20,6 +20,7 @@ import io.kestrel.interop.rig.OtpPeer;
 import io.kestrel.interop.rig.Phone;
 import io.kestrel.interop.rig.RawPeer;
 import io.kestrel.interop.rig.Relay;
+import io.kestrel.interop.rig.Request;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,7 +42,9 @@ class RelayTest extends LabTest {
     assertThat(relay.log()).contains("Connected to '" + HSS + (tls ? "' (TCP,TLS" : "' (TCP,soc"));
 
     Phone phone = lab.provision();
-    assertThat(mme.get(air(phone, 2)).all("Authentication-Info/E-UTRAN-Vector")).hasSize(2);
+    Avps vectors = mme.get(air(phone, 2).with("Visited-PLMN-Id", Request.hex("130014")));
+    assertThat(vectors.all("Authentication-Info/E-UTRAN-Vector")).hasSize(2);
+    assertThat(mme.ask(air(phone, 2)).result()).as("for our network").isEqualTo("5003");
     assertThat(mme.ask(srr(phone)).result()).isEqualTo("E5550");
     assertThat(
             mme.get(ulr(phone).enforcingBars().with("Destination-Host", HSS))

@@ -17,7 +17,6 @@ public final class AnswerEncoder {
   private static final int SEPARATION_INDICATION = 1;
   private static final int REGISTERED_FOR_SMS = 1 << 1;
   private static final int FREEZE_M_TMSI = 1;
-  private static final int NO_GPRS_DATA = 1;
   private static final int ODB_ALL_APN = 2;
   private static final int DEREGISTERED = 3;
   private static final int PURGED = 4;
@@ -32,10 +31,10 @@ public final class AnswerEncoder {
   }
 
   /** Starts an answer with the AVPs that all have. A protocol error has fewer (RFC 6733 7.2). */
-  public void begin(MessageWriter out, Envelope envelope, Command command, Result result) {
+  public void begin(MessageWriter out, Envelope envelope, Result result) {
     envelope.beginAnswer(out, result);
     if (!result.isProtocolError()) {
-      out.putApplication(command.application()).putNoStateMaintained();
+      out.putNoStateMaintained();
     }
     out.putEncoded(origin);
   }
@@ -67,11 +66,10 @@ public final class AnswerEncoder {
     }
   }
 
+  /** 5420 goes without a diagnostic: "no GPRS data" has the SIM give EPS up (TS 29.272 annex A). */
   private static void putRefusal(MessageWriter out, Command command, Refusal reason) {
     if (reason == Refusal.NOT_SERVING_NODE && command == Command.PURGE_UE) {
       out.putInt32(Avp.PUA_FLAGS, 0);
-    } else if (reason == Refusal.NO_EPS_SUBSCRIPTION) {
-      out.putInt32(Avp.ERROR_DIAGNOSTIC, NO_GPRS_DATA);
     } else if (reason == Refusal.BARRED && command == Command.UPDATE_LOCATION) {
       out.putInt32(Avp.ERROR_DIAGNOSTIC, ODB_ALL_APN);
     }

@@ -4,7 +4,6 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Result;
-import io.kestrel.diameter.Tbcd;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
@@ -21,14 +20,13 @@ public final class NodeRequests {
   private static final byte[] NO_RESYNCHRONISATION = {};
   private static final int ULR_OVER_S6A = 1 << 1;
   private static final int SMS_NOT_PREFERRED = 1;
+  private static final int NOR_READY_FOR_SM_AT_SGSN = 1 << 2;
   private static final int NOR_READY_FOR_SM = 1 << 6;
   private static final int NOR_REMOVE_SMS_REGISTRATION = 1 << 9;
   private static final int MEMORY_AVAILABLE = 1;
   private static final int SRR_PRIORITY = 1 << 1;
   private static final int SRR_SINGLE_ATTEMPT = 1 << 2;
   private static final int RDR_SINGLE_ATTEMPT = 1;
-  private static final int UTRAN = 1000;
-  private static final int GERAN = 1001;
 
   /** What each request needs beyond the common AVPs: TS 29.272 7.2 and TS 29.338 5.3.2. */
   private static final Map<Command, List<Avp>> REQUIRED =
@@ -64,10 +62,8 @@ public final class NodeRequests {
     if (fields.subscriber() == Digits.NONE) {
       throw DiameterException.missing(Avp.MSISDN);
     }
-    // An SGSN's update over S6d must not displace the MME.
-    if (command == Command.UPDATE_LOCATION
-        && (fields.flags & ULR_OVER_S6A) == 0
-        && (fields.ratType == UTRAN || fields.ratType == GERAN)) {
+    // TS 29.272 7.3.7: it is an SGSN's, whatever its radio, and must not displace the MME.
+    if (command == Command.UPDATE_LOCATION && (fields.flags & ULR_OVER_S6A) == 0) {
       throw new DiameterException(Result.UNABLE_TO_COMPLY);
     }
   }
@@ -77,7 +73,7 @@ public final class NodeRequests {
         fields.imsi(),
         hostKey,
         fields.visitedPlmn,
-        fields.eutranVectors + fields.utranVectors == 0 ? 1 : fields.eutranVectors,
+        fields.eutranVectors(),
         fields.utranVectors,
         fields.has(Avp.RE_SYNCHRONIZATION_INFO) ? fields.resynchronisation : NO_RESYNCHRONISATION);
   }
@@ -92,9 +88,7 @@ public final class NodeRequests {
     boolean declined =
         fields.has(Avp.SMS_REGISTER_REQUEST) && fields.smsRegisterRequest == SMS_NOT_PREFERRED;
     boolean sms = fields.has(Avp.MME_NUMBER_FOR_MT_SMS) && !declined;
-    String visited = plmnDigits(fields.visitedPlmn);
-    boolean roaming =
-        !Digits.unpack(fields.imsi()).startsWith(visited) && !homePlmns.contains(visited);
+    boolean roaming = !Plmn.isHome(fields.visitedPlmn, fields.imsi(), homePlmns);
     return new Request.UpdateLocation(
         fields.imsi(),
         new ServingNode(mme, sms ? fields.smsNumber : Digits.NONE),
@@ -113,7 +107,10 @@ public final class NodeRequests {
   }
 
   public static Request notification(RequestFields fields, long hostKey) {
-    boolean ready = (fields.flags & NOR_READY_FOR_SM) != 0;
+    // TS 29.272 5.2.5.1.3: the Alert-Reason is enough, unless it is from a node's SGSN side.
+    boolean ready =
+        (fields.flags & NOR_READY_FOR_SM) != 0
+            || (fields.has(Avp.ALERT_REASON) && (fields.flags & NOR_READY_FOR_SM_AT_SGSN) == 0);
     return new Request.Notify(
         fields.imsi(),
         hostKey,
@@ -158,26 +155,18 @@ public final class NodeRequests {
   /** The bits of Access-Restriction-Data (TS 29.272 7.3.31) that bar a RAT-Type. */
   private static int restrictionsOf(int ratType) {
     return switch (ratType) {
-      case UTRAN -> 1;
-      case GERAN -> 1 << 1;
+      case 1000 -> 1; // UTRAN
+      case 1001 -> 1 << 1; // GERAN
       case 1002 -> 1 << 2; // GAN
       case 1003 -> 1 << 3; // I-HSPA
       case 1004 -> 1 << 4 | 1 << 12; // wideband E-UTRAN
       case 1005 -> 1 << 6; // NB-IoT
       case 1007 -> 1 << 4 | 1 << 11; // LTE-M
+      // The same three by satellite: in low, medium, geostationary or another orbit.
+      case 1011, 1012, 1013, 1014 -> 1 << (13 + ratType - 1011);
+      case 1021, 1022, 1023, 1024 -> 1 << (17 + ratType - 1021);
+      case 1031, 1032, 1033, 1034 -> 1 << (21 + ratType - 1031);
       default -> 0;
     };
-  }
-
-  /** TS 24.008 10.5.1.3: the nibbles are MCC2 MCC1, MNC3 MCC3, MNC2 MNC1, and MNC3 may be F. */
-  private static String plmnDigits(int plmn) {
-    int mnc3 = plmn >> 12 & 0xf;
-    byte[] inOrder = {
-      (byte) (plmn >> 16),
-      (byte) (plmn << 4 | plmn >> 8 & 0xf),
-      (byte) (mnc3 << 4 | plmn >> 4 & 0xf)
-    };
-    String digits = Tbcd.decode(inOrder, 0, inOrder.length);
-    return digits.isEmpty() ? "unknown" : digits;
   }
 }

@@ -31,13 +31,13 @@ public final class RequestFields {
   private long imsi;
   private long msisdn;
   private int priority;
+  private int eutranVectors;
   private boolean enforcesBars;
 
   // Each of these is meaningful only if its AVP was seen.
   int flags;
   int visitedPlmn;
   int ratType;
-  int eutranVectors;
   int utranVectors;
   byte[] resynchronisation = new byte[0];
   long smsNumber;
@@ -135,6 +135,20 @@ public final class RequestFields {
         : defaultPriority;
   }
 
+  /** An AIR with neither request group gets one. */
+  int eutranVectors() {
+    return eutranVectors + utranVectors == 0 ? 1 : eutranVectors;
+  }
+
+  /** The {@linkplain Plmn#networkIn network} that the Origin-Host names. */
+  int hostNetwork() {
+    return originHost.network;
+  }
+
+  int realmNetwork() {
+    return originRealm.network;
+  }
+
   void require(Avp avp) {
     if (!has(avp)) {
       throw DiameterException.missing(avp);
@@ -159,7 +173,10 @@ public final class RequestFields {
         seen.add(avps.avp());
         enforcesBars |= Features.announceBarring(avps);
       }
-      case OC_SUPPORTED_FEATURES -> seen.add(avps.avp());
+      case OC_SUPPORTED_FEATURES -> {
+        seen.add(avps.avp());
+        envelope.keep(avps);
+      }
       case ULR_FLAGS, PUR_FLAGS, NOR_FLAGS, SRR_FLAGS, RDR_FLAGS -> flags = once(avps).int32();
       case VISITED_PLMN_ID -> visitedPlmn = once(avps).int24();
       case RAT_TYPE -> ratType = once(avps).int32();
@@ -245,12 +262,14 @@ public final class RequestFields {
   private static final class Name {
     private byte[] bytes = new byte[0];
     private String text = "";
+    private int network = Plmn.NO_NETWORK;
 
     void read(AvpReader avps) {
       if (text.isEmpty() || !avps.dataEquals(bytes)) {
         text = "";
         bytes = avps.octets();
         text = avps.identity();
+        network = Plmn.networkIn(text);
       }
     }
   }

@@ -80,7 +80,7 @@ public final class Admission {
                 priority,
                 limits.maxInFlight());
     connectionLimit.count(admitted, nowNanos - arrivedNanos);
-    if (speaksDoic(command, fields)) {
+    if (fields.has(Avp.OC_SUPPORTED_FEATURES) && command.application() == Application.S6A) {
       sender.report.count(admitted, nowNanos, wallMillis);
     }
     if (admitted) {
@@ -105,9 +105,9 @@ public final class Admission {
     }
   }
 
-  /** TS 29.338 does not list the overload AVPs, so they are for S6a alone. */
-  public static boolean speaksDoic(Command command, RequestFields fields) {
-    return command.application() == Application.S6A && fields.has(Avp.OC_SUPPORTED_FEATURES);
+  /** RFC 7683 5.1.2: every answer to a request that offered DOIC says that we speak it. */
+  public static void putFeatures(MessageWriter out) {
+    OverloadReport.putFeatures(out);
   }
 
   /** Adds the overload AVPs to the answer for a request that offered DOIC. */

@@ -4,12 +4,19 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.MessageWriter;
 import java.util.function.LongSupplier;
 
-/** What one host is asked to withhold, by the loss algorithm of DOIC (RFC 7683). */
+/**
+ * What one host is asked to withhold, by the loss algorithm of DOIC (RFC 7683).
+ *
+ * <p>All agents have one name, and the host keeps whichever of their reports has the highest
+ * number. So a report is numbered by the time of day plus a lead for each percent, and the most
+ * overloaded agent's stands.
+ */
 final class OverloadReport {
   private static final long PERIOD_NANOS = 250_000_000;
   private static final int VALIDITY_SECONDS = 2;
   private static final long VALIDITY_NANOS = VALIDITY_SECONDS * 1_000_000_000L;
   private static final int MAX_PERCENT = 95;
+  private static final long LEAD_MILLIS_PER_PERCENT = 25;
   private static final long LOSS_ALGORITHM = 1;
   private static final int HOST_REPORT = 0;
   private static final int REALM_REPORT = 1;
@@ -34,9 +41,11 @@ final class OverloadReport {
   void count(boolean admitted, long nowNanos, LongSupplier wallMillis) {
     long elapsedNanos = nowNanos - periodStartNanos;
     if (elapsedNanos >= PERIOD_NANOS) {
-      int next = elapsedNanos > VALIDITY_NANOS ? 0 : nextPercent();
+      // A steeper fall would need a lower number than the last.
+      long least = percent - elapsedNanos / 1_000_000 / LEAD_MILLIS_PER_PERCENT;
+      int next = (int) Math.max(least, elapsedNanos > VALIDITY_NANOS ? 0 : nextPercent());
       if (next > 0 || percent > 0) {
-        sequence = Math.max(sequence + 1, wallMillis.getAsLong());
+        sequence = Math.max(sequence + 1, wallMillis.getAsLong() + next * LEAD_MILLIS_PER_PERCENT);
         endingUntilNanos = nowNanos + VALIDITY_NANOS;
       }
       percent = next;
@@ -48,10 +57,14 @@ final class OverloadReport {
     refused += admitted ? 0 : 1;
   }
 
-  void put(MessageWriter out, boolean hostRouted, long nowNanos) {
+  static void putFeatures(MessageWriter out) {
     out.beginGroup(Avp.OC_SUPPORTED_FEATURES)
         .putInt64(Avp.OC_FEATURE_VECTOR, LOSS_ALGORITHM)
         .endGroup();
+  }
+
+  void put(MessageWriter out, boolean hostRouted, long nowNanos) {
+    putFeatures(out);
     if (nowNanos - endingUntilNanos < 0) {
       out.beginGroup(Avp.OC_OLR)
           .putInt64(Avp.OC_SEQUENCE_NUMBER, sequence)

@@ -219,7 +219,7 @@ public final class Peers implements ConnectionLimit.Connections {
     return client;
   }
 
-  EventLog log() {
+  public EventLog log() {
     return log;
   }
 }

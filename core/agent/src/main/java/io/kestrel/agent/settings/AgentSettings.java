@@ -33,10 +33,7 @@ public record AgentSettings(
     Checks.requireName(peerHost);
     Checks.requireName(realm);
     otherRealms.forEach(Checks::requireName);
-    for (String plmn : homePlmns) {
-      Checks.require(
-          plmn.matches("[0-9]{5,6}"), "give a PLMN as 5 or 6 digits, not '" + plmn + "'");
-    }
+    homePlmns.forEach(Checks::requirePlmn);
     for (DialledPeer peer : dial) {
       PeerRule rule = ruleFor(peers, peer.host());
       Checks.require(rule != null, "add the dialled peer " + peer.host() + " to the allow list");

@@ -10,6 +10,10 @@ final class Checks {
     }
   }
 
+  static void requirePlmn(String plmn) {
+    require(plmn.matches("[0-9]{5,6}"), "give a PLMN as 5 or 6 digits, not '" + plmn + "'");
+  }
+
   static void requireName(String name) {
     require(
         name.matches("[A-Za-z0-9_][A-Za-z0-9_.-]{0,254}"),

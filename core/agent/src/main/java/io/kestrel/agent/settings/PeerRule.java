@@ -1,5 +1,6 @@
 package io.kestrel.agent.settings;
 
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -10,6 +11,8 @@ import java.util.Set;
  * @param fateUnknownCode the result when the change may have taken effect
  * @param requireTls whether plain connections are refused
  * @param maxRequestsPerSecond for each host on each connection; 0 sets no limit
+ * @param plmns the networks, as MCC and MNC digits or {@link #ANY_PLMN}, for which it may have
+ *     E-UTRAN vectors; with none, its names decide
  */
 public record PeerRule(
     String host,
@@ -17,7 +20,9 @@ public record PeerRule(
     int busyCode,
     int fateUnknownCode,
     boolean requireTls,
-    int maxRequestsPerSecond) {
+    int maxRequestsPerSecond,
+    List<String> plmns) {
+  public static final String ANY_PLMN = "*";
   public static final int DEFAULT_BUSY_CODE = 3004;
   public static final int DEFAULT_FATE_UNKNOWN_CODE = 3002;
 
@@ -30,18 +35,19 @@ public record PeerRule(
           "use 3002, 3004 or 5012 as a refusal's code, not " + code);
     }
     Checks.require(maxRequestsPerSecond >= 0, "a rate limit cannot be negative");
+    plmns.stream().filter(plmn -> !plmn.equals(ANY_PLMN)).forEach(Checks::requirePlmn);
   }
 
   public static PeerRule of(String host, Role... roles) {
     return new PeerRule(
-        host, Set.of(roles), DEFAULT_BUSY_CODE, DEFAULT_FATE_UNKNOWN_CODE, false, 0);
+        host, Set.of(roles), DEFAULT_BUSY_CODE, DEFAULT_FATE_UNKNOWN_CODE, false, 0, List.of());
   }
 
   public boolean has(Role role) {
     return roles.contains(role);
   }
 
-  boolean matches(String name) {
+  public boolean matches(String name) {
     int suffix = host.length() - 1;
     return host.startsWith("*")
         ? name.regionMatches(true, name.length() - suffix, host, 1, suffix)

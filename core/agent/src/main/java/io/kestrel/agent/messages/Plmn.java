@@ -1,0 +1,98 @@
+package io.kestrel.agent.messages;
+
+import io.kestrel.protocol.Digits;
+import java.util.List;
+
+/**
+ * Reads the three octets of a Visited-PLMN-Id. Their nibbles are MCC2 MCC1, MNC3 MCC3, MNC2 MNC1,
+ * and MNC3 may be F (TS 29.272 7.3.9).
+ */
+final class Plmn {
+  /** In place of a {@linkplain #network network}: none is named. */
+  static final int NO_NETWORK = -1;
+
+  private static final int[] SHIFTS = {16, 20, 8, 0, 4, 12};
+  private static final int FILLER = 0xf;
+  private static final String NAME_TAIL = "mncNNN.mccNNN.3gppnetwork.org";
+  private static final int MCC_AT = NAME_TAIL.indexOf(".mcc");
+  private static final int DOMAIN_AT = NAME_TAIL.indexOf(".3gpp");
+
+  private Plmn() {}
+
+  /** MCC and MNC as {@link Digits}, or {@link Digits#NONE} if they are not decimal. */
+  static long digits(int plmn) {
+    long packed = 1;
+    for (int i = 0; i < length(plmn); i++) {
+      int digit = plmn >> SHIFTS[i] & 0xf;
+      if (digit > 9) {
+        return Digits.NONE;
+      }
+      packed = packed * 10 + digit;
+    }
+    return packed;
+  }
+
+  /** Whether this is the IMSI's own network, or one of the operator's others. */
+  static boolean isHome(int plmn, long imsi, List<String> homePlmns) {
+    long digits = digits(plmn);
+    long head = imsi;
+    while (head >= 2 * digits && head > 0) {
+      head /= 10;
+    }
+    return (head == digits && digits != Digits.NONE) || isAmong(plmn, homePlmns);
+  }
+
+  static boolean isAmong(int plmn, List<String> plmns) {
+    long digits = digits(plmn);
+    for (int i = 0; i < plmns.size() && digits != Digits.NONE; i++) {
+      if (Digits.pack(plmns.get(i)) == digits) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** 1000 × MCC + MNC. A domain name pads the MNC, so it cannot tell 01 from 001. */
+  static int network(int plmn) {
+    return network(digits(plmn), length(plmn));
+  }
+
+  static int network(String plmn) {
+    return network(Digits.pack(plmn), plmn.length());
+  }
+
+  /** The network in a host's or realm's name of the form of TS 23.003 19.2. */
+  static int networkIn(String name) {
+    int at = name.length() - NAME_TAIL.length();
+    if (!name.regionMatches(true, at, NAME_TAIL, 0, 3)
+        || !name.regionMatches(true, at + MCC_AT, NAME_TAIL, MCC_AT, 4)
+        || !name.regionMatches(
+            true, at + DOMAIN_AT, NAME_TAIL, DOMAIN_AT, NAME_TAIL.length() - DOMAIN_AT)) {
+      return NO_NETWORK;
+    }
+    int mnc = threeDigits(name, at + 3);
+    int mcc = threeDigits(name, at + MCC_AT + 4);
+    return mnc < 0 || mcc < 0 ? NO_NETWORK : 1000 * mcc + mnc;
+  }
+
+  private static int network(long digits, int length) {
+    int mncs = length == 5 ? 100 : 1000;
+    return digits == Digits.NONE ? NO_NETWORK : (int) (digits / mncs % 1000 * 1000 + digits % mncs);
+  }
+
+  private static int threeDigits(String text, int at) {
+    int value = 0;
+    for (int i = at; i < at + 3; i++) {
+      int digit = Character.digit(text.charAt(i), 10);
+      if (digit < 0) {
+        return -1;
+      }
+      value = value * 10 + digit;
+    }
+    return value;
+  }
+
+  private static int length(int plmn) {
+    return (plmn >> SHIFTS[5] & 0xf) == FILLER ? 5 : 6;
+  }
+}

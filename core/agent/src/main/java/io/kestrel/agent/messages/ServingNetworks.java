@@ -1,0 +1,60 @@
+package io.kestrel.agent.messages;
+
+import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.settings.PeerRule;
+import io.kestrel.protocol.Digits;
+
+/**
+ * The networks for which a host may have E-UTRAN vectors (TS 29.272 5.2.3.1.3). KASME is bound to
+ * the network, so whoever holds it can pose as that network to the phone.
+ */
+public final class ServingNetworks {
+  private ServingNetworks() {}
+
+  /** Whether the AIR's sender, admitted by this rule, may ask for its Visited-PLMN-Id. */
+  public static boolean allow(RequestFields air, PeerRule rule, AgentSettings settings) {
+    int visited = air.visitedPlmn;
+    if (air.eutranVectors() == 0) {
+      return true;
+    }
+    if (!rule.plmns().isEmpty()) {
+      return Plmn.isAmong(visited, rule.plmns()) || rule.plmns().contains(PeerRule.ANY_PLMN);
+    }
+    int sender = networkOfSender(air, settings);
+    if (sender == Plmn.NO_NETWORK) {
+      // Its names say nothing, so the allow list vouches for it. A relay's entry does not.
+      return rule.matches(air.originHost()) || isHome(air, settings);
+    }
+    return sender == Plmn.network(visited) || (isOurs(sender, settings) && isHome(air, settings));
+  }
+
+  /** For the log, which tells the operator what to list. */
+  public static String describeRefusal(RequestFields air) {
+    return "Refused %s of %s vectors for network %s, which is not among its plmns"
+        .formatted(
+            air.originHost(), air.originRealm(), Digits.unpack(Plmn.digits(air.visitedPlmn)));
+  }
+
+  /** The allow list has checked the host, so another network's host cannot borrow a realm. */
+  private static int networkOfSender(RequestFields air, AgentSettings settings) {
+    int host = air.hostNetwork();
+    int realm = air.realmNetwork();
+    boolean byRealm =
+        host == realm
+            || host == Plmn.NO_NETWORK
+            || (realm != Plmn.NO_NETWORK && isOurs(host, settings));
+    return byRealm ? realm : host;
+  }
+
+  private static boolean isHome(RequestFields air, AgentSettings settings) {
+    return Plmn.isHome(air.visitedPlmn, air.imsi(), settings.homePlmns())
+        || isOurs(Plmn.network(air.visitedPlmn), settings);
+  }
+
+  private static boolean isOurs(int network, AgentSettings settings) {
+    return network != Plmn.NO_NETWORK
+        && (network == Plmn.networkIn(settings.realm())
+            || settings.otherRealms().stream().anyMatch(realm -> Plmn.networkIn(realm) == network)
+            || settings.homePlmns().stream().anyMatch(plmn -> Plmn.network(plmn) == network));
+  }
+}
