@@ -30,6 +30,7 @@ public final class Decoder {
     this.end = offset + length;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   public Decoder wrap(byte[] source, int offset, int length) {
     // A reference store costs a collector's barrier, and most calls bring the same array.
     if (bytes != source) {

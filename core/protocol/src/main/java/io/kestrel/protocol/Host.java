@@ -90,7 +90,9 @@ public final class Host implements Encodable {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Host host && Arrays.equals(encoded, host.encoded);
+    return other instanceof Host host
+        && fingerprint == host.fingerprint
+        && Arrays.equals(encoded, host.encoded);
   }
 
   @Override

@@ -44,12 +44,15 @@ public final class Memory {
    */
   public void fetchExpected() {
     int sum = 0;
-    for (int i = 0; i < expectedCount; i++) {
-      sum += ALL.get(JAVA_BYTE, expected[i]);
+    try {
+      for (int i = 0; i < expectedCount; i++) {
+        sum += ALL.get(JAVA_BYTE, expected[i]);
+      }
+    } finally {
+      reachabilityFence(this);
     }
     fetched = sum;
     expectedCount = 0;
-    reachabilityFence(this);
   }
 
   /**
