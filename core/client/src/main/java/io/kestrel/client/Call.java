@@ -72,7 +72,11 @@ final class Call {
   /** Withdraws a refusal's claim that nothing happened, if an abandoned attempt may belie it. */
   Answer honest(Answer answer) {
     // Not BUSY alone: a write that took effect can be just what makes its own repeat fail.
-    boolean doubtful = abandoned && answer instanceof Answer.Refused && writes();
+    // Nor can the repeat of a Forget count what the first try dropped.
+    boolean doubtful =
+        abandoned
+            && (answer instanceof Answer.Refused || answer instanceof Answer.Forgotten)
+            && writes();
     return doubtful ? Refusal.FATE_UNKNOWN.answer() : answer;
   }
 

@@ -137,7 +137,9 @@ final class Partition implements Checkpoints.Subject {
         state.epochs.epoch(),
         state.epochs.ceiling(),
         state.drainedSites(),
-        replica.awaitedSites());
+        replica.awaitedSites(),
+        replica.suspendedSites(),
+        replica.waivedSites());
   }
 
   void close() {

@@ -86,6 +86,11 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
+  public boolean reaches(int site) {
+    return shard.neighbours.reaches(site, partition.id());
+  }
+
+  @Override
   public Fitness fitness() {
     if (!partition.isFit()) {
       return Fitness.UNFIT;
@@ -130,13 +135,21 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
-  public void onSuperseded(boolean waived) {
+  public void onSuperseded() {
     boolean moved =
         partition.log.state().movingSite() == shard.context.site()
             || !shard.placement.isHere(partition.id())
             || !shard.placement.isOnNoSibling(partition.id());
-    if (!waived && !moved) {
+    if (!moved) {
       throw SupersededException.byProcess(partition.id());
+    }
+    partition.superseded = true;
+  }
+
+  @Override
+  public void onWaived() {
+    if (partition.replica.lastIndex() > 0) {
+      throw SupersededException.byWaiver(partition.id());
     }
     partition.superseded = true;
   }

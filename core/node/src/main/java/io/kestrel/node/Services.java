@@ -44,6 +44,7 @@ final class Services {
             timings.heartbeatNanos(),
             timings.electionNanos(),
             tuning.settleNanos(),
+            tuning.suspendNanos(),
             timings.callNanos(),
             tuning.windowEntries(),
             tuning.retainedEntries());

@@ -212,7 +212,10 @@ public final class Shard implements Core {
       case Request.Partitioned partitioned -> serve(partitioned.partition(), call, reply);
       case Request.GetStatus _ -> reply.accept(status());
       case Request.Waive waive -> {
-        partitions.all().forEach(partition -> partition.replica.waive(waive.site()));
+        partitions
+            .all()
+            .forEach(partition ->
+                partition.replica.waive(waive.site(), waive.orderId(), call.arrivedNanos()));
         reply.accept(Answer.DONE);
       }
     }

@@ -4,21 +4,43 @@ package io.kestrel.node;
 public final class SupersededException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  private SupersededException(String message) {
+  private final boolean waived;
+
+  private SupersededException(String message, boolean waived) {
     super(message);
+    this.waived = waived;
+  }
+
+  /**
+   * Whether the operator gave this data up, rather than another process or cluster having its
+   * place.
+   */
+  public boolean isWaived() {
+    return waived;
+  }
+
+  static SupersededException byWaiver(int partition) {
+    return new SupersededException(
+        "this node was waived (partition "
+            + partition
+            + "), and its data folder may hold acknowledged changes that the other sites lack; keep"
+            + " it: while both other sites serve, move it aside and start again with an empty one",
+        true);
   }
 
   static SupersededException byProcess(int partition) {
     return new SupersededException(
         "another process has taken this node's place (partition "
             + partition
-            + "); leave this one stopped, or stop the other and empty this data folder");
+            + "); leave this one stopped, or stop the other and empty this data folder",
+        false);
   }
 
   static SupersededException byFounding(int partition) {
     return new SupersededException(
         "this data folder and the other two sites come from different uses of --create (partition "
             + partition
-            + "); if theirs is the cluster that you want, move this folder aside and start again");
+            + "); if theirs is the cluster that you want, move this folder aside and start again",
+        false);
   }
 }

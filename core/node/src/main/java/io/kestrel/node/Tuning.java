@@ -11,6 +11,8 @@ package io.kestrel.node;
  * @param minLogBytes the write-ahead log may always grow to this before checkpoints begin
  * @param maxLogBytes and never further than this; in between, it may be as large as the state
  * @param settleNanos how long a site must be fit before ownership begins to return to it
+ * @param suspendNanos how long a site's replica must be silent before it is suspended; the cluster
+ *     file sets it
  */
 public record Tuning(
     long windowSeqs,
@@ -19,7 +21,20 @@ public record Tuning(
     int windowEntries,
     long minLogBytes,
     long maxLogBytes,
-    long settleNanos) {
+    long settleNanos,
+    long suspendNanos) {
   public static final Tuning DEFAULT =
-      new Tuning(1 << 14, 16, 16_384, 4096, 64L << 20, 16L << 30, 3_000_000_000L);
+      new Tuning(1 << 14, 16, 16_384, 4096, 64L << 20, 16L << 30, 3_000_000_000L, 60_000_000_000L);
+
+  public Tuning suspendingAfter(long nanos) {
+    return new Tuning(
+        windowSeqs,
+        ceilingEpochs,
+        retainedEntries,
+        windowEntries,
+        minLogBytes,
+        maxLogBytes,
+        settleNanos,
+        nanos);
+  }
 }

@@ -10,7 +10,9 @@ import io.kestrel.codec.Encoder;
  * @param owner a site, or -1 if none is known
  * @param lagEntries how far the slowest site is behind
  * @param drainedSites a bit for each site that should own nothing
- * @param awaitedSites a bit for each site whose report a recovery still needs
+ * @param awaitedSites a bit for each site without which it cannot recover, or have an owner
+ * @param suspendedSites a bit for the site that the other two can recover without, if any
+ * @param waivedSites a bit for each site that was given up, and has not come back
  */
 public record ReplicaStatus(
     int partition,
@@ -24,7 +26,9 @@ public record ReplicaStatus(
     long epoch,
     long ceiling,
     int drainedSites,
-    int awaitedSites)
+    int awaitedSites,
+    int suspendedSites,
+    int waivedSites)
     implements Encodable {
 
   /** The epochs just under the ceiling that only a restart may take. */
@@ -43,6 +47,8 @@ public record ReplicaStatus(
         in.getLong(),
         in.getLong(),
         in.getByte(),
+        in.getByte(),
+        in.getByte(),
         in.getByte());
   }
 
@@ -59,6 +65,8 @@ public record ReplicaStatus(
         .putLong(epoch)
         .putLong(ceiling)
         .putByte(drainedSites)
-        .putByte(awaitedSites);
+        .putByte(awaitedSites)
+        .putByte(suspendedSites)
+        .putByte(waivedSites);
   }
 }

@@ -396,14 +396,15 @@ public sealed interface Request extends Encodable {
   }
 
   /**
-   * Lets the receiving shard's recovering replicas go on without a lost site, whose data is void
-   * from then on. Answered with {@link Answer.Done}.
+   * Lets the receiving shard's replicas give up a silent site that they wait for. Nothing happens
+   * unless the third site gets the same order within {@link Timings#callNanos}. Answered with
+   * {@link Answer.Done} at once; {@link ReplicaStatus#waivedSites} shows the outcome.
    */
-  record Waive(int site) implements Request {
+  record Waive(int site, long orderId) implements Request {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(19).putByte(site);
+      out.putByte(19).putByte(site).putLong(orderId);
     }
   }
 
@@ -490,7 +491,7 @@ public sealed interface Request extends Encodable {
           new Scan(in.getShort(), in.getInt(), in.getInt(), in.getBoolean(), in.getBoolean());
       case 17 -> new Drain(in.getShort(), in.getByte(), in.getBoolean());
       case 18 -> new GetStatus();
-      case 19 -> new Waive(in.getByte());
+      case 19 -> new Waive(in.getByte(), in.getLong());
       case 20 -> {
         if (decode(in) instanceof Report original) {
           yield new Retransmitted(original);

@@ -62,9 +62,9 @@ final class Applier<R> {
     hardState.log.trimTo(Math.min(appliedIndex, Math.max(unneededIndex, bound)));
   }
 
-  void install(StateMachine.Sink state, Position position) {
+  void install(StateMachine.Sink state, Position position, int suspendedSite) {
     env.count(Environment.Event.STATE_INSTALLED);
-    hardState.reset(position);
+    hardState.reset(position, suspendedSite);
     onLoaded();
     state.install();
     proposals.onHistorySkipped();

@@ -88,7 +88,10 @@ final class Election {
   }
 
   /** Returns whether this replica has won the term. */
-  boolean onVote(Message.Vote vote) {
+  boolean onVote(int site, Message.Vote vote) {
+    if (!peers.counts(site) || isSuspended()) {
+      return false;
+    }
     if (!vote.binding()) {
       if (stage == Stage.SOUNDING) {
         hardState.vote(hardState.term() + 1, peers.self);
@@ -119,7 +122,14 @@ final class Election {
 
   private boolean mayStand() {
     return recovery.allowsVoteFor(hardState.log.last())
+        && !isSuspended()
         && (hardState.log.lastIndex() > 0 || env.isFounding());
+  }
+
+  /** A suspended replica still grants votes: its log may be older than its readmission. */
+  private boolean isSuspended() {
+    return hardState.suspension.latest() == peers.self
+        && peers.sites.stream().noneMatch(hardState::isWaived);
   }
 
   private void canvass(Stage next) {

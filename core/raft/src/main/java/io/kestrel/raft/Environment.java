@@ -21,6 +21,9 @@ public interface Environment {
   /** Whether there is a way to a site, and it is not congested. */
   boolean canStreamTo(int site);
 
+  /** Whether the direct link to a site's replica works both ways. */
+  boolean reaches(int site);
+
   Fitness fitness();
 
   /** Whether flushes take so long that nothing should wait for one. */
@@ -43,12 +46,15 @@ public interface Environment {
 
   void endTransfer();
 
+  /** A later generation has this replica's place. It must be closed. */
+  void onSuperseded();
+
   /**
-   * A later generation has this replica's place. It must be closed.
-   *
-   * @param waived whether the operator gave this site's data up
+   * The other two sites have gone on without this replica, which may hold the only copy of an
+   * acknowledged change. Unless its log is empty, the process must stop and leave its disk as it
+   * is.
    */
-  void onSuperseded(boolean waived);
+  void onWaived();
 
   /** Both other sites belong to another founding of the cluster. This process must stop. */
   void onForeign();
@@ -67,6 +73,10 @@ public interface Environment {
     STATE_SENT,
     STATE_INSTALLED,
     RECOVERY_BEGUN,
+    RECOVERY_FROM_ONE_SITE,
+    SITE_SUSPENDED,
+    SITE_READMITTED,
+    SITE_WAIVED,
     OLD_GENERATION_DROPPED
   }
 }

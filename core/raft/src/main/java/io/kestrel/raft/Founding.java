@@ -1,7 +1,6 @@
 package io.kestrel.raft;
 
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 
 /**
  * Keeps apart two clusters that were founded under the same keys. Each founding has a random id in
@@ -15,16 +14,14 @@ final class Founding {
   private final Environment env;
   private final HardState hardState;
   private final Peers peers;
-  private final IntPredicate isWaived;
 
   /** A bit for each site whose last message was of another founding. */
   private int foreignSites;
 
-  Founding(Environment env, HardState hardState, Peers peers, IntPredicate isWaived) {
+  Founding(Environment env, HardState hardState, Peers peers) {
     this.env = env;
     this.hardState = hardState;
     this.peers = peers;
-    this.isWaived = isWaived;
   }
 
   static boolean areApart(long term, long other) {
@@ -39,7 +36,8 @@ final class Founding {
   void drawId() {
     if (!hasId()
         && peers.sites.stream()
-            .allMatch(site -> peers.rank(site) > peers.rank(peers.self) || isWaived.test(site))) {
+            .allMatch(
+                site -> peers.rank(site) > peers.rank(peers.self) || hardState.isWaived(site))) {
       hardState.vote(env.random().nextLong(1, IDS) << COUNT_BITS, HardState.NOBODY);
     }
   }

@@ -10,10 +10,17 @@ final class Generation {
   /** More recoveries than a waived site can have gone through unseen. */
   private static final long WAIVER_STEP = 1 << 12;
 
+  /** More tries than a lost disk can have made at a suspended site alone. */
+  private static final long UNSEEN_TRIES = 16;
+
   private Generation() {}
 
   static long after(long generation, RandomGenerator random) {
     return ((generation >>> 32) + 1) << 32 | random.nextLong(1, 1L << 32);
+  }
+
+  static long pastUnseenTries(long generation) {
+    return generation + (UNSEEN_TRIES << 32);
   }
 
   static long waiverOf(long generation) {

@@ -17,6 +17,7 @@ final class HardState {
   static final int FORGOTTEN = -2;
 
   final EntryLog log = new EntryLog();
+  final Suspension suspension = new Suspension();
   private final Environment env;
   private final long[] generations = new long[SITES];
   private long term;
@@ -51,6 +52,24 @@ final class HardState {
 
   List<Long> generations() {
     return Arrays.stream(generations).boxed().toList();
+  }
+
+  /** Whether a site's data was given up, and it has not come back. */
+  boolean isWaived(int site) {
+    return Generation.isWaiver(generations[site]);
+  }
+
+  /** The entries up to here are on this disk, and known to be committed. */
+  long settledIndex() {
+    return Math.min(commitIndex, durableIndex);
+  }
+
+  int uncountedSite() {
+    return suspension.uncounted(settledIndex());
+  }
+
+  int excusedSite() {
+    return suspension.excused(settledIndex());
   }
 
   boolean hasRecoveryNote() {
@@ -96,10 +115,16 @@ final class HardState {
 
   void append(long index, Entry entry) {
     check(index > commitIndex, "a committed entry is never replaced");
-    log.put(index, entry);
+    put(index, entry);
     sealedIndex = Math.min(sealedIndex, index - 1);
     durableIndex = Math.min(durableIndex, index - 1);
     env.write(new LogRecord.Appended(index, entry));
+  }
+
+  /** Takes an entry into memory alone, as a replay does. */
+  void put(long index, Entry entry) {
+    log.put(index, entry);
+    suspension.onPut(index, entry.proposalId(), log.baseIndex());
   }
 
   void commit(long index) {
@@ -121,8 +146,9 @@ final class HardState {
   }
 
   /** Replaces the log by a state that is on disk. */
-  void reset(Position base) {
+  void reset(Position base, int suspendedSite) {
     log.reset(base);
+    suspension.reset(base.index(), suspendedSite);
     commitIndex = base.index();
     sealedIndex = commitIndex;
     durableIndex = commitIndex;
@@ -145,18 +171,25 @@ final class HardState {
 
   /** Writes everything that a state as of {@code appliedIndex} does not hold. */
   void save(Encoder out, long appliedIndex) {
+    out.put(new LogRecord.Suspended(suspension.at(appliedIndex)));
     out.put(ballot()).put(log.positionAt(appliedIndex)).putLong(commitIndex);
     out.putAll(log.between(appliedIndex, log.lastIndex()), out::put);
   }
 
   void load(Decoder in) {
-    if (!(LogRecord.decode(in) instanceof LogRecord.Ballot ballot)) {
+    LogRecord head = LogRecord.decode(in);
+    int suspendedSite = NOBODY;
+    if (head instanceof LogRecord.Suspended suspended) {
+      suspendedSite = suspended.site();
+      head = LogRecord.decode(in);
+    }
+    if (!(head instanceof LogRecord.Ballot ballot)) {
       throw new MalformedException("a checkpoint starts with a ballot");
     }
     replay(ballot);
-    reset(Position.decode(in));
+    reset(Position.decode(in), suspendedSite);
     long committed = in.getLong();
-    in.getAll(Entry::decode).forEach(entry -> log.put(log.lastIndex() + 1, entry));
+    in.getAll(Entry::decode).forEach(entry -> put(log.lastIndex() + 1, entry));
     commit(committed);
   }
 

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One term as the owner: orders proposals, feeds both followers, and hands over. */
 final class Leader {
+  final Attendance attendance;
   private final Environment env;
   private final Pace pace;
   private final HardState hardState;
@@ -20,7 +21,13 @@ final class Leader {
   private @Nullable Progress successor;
   private long handoverNanos;
 
-  Leader(Environment env, Pace pace, HardState hardState, Peers peers, Applier<?> applier) {
+  Leader(
+      Environment env,
+      Pace pace,
+      HardState hardState,
+      Peers peers,
+      Applier<?> applier,
+      Silence silence) {
     this.env = env;
     this.pace = pace;
     this.hardState = hardState;
@@ -31,6 +38,8 @@ final class Leader {
     second = new Progress(peers.sites.get(1), this, env, pace, hardState, peers, applier);
     openingIndex = hardState.log.lastIndex() + 1;
     hardState.append(openingIndex, new Entry(hardState.term(), 0, false, new byte[0]));
+    attendance = new Attendance(this, env, pace, hardState, peers, silence);
+    attendance.tick();
   }
 
   Progress feed(int site) {
@@ -62,6 +71,11 @@ final class Leader {
     return Math.max(openingIndex, hardState.durableIndex());
   }
 
+  /** Whether it has committed in its term, and is not handing over. */
+  boolean isEstablished() {
+    return hardState.commitIndex() >= openingIndex && successor == null;
+  }
+
   long everywhereIndex() {
     long index = applier.appliedIndex();
     index = first.isInTouch() ? Math.min(index, first.matchIndex()) : index;
@@ -87,7 +101,7 @@ final class Leader {
 
   /** Returns false when this term as the owner is over. */
   boolean tick() {
-    if (!first.isInTouch() && !second.isInTouch()) {
+    if (!first.makesMajority() && !second.makesMajority()) {
       env.count(Environment.Event.QUORUM_LOST);
       peers.dropHeld(); // Late heartbeats would put the next election off.
 
@@ -105,6 +119,7 @@ final class Leader {
     second.tick();
     applier.trim(Math.min(first.trimIndex(), second.trimIndex()));
     if (successor == null) {
+      attendance.tick();
       successor = chooseSuccessor();
       handoverNanos = env.nowNanos();
     }

@@ -40,11 +40,26 @@ sealed interface LogRecord extends Encodable {
   }
 
   /** A chunk of the owner's state. The last one replaces the state and the log. */
-  record Received(int number, boolean last, Position position, byte[] bytes) implements LogRecord {
+  record Received(int number, boolean last, Position position, int suspendedSite, byte[] bytes)
+      implements LogRecord {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(4).putInt(number).putBoolean(last).put(position).putBytes(bytes);
+      out.putByte(5)
+          .putInt(number)
+          .putBoolean(last)
+          .put(position)
+          .putInt(suspendedSite)
+          .putBytes(bytes);
+    }
+  }
+
+  /** Opens a checkpoint from format 5 on: the site that is suspended as of its state, or nobody. */
+  record Suspended(int site) implements LogRecord {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(6).putInt(site);
     }
   }
 
@@ -54,7 +69,15 @@ sealed interface LogRecord extends Encodable {
       case 1 -> new Ballot(in.getLong(), in.getInt(), in.getAll(Decoder::getLong), in.getBoolean());
       case 2 -> new Appended(in.getLong(), Entry.decode(in));
       case 3 -> new Committed(in.getLong());
-      case 4 -> new Received(in.getInt(), in.getBoolean(), Position.decode(in), in.getBytes());
+      // Up to format 4, no site was ever suspended.
+      case 4, 5 ->
+          new Received(
+              in.getInt(),
+              in.getBoolean(),
+              Position.decode(in),
+              tag == 4 ? HardState.NOBODY : in.getInt(),
+              in.getBytes());
+      case 6 -> new Suspended(in.getInt());
       default -> throw MalformedException.unknown("LogRecord", tag);
     };
   }

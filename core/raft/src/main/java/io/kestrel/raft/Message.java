@@ -123,8 +123,9 @@ public sealed interface Message extends Encodable {
     }
   }
 
-  /** Part of the state as of a position. */
-  record Chunk(long transfer, int number, boolean last, Position position, byte[] bytes)
+  /** Part of the state as of a position, at which one site or none is suspended. */
+  record Chunk(
+      long transfer, int number, boolean last, Position position, int suspendedSite, byte[] bytes)
       implements Message {
 
     @Override
@@ -134,6 +135,7 @@ public sealed interface Message extends Encodable {
           .putInt(number)
           .putBoolean(last)
           .put(position)
+          .putInt(suspendedSite)
           .putBytes(bytes);
     }
   }
@@ -157,12 +159,22 @@ public sealed interface Message extends Encodable {
     }
   }
 
-  /** Answers an {@link Ask}, whether or not it was granted. */
-  record Report(List<Long> generations, Position last) implements Message {
+  /**
+   * Answers an {@link Ask}, whether or not it was granted.
+   *
+   * @param excusedSite one that the sender knows to be suspended, or none
+   * @param lastChangeIndex its log has no Suspend or Readmit after this
+   */
+  record Report(List<Long> generations, Position last, int excusedSite, long lastChangeIndex)
+      implements Message {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(13).putAll(generations, out::putLong).put(last);
+      out.putByte(13)
+          .putAll(generations, out::putLong)
+          .put(last)
+          .putInt(excusedSite)
+          .putLong(lastChangeIndex);
     }
   }
 
@@ -183,6 +195,46 @@ public sealed interface Message extends Encodable {
     @Override
     public void encode(Encoder out) {
       out.putByte(15);
+    }
+  }
+
+  /** Those that the sender has on disk. An owner tells a suspended site, which answers in kind. */
+  record Generations(List<Long> all) implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(16).putAll(all, out::putLong);
+    }
+  }
+
+  /**
+   * Proposes to waive the third site, under this generation or a later one.
+   *
+   * @param canCarryOn whether the sender has any data, or may found a cluster
+   */
+  record Waive(long orderId, long generation, boolean canCarryOn) implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(17).putLong(orderId).putLong(generation).putBoolean(canCarryOn);
+    }
+  }
+
+  /** The sender has agreed to a {@link Waive}, and has this generation on disk. */
+  record Waived(long generation) implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(18).putLong(generation);
+    }
+  }
+
+  /** The owner does not hear the third site. Its successor need not start counting afresh. */
+  record Missing() implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(19);
     }
   }
 
@@ -207,12 +259,23 @@ public sealed interface Message extends Encodable {
       case 8 -> new RequestVote(in.getBoolean(), Position.decode(in));
       case 9 -> new Vote(in.getBoolean(), Position.decode(in));
       case 10 ->
-          new Chunk(in.getLong(), in.getInt(), in.getBoolean(), Position.decode(in), in.getBytes());
+          new Chunk(
+              in.getLong(),
+              in.getInt(),
+              in.getBoolean(),
+              Position.decode(in),
+              in.getInt(),
+              in.getBytes());
       case 11 -> new ChunkStored(in.getLong(), in.getInt());
       case 12 -> new Ask(in.getLong(), in.getAll(Decoder::getLong));
-      case 13 -> new Report(in.getAll(Decoder::getLong), Position.decode(in));
+      case 13 ->
+          new Report(in.getAll(Decoder::getLong), Position.decode(in), in.getInt(), in.getLong());
       case 14 -> new Outdated();
       case 15 -> new Resigned();
+      case 16 -> new Generations(in.getAll(Decoder::getLong));
+      case 17 -> new Waive(in.getLong(), in.getLong(), in.getBoolean());
+      case 18 -> new Waived(in.getLong());
+      case 19 -> new Missing();
       default -> throw MalformedException.unknown("Message", tag);
     };
   }

@@ -4,6 +4,7 @@ package io.kestrel.raft;
  * The timers and bounds of the log.
  *
  * @param settleNanos how long a site must be fit before ownership returns to it
+ * @param suspendNanos how long a site must be silent before it is suspended
  * @param expiryNanos the owner declines a proposal that is older
  * @param windowEntries the most entries, proposals or queries under way
  * @param retainedEntries how far an absent follower may fall behind before it needs the whole state
@@ -13,6 +14,7 @@ public record Pace(
     long heartbeatNanos,
     long electionNanos,
     long settleNanos,
+    long suspendNanos,
     long expiryNanos,
     int windowEntries,
     int retainedEntries) {}

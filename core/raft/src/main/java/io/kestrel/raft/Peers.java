@@ -38,6 +38,13 @@ final class Peers {
     return SITES - self - site;
   }
 
+  /**
+   * Whether a peer can be the other half of a majority. A waiver makes room for a suspended one.
+   */
+  boolean counts(int site) {
+    return site != hardState.uncountedSite() || hardState.isWaived(third(site));
+  }
+
   void send(int site, Message message) {
     Envelope envelope = address(site, message);
     if (hardState.isBallotDurable()) {

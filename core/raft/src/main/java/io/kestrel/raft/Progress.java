@@ -76,6 +76,10 @@ final class Progress {
     return env.nowNanos() - heardNanos < pace.electionNanos();
   }
 
+  boolean makesMajority() {
+    return isInTouch() && peers.counts(site);
+  }
+
   boolean hasBeenSentAll() {
     return sentIndex == hardState.log.lastIndex();
   }
@@ -85,6 +89,7 @@ final class Progress {
    */
   boolean hasBeenFitFor(long nanos) {
     return fit
+        && peers.counts(site)
         && env.nowNanos() - heardNanos < pace.electionNanos() / 2
         && env.nowNanos() - fitSinceNanos >= nanos;
   }
@@ -123,14 +128,17 @@ final class Progress {
     }
   }
 
-  /** Sends what has reached our disk. A follower may take any entry that it gets as being there. */
+  /**
+   * Sends what has reached our disk. A follower takes any entry of this term as committed once it
+   * has it too, so a suspended one gets only those that are.
+   */
   void stream() {
     needsState |= sentIndex < hardState.log.baseIndex();
     if (needsState || !isInTouch()) {
       return;
     }
-    long limit =
-        Math.min(hardState.durableIndex(), Math.max(matchIndex, startIndex) + pace.windowEntries());
+    long readyIndex = peers.counts(site) ? hardState.durableIndex() : hardState.commitIndex();
+    long limit = Math.min(readyIndex, Math.max(matchIndex, startIndex) + pace.windowEntries());
     while (sentIndex < limit && env.canStreamTo(site)) {
       long toIndex = Math.min(limit, sentIndex + MAX_ENTRIES_PER_APPEND);
       append(sentIndex, hardState.log.between(sentIndex, toIndex));
@@ -148,7 +156,13 @@ final class Progress {
       env.count(Environment.Event.STATE_SENT);
       transfer =
           new SnapshotSender(
-              site, env, pace, peers, applier.position(), applier.machine.snapshot());
+              site,
+              env,
+              pace,
+              peers,
+              applier.position(),
+              hardState.suspension.at(applier.appliedIndex()),
+              applier.machine.snapshot());
     }
     if (env.nowNanos() - sentNanos >= pace.heartbeatNanos()) {
       append(needsState ? hardState.durableIndex() : sentIndex, List.of());

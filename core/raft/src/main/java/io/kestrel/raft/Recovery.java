@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brings back a replica whose disk may have forgotten something. It fences its former self with a
- * new generation, and learns from both peers what it may have voted for and acknowledged.
+ * new generation, and learns from both peers what it may have voted for and acknowledged. One peer
+ * is enough if it reports the other as suspended or waived.
  */
 final class Recovery {
   /** More terms than a waived site can have gone through unseen. */
@@ -24,7 +25,7 @@ final class Recovery {
   private final HardState hardState;
   private final Peers peers;
   private final IntConsumer onNewGeneration;
-  private final @Nullable Position[] reports = new Position[SITES];
+  private final Message.@Nullable Report[] reports = new Message.Report[SITES];
   private final long[] replacedGenerations = new long[SITES];
 
   // A peer may know any generation that this disk took. Only another one shows a successor.
@@ -32,6 +33,7 @@ final class Recovery {
   private long inheritedGeneration;
 
   private boolean asking;
+  private boolean pastUnseenTries;
   private long highestTerm;
   private long askNanos;
 
@@ -60,36 +62,23 @@ final class Recovery {
 
   /** Whether a log has everything that this replica may once have acknowledged. */
   boolean allowsVoteFor(Position last) {
-    for (Position report : reports) {
-      if (report != null && hardState.hasRecoveryNote() && !last.reaches(report)) {
+    for (Message.Report report : reports) {
+      if (report != null && hardState.hasRecoveryNote() && !last.reaches(report.last())) {
         return false;
       }
     }
     return !asking;
   }
 
-  /** A bit for each site whose report is still needed. */
+  /** A bit for each site whose report is still needed, or that alone has the best log reported. */
   int awaitedSites() {
     int awaited = 0;
     for (int site : peers.sites) {
-      if (asking && reports[site] == null && !isWaived(site)) {
+      if (asking ? reports[site] == null && !isExcused(site) : hasBestLog(site)) {
         awaited |= 1 << site;
       }
     }
     return awaited;
-  }
-
-  /** Whether a site's data was given up, and it has not come back. */
-  boolean isWaived(int site) {
-    return Generation.isWaiver(hardState.generation(site));
-  }
-
-  void waive(int site) {
-    if ((awaitedSites() & 1 << site) != 0) {
-      hardState.setGeneration(site, Generation.waiverOf(hardState.generation(site)));
-      // The other peer must store the waiver before its report counts.
-      takeGenerationAbove(hardState.generation(peers.self));
-    }
   }
 
   void tick() {
@@ -108,6 +97,7 @@ final class Recovery {
     }
     int third = peers.third(envelope.from());
     if (ask.replacedGeneration() != NO_GENERATION
+        && !isFromWaived(envelope)
         && Generation.isWaiver(ask.generations().get(third))) {
       learn(third, ask.generations().get(third));
     }
@@ -116,7 +106,11 @@ final class Recovery {
       // We may yet abandon ours. A peer that learned it late would fence our next, lower one.
       granted.set(peers.self, 0L);
     }
-    return new Message.Report(granted, hardState.log.last());
+    return new Message.Report(
+        granted,
+        hardState.log.last(),
+        hardState.excusedSite(),
+        hardState.suspension.lastChangeIndex());
   }
 
   void onReport(Envelope envelope, Message.Report report) {
@@ -125,8 +119,11 @@ final class Recovery {
     long known = envelope.toGeneration();
     if (!asking) {
       if (known == own && envelope.fromGeneration() >= hardState.generation(site)) {
-        reports[site] = report.last();
+        reports[site] = report;
       }
+      return;
+    }
+    if (isFromWaived(envelope)) {
       return;
     }
     if (Founding.areApart(envelope.term(), highestTerm)) {
@@ -138,17 +135,17 @@ final class Recovery {
     }
     if (known == own && !taken.isEmpty()) {
       if (envelope.fromGeneration() == hardState.generation(site)) {
-        reports[site] = report.last();
+        reports[site] = report;
         highestTerm = Math.max(highestTerm, envelope.term());
         finishIfReported();
       }
     } else if (Generation.isWaivedBetween(inheritedGeneration, known)
         && hardState.log.lastIndex() > 0) {
-      env.onSuperseded(true);
+      env.onWaived();
     } else if (known > inheritedGeneration && !taken.contains(known) && !env.isPlacedHere()) {
-      env.onSuperseded(false);
+      env.onSuperseded();
     } else if (env.mayHaveMoved() && hardState.log.lastIndex() == 0) {
-      env.onSuperseded(false); // It has nothing to lose, and would hold up the copy that has.
+      env.onSuperseded(); // It has nothing to lose, and would hold up the copy that has.
     } else {
       replacedGenerations[site] = known;
       if (known > own) {
@@ -163,9 +160,41 @@ final class Recovery {
       hardState.setGeneration(site, generation);
       if (asking) {
         forgetReports(); // Its former self may have named a founding that no disk has any more.
+      } else if (hardState.isWaived(site)) {
+        reports[site] = null;
       }
       onNewGeneration.accept(site);
     }
+  }
+
+  /** Whether the sender's data was given up, so that nothing it knows of the others counts. */
+  boolean isFromWaived(Envelope envelope) {
+    return hardState.isWaived(envelope.from())
+        && envelope.fromGeneration() < hardState.generation(envelope.from());
+  }
+
+  /**
+   * Our own disk may be old, so what it says of a suspension counts only if the third site holds
+   * nothing later. One of the two disks is whole, and would hold a Readmit that was committed.
+   */
+  private boolean isExcused(int site) {
+    Message.Report other = reports[peers.third(site)];
+    if (other == null) {
+      return false;
+    }
+    return other.excusedSite() == site
+        || (hardState.excusedSite() == site && other.lastChangeIndex() <= hardState.settledIndex())
+        || (hardState.isWaived(site)
+            && other.generations().get(site) == hardState.generation(site));
+  }
+
+  private boolean hasBestLog(int site) {
+    Message.Report report = reports[site];
+    Message.Report other = reports[peers.third(site)];
+    return hardState.hasRecoveryNote()
+        && report != null
+        && !hardState.log.last().reaches(report.last())
+        && (other == null || !other.last().reaches(report.last()));
   }
 
   private void forgetReports() {
@@ -174,12 +203,25 @@ final class Recovery {
   }
 
   private void finishIfReported() {
-    if (awaitedSites() == 0) {
-      asking = false;
-      boolean waived = peers.sites.stream().anyMatch(this::isWaived);
-      long term = Math.max(highestTerm, hardState.term());
-      hardState.vote(waived && term != 0 ? term + WAIVED_TERMS : term, HardState.FORGOTTEN);
+    if (awaitedSites() != 0) {
+      return;
     }
+    boolean waived = peers.sites.stream().anyMatch(hardState::isWaived);
+    if (!waived
+        && !pastUnseenTries
+        && peers.sites.stream().anyMatch(site -> reports[site] == null)) {
+      // The suspended site may have granted a try that our disk forgot, and would call it our
+      // successor.
+      env.count(Environment.Event.RECOVERY_FROM_ONE_SITE);
+      pastUnseenTries = true;
+      long own = hardState.generation(peers.self);
+      Arrays.fill(replacedGenerations, own);
+      takeGenerationAbove(Generation.pastUnseenTries(own));
+      return;
+    }
+    asking = false;
+    long term = Math.max(highestTerm, hardState.term());
+    hardState.vote(waived && term != 0 ? term + WAIVED_TERMS : term, HardState.FORGOTTEN);
   }
 
   private void takeGenerationAbove(long generation) {

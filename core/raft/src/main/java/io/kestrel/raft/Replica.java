@@ -4,6 +4,7 @@ import static io.kestrel.codec.Invariant.check;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.MalformedException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,9 @@ public final class Replica<R> {
   private final Queries queries;
   private final Applier<R> applier;
   private final SnapshotReceiver snapshotReceiver;
+  private final Silence silence;
   private final Recovery recovery;
+  private final Waiver waiver;
   private final Founding founding;
   private final Election election;
 
@@ -42,7 +45,9 @@ public final class Replica<R> {
     applier = new Applier<>(env, pace, hardState, machine, proposals);
     snapshotReceiver = new SnapshotReceiver(env, pace, peers, applier);
     recovery = new Recovery(env, pace, hardState, peers, this::onNewGeneration);
-    founding = new Founding(env, hardState, peers, recovery::isWaived);
+    silence = new Silence(env, pace, peers);
+    waiver = new Waiver(env, pace, hardState, peers, silence, recovery);
+    founding = new Founding(env, hardState, peers);
     election = new Election(env, pace, hardState, peers, recovery, founding);
   }
 
@@ -73,9 +78,11 @@ public final class Replica<R> {
         if (appended.index() > hardState.log.lastIndex() + 1) {
           return false;
         }
-        hardState.log.put(appended.index(), appended.entry());
+        hardState.put(appended.index(), appended.entry());
       }
       case LogRecord.Received received -> snapshotReceiver.replay(received);
+      case LogRecord.Suspended _ ->
+          throw new MalformedException("a checkpoint's head is in the log");
       case LogRecord.Committed committed -> {
         if (committed.index() > hardState.log.lastIndex()) {
           return false;
@@ -94,6 +101,7 @@ public final class Replica<R> {
     snapshotReceiver.close();
     hardState.onReplayed();
     applier.applyCommitted();
+    silence.start();
     election.postpone(NO_OWNER);
     if (!vouched || hardState.hasRecoveryNote()) {
       recovery.begin();
@@ -122,12 +130,16 @@ public final class Replica<R> {
       return;
     }
     int site = envelope.from();
-
+    silence.onHeard(site);
     long own = hardState.generation(peers.self);
     if (envelope.message() instanceof Message.Ask ask) {
       peers.reply(site, recovery.onAsk(envelope, ask), sender);
     } else if (envelope.toGeneration() > own && !recovery.isAsking()) {
-      env.onSuperseded(Generation.isWaiver(envelope.toGeneration()));
+      onLaterGeneration(envelope);
+    } else if (envelope.message() instanceof Message.Waive proposal) {
+      waiver.onProposed(envelope, proposal, sender);
+    } else if (envelope.message() instanceof Message.Waived waived) {
+      waiver.onAgreed(envelope, waived);
     } else if (envelope.message() instanceof Message.Report report) {
       recovery.onReport(envelope, report);
     } else if (!recovery.isAsking()) {
@@ -165,7 +177,11 @@ public final class Replica<R> {
 
   /** Runs the timers. Call it a few times in each heartbeat interval. */
   public void tick() {
+    silence.tick();
     recovery.tick();
+    if (waiver.isOrdered()) {
+      waiver.propose(awaitedSites());
+    }
     snapshotReceiver.tick();
     proposals.expire();
     queries.expire();
@@ -192,9 +208,12 @@ public final class Replica<R> {
     hardState.setRecoveryNote(false);
   }
 
-  /** Lets a recovery go on without a site's report. That site's data is void from then on. */
-  public void waive(int site) {
-    recovery.waive(site);
+  /**
+   * Gives up a silent site that the partition waits for, if the third gets the same order. It
+   * lapses {@link Pace#expiryNanos} after it was given.
+   */
+  public void waive(int site, long orderId, long bornNanos) {
+    waiver.order(site, orderId, bornNanos);
   }
 
   public void close() {
@@ -207,15 +226,35 @@ public final class Replica<R> {
     return hardState.hasRecoveryNote();
   }
 
-  /** A bit for each site whose report a recovery still needs. */
+  /** A bit for each site without which this replica cannot recover, or cannot have an owner. */
   public int awaitedSites() {
-    return recovery.awaitedSites();
+    if (owner() != NO_OWNER) {
+      return 0;
+    }
+    int awaited = recovery.awaitedSites();
+    for (int site : peers.sites) {
+      if (!recovery.isAsking() && !peers.counts(site)) {
+        awaited |= 1 << peers.third(site);
+      }
+    }
+    return awaited;
+  }
+
+  /** A bit for the site that this replica knows to be suspended, if there is one. */
+  public int suspendedSites() {
+    int site = hardState.excusedSite();
+    return site == HardState.NOBODY ? 0 : 1 << site;
+  }
+
+  /** A bit for each site that was waived, and has not come back. */
+  public int waivedSites() {
+    return peers.sites.stream().filter(hardState::isWaived).mapToInt(site -> 1 << site).sum();
   }
 
   /** Names the waiver with whose site committed entries may have been lost, or is 0 for none. */
   public long waiver() {
     return peers.sites.stream()
-        .filter(recovery::isWaived)
+        .filter(hardState::isWaived)
         .mapToLong(site -> hardState.generation(site) + site)
         .sum();
   }
@@ -250,7 +289,7 @@ public final class Replica<R> {
 
   /** Whether this replica must catch up with its owner before it can answer in one round trip. */
   public boolean isBehind() {
-    return follower != null && !follower.isInStep();
+    return follower != null && (!follower.isInStep() || hardState.uncountedSite() == peers.self);
   }
 
   /** Every site that is in touch with the owner has the entries up to here. */
@@ -273,6 +312,18 @@ public final class Replica<R> {
     return proposals.isEmpty() && queries.isEmpty();
   }
 
+  private void onLaterGeneration(Envelope envelope) {
+    if (recovery.isFromWaived(envelope)) {
+      // Two waivers have crossed. Neither of us can tell which has the third site's support.
+      return;
+    }
+    if (Generation.isWaivedBetween(hardState.generation(peers.self), envelope.toGeneration())) {
+      env.onWaived();
+    } else {
+      env.onSuperseded();
+    }
+  }
+
   private void receiveCurrent(Envelope envelope) {
     int site = envelope.from();
     if (envelope.term() < hardState.term()) {
@@ -291,17 +342,20 @@ public final class Replica<R> {
       case Message.Chunk chunk -> follow(site).onChunk(chunk);
       case Message.Declined declined ->
           proposals.onDeclined(declined.proposalId(), envelope.term());
-      case Message.Probe probe ->
-          peers.send(
-              site, new Message.Confirmed(probe.id(), leader == null ? 0 : leader.readIndex()));
+      case Message.Probe probe -> {
+        long readIndex = leader != null && peers.counts(site) ? leader.readIndex() : 0;
+        peers.send(site, new Message.Confirmed(probe.id(), readIndex));
+      }
       case Message.Confirmed confirmed -> {
         // A former owner that has stepped down or restarted no longer vouches for an index.
-        if (leader != null || confirmed.readIndex() > 0) {
+        if (leader != null ? peers.counts(site) : confirmed.readIndex() > 0) {
           queries.onConfirmed(confirmed);
         }
       }
       case Message.RequestVote canvass -> onCanvass(site, canvass);
-      case Message.Vote vote -> onVote(vote);
+      case Message.Vote vote -> onVote(site, vote);
+      case Message.Missing _ -> silence.onMissed(peers.third(site));
+      case Message.Generations generations -> onGenerations(site, generations);
       case Message.Resigned _ -> {
         if (follower != null && !snapshotReceiver.isComplete()) {
           forgetOwner();
@@ -335,6 +389,16 @@ public final class Replica<R> {
     }
   }
 
+  private void onGenerations(int site, Message.Generations generations) {
+    int third = peers.third(site);
+    recovery.learn(third, generations.all().get(third));
+    if (leader != null) {
+      leader.attendance.onGenerations(site, generations.all());
+    } else if (owner() == site) {
+      peers.send(site, new Message.Generations(hardState.generations()));
+    }
+  }
+
   private void onCanvass(int site, Message.RequestVote canvass) {
     // Our view of the owner's silence may lag the candidate's by a heartbeat or two.
     long silenceNanos = pace.electionNanos() - 3 * pace.heartbeatNanos();
@@ -348,15 +412,15 @@ public final class Replica<R> {
     }
   }
 
-  private void onVote(Message.Vote vote) {
+  private void onVote(int site, Message.Vote vote) {
     if (leader != null || snapshotReceiver.isComplete()) {
       return;
     }
     long term = hardState.term();
-    if (election.onVote(vote)) {
+    if (election.onVote(site, vote)) {
       env.count(Environment.Event.ELECTION_WON);
       leaveRole();
-      leader = new Leader(env, pace, hardState, peers, applier);
+      leader = new Leader(env, pace, hardState, peers, applier, silence);
     } else if (hardState.term() > term) {
       forgetOwner();
     }

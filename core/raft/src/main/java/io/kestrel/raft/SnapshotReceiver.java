@@ -11,7 +11,7 @@ final class SnapshotReceiver {
   private StateMachine.@Nullable Sink sink;
 
   /** Set by the last chunk. From then on the state is installed whatever happens. */
-  private @Nullable Position complete;
+  private LogRecord.@Nullable Received complete;
 
   private int ownerSite;
   private long transfer;
@@ -42,7 +42,8 @@ final class SnapshotReceiver {
       transfer = chunk.transfer();
       progressNanos = env.nowNanos();
       var record =
-          new LogRecord.Received(chunk.number(), chunk.last(), chunk.position(), chunk.bytes());
+          new LogRecord.Received(
+              chunk.number(), chunk.last(), chunk.position(), chunk.suspendedSite(), chunk.bytes());
       env.write(record);
       accept(record);
     }
@@ -94,17 +95,17 @@ final class SnapshotReceiver {
     if (sink != null) {
       sink.accept(record.bytes());
       received = record.number() + 1;
-      complete = record.last() ? record.position() : null;
+      complete = record.last() ? record : null;
     }
   }
 
   private void installIfComplete() {
     if (sink != null && complete != null && sealed == received) {
       StateMachine.Sink whole = sink;
-      Position position = complete;
+      LogRecord.Received last = complete;
       sink = null;
       complete = null;
-      applier.install(whole, position);
+      applier.install(whole, last.position(), last.suspendedSite());
     }
   }
 }

@@ -8,6 +8,7 @@ final class SnapshotSender {
   private static final int CHUNKS_PER_TICK = 2;
 
   final Position position;
+  private final int suspendedSite;
   private final int site;
   private final Environment env;
   private final Pace pace;
@@ -24,12 +25,14 @@ final class SnapshotSender {
       Pace pace,
       Peers peers,
       Position position,
+      int suspendedSite,
       StateMachine.Source source) {
     this.site = site;
     this.env = env;
     this.pace = pace;
     this.peers = peers;
     this.position = position;
+    this.suspendedSite = suspendedSite;
     this.source = source;
     id = env.random().nextLong();
     progressNanos = env.nowNanos();
@@ -45,7 +48,8 @@ final class SnapshotSender {
     int limit = Math.min(stored + WINDOW_CHUNKS, sent + CHUNKS_PER_TICK);
     while (source.hasNext() && sent < limit && env.canStreamTo(site)) {
       byte[] bytes = source.next();
-      peers.send(site, new Message.Chunk(id, sent++, !source.hasNext(), position, bytes));
+      peers.send(
+          site, new Message.Chunk(id, sent++, !source.hasNext(), position, suspendedSite, bytes));
     }
     return env.nowNanos() - progressNanos < patienceNanos(pace);
   }

@@ -94,8 +94,7 @@ class FoundingTest {
       trio.restart(site, 0, false);
     }
     trio.run(2000 * MS);
-    trio.sites[1].replica.waive(0);
-    trio.sites[2].replica.waive(0);
+    trio.waive(0, 1, 2);
     trio.run(8000 * MS);
     Trio.Fate fate = trio.propose(1);
     trio.cutOff[0] = false;

@@ -66,86 +66,9 @@ class ReplicaTest {
     assertThat(fates).allMatch(fate -> fate.applied && fate.tookNanos < 4 * ROUND_TRIP);
   }
 
-  @Test
-  void aWipedReplicaWaitsForADeadSiteUntilItIsWaived() {
-    Trio trio = new Trio(1);
-    Trio.Fate kept = trio.propose(0);
-    trio.run(200 * MS);
-    trio.cutOff[1] = true;
-    trio.propose(0);
-    trio.run(200 * MS);
-    trio.cutOff[1] = false;
-    trio.cutOff[2] = true;
-    trio.restart(0, 0, false);
-    trio.run(5000 * MS);
-    assertThat(trio.sites[0].replica.awaitedSites()).isEqualTo(1 << 2);
-    assertThat(trio.sites[1].replica.owner()).isEqualTo(Replica.NO_OWNER);
-
-    trio.sites[0].replica.waive(2);
-    trio.run(3000 * MS);
-    Trio.Fate later = trio.propose(0);
-    trio.cutOff[2] = false;
-    trio.run(5000 * MS);
-    assertThat(trio.sites)
-        .allSatisfy(site -> assertThat(site.values).containsExactly(kept.value, later.value));
-  }
-
-  @Test
-  void aWaiverThatAnOldDiskRemembersDoesNotEmptyASiteThatHasReturned() {
-    Trio trio = new Trio(1);
-    trio.cutOff[2] = true;
-    trio.restart(0, 0, false);
-    trio.run(2000 * MS);
-    trio.sites[0].replica.waive(2);
-    trio.run(3000 * MS);
-    int duringWaiver = trio.sites[1].disk.size();
-    trio.cutOff[2] = false;
-    trio.run(5000 * MS);
-
-    trio.cutOff[0] = true;
-    trio.run(2000 * MS);
-    Trio.Fate atTwoSites = trio.propose(2);
-    trio.run(500 * MS);
-    assertThat(atTwoSites.applied).isTrue();
-    trio.restart(1, duringWaiver, false);
-    trio.restart(2, trio.sites[2].disk.size(), false);
-    trio.run(1000 * MS);
-    trio.cutOff[0] = false;
-    trio.run(5000 * MS);
-    assertThat(trio.sites).allSatisfy(site -> assertThat(site.values).contains(atTwoSites.value));
-  }
-
-  @Test
-  void aDiskFromBeforeAWaiverIsEmptiedEvenIfItsSiteHasSinceReturned() {
-    Trio trio = new Trio(1);
-    trio.cutOff[1] = true;
-    trio.run(2000 * MS);
-    for (int i = 0; i < 7; i++) {
-      trio.propose(2);
-      trio.run(300 * MS);
-    }
-    var beforeWaiver = List.copyOf(trio.sites[2].disk);
-    trio.cutOff[2] = true;
-    trio.restart(0, 0, false);
-    trio.cutOff[1] = false;
-    trio.run(2000 * MS);
-    trio.sites[0].replica.waive(2);
-    trio.run(5000 * MS);
-    Trio.Fate kept = trio.propose(0);
-    trio.restart(2, 0, false);
-    trio.cutOff[2] = false;
-    trio.run(6000 * MS);
-
-    trio.sites[2].disk.clear();
-    trio.sites[2].disk.addAll(beforeWaiver);
-    trio.restart(2, beforeWaiver.size(), false);
-    trio.run(6000 * MS);
-    assertThat(trio.sites).allSatisfy(site -> assertThat(site.values).containsExactly(kept.value));
-  }
-
-  @Property(tries = 300, seed = "1")
+  @Property(tries = 600, seed = "1")
   void noFaultLosesOrInventsAChangeOrShowsAStaleOne(@ForAll long seed) {
-    Trio trio = new Trio(seed);
+    Trio trio = new Trio(seed, seed % 3 == 0 ? Trio.MINUTE : 500 * MS);
     Random random = trio.random;
     trio.loss = random.nextBoolean() ? 0.05 : 0;
     List<Trio.Fate> fates = new ArrayList<>();

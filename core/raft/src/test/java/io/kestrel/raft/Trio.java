@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -22,8 +24,7 @@ import java.util.stream.Stream;
 final class Trio {
   static final long MS = 1_000_000;
   static final long ROUND_TRIP = 60 * MS;
-  private static final Pace PACE =
-      new Pace(ROUND_TRIP, 50 * MS, 400 * MS, 1000 * MS, 1500 * MS, 64, 16);
+  static final long MINUTE = 60_000 * MS;
 
   private record Step(long nanos, long order, Runnable action) {}
 
@@ -44,6 +45,12 @@ final class Trio {
   final boolean[] cutOff = new boolean[SITES];
   final Map<Environment.Event, Integer> events = new EnumMap<>(Environment.Event.class);
   double loss;
+
+  /** Chooses messages to lose. */
+  Predicate<Envelope> lost = _ -> false;
+
+  private final Pace pace;
+  private long lastOrderId;
   private final PriorityQueue<Step> steps =
       new PriorityQueue<>(Comparator.comparingLong(Step::nanos).thenComparingLong(Step::order));
   private long now;
@@ -51,6 +58,11 @@ final class Trio {
   private long lastValue;
 
   Trio(long seed) {
+    this(seed, MINUTE);
+  }
+
+  Trio(long seed, long suspendNanos) {
+    pace = new Pace(ROUND_TRIP, 50 * MS, 400 * MS, 1000 * MS, suspendNanos, 1500 * MS, 64, 16);
     random = new Random(seed);
     Arrays.setAll(sites, site -> new Site(site, new ArrayList<>(), false));
     run(8000 * MS);
@@ -75,6 +87,42 @@ final class Trio {
 
   void insert(int site, List<byte[]> disk, boolean vouched) {
     sites[site] = new Site(site, new ArrayList<>(disk), vouched);
+  }
+
+  void reboot(int site) {
+    restart(site, sites[site].disk.size(), false);
+  }
+
+  /** Gives the sites named one order to waive another. */
+  void waive(int site, int... told) {
+    lastOrderId++;
+    for (int each : told) {
+      sites[each].replica.waive(site, lastOrderId, now);
+    }
+  }
+
+  /** Runs until the very step that makes the condition true. */
+  void runUntil(BooleanSupplier condition) {
+    long end = now + MINUTE;
+    while (!condition.getAsBoolean()) {
+      assertThat(now).as("the time by which it should have happened").isLessThan(end);
+      run(steps.element().nanos - now);
+    }
+  }
+
+  /** Whether a query is answered as current within two seconds. */
+  boolean confirms(int site) {
+    boolean[] confirmed = {false};
+    sites[site].replica.query(current -> confirmed[0] = current, now);
+    run(2000 * MS);
+    return confirmed[0];
+  }
+
+  /** Proposes, and waits for two seconds. */
+  Fate change(int site) {
+    Fate fate = propose(site);
+    run(2000 * MS);
+    return fate;
   }
 
   Fate propose(int site) {
@@ -109,7 +157,9 @@ final class Trio {
     final Replica<Long> replica;
     List<Long> values = new ArrayList<>();
     boolean founder = true;
+    boolean drained;
     boolean foreign;
+    boolean stoppedAsWaived;
     private final int site;
 
     private final List<byte[]> open = new ArrayList<>();
@@ -122,7 +172,7 @@ final class Trio {
       this.site = site;
       this.disk = disk;
       witnessed = vouched;
-      replica = new Replica<>(0, site, PACE, this, this);
+      replica = new Replica<>(0, site, pace, this, this);
       disk.forEach(record -> assertThat(replica.replay(new Decoder(record))).isTrue());
       replica.start(vouched);
       later(0, this::tick);
@@ -152,7 +202,7 @@ final class Trio {
       after(
           nanos,
           () -> {
-            if (sites[site].equals(this)) {
+            if (sites[site].equals(this) && !stoppedAsWaived) {
               action.run();
             }
           });
@@ -202,12 +252,17 @@ final class Trio {
     @Override
     public void send(Envelope envelope) {
       byte[] bytes = Encoder.bytesOf(envelope);
-      if (!cutOff[envelope.from()] && !cutOff[envelope.to()] && random.nextDouble() >= loss) {
+      if (!cutOff[envelope.from()]
+          && !cutOff[envelope.to()]
+          && !lost.test(envelope)
+          && random.nextDouble() >= loss) {
         after(
             ROUND_TRIP / 2 + (random.nextDouble() < loss ? random.nextLong(500 * MS) : 0),
             () -> {
               Site target = sites[envelope.to()];
-              target.replica.receive(Envelope.decode(new Decoder(bytes)), target::send);
+              if (!target.stoppedAsWaived) {
+                target.replica.receive(Envelope.decode(new Decoder(bytes)), target::send);
+              }
             });
       }
     }
@@ -218,8 +273,13 @@ final class Trio {
     }
 
     @Override
+    public boolean reaches(int to) {
+      return !cutOff[site] && !cutOff[to] && !sites[to].stoppedAsWaived;
+    }
+
+    @Override
     public Fitness fitness() {
-      return replica.isRecovering() ? Fitness.UNFIT : Fitness.FIT;
+      return replica.isRecovering() || drained ? Fitness.UNFIT : Fitness.FIT;
     }
 
     @Override
@@ -256,9 +316,17 @@ final class Trio {
     public void endTransfer() {}
 
     @Override
-    public void onSuperseded(boolean waived) {
-      assertThat(waived).as("only a waiver supersedes a site's one process").isTrue();
-      later(0, () -> restart(site, 0, false));
+    public void onSuperseded() {
+      throw new AssertionError("a site's one process has no successor");
+    }
+
+    @Override
+    public void onWaived() {
+      if (replica.lastIndex() > 0) {
+        stoppedAsWaived = true;
+      } else {
+        later(0, () -> restart(site, 0, false));
+      }
     }
 
     @Override

@@ -30,13 +30,20 @@ public final class ForgetCommand extends ApiCommand {
       return;
     }
     String name = URLEncoder.encode(host, UTF_8);
-    long dropped =
-        api.call("DELETE", "/v1/peers/" + name + "/notices?confirm=" + name, null, JsonNode.class)
-            .path("dropped")
-            .asLong();
-    say(
-        dropped == 0
-            ? "No notice was owed to " + host + ". If you expected some, check the name."
-            : "Notices dropped: " + dropped + ".");
+    JsonNode outcome =
+        api.call("DELETE", "/v1/peers/" + name + "/notices?confirm=" + name, null, JsonNode.class);
+    long dropped = outcome.path("dropped").asLong();
+    if (!outcome.path("exact").asBoolean()) {
+      say(
+          "Nothing is owed to "
+              + host
+              + " any more. Notices dropped: "
+              + dropped
+              + ", and an unknown number whose count was lost.");
+    } else if (dropped == 0) {
+      say("No notice was owed to " + host + ". If you expected some, check the name.");
+    } else {
+      say("Notices dropped: " + dropped + ".");
+    }
   }
 }

@@ -23,8 +23,8 @@ public final class SiteCommand {
     @Parameters(paramLabel = "SITE")
     String site = "";
 
-    void send(AdminClient api, String method, String action) {
-      api.call(
+    JsonNode send(AdminClient api, String method, String action) {
+      return api.call(
           method, "/v1/sites/" + Fields.name("a site", site) + "/" + action, null, JsonNode.class);
     }
   }
@@ -73,7 +73,7 @@ public final class SiteCommand {
 
   @Command(
       name = "waive",
-      description = "Lets recovery go on without a site that is lost for good.")
+      description = "Lets the partitions that wait for a lost node or site go on without it.")
   static final class Waive extends OfSite {
     @Option(names = "--confirm", paramLabel = "SITE", description = "The site's name again.")
     @Nullable String confirmation;
@@ -84,17 +84,16 @@ public final class SiteCommand {
         warn(
             "Waiving site "
                 + site
-                + " makes its data void. A change that only it still has is lost, though it was acknowledged.");
-        warn("Its nodes must be stopped, and may come back only with empty data folders.");
+                + " gives up its silent nodes. A change that only they still have is lost, though it was acknowledged.");
+        warn("Those nodes must be stopped, and may come back only with empty data folders.");
         warn("If it can be brought back as it is, do that. To go on, add --confirm " + site);
         fail();
         return;
       }
-      send(api, "POST", "waive?confirm=" + site);
+      int partitions = send(api, "POST", "waive?confirm=" + site).path("partitions").asInt();
       say(
-          "Recovery goes on without site "
-              + site
-              + ". Empty its data folders before you start it again.");
+          "%d partitions go on without site %s. Move the data folders of its silent nodes aside before you start them again."
+              .formatted(partitions, site));
     }
   }
 }

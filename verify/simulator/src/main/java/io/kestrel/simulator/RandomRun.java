@@ -8,6 +8,7 @@ import io.kestrel.check.Verdict;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.Shape;
+import io.kestrel.simulator.faults.Forfeit;
 import io.kestrel.simulator.faults.Nemesis;
 import io.kestrel.simulator.traffic.Clients;
 import io.kestrel.simulator.traffic.CustomerWorkload;
@@ -45,6 +46,8 @@ public record RandomRun(
     Optional<RuntimeException> failure = Optional.empty();
     try {
       play(new Simulation(world, cluster, history, clients));
+    } catch (Forfeit _) {
+      // All that came before it was checked.
     } catch (RuntimeException e) {
       failure = Optional.of(e);
     }

@@ -21,6 +21,7 @@ final class Tunings {
         world.chance(0.2) ? world.between(24, 64) : real.windowEntries(),
         logBytes,
         logBytes,
-        world.chance(0.7) ? world.roughly(100 * MS, SECOND) : real.settleNanos());
+        world.chance(0.7) ? world.roughly(100 * MS, SECOND) : real.settleNanos(),
+        world.chance(0.6) ? world.roughly(400 * MS, 2 * SECOND) : real.suspendNanos());
   }
 }

@@ -104,7 +104,11 @@ public final class Neighbours {
 
   /** Whether messages pass both ways between us and another site's replica. */
   public boolean reachesAnotherSite(int partition) {
-    return isGood(host(otherSite(1), partition)) || isGood(host(otherSite(2), partition));
+    return reaches(otherSite(1), partition) || reaches(otherSite(2), partition);
+  }
+
+  public boolean reaches(int site, int partition) {
+    return isGood(host(site, partition));
   }
 
   public boolean anotherSiteServes(int partition) {

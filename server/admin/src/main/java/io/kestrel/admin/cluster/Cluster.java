@@ -188,7 +188,10 @@ public final class Cluster {
     return repeatAll(requests.stream().map(this::call).toList());
   }
 
-  /** As {@link #runAll}, for what may happen twice: it repeats those that fail for a moment. */
+  /**
+   * As {@link #runAll}, for what may happen twice: it repeats those that fail for a moment. One
+   * that may have taken effect is never then called busy.
+   */
   public List<Answer> repeatAll(List<Operation> calls) {
     List<Answer> answers = new ArrayList<>(runAll(calls));
     for (int attempt = 1;
@@ -201,7 +204,12 @@ public final class Cluster {
               .boxed()
               .toList();
       Iterator<Answer> again = runAll(open.stream().map(calls::get).toList()).iterator();
-      open.forEach(i -> answers.set(i, again.next()));
+      for (int i : open) {
+        Answer next = again.next();
+        if (!Refusals.isBusy(next)) {
+          answers.set(i, next);
+        }
+      }
     }
     return answers;
   }

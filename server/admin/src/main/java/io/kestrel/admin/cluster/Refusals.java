@@ -4,6 +4,7 @@ import io.kestrel.api.ApiException;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Refusal;
+import java.util.List;
 
 /** What a node's refusal means to a user of the API. */
 public final class Refusals {
@@ -22,6 +23,23 @@ public final class Refusals {
       throw explain(answer);
     }
     return expected.cast(answer);
+  }
+
+  /** Throws unless every partition made a change, and then says whether any did. */
+  public static void expectEverywhere(List<Answer> answers) {
+    long done = answers.stream().filter(Answer.Done.class::isInstance).count();
+    if (done < answers.size()) {
+      throw done > 0 || answers.stream().anyMatch(Refusal.FATE_UNKNOWN::matches)
+          ? partly(done, answers.size())
+          : explain(answers.getFirst());
+    }
+  }
+
+  public static ApiException partly(long done, int partitions) {
+    return new ApiException(
+        ApiException.UNAVAILABLE,
+        "the change holds in %d of %d partitions, and its outcome in the others is unknown: send it again"
+            .formatted(done, partitions));
   }
 
   /** The error for any answer but the one that was wanted. */

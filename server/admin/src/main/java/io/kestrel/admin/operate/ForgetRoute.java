@@ -6,8 +6,12 @@ import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 
 /** Drops the notices that are owed to a peer that will never return. */
 public final class ForgetRoute {
@@ -23,12 +27,38 @@ public final class ForgetRoute {
       throw ApiException.invalid(
           "the peer will never get these notices: repeat its name as ?confirm=");
     }
-    long dropped =
+    // A try whose answer was lost has dropped notices that its repeat cannot count.
+    var exact = new AtomicBoolean(true);
+    List<Answer> answers =
+        cluster.repeatAll(
+            IntStream.range(0, cluster.topology().partitions())
+                .mapToObj(partition -> forget(partition, host, exact))
+                .toList());
+    long dropped = 0;
+    int done = 0;
+    for (Answer answer : answers) {
+      if (answer instanceof Answer.Forgotten forgotten) {
+        dropped += forgotten.notices();
+        done++;
+      }
+    }
+    if (done < answers.size()) {
+      throw done == 0 && exact.get()
+          ? Refusals.explain(answers.getFirst())
+          : Refusals.partly(done, answers.size());
+    }
+    http.json(Map.of("dropped", dropped, "exact", exact.get()));
+  }
+
+  private Cluster.Operation forget(int partition, String host, AtomicBoolean exact) {
+    return done ->
         cluster
-            .askEveryPartition(partition -> new Request.Forget(partition, Hashes.hostKey(host)))
-            .stream()
-            .mapToLong(answer -> Refusals.expect(answer, Answer.Forgotten.class).notices())
-            .sum();
-    http.json(Map.of("dropped", dropped));
+            .call(new Request.Forget(partition, Hashes.hostKey(host)))
+            .start(answer -> {
+              if (Refusal.FATE_UNKNOWN.matches(answer)) {
+                exact.set(false);
+              }
+              done.accept(answer);
+            });
   }
 }

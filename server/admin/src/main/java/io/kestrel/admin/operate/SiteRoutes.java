@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Drains and waives sites, and shows a subscriber at each. */
+/** Drains sites, and shows a subscriber at each. */
 public final class SiteRoutes {
   private final Cluster cluster;
 
@@ -44,23 +44,7 @@ public final class SiteRoutes {
   }
 
   public void waive(Context http) {
-    int site = site(http);
-    if (!http.pathParam("site").equals(http.queryParam("confirm"))) {
-      throw ApiException.invalid(
-          "waiving a site voids its data for good: repeat its name as ?confirm=");
-    }
-    if (Survey.take(cluster).isAlive(site)) {
-      throw new ApiException(
-          ApiException.CONFLICT, "that site still answers, so there is nothing to waive");
-    }
-    cluster
-        .runAll(
-            cluster.topology().endpoints().stream()
-                .filter(shard -> shard.site() != site)
-                .map(shard -> cluster.callShard(shard, new Request.Waive(site)))
-                .toList())
-        .forEach(answer -> Refusals.expect(answer, Answer.Done.class));
-    http.json(Map.of("waived", http.pathParam("site")));
+    new WaiveRoute(cluster).post(http);
   }
 
   public void showSubscriber(Context http) {
@@ -99,9 +83,8 @@ public final class SiteRoutes {
 
   private void setDrained(Context http, boolean drained) {
     int site = site(http);
-    cluster
-        .askEveryPartition(partition -> new Request.Drain(partition, site, drained))
-        .forEach(answer -> Refusals.expect(answer, Answer.Done.class));
+    Refusals.expectEverywhere(
+        cluster.askEveryPartition(partition -> new Request.Drain(partition, site, drained)));
     http.json(Map.of("drained", drained));
   }
 

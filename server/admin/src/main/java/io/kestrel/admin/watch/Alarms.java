@@ -17,18 +17,21 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** What an operator should look at. The runbook has an entry for each kind. */
 final class Alarms {
   enum Kind {
     SITE_UNREACHABLE(
-        "Check its power, network and processes, and reboot no node elsewhere meanwhile."),
+        "Check its power, network and processes, and reboot no node elsewhere until it is SUSPENDED."),
     SHARD_UNREACHABLE("Read the end of each one's log, and start it."),
+    SUSPENDED("Bring it back. Until then, registration needs both other sites."),
     NO_AGENT("Read the end of its agents' logs, and start them."),
     LINK_DOWN("Repair the network, or look for a refused certificate in the nodes' logs."),
     NO_OWNER("Restore a link between any two sites, or start a site that is down."),
     RECOVERING("Let this finish before any maintenance at another site."),
-    RECOVERY_BLOCKED("Read this alarm's entry in the runbook before you give a site up."),
+    RECOVERY_BLOCKED(
+        "Start the node that is awaited, or restore its link. Waive only what is lost for good."),
     REPLICATION_LAG("Check its disks, its CPU and the links' bandwidth, and slow any import."),
     NOTICE_BACKLOG(
         "Reconnect any MME that has no link. For one that is gone for good, run `hss forget`."),
@@ -72,9 +75,18 @@ final class Alarms {
         alarms.raiseIf(
             true, Kind.SITE_UNREACHABLE, sites.get(site).name(), "none of its nodes answers");
       } else if (sites.get(site).state() != State.UNREACHABLE) {
-        alarms.checkSite(sites.get(site), survey.replicas(site), sites);
+        alarms.checkSite(sites.get(site), survey.replicas(site));
       }
+      long suspended = survey.suspended(site).count();
+      alarms.raiseIf(
+          suspended > 0,
+          Kind.SUSPENDED,
+          sites.get(site).name(),
+          "its replicas of "
+              + suspended
+              + " partitions are suspended until they answer, so their nodes at other sites may reboot");
     }
+    alarms.checkBlockages(survey, sites);
     for (SiteLink link : links) {
       alarms.raiseIf(
           !link.up() && !silent.contains(link.from()) && !silent.contains(link.to()),
@@ -85,7 +97,41 @@ final class Alarms {
     return alarms.raised;
   }
 
-  private void checkSite(Site site, List<ReplicaStatus> replicas, List<Site> sites) {
+  /** A waiver is suggested only where two sites could agree to it. */
+  private void checkBlockages(Survey survey, List<Site> sites) {
+    List<Blockage> all = survey.blockages();
+    List<Blockage> alone = all.stream().filter(each -> !each.waivable()).toList();
+    raiseIf(
+        !alone.isEmpty(),
+        Kind.RECOVERY_BLOCKED,
+        "",
+        describe(survey, alone)
+            + ": start them or restore a link; no command helps while only one site answers");
+    for (int site = 0; site < sites.size(); site++) {
+      int lost = site;
+      String name = sites.get(site).name();
+      List<Blockage> waivable =
+          all.stream().filter(each -> each.waivable() && each.awaited().site() == lost).toList();
+      raiseIf(
+          !waivable.isEmpty(),
+          Kind.RECOVERY_BLOCKED,
+          name,
+          "%s: bring that back or, if it is lost for good, run `hss site waive %s --confirm %s`"
+              .formatted(describe(survey, waivable), name, name));
+    }
+  }
+
+  private static String describe(Survey survey, List<Blockage> blockages) {
+    return blockages.stream().map(Blockage::partition).distinct().count()
+        + " partitions wait for "
+        + blockages.stream()
+            .map(each -> survey.nodeName(each.awaited()))
+            .distinct()
+            .sorted()
+            .collect(Collectors.joining(", "));
+  }
+
+  private void checkSite(Site site, List<ReplicaStatus> replicas) {
     String name = site.name();
     List<Integer> nodes = nodesWhere(site, shard -> !shard.reachable());
     raiseIf(!nodes.isEmpty(), Kind.SHARD_UNREACHABLE, name, "no answer from nodes " + nodes);
@@ -111,20 +157,6 @@ final class Alarms {
         Kind.RECOVERING,
         name,
         site.recovering() + " partitions are catching up");
-    int awaited =
-        replicas.stream().mapToInt(ReplicaStatus::awaitedSites).reduce(0, (a, b) -> a | b);
-    for (int other = 0; other < sites.size(); other++) {
-      String lost = sites.get(other).name();
-      raiseIf(
-          (awaited >> other & 1) != 0 && sites.get(other).state() == State.UNREACHABLE,
-          Kind.RECOVERY_BLOCKED,
-          name,
-          "recovery waits for site "
-              + lost
-              + ": bring it back or, if it is lost for good, run `hss site waive "
-              + lost
-              + "`");
-    }
     raiseIf(
         site.lagEntries() > MAX_LAG_ENTRIES,
         Kind.REPLICATION_LAG,

@@ -12,10 +12,13 @@ import io.kestrel.protocol.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -88,6 +91,44 @@ public final class Survey {
         || IntStream.range(0, Endpoint.SITES).anyMatch(listener -> hears(listener, site));
   }
 
+  /** The partitions that wait for a shard which is silent, to this agent and to every node. */
+  public List<Blockage> blockages() {
+    int[] present = sitesBy((site, _) -> 1 << site);
+    int[] awaited = sitesBy((_, replica) -> replica.awaitedSites());
+    Set<Endpoint> heard = new HashSet<>();
+    reports.values().forEach(report -> heard.addAll(report.reachable()));
+    heard.removeAll(reports.keySet());
+    List<Blockage> blockages = new ArrayList<>();
+    for (int site = 0; site < Endpoint.SITES; site++) {
+      List<Endpoint> placement = topology.placement(site);
+      for (int partition = 0; partition < present.length; partition++) {
+        Endpoint shard = placement.get(partition);
+        if ((awaited[partition] & ~present[partition] & 1 << site) != 0 && !heard.contains(shard)) {
+          boolean waivable = Integer.bitCount(present[partition]) == Endpoint.SITES - 1;
+          blockages.add(new Blockage(partition, shard, waivable));
+        }
+      }
+    }
+    return blockages;
+  }
+
+  /** The partitions in which some replica takes a site as waived. */
+  public IntStream waived(int site) {
+    return partitionsWith(site, sitesBy((_, replica) -> replica.waivedSites()));
+  }
+
+  /** The partitions in which a replica that serves knows a site to be suspended. */
+  IntStream suspended(int site) {
+    return partitionsWith(
+        site,
+        sitesBy((_, replica) ->
+            replica.readiness() == Readiness.SERVING ? replica.suspendedSites() : 0));
+  }
+
+  String nodeName(Endpoint shard) {
+    return siteNames.get(shard.site()) + "-node" + shard.process();
+  }
+
   boolean isRestoring() {
     return restoring;
   }
@@ -97,6 +138,22 @@ public final class Survey {
         .flatMap(report -> report.replicas().stream())
         .filter(replica -> replica.readiness() != Readiness.GONE)
         .toList();
+  }
+
+  /** For each partition, the union of the sets of sites that its replicas give. */
+  private int[] sitesBy(ToIntBiFunction<Integer, ReplicaStatus> sites) {
+    int[] union = new int[topology.partitions()];
+    for (int site = 0; site < Endpoint.SITES; site++) {
+      for (ReplicaStatus replica : replicas(site)) {
+        union[replica.partition()] |= sites.applyAsInt(site, replica);
+      }
+    }
+    return union;
+  }
+
+  private static IntStream partitionsWith(int site, int[] sites) {
+    return IntStream.range(0, sites.length)
+        .filter(partition -> (sites[partition] & 1 << site) != 0);
   }
 
   private Stream<Answer.Status> reportsOf(int site) {

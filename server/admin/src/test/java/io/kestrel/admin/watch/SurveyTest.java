@@ -4,10 +4,13 @@ import static io.kestrel.codec.Endpoint.Role.NODE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.admin.access.AuditLog;
+import io.kestrel.api.ClusterStatus.Alarm;
 import io.kestrel.api.ClusterStatus.SiteLink;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Counter;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.protocol.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -79,6 +82,45 @@ class SurveyTest {
 
   private static Answer.Status withAgentLinks(int count) {
     return new Answer.Status(List.of(), List.of(new Counter("site_agent_links", count)), List.of());
+  }
+
+  @Test
+  void aBlockedRecoveryNamesTheSilentNodeAndTheCommand() {
+    Survey survey = seenFromA(Map.of(A, awaiting(1 << 2, List.of(B)), B, awaiting(0, List.of(A))));
+    assertThat(blocked(survey))
+        .singleElement()
+        .asString()
+        .contains("1 partitions wait for c-node1", "hss site waive c --confirm c");
+  }
+
+  @Test
+  void aSiteThatIsAloneIsNotToldToWaive() {
+    assertThat(blocked(seenFromA(Map.of(A, awaiting(0b110, List.of())))))
+        .singleElement()
+        .asString()
+        .contains("b-node1, c-node1")
+        .doesNotContain("waive");
+  }
+
+  @Test
+  void aRecoveryIsNotBlockedByANodeThatTheThirdSiteHears() {
+    assertThat(
+            blocked(
+                seenFromA(Map.of(A, awaiting(1 << 2, List.of(B)), B, awaiting(0, List.of(A, C))))))
+        .isEmpty();
+  }
+
+  private static List<String> blocked(Survey survey) {
+    return survey.status().alarms().stream()
+        .filter(alarm -> alarm.name().equals("RECOVERY_BLOCKED"))
+        .map(Alarm::detail)
+        .toList();
+  }
+
+  private static Answer.Status awaiting(int sites, List<Endpoint> heard) {
+    var replica =
+        new ReplicaStatus(0, Readiness.RECOVERING, -1, 1, 1, 0, 0, 0, 0, 16, 0, sites, 0, 0);
+    return new Answer.Status(List.of(replica), List.of(), heard);
   }
 
   private static Survey seenFromA(List<Endpoint> heardByB) {

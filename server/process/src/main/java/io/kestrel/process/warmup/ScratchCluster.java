@@ -71,7 +71,8 @@ final class ScratchCluster implements Closeable {
           Tuning.DEFAULT.windowEntries(),
           SEGMENT_BYTES,
           SEGMENT_BYTES,
-          100_000_000);
+          100_000_000,
+          Tuning.DEFAULT.suspendNanos());
 
   /** Completes if any of the threads fails. */
   final CompletableFuture<Throwable> failure = new CompletableFuture<>();

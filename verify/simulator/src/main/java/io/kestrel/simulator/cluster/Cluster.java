@@ -4,6 +4,7 @@ import static io.kestrel.codec.Endpoint.SITES;
 
 import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.protocol.Topology;
@@ -121,11 +122,28 @@ public final class Cluster {
     return fresh;
   }
 
+  /** The node on which a site's replica of a partition belongs. */
+  public NodeHost holder(int site, int partition) {
+    int id = topology.placement(site).get(partition).process();
+    return nodes(site).stream().filter(node -> node.id() == id).findFirst().orElseThrow();
+  }
+
+  /** A counter's sum over all nodes, in their earlier runs and their present ones. */
+  public long total(String counter) {
+    return tally.counts().getOrDefault(counter, 0L)
+        + nodes.stream()
+            .flatMap(node -> node.status().stream())
+            .flatMap(shard -> shard.counters().stream())
+            .filter(each -> each.name().equals(counter))
+            .mapToLong(Counter::value)
+            .sum();
+  }
+
   /** The replica of a partition on the shard where it belongs, if that is running. */
   public Optional<ReplicaStatus> replica(int site, int partition) {
     Endpoint place = topology.placement(site).get(partition);
-    return nodes(site).stream()
-        .filter(node -> node.id() == place.process() && node.isUp())
+    return Stream.of(holder(site, partition))
+        .filter(Host::isUp)
         .map(node -> node.status().get(place.thread()))
         .map(Answer.Status::replicas)
         .flatMap(List::stream)

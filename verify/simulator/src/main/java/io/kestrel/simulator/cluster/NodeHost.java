@@ -36,6 +36,9 @@ public final class NodeHost extends Host {
   private final Keyring keyring = new Keyring(keys.getLast(), List.of());
   private boolean founding;
   private boolean replaced;
+  private boolean mayBeWaived;
+  private boolean stoppedAsWaived;
+  private long waivedNanos = -1;
   private boolean full;
   private boolean wasFull;
 
@@ -86,6 +89,20 @@ public final class NodeHost extends Host {
     restoreDisks(disks.stream().map(_ -> Disk.Copy.EMPTY).toList());
   }
 
+  /** From now on it may stop because it was waived, or is given a disk from before that. */
+  public void expectWaiver() {
+    mayBeWaived = true;
+  }
+
+  /** Whether its latest run ended because it was waived. */
+  public boolean hasStoppedAsWaived() {
+    return stoppedAsWaived;
+  }
+
+  public boolean wasWaivedSince(long nanos) {
+    return waivedNanos >= nanos;
+  }
+
   public void setFull(boolean full) {
     this.full = full;
     wasFull |= full;
@@ -125,6 +142,7 @@ public final class NodeHost extends Host {
   @Override
   void boot() {
     shards.clear();
+    stoppedAsWaived = false;
     wasFull = full;
     process().onEnd(_ -> onEnd.accept(this));
     for (Disk disk : disks) {
@@ -170,6 +188,11 @@ public final class NodeHost extends Host {
 
   @Override
   boolean isExpected(RuntimeException failure) {
+    if (failure instanceof SupersededException superseded && superseded.isWaived()) {
+      stoppedAsWaived = true;
+      waivedNanos = world.nowNanos();
+      return mayBeWaived;
+    }
     return failure instanceof SupersededException
         ? replaced
         : wasFull && failure instanceof UncheckedIOException;

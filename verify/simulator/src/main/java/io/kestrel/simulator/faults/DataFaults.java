@@ -1,13 +1,10 @@
 package io.kestrel.simulator.faults;
 
-import static io.kestrel.codec.Endpoint.SITES;
 import static io.kestrel.simulator.world.World.MS;
 
-import io.kestrel.codec.Endpoint;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
-import io.kestrel.simulator.traffic.Operator;
 import io.kestrel.simulator.world.Disk;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
@@ -22,17 +19,14 @@ final class DataFaults {
 
   private final World world;
   private final Cluster cluster;
-  private final Operator operator;
   private final Outages outages;
   private final HostFaults hosts;
   private final List<Backup> backups = new ArrayList<>();
   private int unaware;
-  private boolean waiving;
 
-  DataFaults(World world, Cluster cluster, Operator operator, Outages outages, HostFaults hosts) {
+  DataFaults(World world, Cluster cluster, Outages outages, HostFaults hosts) {
     this.world = world;
     this.cluster = cluster;
-    this.operator = operator;
     this.outages = outages;
     this.hosts = hosts;
   }
@@ -62,21 +56,6 @@ final class DataFaults {
         });
   }
 
-  /** A site dies, another reboots, and the operator lets that one recover without the dead one. */
-  void waiveSite() {
-    NodeHost rebooted = world.pick(cluster.nodes());
-    int lost = (rebooted.site() + world.between(1, 2)) % SITES;
-    if (!outages.mayRiskData() || unaware > 0) {
-      return;
-    }
-    world.trace(() -> "site " + lost + " is given up");
-    waiving = true;
-    outages.dropData(lost, true, () -> !waiving && cluster.isServing(), () -> {});
-    cluster.nodes(lost).forEach(Host::kill);
-    hosts.reboot(rebooted);
-    world.after(world.roughly(100 * MS, 4000 * MS), () -> waive(rebooted, lost));
-  }
-
   /** A partition that moves is copied from the other sites, so a move counts as a loss. */
   void addOrRemoveNode() {
     if (!outages.mayRiskData() || unaware > 0) {
@@ -100,18 +79,6 @@ final class DataFaults {
 
   boolean isPublishing() {
     return unaware > 0;
-  }
-
-  private void waive(NodeHost through, int lost) {
-    cluster.nodes(lost).forEach(Host::kill);
-    var shard = new Endpoint(Endpoint.Role.NODE, through.site(), through.id(), 0);
-    operator.waive(shard, lost);
-    world.after(
-        world.roughly(100 * MS, 3000 * MS),
-        () -> {
-          waiving = false;
-          cluster.nodes(lost).forEach(hosts::bringUp);
-        });
   }
 
   private void retire(NodeHost node) {

@@ -52,6 +52,12 @@ final class HostFaults {
     }
   }
 
+  /** The nodes of a site stay away for long enough to be suspended, while other faults go on. */
+  void loseSiteForLong() {
+    takeDown(
+        List.copyOf(cluster.nodes(site())), world.roughly(2 * SECOND, 10 * SECOND), Host::kill);
+  }
+
   void stopGracefully() {
     takeDown(List.of(host()), Host::stop);
   }
@@ -134,7 +140,10 @@ final class HostFaults {
   }
 
   private void takeDown(List<Host> hosts, Consumer<Host> how) {
-    long nanos = outages.drawNanos();
+    takeDown(hosts, outages.drawNanos(), how);
+  }
+
+  void takeDown(List<Host> hosts, long nanos, Consumer<Host> how) {
     for (Host host : hosts) {
       outages.disturb(host.site(), nanos, () -> bringUp(host));
       how.accept(host);

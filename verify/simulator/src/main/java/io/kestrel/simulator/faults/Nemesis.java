@@ -18,6 +18,7 @@ public final class Nemesis {
   private final Cluster cluster;
   private final Outages outages;
   private final DataFaults data;
+  private final Waivers waivers;
   private final List<Kind> mix = new ArrayList<>();
   private final double share;
   private final long meanGapNanos;
@@ -29,7 +30,8 @@ public final class Nemesis {
     outages = new Outages(world, cluster, history);
     var network = new NetworkFaults(world, cluster, clients, history, outages);
     var hosts = new HostFaults(world, cluster, clients.operator(), outages, history.jumps());
-    data = new DataFaults(world, cluster, clients.operator(), outages, hosts);
+    data = new DataFaults(world, cluster, outages, hosts);
+    waivers = new Waivers(world, cluster, clients.operator(), history, outages, hosts, data);
     share = world.pick(List.of(0.15, 0.3, 0.7));
     meanGapNanos = world.roughly(150 * MS, 1500 * MS);
     while (mix.isEmpty()) {
@@ -43,6 +45,7 @@ public final class Nemesis {
       include(4, "killed node", hosts::killNode);
       include(2, "killed agent", hosts::killAgent);
       include(1, "killed site", hosts::killSite);
+      include(1, "site away for long", hosts::loseSiteForLong);
       include(1, "kill while starting", hosts::killWhileStarting);
       include(2, "power loss", hosts::rebootHost);
       include(1, "power loss everywhere", hosts::rebootEverything);
@@ -55,7 +58,10 @@ public final class Nemesis {
       include(2, "empty disk", data::wipeNode);
       include(3, "old disk", data::restoreOldDisks);
       include(2, "damaged file", data::damageFile);
-      include(1, "waived site", data::waiveSite);
+      include(1, "waived site", waivers::waiveDeadSite);
+      include(1, "waiver beside a suspended site", waivers::waiveBesideSuspendedSite);
+      include(3, "mistaken waiver", waivers::waiveByMistake);
+      include(3, "waiver at one site", waivers::waiveAtOneSite);
       include(2, "node added or removed", data::addOrRemoveNode);
     }
     if (history.jumps().areExpected()) {
@@ -73,7 +79,7 @@ public final class Nemesis {
 
   /** Whether every site has its data back, and every move is complete. */
   public boolean isOver() {
-    return outages.mayRiskData() && !data.isPublishing();
+    return waivers.isOver() && outages.mayRiskData() && !data.isPublishing();
   }
 
   private void include(int maxWeight, String name, Runnable inject) {

@@ -22,6 +22,7 @@ import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Provisions through a site's first agent. Ordinary subscribers keep their own numbers. The
@@ -38,6 +39,7 @@ public final class Operator {
   private final History history;
   private final Phones phones;
   private final TestSubscribers rule = new TestSubscribers(Phones.KEY_SEED);
+  private long lastOrderId;
 
   Operator(Cluster cluster, History history, Phones phones) {
     this.cluster = cluster;
@@ -102,12 +104,14 @@ public final class Operator {
     return call(site, new Request.PutProfile(partition, profile));
   }
 
-  /** Lets a shard's recovering replicas go on without a site. */
-  public Reply waive(Endpoint shard, int lostSite) {
-    return run(
-        shard.site(),
-        (client, done) -> client.callShard(shard, new Request.Waive(lostSite), done),
-        Operator::outcome);
+  /** Gives some shards one order to waive a site, through the agent at another or the same. */
+  public void waive(int through, int lostSite, Predicate<Endpoint> told) {
+    var order = new Request.Waive(lostSite, ++lastOrderId);
+    for (Endpoint shard : cluster.topology().endpoints()) {
+      if (told.test(shard)) {
+        run(through, (client, done) -> client.callShard(shard, order, done), Operator::outcome);
+      }
+    }
   }
 
   /** Makes a call that the history does not record. */

@@ -194,7 +194,8 @@ class LaneTrapsTest {
             real.windowEntries(),
             real.minLogBytes(),
             real.maxLogBytes(),
-            real.settleNanos());
+            real.settleNanos(),
+            Tuning.DEFAULT.suspendNanos());
     tell(
         1,
         shortLog,

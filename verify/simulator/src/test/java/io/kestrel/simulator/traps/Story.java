@@ -81,8 +81,7 @@ final class Story {
 
   /** The node on which the partition belongs. */
   NodeHost node(int site) {
-    int id = cluster.topology().placement(site).getFirst().process();
-    return cluster.nodes(site).stream().filter(node -> node.id() == id).findFirst().orElseThrow();
+    return cluster.holder(site, 0);
   }
 
   AgentHost agent(int site) {

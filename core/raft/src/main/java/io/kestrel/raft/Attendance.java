@@ -1,0 +1,91 @@
+package io.kestrel.raft;
+
+import static io.kestrel.raft.HardState.NOBODY;
+
+import java.util.List;
+
+/** An owner's watch on its followers: it suspends a silent one, and readmits one that answers. */
+final class Attendance {
+  private final Leader leader;
+  private final Environment env;
+  private final Pace pace;
+  private final HardState hardState;
+  private final Peers peers;
+  private final Silence silence;
+  private long toldNanos;
+
+  Attendance(
+      Leader leader,
+      Environment env,
+      Pace pace,
+      HardState hardState,
+      Peers peers,
+      Silence silence) {
+    this.leader = leader;
+    this.env = env;
+    this.pace = pace;
+    this.hardState = hardState;
+    this.peers = peers;
+    this.silence = silence;
+    toldNanos = env.nowNanos() - pace.electionNanos();
+  }
+
+  void tick() {
+    int suspended = hardState.suspension.latest();
+    if (suspended == NOBODY) {
+      for (int site : peers.sites) {
+        if (!leader.feed(site).isInTouch() && leader.feed(peers.third(site)).isInTouch()) {
+          onMissed(site);
+        }
+      }
+    } else if (suspended == peers.self || peers.counts(suspended)) {
+      readmit(); // Its place is needed: the operator has waived one of the other two.
+    } else if (leader.feed(suspended).isInTouch() && mayTellAgain(pace.roundTripNanos())) {
+      peers.send(suspended, new Message.Generations(hardState.generations()));
+    }
+  }
+
+  /**
+   * A suspended site has missed recoveries, and must not count while it would believe a process
+   * that one of them replaced. It need not have caught up: it is then a follower that lags.
+   */
+  void onGenerations(int site, List<Long> stored) {
+    if (site == hardState.suspension.latest()
+        && stored.equals(hardState.generations())
+        && mayChange(site)) {
+      readmit();
+    }
+  }
+
+  private void onMissed(int site) {
+    silence.onMissed(site);
+    if (silence.hasBeenMissedFor(site, pace.suspendNanos()) && mayChange(site)) {
+      env.count(Environment.Event.SITE_SUSPENDED);
+      append(Suspension.suspend(hardState.term(), site));
+    } else if (mayTellAgain(pace.electionNanos())) {
+      peers.send(peers.third(site), new Message.Missing());
+    }
+  }
+
+  private boolean mayTellAgain(long gapNanos) {
+    boolean due = env.nowNanos() - toldNanos >= gapNanos;
+    toldNanos = due ? env.nowNanos() : toldNanos;
+    return due;
+  }
+
+  /** One change at a time, and only one that the third site can be expected to commit. */
+  private boolean mayChange(int site) {
+    return leader.isEstablished()
+        && hardState.suspension.isSettled(hardState.commitIndex())
+        && leader.feed(peers.third(site)).isInTouch();
+  }
+
+  private void readmit() {
+    env.count(Environment.Event.SITE_READMITTED);
+    append(Suspension.readmit(hardState.term()));
+  }
+
+  private void append(Entry entry) {
+    hardState.append(hardState.log.lastIndex() + 1, entry);
+  }
+}

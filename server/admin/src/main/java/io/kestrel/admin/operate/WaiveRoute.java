@@ -1,0 +1,78 @@
+package io.kestrel.admin.operate;
+
+import io.javalin.http.Context;
+import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.watch.Blockage;
+import io.kestrel.admin.watch.Survey;
+import io.kestrel.api.ApiException;
+import io.kestrel.protocol.Request;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Gives up a site's replicas of the partitions that wait for it. The nodes decide, two sites
+ * together; this refuses what cannot work before anything is sent, and then watches the outcome.
+ */
+public final class WaiveRoute {
+  private static final long POLL_NANOS = 200_000_000;
+
+  private final Cluster cluster;
+
+  public WaiveRoute(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  public void post(Context http) {
+    String name = http.pathParam("site");
+    int site = cluster.siteNamed(name);
+    if (!name.equals(http.queryParam("confirm"))) {
+      throw ApiException.invalid(
+          "waiving a site gives up changes that only it has: repeat its name as ?confirm=");
+    }
+    List<Integer> partitions = waivable(Survey.take(cluster), site);
+    var order = new Request.Waive(site, ThreadLocalRandom.current().nextLong());
+    long lapsedNanos = cluster.nowNanos() + 2 * cluster.timings().callNanos();
+    cluster.runAll(
+        cluster.topology().endpoints().stream()
+            .filter(shard -> shard.site() != site)
+            .map(shard -> cluster.callShard(shard, order))
+            .toList());
+    long waived;
+    do {
+      LockSupport.parkNanos(POLL_NANOS);
+      waived = Survey.take(cluster).waived(site).filter(partitions::contains).count();
+    } while (waived < partitions.size() && cluster.nowNanos() - lapsedNanos < 0);
+    if (waived < partitions.size()) {
+      throw new ApiException(
+          ApiException.UNAVAILABLE,
+          ("the waiver holds in %d of %d partitions, and its outcome in the others is unknown. The other"
+                  + " two sites agree only if neither hears site %s and one has data: see 'hss status'")
+              .formatted(waived, partitions.size(), name));
+    }
+    http.json(Map.of("waived", name, "partitions", waived));
+  }
+
+  private static List<Integer> waivable(Survey survey, int site) {
+    List<Blockage> blocked =
+        survey.blockages().stream().filter(each -> each.awaited().site() == site).toList();
+    if (blocked.isEmpty()) {
+      throw refusal(
+          survey.isAlive(site)
+              ? "that site still answers, and no partition waits for a silent node of it"
+              : "no partition waits for that site");
+    }
+    List<Integer> partitions =
+        blocked.stream().filter(Blockage::waivable).map(Blockage::partition).toList();
+    if (partitions.isEmpty()) {
+      throw refusal(
+          "a waiver needs both other sites to agree, and one of them does not answer this agent");
+    }
+    return partitions;
+  }
+
+  private static ApiException refusal(String reason) {
+    return new ApiException(ApiException.CONFLICT, "nothing was waived: " + reason);
+  }
+}

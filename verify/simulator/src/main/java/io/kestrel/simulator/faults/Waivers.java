@@ -1,0 +1,210 @@
+package io.kestrel.simulator.faults;
+
+import static io.kestrel.codec.Endpoint.SITES;
+import static io.kestrel.simulator.world.World.MS;
+
+import io.kestrel.protocol.Timings;
+import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.simulator.traffic.History;
+import io.kestrel.simulator.traffic.Operator;
+import io.kestrel.simulator.traffic.Violation;
+import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * An operator who waives sites, rightly and by mistake. The orders go straight to the nodes, past
+ * the API's own checks. A node that stops as waived is given an empty disk, as its message asks.
+ */
+final class Waivers {
+  private static final long WATCH_NANOS = 20 * MS;
+  private static final long ORDER_NANOS = Timings.DEFAULT.callNanos() + 500 * MS;
+
+  private final World world;
+  private final Cluster cluster;
+  private final Operator operator;
+  private final History history;
+  private final Outages outages;
+  private final HostFaults hosts;
+  private final DataFaults data;
+
+  /** They hold data that the other two sites have given up, and have yet to stop. */
+  private final List<NodeHost> givenUp = new ArrayList<>();
+
+  private boolean ordering;
+  private long explained;
+
+  Waivers(
+      World world,
+      Cluster cluster,
+      Operator operator,
+      History history,
+      Outages outages,
+      HostFaults hosts,
+      DataFaults data) {
+    this.world = world;
+    this.cluster = cluster;
+    this.operator = operator;
+    this.history = history;
+    this.outages = outages;
+    this.hosts = hosts;
+    this.data = data;
+    emptyStoppedNodes();
+  }
+
+  /** A site dies, another reboots, and the operator lets that one recover without the dead one. */
+  void waiveDeadSite() {
+    NodeHost rebooted = world.pick(cluster.nodes());
+    int lost = (rebooted.site() + world.between(1, 2)) % SITES;
+    if (mayLose()) {
+      lose(lost, world.roughly(500 * MS, 4000 * MS));
+      hosts.reboot(rebooted);
+    }
+  }
+
+  /** A site is away for long enough to be suspended. It returns as a second one dies. */
+  void waiveBesideSuspendedSite() {
+    int away = site();
+    int lost = (away + world.between(1, 2)) % SITES;
+    long nanos = world.roughly(1500 * MS, 3000 * MS);
+    hosts.takeDown(List.copyOf(cluster.nodes(away)), nanos, Host::kill);
+    outages.repairAfter(
+        nanos - 100 * MS,
+        () -> {
+          if (mayLose()) {
+            lose(lost, world.roughly(800 * MS, 2000 * MS));
+          }
+        });
+  }
+
+  /** Any site is waived at any time, through any agent. */
+  void waiveByMistake() {
+    int site = site();
+    if (mayLose()) {
+      risk(site);
+      order(site, false);
+    } else if (!ordering) {
+      order(site, true);
+    }
+  }
+
+  /**
+   * One site's nodes alone are told, of one other site and then of the next. Nothing may happen.
+   */
+  void waiveAtOneSite() {
+    int at = site();
+    int first = world.between(1, 2);
+    world.trace(() -> "site " + at + " alone is told to waive the others");
+    operator.waive(at, (at + first) % SITES, shard -> shard.site() == at);
+    world.after(
+        world.roughly(MS, 500 * MS),
+        () -> operator.waive(at, (at + SITES - first) % SITES, shard -> shard.site() == at));
+  }
+
+  boolean isOver() {
+    if (!ordering) {
+      requireExplained();
+    }
+    return !ordering;
+  }
+
+  private boolean mayLose() {
+    return outages.mayRiskData() && !data.isPublishing() && !ordering;
+  }
+
+  private void lose(int site, long untilOrderNanos) {
+    risk(site);
+    hosts.takeDown(
+        List.copyOf(cluster.nodes(site)),
+        untilOrderNanos + world.roughly(100 * MS, 3000 * MS),
+        Host::kill);
+    world.after(untilOrderNanos, () -> order(site, false));
+  }
+
+  private void risk(int site) {
+    ordering = true;
+    outages.dropData(
+        site,
+        true,
+        () -> !ordering && cluster.isServing() && partitions().noneMatch(p -> knowers(site, p) > 0),
+        () -> {
+          if (!givenUp.isEmpty()) {
+            throw new Violation("WAIVER " + givenUp + " gave up their data and did not stop");
+          }
+        });
+  }
+
+  private void order(int site, boolean secondLoss) {
+    requireExplained();
+    world.trace(() -> "site " + site + " is to be waived");
+    ordering = true;
+    cluster.nodes(site).forEach(NodeHost::expectWaiver);
+    operator.waive(site(), site, _ -> true);
+    watch(site, secondLoss, world.nowNanos() + ORDER_NANOS, new ArrayList<>());
+  }
+
+  private void watch(int site, boolean secondLoss, long untilNanos, List<NodeHost> seen) {
+    if (secondLoss && agreed() > explained) {
+      world.trace(() -> "two sites have lost data");
+      cluster.tally().add("fault: waiver as a second loss", 1);
+      throw new Forfeit();
+    }
+    if (!secondLoss) {
+      partitions()
+          .filter(partition -> knowers(site, partition) == SITES - 1)
+          .mapToObj(partition -> cluster.holder(site, partition))
+          .filter(node -> !seen.contains(node) && !node.wasWaivedSince(untilNanos - ORDER_NANOS))
+          .forEach(node -> {
+            seen.add(node);
+            givenUp.add(node);
+          });
+    }
+    if (world.nowNanos() < untilNanos) {
+      world.after(WATCH_NANOS, () -> watch(site, secondLoss, untilNanos, seen));
+    } else {
+      explained = agreed();
+      ordering = false;
+    }
+  }
+
+  private void emptyStoppedNodes() {
+    for (NodeHost node : cluster.nodes()) {
+      if (node.hasStoppedAsWaived()) {
+        givenUp.remove(node);
+        history.slots().onDiskLost(node.site(), true);
+        node.wipe();
+        node.start();
+      }
+    }
+    world.after(5 * WATCH_NANOS, this::emptyStoppedNodes);
+  }
+
+  private void requireExplained() {
+    if (agreed() != explained) {
+      throw new Violation("WAIVER a site was waived by an order that only one other site had");
+    }
+  }
+
+  private long agreed() {
+    return cluster.total("site_waived_total");
+  }
+
+  /** How many replicas of a partition take the site as waived. */
+  private long knowers(int site, int partition) {
+    return IntStream.range(0, SITES)
+        .mapToObj(at -> cluster.replica(at, partition))
+        .filter(replica -> replica.filter(r -> (r.waivedSites() & 1 << site) != 0).isPresent())
+        .count();
+  }
+
+  private IntStream partitions() {
+    return IntStream.range(0, cluster.topology().partitions());
+  }
+
+  private int site() {
+    return world.between(0, SITES - 1);
+  }
+}
