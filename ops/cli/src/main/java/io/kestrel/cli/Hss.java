@@ -23,6 +23,7 @@ import io.kestrel.process.AgentCommand;
 import io.kestrel.process.NodeCommand;
 import io.kestrel.simulator.SimulateCommand;
 import java.time.Duration;
+import java.util.List;
 import java.util.ResourceBundle;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -33,42 +34,51 @@ import picocli.CommandLine.Command;
     description = "Kestrel HSS: a home subscriber server for three sites.",
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
-    versionProvider = Hss.Version.class,
-    subcommands = {
-      DemoCommand.class,
-      InitCommand.class,
-      ClusterCommand.class,
-      NodeCommand.class,
-      AgentCommand.class,
-      StatusCommand.class,
-      SubscriberCommand.class,
-      ProfileCommand.class,
-      ImportCommand.class,
-      ExportCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      AuditCommand.class,
-      SiteCommand.class,
-      ResetCommand.class,
-      ForgetCommand.class,
-      TraceCommand.class,
-      LabCommand.class,
-      SimulateCommand.class,
-      BenchCommand.class,
-      LoadCommand.class,
-      CheckCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    versionProvider = Hss.Version.class)
 public final class Hss {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          InitCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          AgentCommand.class,
+          StatusCommand.class,
+          SubscriberCommand.class,
+          ProfileCommand.class,
+          ImportCommand.class,
+          ExportCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          AuditCommand.class,
+          SiteCommand.class,
+          ResetCommand.class,
+          ForgetCommand.class,
+          TraceCommand.class,
+          LabCommand.class,
+          SimulateCommand.class,
+          BenchCommand.class,
+          LoadCommand.class,
+          CheckCommand.class,
+          CommandLine.HelpCommand.class);
+
   private Hss() {}
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    System.exit(commandLine(args).execute(args));
   }
 
-  public static CommandLine commandLine() {
-    return new CommandLine(new Hss())
-        .registerConverter(Duration.class, Durations::parse)
+  /** Holds only the command that the arguments name, since reading them all takes a second. */
+  public static CommandLine commandLine(String... args) {
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(command -> !command.getAnnotation(Command.class).helpCommand())
+            .filter(command ->
+                args.length > 0 && command.getAnnotation(Command.class).name().equals(args[0]))
+            .toList();
+    var line = new CommandLine(new Hss());
+    (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
+    return line.registerConverter(Duration.class, Durations::parse)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((e, _) -> Errors.reportUsage(e))
         .setExecutionExceptionHandler((e, command, _) -> Errors.reportFailure(e, command));

@@ -13,6 +13,15 @@ class HssTest {
   }
 
   @Test
+  void onlyTheCommandThatIsNamedIsRead() {
+    assertThat(Hss.commandLine("lab", "up").getSubcommands()).containsOnlyKeys("lab");
+    assertHelp(Hss.commandLine("lab", "up"));
+    for (String other : new String[] {"help", "--help", "lap"}) {
+      assertThat(Hss.commandLine(other).getSubcommands()).containsKeys("lab", "status");
+    }
+  }
+
+  @Test
   void timesTakeUnits() {
     assertThat(Durations.parse("30ms")).isEqualTo(Duration.ofMillis(30));
     assertThat(Durations.parse("1.5M")).isEqualTo(Duration.ofSeconds(90));

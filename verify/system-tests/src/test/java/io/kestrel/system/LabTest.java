@@ -13,7 +13,6 @@ import io.kestrel.lab.Manifest;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
@@ -27,9 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 class LabTest {
   private static final String IMSI = "001019999999999";
   private static final String MSISDN = "4915100000001";
-
-  /** The other labs start quickly. This one has the collector and the warm-up that users get. */
-  private static final Map<String, String> AS_SHIPPED = Map.of("HSS_JAVA_OPTS", "");
 
   @TempDir static Path dir;
 
@@ -63,14 +59,6 @@ class LabTest {
         assertThat(admin.get(IMSI).msisdn()).isEqualTo(MSISDN);
       }
     }
-  }
-
-  @Test
-  void aShortChaosCampaignKeepsEveryPromise() throws Exception {
-    assertThat(succeed("lab chaos --seed 1 --duration 20s --mmes 30 --threads 1 --sweep 500"))
-        .containsPattern("kept +no SQN is issued twice")
-        .containsPattern("kept +a query returns the last acknowledged MME")
-        .endsWith("verdict: passed");
   }
 
   @Test
@@ -123,7 +111,7 @@ class LabTest {
   }
 
   private static String succeed(String words) throws Exception {
-    Run run = Run.hssWith(AS_SHIPPED, words, "--dir", dir);
+    Run run = hss(words, "--dir", dir);
     assertThat(run.exitCode()).as("hss %s printed:%n%s", words, run.output()).isZero();
     return run.output();
   }

@@ -28,7 +28,7 @@ import picocli.CommandLine;
 
 /** A small lab of real processes, and the operator's commands against it. */
 final class OperatedLab implements AutoCloseable {
-  private static final String SHAPE = "--partitions 8 --shards 1 --agent-threads 1 --wan-delay 2ms";
+  private static final String SHAPE = "--partitions 8 --shards 1 --agent-threads 1";
 
   final Path dir;
 
@@ -43,14 +43,20 @@ final class OperatedLab implements AutoCloseable {
       throws IOException, InterruptedException {
     this.dir = dir;
     Run up =
-        Run.hssWith(variables, "lab up " + SHAPE + " --subscribers", subscribers, "--dir", dir);
+        Run.hssWith(
+            variables,
+            "lab up " + SHAPE + " --wan-delay 2ms --subscribers",
+            subscribers,
+            "--dir",
+            dir);
     assertThat(up.exitCode()).as(up.output()).isZero();
   }
 
   /** Writes a lab's configuration, so that a test can give it data before it first starts. */
   static Lab layOut(Path dir) throws Exception {
     var lab = new Lab(dir);
-    lab.layOut(CommandLine.populateCommand(new ShapeOptions(0), SHAPE.split(" ", -1)).shape());
+    String[] shape = (SHAPE + " --wan-delay PT0.002S").split(" ", -1);
+    lab.layOut(CommandLine.populateCommand(new ShapeOptions(0), shape).shape());
     return lab;
   }
 
@@ -63,7 +69,7 @@ final class OperatedLab implements AutoCloseable {
             .toArray(String[]::new);
     var output = new StringWriter();
     var writer = new PrintWriter(output, true);
-    int exitCode = Hss.commandLine().setOut(writer).setErr(writer).execute(arguments);
+    int exitCode = Hss.commandLine(arguments).setOut(writer).setErr(writer).execute(arguments);
     printed.append(output);
     return new Run(exitCode, output.toString());
   }
