@@ -12,6 +12,7 @@ import io.kestrel.load.peer.Client;
 import io.kestrel.load.peer.Dialler;
 import io.kestrel.load.peer.Network;
 import io.kestrel.load.procedure.Pool;
+import io.kestrel.load.socket.DeafConnection;
 import io.kestrel.load.workload.Flood;
 import io.kestrel.load.workload.Provisioning;
 import io.kestrel.load.workload.Races;
@@ -19,25 +20,17 @@ import io.kestrel.load.workload.Sweep;
 import io.kestrel.load.workload.Traffic;
 import io.kestrel.load.workload.Workload;
 import io.kestrel.protocol.Timings;
-import io.kestrel.transport.Cadence;
-import io.kestrel.transport.Reactor;
-import io.kestrel.transport.diameter.DiameterSockets;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One thread with its pool, workload and checker. Others reach it through {@link #ask} alone. */
-final class Worker implements AutoCloseable {
-  /** The gap between turns is part of every wait, twice, so it is as short as this share allows. */
-  private static final int BUSY_PERCENT = 40;
-
+final class Worker implements Turns.Work, AutoCloseable {
   /** How much longer than the server allows a straggler may take, for its way to an agent. */
   private static final long TRANSIT_NANOS = 500_000_000;
 
@@ -56,12 +49,8 @@ final class Worker implements AutoCloseable {
   final Sweep sweep;
   boolean active;
 
-  private final Reactor reactor;
-  private final Cadence cadence;
-  private long turnStartNanos = System.nanoTime();
-  private final long originNanos;
+  private final Turns turns;
   private final @Nullable HistoryWriter history;
-  private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private boolean running;
   private long pollAtNanos;
   private long ranNanos;
@@ -80,17 +69,8 @@ final class Worker implements AutoCloseable {
             : new HistoryWriter(
                 Files.createDirectories(options.history).resolve(name + HistoryWriter.SUFFIX),
                 conditions);
-    this.originNanos = originNanos;
-    cadence =
-        new Cadence(
-            Duration.ofNanos(1000L * options.paceMicros / Cadence.MOST_STRETCH), BUSY_PERCENT);
-    reactor = new Reactor(name, Duration.ZERO, failure::completeExceptionally);
-    // Before the sockets' own hook, so that a turn's requests leave in that turn.
-    reactor.beforeSleep(this::turn);
-    Dialler sockets = new DiameterSockets(reactor)::dial;
-    reactor.beforeSleep(this::endTurn);
-    Dialler deaf =
-        (address, opened, failed) -> DeafConnection.dial(reactor, address, opened, failed);
+    turns = new Turns(originNanos, 1000L * options.paceMicros);
+    Dialler deaf = (address, opened, failed) -> DeafConnection.dial(turns, address, opened, failed);
     var network =
         new Network(
             target.realm(),
@@ -98,12 +78,13 @@ final class Worker implements AutoCloseable {
             1_000_000L * options.timeoutMillis,
             options.attempts,
             Instant.now().getEpochSecond(),
-            () -> reactor.nowNanos() - originNanos,
+            turns.clock,
             new SplittableRandom(options.trafficSeed * 65_536 + share.mmes().first()));
     pool =
         new Pool(
             network,
-            client -> client == 0 && share.adversary() == Adversary.FROZEN_MME ? deaf : sockets,
+            client ->
+                client == 0 && share.adversary() == Adversary.FROZEN_MME ? deaf : turns.sockets,
             share.mmes(),
             share.subscribers(),
             new Sims(share.subscribers(), target.seed(), options.ageLimit, BACKGROUND),
@@ -122,11 +103,12 @@ final class Worker implements AutoCloseable {
                       .toList(),
                   target.seed(),
                   options.adversaryScale,
-                  reactor);
+                  turns);
           case HOT_SUBSCRIBER -> Flood.ofOneSubscriber(pool, HOT_RATE);
           case FLOODING_MME -> Flood.ofOneMme(pool, options.floodRate);
           case FROZEN_MME -> Flood.ofOneMme(pool, FROZEN_RATE);
         };
+    turns.start(name, this);
   }
 
   static long stragglerNanos(Target target) {
@@ -136,9 +118,9 @@ final class Worker implements AutoCloseable {
   /** Runs a task on this worker's thread. It fails if anything on that thread has failed. */
   <T> CompletableFuture<T> ask(Function<Worker, T> task) {
     var answer = new CompletableFuture<T>();
-    reactor.execute(() -> {
+    turns.execute(() -> {
       try {
-        failure.getNow(null);
+        turns.failure.getNow(null);
         answer.complete(task.apply(this));
       } catch (RuntimeException | Error e) {
         answer.completeExceptionally(e);
@@ -164,14 +146,15 @@ final class Worker implements AutoCloseable {
   @Override
   public void close() throws IOException {
     workload.close();
-    reactor.close();
+    turns.close();
     if (history != null) {
       history.close();
     }
   }
 
-  private void turn() {
-    if (!running || failure.isDone()) {
+  @Override
+  public void turn() {
+    if (!running || turns.failure.isDone()) {
       return;
     }
     long nowNanos = pool.nowNanos();
@@ -183,17 +166,11 @@ final class Worker implements AutoCloseable {
     }
     workload.turn(active);
     sweep.turn();
-    // An idle reactor would sleep past the next request.
-    reactor.execute(() -> {});
   }
 
-  private void endTurn() {
-    if (running) {
-      long nowNanos = System.nanoTime();
-      pool.meter().endTurn(turnStartNanos - originNanos, nowNanos - originNanos);
-      LockSupport.parkNanos(cadence.napNanos(nowNanos - turnStartNanos));
-      turnStartNanos = System.nanoTime();
-    }
+  @Override
+  public void endTurn(long startNanos, long endNanos) {
+    pool.meter().endTurn(startNanos, endNanos);
   }
 
   private void onEvent(Event event) {

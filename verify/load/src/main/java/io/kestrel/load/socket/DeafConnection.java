@@ -1,4 +1,4 @@
-package io.kestrel.load;
+package io.kestrel.load.socket;
 
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
@@ -14,7 +14,7 @@ import java.util.function.Function;
 import org.agrona.CloseHelper;
 
 /** A frozen MME's connection. It reads the CEA and nothing more, and never gives up by itself. */
-final class DeafConnection implements Connection {
+public final class DeafConnection implements Connection {
   private static final int TIMEOUT_MILLIS = 1000;
 
   private final SocketChannel channel;
@@ -26,7 +26,7 @@ final class DeafConnection implements Connection {
   }
 
   /** Blocks the owner until the CEA has come, which only this adversary's thread can afford. */
-  static void dial(
+  public static void dial(
       Executor owner,
       InetSocketAddress address,
       Function<Connection, Listener> opened,

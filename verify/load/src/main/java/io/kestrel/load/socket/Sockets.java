@@ -1,0 +1,118 @@
+package io.kestrel.load.socket;
+
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.peer.Connection;
+import io.kestrel.load.peer.Dialler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.agrona.CloseHelper;
+
+/**
+ * One thread's connections. They share no code with the server's, so that the tool which measures
+ * stays the same while the server changes.
+ */
+public final class Sockets implements Dialler, AutoCloseable {
+  private static final long CONNECT_NANOS = 3_000_000_000L;
+  private static final int READ_BYTES = 128 << 10;
+
+  private record Dial(
+      SocketChannel channel,
+      long sinceNanos,
+      Function<Connection, Connection.Listener> opened,
+      Consumer<Throwable> failed) {}
+
+  final ByteBuffer received = ByteBuffer.allocateDirect(READ_BYTES);
+  final byte[] frames = new byte[Message.MAX_BYTES + READ_BYTES];
+  final Message message = new Message();
+  final TurnClock clock;
+  final Executor owner;
+
+  private final Selector selector = Selector.open();
+  private final Consumer<SelectionKey> reader = key -> ((TcpConnection) key.attachment()).read();
+  private final List<Dial> dials = new ArrayList<>();
+  private final List<TcpConnection> connections = new ArrayList<>();
+
+  /** The owner runs tasks on this thread, later. */
+  public Sockets(TurnClock clock, Executor owner) throws IOException {
+    this.clock = clock;
+    this.owner = owner;
+  }
+
+  @Override
+  public void dial(
+      InetSocketAddress address,
+      Function<Connection, Connection.Listener> opened,
+      Consumer<Throwable> failed) {
+    SocketChannel channel = null;
+    try {
+      channel = SocketChannel.open();
+      channel.configureBlocking(false);
+      channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      channel.setOption(StandardSocketOptions.SO_LINGER, 0);
+      channel.connect(address);
+      dials.add(new Dial(channel, clock.getAsLong(), opened, failed));
+    } catch (IOException e) {
+      CloseHelper.quietClose(channel);
+      failed.accept(e);
+    }
+  }
+
+  /** Hands on what has arrived, without waiting. */
+  public void read() throws IOException {
+    selector.selectNow(reader);
+    for (int i = dials.size() - 1; i >= 0; i--) {
+      if (hasEnded(dials.get(i))) {
+        dials.remove(i);
+      }
+    }
+  }
+
+  /** One write for each connection that has something to send. */
+  public void write() {
+    for (int i = connections.size() - 1; i >= 0; i--) {
+      if (!connections.get(i).write()) {
+        connections.remove(i);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    dials.forEach(dial -> CloseHelper.quietClose(dial.channel()));
+    connections.forEach(TcpConnection::reset);
+    CloseHelper.quietClose(selector);
+  }
+
+  private boolean hasEnded(Dial dial) {
+    SocketChannel channel = dial.channel();
+    try {
+      if (channel.finishConnect()) {
+        SelectionKey key = channel.register(selector, SelectionKey.OP_READ);
+        var connection = new TcpConnection(this, channel);
+        key.attach(connection);
+        connections.add(connection);
+        connection.listener = dial.opened().apply(connection);
+        return true;
+      }
+      if (clock.getAsLong() - dial.sinceNanos() > CONNECT_NANOS) {
+        throw new SocketTimeoutException("the connection timed out");
+      }
+      return false;
+    } catch (IOException e) {
+      CloseHelper.quietClose(channel);
+      dial.failed().accept(e);
+      return true;
+    }
+  }
+}

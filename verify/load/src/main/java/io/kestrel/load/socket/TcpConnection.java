@@ -1,0 +1,145 @@
+package io.kestrel.load.socket;
+
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.peer.Connection;
+import java.io.IOException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.util.Arrays;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
+
+/** A connection that gathers a turn's messages for one write. */
+final class TcpConnection implements Connection {
+  private static final int FIRST_BYTES = 16 << 10;
+  private static final int LONG_QUEUE_BYTES = 1 << 20;
+  private static final int MAX_QUEUE_BYTES = 16 << 20;
+  private static final long CLOSE_NANOS = 2_000_000_000;
+  private static final byte[] NONE = {};
+
+  @Nullable Listener listener;
+
+  private final Sockets sockets;
+  private final SocketChannel channel;
+  private final byte[] localAddress;
+  private ByteBuffer unsent = ByteBuffer.allocateDirect(FIRST_BYTES);
+
+  /** The start of a message whose end has not arrived. */
+  private byte[] partial = NONE;
+
+  private boolean closing;
+  private boolean closed;
+  private long closeByNanos;
+
+  TcpConnection(Sockets sockets, SocketChannel channel) {
+    this.sockets = sockets;
+    this.channel = channel;
+    localAddress = channel.socket().getLocalAddress().getAddress();
+  }
+
+  @Override
+  public byte[] localAddress() {
+    return localAddress;
+  }
+
+  @Override
+  public void send(MessageWriter message) {
+    if (closing) {
+      return;
+    }
+    if (unsent.remaining() < message.length()) {
+      int bytes = 2 * (unsent.position() + message.length());
+      unsent = ByteBuffer.allocateDirect(bytes).put(unsent.flip());
+    }
+    unsent.put(message.array(), 0, message.length());
+  }
+
+  @Override
+  public void sendBy(MessageWriter message, long deadlineNanos) {
+    throw new UnsupportedOperationException("an MME sends nothing with a deadline");
+  }
+
+  @Override
+  public boolean isWritable() {
+    return !closed && unsent.position() < LONG_QUEUE_BYTES;
+  }
+
+  @Override
+  public void close() {
+    if (!closing) {
+      closing = true;
+      closeByNanos = sockets.clock.getAsLong() + CLOSE_NANOS;
+    }
+  }
+
+  @Override
+  public void reset() {
+    closing = true;
+    if (!closed) {
+      closed = true;
+      CloseHelper.quietClose(channel);
+      if (listener != null) {
+        sockets.owner.execute(listener::onClose);
+      }
+    }
+  }
+
+  void read() {
+    int count;
+    try {
+      count = channel.read(sockets.received.clear());
+    } catch (IOException e) {
+      count = -1;
+    }
+    if (count < 0) {
+      reset();
+      return;
+    }
+    System.arraycopy(partial, 0, sockets.frames, 0, partial.length);
+    sockets.received.get(0, sockets.frames, partial.length, count);
+    deliver(partial.length + count, sockets.clock.tick());
+  }
+
+  /** False once the connection has gone. */
+  boolean write() {
+    try {
+      if (!closed && unsent.position() > 0) {
+        if (channel.write(unsent.flip()) > 0) {
+          unsent.compact();
+        } else {
+          unsent.position(unsent.limit()).limit(unsent.capacity());
+        }
+      }
+      if (closing && !closed && unsent.position() == 0) {
+        channel.setOption(StandardSocketOptions.SO_LINGER, -1);
+        reset();
+      }
+    } catch (IOException e) {
+      reset();
+    }
+    if (unsent.position() > MAX_QUEUE_BYTES
+        || closing && sockets.clock.getAsLong() > closeByNanos) {
+      reset();
+    }
+    return !closed;
+  }
+
+  private void deliver(int end, long nowNanos) {
+    int at = 0;
+    while (!closing && listener != null && end - at >= Message.HEADER_BYTES) {
+      Message message = sockets.message.wrap(sockets.frames, at);
+      int length = message.length();
+      if (length < Message.HEADER_BYTES || length > Message.MAX_BYTES) {
+        reset(); // RFC 6733 2.1: a stream that cannot be framed.
+      } else if (length > end - at) {
+        break;
+      } else {
+        at += length;
+        listener.onMessage(message, nowNanos);
+      }
+    }
+    partial = closing || at == end ? NONE : Arrays.copyOfRange(sockets.frames, at, end);
+  }
+}
