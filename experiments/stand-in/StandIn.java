@@ -26,7 +26,7 @@ public class StandIn implements Runnable {
     SocketChannel channel;
     int site, number, id;
     byte[] host;
-    ByteBuffer in = ByteBuffer.allocate(1 << 18), out = ByteBuffer.allocateDirect(1 << 23);
+    ByteBuffer in = ByteBuffer.allocate(1 << 18), out = ByteBuffer.allocateDirect(1 << 22);
   }
 
   final Queue<Link> fresh = new ConcurrentLinkedQueue<>();
@@ -121,7 +121,7 @@ public class StandIn implements Runnable {
     try {
       if (link.channel.read(link.in) < 0) link.channel.close();
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      org.agrona.CloseHelper.quietClose(link.channel);
     }
     ByteBuffer in = link.in.flip();
     while (in.remaining() >= 20 && in.remaining() >= (in.getInt(in.position()) & 0xffffff)) {

@@ -73,6 +73,16 @@ public final class Checker implements Consumer<Event> {
     registrations.allowDelay(update, nanos);
   }
 
+  /**
+   * Brings what calls of this kind need to know of these subscribers into the cache. Java has no
+   * prefetch but a read, so the caller must keep the result, which means nothing.
+   */
+  public long prefetch(Procedure procedure, int[] subscribers) {
+    return procedure == Procedure.AUTHENTICATE
+        ? vectors.prefetch(subscribers)
+        : registrations.prefetch(subscribers);
+  }
+
   /** Takes now the memory that a site's vectors will need once it has restarted. */
   public void expectRestart(int site) {
     vectors.expectRestart(site);

@@ -11,7 +11,7 @@ import org.agrona.collections.LongHashSet;
 final class RegistrationCheck {
   private final Conditions conditions;
   private final Findings findings;
-  private final long[] settled;
+  private final Words settled;
   private final Int2ObjectHashMap<Registration> unsettled = new Int2ObjectHashMap<>();
   private final BitSet reprovisioned = new BitSet();
   private final LongHashSet existenceReads = new LongHashSet();
@@ -22,14 +22,24 @@ final class RegistrationCheck {
     this.conditions = conditions;
     this.findings = findings;
     purges = new RecentPurges(conditions.stragglerNanos());
-    settled = new long[conditions.subscribers().count()];
+    settled = new Words(conditions.subscribers().count());
     int first =
         switch (conditions.start()) {
           case NEW -> Event.ABSENT;
           case USED -> Register.ANY_PRESENT;
           case UNKNOWN -> Register.ANY;
         };
-    Arrays.fill(settled, Registration.word(first));
+    for (int i = 0; i < conditions.subscribers().count(); i++) {
+      settled.set(i, Registration.word(first));
+    }
+  }
+
+  long prefetch(int[] subscribers) {
+    long sum = 0;
+    for (int subscriber : subscribers) {
+      sum += settled.get(index(subscriber));
+    }
+    return sum;
   }
 
   void onSent(Sent sent) {
@@ -104,11 +114,11 @@ final class RegistrationCheck {
   }
 
   void onQuiet(long nanos) {
-    for (int i = 0; i < settled.length; i++) {
+    for (int i = 0; i < conditions.subscribers().count(); i++) {
       int subscriber = conditions.subscribers().first() + i;
-      if (Registration.isCancelled(settled[i]) || unsettled.containsKey(subscriber)) {
+      if (Registration.isCancelled(settled.get(i)) || unsettled.containsKey(subscriber)) {
         checkBeliefs(subscriber, state(subscriber), nanos);
-      } else if (Registration.isBelieved(settled[i])) {
+      } else if (Registration.isBelieved(settled.get(i))) {
         findings.checked(Promise.REGISTERED_IS_NOT_CANCELLED);
       }
     }
@@ -211,7 +221,7 @@ final class RegistrationCheck {
   private Registration state(int subscriber) {
     Registration state = unsettled.get(subscriber);
     if (state == null) {
-      state = new Registration(settled[index(subscriber)], conditions.stragglerNanos());
+      state = new Registration(settled.get(index(subscriber)), conditions.stragglerNanos());
       unsettled.put(subscriber, state);
     }
     return state;
@@ -226,7 +236,7 @@ final class RegistrationCheck {
     }
     long word = state.pack();
     if (word != 0) {
-      settled[index(subscriber)] = word;
+      settled.set(index(subscriber), word);
       unsettled.remove(subscriber);
     }
   }

@@ -118,6 +118,11 @@ public final class Sims {
     acceptedSeqs.prepare(Slices.mask(site));
   }
 
+  /** See {@link Checker#prefetch}. */
+  public long prefetch(int[] subscribers) {
+    return acceptedSeqs.prefetch(subscribers);
+  }
+
   /** SQN_MS. */
   public long highestSqn(int subscriber) {
     long highest = 0;

@@ -59,6 +59,10 @@ final class VectorCheck {
     issued.prepare(Slices.mask(site));
   }
 
+  long prefetch(int[] wanted) {
+    return issued.prefetch(wanted);
+  }
+
   void onSent(Sent sent) {
     overlaps.computeIfAbsent(sent.subject(), _ -> new Overlap()).open.add(sent);
   }

@@ -93,7 +93,7 @@ final class Worker implements Turns.Work, AutoCloseable {
     sweep = new Sweep(pool);
     workload =
         switch (share.adversary()) {
-          case null -> new Traffic(pool);
+          case null -> new Traffic(pool, checker);
           case RACES -> new Races(pool, options.adversaryScale);
           case PROVISIONING ->
               new Provisioning(

@@ -1,5 +1,10 @@
 package io.kestrel.load.workload;
 
+import io.kestrel.check.Checker;
+import io.kestrel.check.Words;
+import io.kestrel.check.Procedure;
+import io.kestrel.load.procedure.Pool;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -22,15 +27,35 @@ final class Phones {
   private static final int REST_TICKS = 9;
 
   private final RandomGenerator random;
+  private final int first;
+  private final int count;
 
   /** The tick of the last attach, BUSY, and the index of the MME plus 1. */
-  private final int[] states;
+  private final Words states;
 
+  private final Draws toQuery;
+  private final Draws toAuthenticate;
+  private final Draws toAttach;
   private int attached;
 
-  Phones(int count, RandomGenerator random) {
-    this.random = random;
-    states = new int[count];
+  @SuppressWarnings("UnusedVariable") // It keeps the reads that prefetch from being dropped.
+  private long prefetched;
+
+  Phones(Pool pool, Checker checker) {
+    random = pool.random();
+    first = pool.subscribers().first();
+    count = pool.subscribers().count();
+    states = Words.resident(count);
+    Consumer<int[]> forAir =
+        batch ->
+            prefetched +=
+                prefetch(batch)
+                    + checker.prefetch(Procedure.AUTHENTICATE, batch)
+                    + pool.sims().prefetch(batch);
+    Consumer<int[]> forLocation = batch -> prefetched += checker.prefetch(Procedure.QUERY, batch);
+    toQuery = new Draws(() -> first + drawForQuery(), forLocation);
+    toAuthenticate = new Draws(() -> first + pick(count), forAir);
+    toAttach = new Draws(() -> first + pick(attached), forAir.andThen(forLocation));
   }
 
   /** How many have tried to attach. */
@@ -40,16 +65,20 @@ final class Phones {
 
   /** One that has attached, nine times in ten. It may be busy. */
   int forQuery() {
+    return toQuery.next() - first;
+  }
+
+  private int drawForQuery() {
     return attached == 0 || random.nextInt(10) == 0
-        ? random.nextInt(states.length)
+        ? random.nextInt(count)
         : pick(attached);
   }
 
   /** Any that is not busy, or NONE. */
   int forAuthentication() {
     for (int i = 0; i < TRIES; i++) {
-      int phone = i == 0 ? pick(states.length) : random.nextInt(states.length);
-      if ((states[phone] & BUSY) == 0) {
+      int phone = i == 0 ? toAuthenticate.next() - first : random.nextInt(count);
+      if ((state(phone) & BUSY) == 0) {
         return phone;
       }
     }
@@ -62,34 +91,46 @@ final class Phones {
    * @param enough once so many have attached, seven in ten of the choices are among those
    */
   int forAttach(long nowNanos, double enough) {
-    boolean anyNew = attached < states.length;
+    boolean anyNew = attached < count;
     if (!anyNew || attached > enough && random.nextInt(10) < 7) {
       for (int i = 0; i < TRIES; i++) {
-        int phone = i == 0 ? pick(attached) : random.nextInt(attached);
-        int ticks = (tick(nowNanos) - (states[phone] & -1 << TICK_SHIFT)) >>> TICK_SHIFT;
-        if ((states[phone] & BUSY) == 0 && ticks >= REST_TICKS) {
+        int phone = i == 0 ? toAttach.next() - first : random.nextInt(attached);
+        int ticks = (tick(nowNanos) - (state(phone) & -1 << TICK_SHIFT)) >>> TICK_SHIFT;
+        if ((state(phone) & BUSY) == 0 && ticks >= REST_TICKS) {
           return phone;
         }
       }
     }
-    return anyNew && (states[attached++] & BUSY) == 0 ? attached - 1 : forAuthentication();
+    return anyNew && (state(attached++) & BUSY) == 0 ? attached - 1 : forAuthentication();
   }
 
   /** The index of the MME at which it last attached, or NONE. */
   int mme(int phone) {
-    return (states[phone] & MME_MASK) - 1;
+    return (state(phone) & MME_MASK) - 1;
   }
 
   void begin(int phone) {
-    states[phone] |= BUSY;
+    states.set(phone, state(phone) | BUSY);
   }
 
   void end(int phone) {
-    states[phone] &= ~BUSY;
+    states.set(phone, state(phone) & ~BUSY);
   }
 
   void endAttach(int phone, int mme, long nowNanos) {
-    states[phone] = tick(nowNanos) | mme + 1;
+    states.set(phone, tick(nowNanos) | mme + 1);
+  }
+
+  private int state(int phone) {
+    return (int) states.get(phone);
+  }
+
+  private long prefetch(int[] subscribers) {
+    long sum = 0;
+    for (int subscriber : subscribers) {
+      sum += state(subscriber - first);
+    }
+    return sum;
   }
 
   private int pick(int among) {

@@ -1,5 +1,6 @@
 package io.kestrel.load.workload;
 
+import io.kestrel.check.Checker;
 import static io.kestrel.load.procedure.HeldVectors.HOLDING;
 
 import io.kestrel.load.measure.Kind;
@@ -30,9 +31,9 @@ public final class Traffic implements Workload {
   private long phonesToReattach;
   private double reattachesPerSecond;
 
-  public Traffic(Pool pool) {
+  public Traffic(Pool pool, Checker checker) {
     this.pool = pool;
-    phones = new Phones(pool.subscribers().count(), pool.random());
+    phones = new Phones(pool, checker);
     attaches = new Arrivals(pool, dueNanos -> register(dueNanos, true));
     authentications = new Arrivals(pool, this::authenticate);
     updates = new Arrivals(pool, dueNanos -> register(dueNanos, false));
