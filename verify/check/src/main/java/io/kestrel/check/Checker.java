@@ -33,7 +33,7 @@ public final class Checker implements Consumer<Event> {
     splits = new SplitCheck(conditions, findings);
     restarts = new Restarts(conditions);
     vectors = new VectorCheck(conditions, losses == null ? restarts : losses, findings, background);
-    registrations = new RegistrationCheck(conditions, findings);
+    registrations = new RegistrationCheck(conditions, open, findings);
     numbers = new NumberCheck(conditions, findings);
   }
 
@@ -83,9 +83,9 @@ public final class Checker implements Consumer<Event> {
         : registrations.prefetch(subscribers);
   }
 
-  /** Takes now the memory that a site's vectors will need once it has restarted. */
-  public void expectRestart(int site) {
-    vectors.expectRestart(site);
+  /** Has the background take the memory for so many sites. A restart makes one count twice. */
+  public void reserve(int sites) {
+    vectors.reserve(sites);
   }
 
   /** How many violations there are so far. It is cheap enough to ask after every event. */

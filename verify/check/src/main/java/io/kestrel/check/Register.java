@@ -28,6 +28,7 @@ final class Register {
   private record Call(Sent sent, @Nullable Write write) {}
 
   private final long stragglerNanos;
+  private final Write settled = new Write(ANY, Write.LONG_AGO);
   private final List<Write> writes = new ArrayList<>(2);
   private final ArrayDeque<Call> open = new ArrayDeque<>(1);
 
@@ -38,10 +39,18 @@ final class Register {
    */
   Register(int value, long stragglerNanos) {
     this.stragglerNanos = stragglerNanos;
-    var first = new Write(value, Write.LONG_AGO);
-    first.inForce(Write.LONG_AGO, Write.LONG_AGO);
-    first.closedNanos = Write.LONG_AGO;
-    writes.add(first);
+    settleOn(value);
+  }
+
+  /** Forgets all else. */
+  void settleOn(int value) {
+    settled.value = value;
+    settled.latestStartNanos = Write.LONG_AGO;
+    settled.inForce(Write.LONG_AGO, Write.LONG_AGO);
+    settled.closedNanos = Write.LONG_AGO;
+    open.clear();
+    writes.clear();
+    writes.add(settled);
   }
 
   void beginRead(Sent sent) {

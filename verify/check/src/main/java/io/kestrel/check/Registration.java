@@ -33,11 +33,20 @@ final class Registration {
   /** What the latest query found, and when it was sent. */
   int lastSeen;
 
-  long lastSeenNanos = Write.LONG_AGO;
+  long lastSeenNanos;
 
-  Registration(long word, long stragglerNanos) {
+  Registration(long stragglerNanos) {
+    register = new Register(Register.ANY, stragglerNanos);
+  }
+
+  /** Becomes what the word says, whatever it was before. */
+  void unpack(long word) {
     int value = ((int) word & 0xffff) - VALUE_BIAS;
-    register = new Register(value, stragglerNanos);
+    register.settleOn(value);
+    believers.clear();
+    cancelled.clear();
+    doubters.clear();
+    lastSeenNanos = Write.LONG_AGO;
     failedMme = ((int) word >>> 16) - 1;
     failedAsBusy = (word & FAILED_AS_BUSY) != 0;
     if ((word & BELIEVED) != 0) {

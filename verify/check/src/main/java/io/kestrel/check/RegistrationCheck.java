@@ -1,62 +1,51 @@
 package io.kestrel.check;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.check.Event.Sent;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.OptionalLong;
 import org.agrona.collections.LongHashSet;
 
 /** Checks each subscriber's existence and serving MME, and the cancels that follow from them. */
 final class RegistrationCheck {
   private final Conditions conditions;
   private final Findings findings;
-  private final Words settled;
-  private final Int2ObjectHashMap<Registration> unsettled = new Int2ObjectHashMap<>();
+  private final SerialMap<Sent> open;
+  private final RegistrationTable table;
   private final BitSet reprovisioned = new BitSet();
   private final LongHashSet existenceReads = new LongHashSet();
   private final RecentPurges purges;
   private long stalledNanos;
 
-  RegistrationCheck(Conditions conditions, Findings findings) {
+  RegistrationCheck(Conditions conditions, SerialMap<Sent> open, Findings findings) {
+    this.open = open;
     this.conditions = conditions;
     this.findings = findings;
     purges = new RecentPurges(conditions.stragglerNanos());
-    settled = new Words(conditions.subscribers().count());
     int first =
         switch (conditions.start()) {
           case NEW -> Event.ABSENT;
           case USED -> Register.ANY_PRESENT;
           case UNKNOWN -> Register.ANY;
         };
-    for (int i = 0; i < conditions.subscribers().count(); i++) {
-      settled.set(i, Registration.word(first));
-    }
+    table = new RegistrationTable(conditions.subscribers(), first, conditions.stragglerNanos());
   }
 
   long prefetch(int[] subscribers) {
-    long sum = 0;
-    for (int subscriber : subscribers) {
-      sum += settled.get(index(subscriber));
-    }
-    return sum;
+    return table.prefetch(subscribers);
   }
 
+  /**
+   * Most ULRs and queries are their subscriber's only call. Their beginning is applied only when
+   * they end or another begins, which gives the same state, and keeps no objects meanwhile.
+   */
   void onSent(Sent sent) {
-    Registration state = state(sent.subject());
-    switch (sent.procedure()) {
-      case REGISTER -> state.register.beginWrite(sent, sent.party(), stalledNanos);
-      case PURGE -> {
-        state.forget(sent.party());
-        purges.onSent(sent);
-        state.register.beginWrite(sent, Event.ABSENT);
-      }
-      case CREATE, DELETE -> {
-        reprovisioned.set(index(sent.subject()));
-        boolean create = sent.procedure() == Procedure.CREATE;
-        state.register.beginWrite(sent, create ? Event.ABSENT : Register.MISSING);
-      }
-      default -> state.register.beginRead(sent);
+    if (!mayDefer(sent) || !table.defer(sent)) {
+      Registration state = state(sent);
+      begin(state, sent);
+      table.put(sent.subject(), state);
     }
   }
 
@@ -64,22 +53,24 @@ final class RegistrationCheck {
   void onAuthenticating(Sent sent) {
     if (isReprovisioned(sent.subject())) {
       existenceReads.add(sent.call());
-      state(sent.subject()).register.beginRead(sent);
+      onSent(sent);
     }
   }
 
   /** Vectors say nothing of existence: a site that is cut off serves from what it last heard. */
   void onAuthenticated(Sent sent, Outcome outcome, long nanos) {
     findings.checked(Promise.PROVISIONING_KEPT);
-    if (existenceReads.remove(sent.call())) {
+    if (!existenceReads.isEmpty() && existenceReads.remove(sent.call())) {
       onEnded(sent, new Event.Ended(nanos, sent.call(), outcome, 0));
     } else if (outcome == Outcome.USER_UNKNOWN && !isReprovisioned(sent.subject())) {
-      fail(Promise.PROVISIONING_KEPT, state(sent.subject()), sent, nanos, "found unknown user");
+      Registration state = state(sent);
+      fail(Promise.PROVISIONING_KEPT, state, sent, nanos, "found unknown user");
+      table.put(sent.subject(), state);
     }
   }
 
   void onEnded(Sent sent, Event.Ended ended) {
-    Registration state = state(sent.subject());
+    Registration state = state(sent);
     if (ended.outcome() == Outcome.USER_UNKNOWN) {
       onSeen(state, sent, Register.MISSING, ended.nanos());
     }
@@ -97,15 +88,19 @@ final class RegistrationCheck {
   }
 
   void allowDelay(Sent sent, long nanos) {
-    state(sent.subject()).register.allowDelay(sent, nanos);
+    Registration state = state(sent);
+    state.register.allowDelay(sent, nanos);
+    table.put(sent.subject(), state);
   }
 
   void onStalled(long forNanos) {
+    applyDeferred();
     stalledNanos += forNanos;
   }
 
+  /** It changes beliefs alone, so a deferred call may stay so. */
   void onCancelled(Event.Cancelled cancel) {
-    Registration state = state(cancel.subscriber());
+    Registration state = table.get(cancel.subscriber());
     if (state.believers.containsInt(cancel.mme())) {
       findings.checked(Promise.REPLACED_IS_CANCELLED);
     }
@@ -114,22 +109,26 @@ final class RegistrationCheck {
   }
 
   void onQuiet(long nanos) {
+    applyDeferred();
     for (int i = 0; i < conditions.subscribers().count(); i++) {
       int subscriber = conditions.subscribers().first() + i;
-      if (Registration.isCancelled(settled.get(i)) || unsettled.containsKey(subscriber)) {
-        checkBeliefs(subscriber, state(subscriber), nanos);
-      } else if (Registration.isBelieved(settled.get(i))) {
+      long word = table.word(subscriber);
+      if (word == 0 || Registration.isCancelled(word)) {
+        checkBeliefs(subscriber, table.get(subscriber), nanos);
+      } else if (Registration.isBelieved(word)) {
         findings.checked(Promise.REGISTERED_IS_NOT_CANCELLED);
       }
     }
   }
 
   int[] unsettled() {
-    return unsettled.keySet().stream().mapToInt(Integer::intValue).sorted().toArray();
+    applyDeferred();
+    return table.unsettled().keySet().stream().mapToInt(Integer::intValue).sorted().toArray();
   }
 
   boolean awaitsCancels() {
-    return unsettled.values().stream().anyMatch(s -> s.awaitsCancel(conditions.stragglerNanos()));
+    return table.unsettled().values().stream()
+        .anyMatch(state -> state.awaitsCancel(conditions.stragglerNanos()));
   }
 
   boolean isReprovisioned(int subscriber) {
@@ -172,7 +171,7 @@ final class RegistrationCheck {
     boolean creates = sent.procedure() == Procedure.CREATE;
     findings.checked(Promise.PROVISIONING_KEPT);
     if (!state.register.mayHaveHeld(
-        sent, v -> creates ? Register.matches(v, Register.MISSING) : v != Register.MISSING)) {
+        sent, creates ? v -> Register.matches(v, Register.MISSING) : v -> v != Register.MISSING)) {
       String found = creates ? "found no subscriber" : "found a deleted subscriber";
       fail(Promise.PROVISIONING_KEPT, state, sent, nanos, found);
     }
@@ -218,13 +217,44 @@ final class RegistrationCheck {
     }
   }
 
-  private Registration state(int subscriber) {
-    Registration state = unsettled.get(subscriber);
-    if (state == null) {
-      state = new Registration(settled.get(index(subscriber)), conditions.stragglerNanos());
-      unsettled.put(subscriber, state);
+  private void begin(Registration state, Sent sent) {
+    switch (sent.procedure()) {
+      case REGISTER -> state.register.beginWrite(sent, sent.party(), stalledNanos);
+      case PURGE -> {
+        state.forget(sent.party());
+        purges.onSent(sent);
+        state.register.beginWrite(sent, Event.ABSENT);
+      }
+      case CREATE, DELETE -> {
+        reprovisioned.set(index(sent.subject()));
+        boolean create = sent.procedure() == Procedure.CREATE;
+        state.register.beginWrite(sent, create ? Event.ABSENT : Register.MISSING);
+      }
+      default -> state.register.beginRead(sent);
+    }
+  }
+
+  /** The whole state of this call's subscriber, which must be put back. */
+  private Registration state(Sent sent) {
+    Registration state = table.get(sent.subject());
+    OptionalLong deferred = table.takeDeferred(sent.subject());
+    if (deferred.isPresent()) {
+      long call = deferred.getAsLong();
+      begin(state, call == sent.call() ? sent : requireNonNull(open.get(call)));
     }
     return state;
+  }
+
+  private static boolean mayDefer(Sent sent) {
+    return sent.procedure() == Procedure.REGISTER || sent.procedure() == Procedure.QUERY;
+  }
+
+  private void applyDeferred() {
+    open.forEach(sent -> {
+      if (mayDefer(sent)) {
+        table.put(sent.subject(), state(sent));
+      }
+    });
   }
 
   private void settle(int subscriber, Registration state, long nanos) {
@@ -234,11 +264,7 @@ final class RegistrationCheck {
       state.failedMme = tooLate;
       state.failedAsBusy = false;
     }
-    long word = state.pack();
-    if (word != 0) {
-      settled.set(index(subscriber), word);
-      unsettled.remove(subscriber);
-    }
+    table.put(subscriber, state);
   }
 
   private int index(int subscriber) {

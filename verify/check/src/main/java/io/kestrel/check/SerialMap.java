@@ -1,5 +1,6 @@
 package io.kestrel.check;
 
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,16 @@ public final class SerialMap<V> {
     }
     size -= value == null ? 0 : 1;
     return value;
+  }
+
+  public void forEach(Consumer<V> action) {
+    for (int place = 0; place < values.length; place++) {
+      V value = at(place);
+      if (value != null) {
+        action.accept(value);
+      }
+    }
+    overstayed.values().forEach(action);
   }
 
   private boolean isInPlace(long key) {

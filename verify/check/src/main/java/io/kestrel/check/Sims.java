@@ -113,9 +113,9 @@ public final class Sims {
     }
   }
 
-  /** Takes now the memory that a site's vectors will need once it has restarted. */
-  public void expectRestart(int site) {
-    acceptedSeqs.prepare(Slices.mask(site));
+  /** See {@link Checker#reserve}. */
+  public void reserve(int sites) {
+    acceptedSeqs.reserve(sites);
   }
 
   /** See {@link Checker#prefetch}. */
@@ -135,7 +135,7 @@ public final class Sims {
 
   private void compute(int subscriber, byte[] rand, int offset) {
     if (keyedSubscriber != subscriber) {
-      milenage.setKeys(rule.keys(subscriber));
+      milenage.setKeys(rule.keys(subscriber, keys));
       keyedSubscriber = subscriber;
     }
     milenage.compute(rand, offset, 0, 0);

@@ -1,6 +1,7 @@
 package io.kestrel.check;
 
 import io.kestrel.aka.Sqn;
+import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ final class SlotTable {
   private final int words;
   private final Executor background;
   private final @Nullable Words[] planes = new Words[Math.ceilDiv(Sqn.IND_COUNT, ROW_SLOTS)];
+  private final ArrayDeque<Words> blank = new ArrayDeque<>();
+  private int taken;
 
   SlotTable(Range subscribers, int words, Executor background) {
     this.background = background;
@@ -58,10 +61,12 @@ final class SlotTable {
     return sum;
   }
 
-  /** Begins to take the memory for these INDs, a bit for each. */
-  void prepare(int inds) {
-    for (; inds != 0; inds &= inds - 1) {
-      plane(Integer.numberOfTrailingZeros(inds));
+  /** Begins to take the memory for this many planes in all, whichever INDs they will hold. */
+  void reserve(int count) {
+    for (; taken < count; taken++) {
+      var plane = new Words((long) subscribers.count() * ROW_SLOTS * words);
+      blank.add(plane);
+      background.execute(plane::makeResident);
     }
   }
 
@@ -72,9 +77,9 @@ final class SlotTable {
   private Words plane(int ind) {
     Words plane = planes[ind / ROW_SLOTS];
     if (plane == null) {
-      plane = new Words((long) subscribers.count() * ROW_SLOTS * words);
+      reserve(blank.isEmpty() ? taken + 1 : taken);
+      plane = blank.remove();
       planes[ind / ROW_SLOTS] = plane;
-      background.execute(plane::makeResident);
     }
     return plane;
   }

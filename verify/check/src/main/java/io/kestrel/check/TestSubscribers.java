@@ -2,6 +2,7 @@ package io.kestrel.check;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -24,6 +25,8 @@ public final class TestSubscribers {
   /** An IMSI has this many digits. */
   public static final int IMSI_DIGITS = 15;
 
+  private static final int KEYS_BYTES = 32;
+
   private final byte[] prefix;
   private final byte[] digits = new byte[1 + IMSI_DIGITS];
   private final UnsafeBuffer digitWriter = new UnsafeBuffer(digits);
@@ -40,9 +43,19 @@ public final class TestSubscribers {
 
   /** K and then OPc: the SHA-256 of "seed:imsi". */
   public byte[] keys(int subscriber) {
+    return keys(subscriber, new byte[KEYS_BYTES]);
+  }
+
+  /** The same, in an array that it returns. */
+  byte[] keys(int subscriber, byte[] keys) {
     sha256.update(prefix);
     sha256.update(packedImsiText(subscriber), 1, IMSI_DIGITS);
-    return sha256.digest();
+    try {
+      sha256.digest(keys, 0, KEYS_BYTES);
+    } catch (DigestException e) {
+      throw new IllegalArgumentException("K and OPc need 32 bytes", e);
+    }
+    return keys;
   }
 
   /** {@link #packedImsi} in ASCII, so that the IMSI begins at 1. The next call overwrites it. */

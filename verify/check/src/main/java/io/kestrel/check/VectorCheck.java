@@ -45,6 +45,7 @@ final class VectorCheck {
   private final UnseenFetches unseen;
   private final BitSet moved = new BitSet();
   private final Int2ObjectHashMap<Overlap> overlaps = new Int2ObjectHashMap<>();
+  private final ArrayDeque<Overlap> spares = new ArrayDeque<>();
 
   VectorCheck(Conditions conditions, SlotLosses losses, Findings findings, Executor background) {
     subscribers = conditions.subscribers();
@@ -55,8 +56,8 @@ final class VectorCheck {
     unseen = new UnseenFetches(subscribers);
   }
 
-  void expectRestart(int site) {
-    issued.prepare(Slices.mask(site));
+  void reserve(int sites) {
+    issued.reserve(sites);
   }
 
   long prefetch(int[] wanted) {
@@ -64,7 +65,12 @@ final class VectorCheck {
   }
 
   void onSent(Sent sent) {
-    overlaps.computeIfAbsent(sent.subject(), _ -> new Overlap()).open.add(sent);
+    Overlap overlap = overlaps.get(sent.subject());
+    if (overlap == null) {
+      overlap = spares.isEmpty() ? new Overlap() : spares.pop();
+      overlaps.put(sent.subject(), overlap);
+    }
+    overlap.open.add(sent);
   }
 
   void onVectors(Sent sent, Event.Vectors answer) {
@@ -233,6 +239,8 @@ final class VectorCheck {
     Sent oldest = overlap.open.peek();
     if (oldest == null) {
       overlaps.remove(sent.subject());
+      overlap.arrivals.clear();
+      spares.push(overlap);
       return;
     }
     while (!overlap.arrivals.isEmpty() && overlap.arrivals.element().nanos() < oldest.nanos()) {

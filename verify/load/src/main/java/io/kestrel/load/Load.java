@@ -99,12 +99,24 @@ public final class Load implements AutoCloseable {
     tell(worker -> worker.active = worker.share.adversary() == adversary ? active : worker.active);
   }
 
-  /** Call it before the warm-up: a restart brings new INDs, whose memory is slow to touch. */
-  public void expectRestart(int site) {
-    tell(worker -> {
-      worker.checker.expectRestart(site);
-      worker.pool.sims().expectRestart(site);
-    });
+  /**
+   * Takes the memory that checking the reachable sites needs, and that so many restarts will need,
+   * since each brings new INDs. Taken on the way, it would hold up a large load for seconds.
+   */
+  public void reserveMemory(int restarts) throws InterruptedException {
+    Function<Worker, Integer> reachable =
+        worker ->
+            (int)
+                sites()
+                    .filter(site -> problem(worker, site).isEmpty())
+                    .mapToObj(site -> target.sites().get(site).agents())
+                    .distinct()
+                    .count();
+    for (List<Thread> threads : ask(worker -> worker.reserve(reachable.apply(worker) + restarts))) {
+      for (Thread thread : threads) {
+        thread.join();
+      }
+    }
   }
 
   /** Tells the checkers and the report of a fault or a repair, and returns once they know. */

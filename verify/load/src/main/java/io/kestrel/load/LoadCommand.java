@@ -83,6 +83,7 @@ public final class LoadCommand implements Callable<Integer> {
     LoadReport report;
     try (Load load = Load.start(hss, options)) {
       setAdversaries(load, false);
+      load.reserveMemory(0);
       load.phase("warm-up");
       load.ramp(rates, Duration.ofSeconds(warmUpSeconds).multipliedBy(2).dividedBy(3));
       play(load, warmUpSeconds);

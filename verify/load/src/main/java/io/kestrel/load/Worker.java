@@ -23,9 +23,10 @@ import io.kestrel.protocol.Timings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,6 @@ final class Worker implements Turns.Work, AutoCloseable {
   private static final long STALL_NANOS = 50_000_000;
   private static final int HOT_RATE = 10_000;
   private static final int FROZEN_RATE = 2_000;
-  private static final Executor BACKGROUND = task -> Thread.ofPlatform().daemon().start(task);
 
   final Layout.Share share;
   final Checker checker;
@@ -51,6 +51,7 @@ final class Worker implements Turns.Work, AutoCloseable {
 
   private final Turns turns;
   private final @Nullable HistoryWriter history;
+  private final List<Thread> background = new ArrayList<>();
   private boolean running;
   private long pollAtNanos;
   private long ranNanos;
@@ -61,7 +62,7 @@ final class Worker implements Turns.Work, AutoCloseable {
       throws IOException {
     this.share = share;
     Conditions conditions = conditions(target, options, share);
-    checker = new Checker(conditions, null, BACKGROUND);
+    checker = new Checker(conditions, null, this::inBackground);
     String name = "load-" + share.mmes().first();
     history =
         options.history == null
@@ -87,7 +88,7 @@ final class Worker implements Turns.Work, AutoCloseable {
                 client == 0 && share.adversary() == Adversary.FROZEN_MME ? deaf : turns.sockets,
             share.mmes(),
             share.subscribers(),
-            new Sims(share.subscribers(), target.seed(), options.ageLimit, BACKGROUND),
+            new Sims(share.subscribers(), target.seed(), options.ageLimit, this::inBackground),
             new Meter(network.sites(), target.roundTrip().toNanos(), timeline),
             this::onEvent);
     sweep = new Sweep(pool);
@@ -133,6 +134,13 @@ final class Worker implements Turns.Work, AutoCloseable {
     running = true;
   }
 
+  /** Begins to take the memory for so many sites' vectors, in the threads that it returns. */
+  List<Thread> reserve(int sites) {
+    checker.reserve(sites);
+    pool.sims().reserve(sites);
+    return List.copyOf(background);
+  }
+
   boolean isIdle() {
     return workload.isIdle() && pool.clients().stream().allMatch(client -> client.pending() == 0);
   }
@@ -171,6 +179,10 @@ final class Worker implements Turns.Work, AutoCloseable {
   @Override
   public void endTurn(long startNanos, long endNanos) {
     pool.meter().endTurn(startNanos, endNanos);
+  }
+
+  private void inBackground(Runnable task) {
+    background.add(Thread.ofPlatform().daemon().start(task));
   }
 
   private void onEvent(Event event) {

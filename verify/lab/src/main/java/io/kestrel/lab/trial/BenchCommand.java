@@ -58,9 +58,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private void play(Trial trial, Rates rates) throws IOException, InterruptedException {
     boolean deadThroughout = Duration.ZERO.equals(killAfter);
-    if (returns) {
-      trial.load().expectRestart(0);
-    }
+    trial.returnsSite = returns;
     if (deadThroughout) {
       outage.begin(trial, "kill");
     }

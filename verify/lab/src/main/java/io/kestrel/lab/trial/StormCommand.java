@@ -79,7 +79,7 @@ public final class StormCommand implements Callable<Integer> {
         stepOption == null
             ? Duration.ofSeconds(Math.clamp(duration.toSeconds() / 4, 5, 30))
             : stepOption;
-    trial.load().expectRestart(0);
+    trial.returnsSite = true;
     trial.warmUp(Rates.PEAK.times(scale), step.multipliedBy(2));
     trial.phase("peak");
     trial.watch(step);

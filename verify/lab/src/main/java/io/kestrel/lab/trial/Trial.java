@@ -50,6 +50,9 @@ public final class Trial {
   private final Load load;
   private final Faults faults;
 
+  /** A site will restart under the load. Set it before the warm-up. */
+  boolean returnsSite;
+
   private Trial(Lab lab, Load load) {
     this.lab = lab;
     this.load = load;
@@ -133,6 +136,7 @@ public final class Trial {
 
   /** A first phase, in whose first half the rates rise to these. */
   void warmUp(Rates rates, Duration time) throws InterruptedException {
+    load.reserveMemory(returnsSite ? 1 : 0);
     phase("warm-up");
     load.ramp(rates, time.dividedBy(2));
     watch(time);

@@ -2,8 +2,6 @@ package io.kestrel.load.procedure;
 
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
-import io.kestrel.check.TestSubscribers;
-import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
@@ -63,8 +61,7 @@ public abstract class Exchange extends Transaction {
   }
 
   final MessageWriter putUserName(MessageWriter out) {
-    byte[] text = pool.sims().rule().packedImsiText(subscriber);
-    return out.putOctets(Avp.USER_NAME, text, 1, TestSubscribers.IMSI_DIGITS);
+    return pool.identities().putUserName(out, subscriber);
   }
 
   /** Whether this result carries what was asked for. */

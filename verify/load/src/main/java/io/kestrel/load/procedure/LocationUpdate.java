@@ -18,7 +18,6 @@ public final class LocationUpdate extends Exchange {
   private static final int S6A_INDICATOR = 1 << 1;
   private static final int INITIAL_ATTACH = 1 << 5;
   private static final int SMS_REGISTRATION_REQUIRED = 0;
-  private static final long FIRST_MME_NUMBER = 998_000_000_000L;
 
   public LocationUpdate(Pool pool, Client mme, int subscriber) {
     super(pool, mme, subscriber, Kind.ULR, Procedure.REGISTER);
@@ -35,18 +34,19 @@ public final class LocationUpdate extends Exchange {
         .putInt32(Avp.RAT_TYPE, RAT_EUTRAN)
         .putInt32(Avp.ULR_FLAGS, S6A_INDICATOR | INITIAL_ATTACH)
         .putInt24(Avp.VISITED_PLMN_ID, TestSubscribers.PLMN)
-        .putTbcd(Avp.MME_NUMBER_FOR_MT_SMS, Long.toString(FIRST_MME_NUMBER + client.number()))
+        .putOctets(Avp.MME_NUMBER_FOR_MT_SMS, pool.identities().numberOfMme(client.number()))
         .putInt32(Avp.SMS_REGISTER_REQUEST, SMS_REGISTRATION_REQUIRED);
   }
 
   @Override
   void read(Message answer, Result result, long call) {
-    AvpReader msisdn = answer.avps().require(Avp.SUBSCRIPTION_DATA).group().require(Avp.MSISDN);
+    AvpReader data = answer.avps().require(Avp.SUBSCRIPTION_DATA);
+    AvpReader msisdn = data.group().require(Avp.MSISDN);
     if (RoutingQuery.hasFixedNumber(subscriber)
-        && !msisdn.tbcd().equals(TestSubscribers.msisdn(subscriber))) {
+        && !msisdn.dataEquals(pool.identities().msisdn(subscriber))) {
       throw msisdn.failure(Result.INVALID_AVP_VALUE);
     }
-    answer.avps().require(Avp.SUBSCRIPTION_DATA).group().require(Avp.APN_CONFIGURATION_PROFILE);
+    data.group().require(Avp.APN_CONFIGURATION_PROFILE);
     pool.end(call, Outcome.SUCCESS, 0);
   }
 }

@@ -6,7 +6,6 @@ import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
 import io.kestrel.check.Range;
 import io.kestrel.check.Sims;
-import io.kestrel.check.TestSubscribers;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
@@ -15,7 +14,6 @@ import io.kestrel.load.measure.Meter;
 import io.kestrel.load.peer.Client;
 import io.kestrel.load.peer.Dialler;
 import io.kestrel.load.peer.Network;
-import io.kestrel.protocol.Digits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,12 +25,12 @@ import java.util.random.RandomGenerator;
  * thread owns a pool, so every event of a subscriber is seen in one order and needs no lock.
  */
 public final class Pool {
-  private static final String MME_PREFIX = "mme-";
   private static final int MOST_VECTORS = 5;
 
   private final Network network;
   private final Range subscribers;
   private final Sims sims;
+  private final Identities identities;
   private final Meter meter;
   private final Consumer<Event> history;
   private final List<Client> mmes = new ArrayList<>();
@@ -54,6 +52,7 @@ public final class Pool {
     this.network = network;
     this.subscribers = subscribers;
     this.sims = sims;
+    identities = new Identities(sims.rule());
     this.meter = meter;
     this.history = history;
     held = new HeldVectors(this, subscribers.count());
@@ -63,7 +62,7 @@ public final class Pool {
           new Client(
               network,
               diallerOfClient.apply(i),
-              MME_PREFIX + number,
+              Identities.MME_PREFIX + number,
               number,
               i % network.sites(),
               Application.S6A,
@@ -145,26 +144,14 @@ public final class Pool {
     return vectors;
   }
 
-  /** The number of a simulated MME. All other hosts share one number that none of ours has. */
-  static int mmeNumber(String host) {
-    int dot = host.indexOf('.');
-    if (host.startsWith(MME_PREFIX) && dot > 0 && dot <= MME_PREFIX.length() + 5) {
-      String digits = host.substring(MME_PREFIX.length(), dot);
-      if (Digits.pack(digits) != Digits.NONE) {
-        return Math.min(Integer.parseInt(digits), Event.MAX_MME);
-      }
-    }
-    return Event.MAX_MME;
-  }
-
-  static int subscriberOf(String imsi) {
-    return TestSubscribers.ofPackedImsi(Digits.pack(imsi));
+  Identities identities() {
+    return identities;
   }
 
   private void onRequest(int client, Message request) {
     meter.ledger().count(request.command().abbreviation());
     if (request.command() == Command.CANCEL_LOCATION) {
-      int subscriber = subscriberOf(request.avps().require(Avp.USER_NAME).text());
+      int subscriber = Identities.subscriberOf(request.avps().require(Avp.USER_NAME));
       // An earlier run may have had other subscribers at this MME.
       if (subscribers.contains(subscriber)) {
         add(new Event.Cancelled(nowNanos(), subscriber, client));

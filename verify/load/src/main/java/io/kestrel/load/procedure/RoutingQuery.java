@@ -3,7 +3,6 @@ package io.kestrel.load.procedure;
 import io.kestrel.check.Event;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
-import io.kestrel.check.TestSubscribers;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Command;
@@ -54,7 +53,7 @@ public final class RoutingQuery extends Exchange {
   @Override
   protected void write(MessageWriter out) {
     if (ofNumber || hasFixedNumber(subscriber)) {
-      out.putTbcd(Avp.MSISDN, TestSubscribers.msisdn(subscriber));
+      out.putOctets(Avp.MSISDN, pool.identities().msisdn(subscriber));
     } else {
       putUserName(out);
     }
@@ -74,15 +73,15 @@ public final class RoutingQuery extends Exchange {
       pool.end(call, ofNumber ? Outcome.IN_DOUBT : Outcome.SUCCESS, Event.ABSENT);
       return;
     }
-    int holder = Pool.subscriberOf((absent ? name : name.require(Avp.USER_NAME)).text());
+    int holder = Identities.subscriberOf(absent ? name : name.require(Avp.USER_NAME));
     if (ofNumber ? holder < 0 : holder != subscriber) {
       throw name.failure(Result.INVALID_AVP_VALUE);
     }
-    int mme = absent ? Event.ABSENT : Pool.mmeNumber(mmeName(answer));
+    int mme = absent ? Event.ABSENT : Identities.mmeOf(mmeName(answer));
     pool.end(call, Outcome.SUCCESS, ofNumber ? holder : mme);
   }
 
-  private static String mmeName(Message answer) {
-    return answer.avps().require(Avp.SERVING_NODE).group().require(Avp.MME_NAME).text();
+  private static AvpReader mmeName(Message answer) {
+    return answer.avps().require(Avp.SERVING_NODE).group().require(Avp.MME_NAME);
   }
 }

@@ -1,8 +1,8 @@
 package io.kestrel.load.workload;
 
 import io.kestrel.check.Checker;
-import io.kestrel.check.Words;
 import io.kestrel.check.Procedure;
+import io.kestrel.check.Words;
 import io.kestrel.load.procedure.Pool;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -36,6 +36,8 @@ final class Phones {
   private final Draws toQuery;
   private final Draws toAuthenticate;
   private final Draws toAttach;
+  private final Draws newcomers;
+  private int drawn;
   private int attached;
 
   @SuppressWarnings("UnusedVariable") // It keeps the reads that prefetch from being dropped.
@@ -56,6 +58,7 @@ final class Phones {
     toQuery = new Draws(() -> first + drawForQuery(), forLocation);
     toAuthenticate = new Draws(() -> first + pick(count), forAir);
     toAttach = new Draws(() -> first + pick(attached), forAir.andThen(forLocation));
+    newcomers = new Draws(() -> first + Math.min(drawn++, count - 1), forAir.andThen(forLocation));
   }
 
   /** How many have tried to attach. */
@@ -69,9 +72,7 @@ final class Phones {
   }
 
   private int drawForQuery() {
-    return attached == 0 || random.nextInt(10) == 0
-        ? random.nextInt(count)
-        : pick(attached);
+    return attached == 0 || random.nextInt(10) == 0 ? random.nextInt(count) : pick(attached);
   }
 
   /** Any that is not busy, or NONE. */
@@ -101,7 +102,12 @@ final class Phones {
         }
       }
     }
-    return anyNew && (state(attached++) & BUSY) == 0 ? attached - 1 : forAuthentication();
+    if (!anyNew) {
+      return forAuthentication();
+    }
+    int phone = newcomers.next() - first;
+    attached++;
+    return (state(phone) & BUSY) == 0 ? phone : forAuthentication();
   }
 
   /** The index of the MME at which it last attached, or NONE. */

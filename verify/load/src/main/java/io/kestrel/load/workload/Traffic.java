@@ -1,8 +1,8 @@
 package io.kestrel.load.workload;
 
-import io.kestrel.check.Checker;
 import static io.kestrel.load.procedure.HeldVectors.HOLDING;
 
+import io.kestrel.check.Checker;
 import io.kestrel.load.measure.Kind;
 import io.kestrel.load.peer.Client;
 import io.kestrel.load.procedure.Authentication;

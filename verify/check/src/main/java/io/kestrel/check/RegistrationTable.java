@@ -1,0 +1,108 @@
+package io.kestrel.check;
+
+import io.kestrel.check.Event.Sent;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Every subscriber's {@link Registration}: in a word when it is settled, and otherwise as an
+ * object. Beside a word there is room for the id of one open call that has not been applied to it.
+ */
+final class RegistrationTable {
+  private static final long UNSETTLED = 0;
+  private static final long HAS_CALL = 1L << 63;
+  private static final int MOST_SPARES = 4096;
+
+  private final Range subscribers;
+  private final long stragglerNanos;
+
+  /** The word and then the call, for each subscriber. */
+  private final Words rows;
+
+  private final Int2ObjectHashMap<Registration> unsettled = new Int2ObjectHashMap<>();
+  private final ArrayDeque<Registration> spares = new ArrayDeque<>();
+
+  RegistrationTable(Range subscribers, int firstValue, long stragglerNanos) {
+    this.subscribers = subscribers;
+    this.stragglerNanos = stragglerNanos;
+    rows = new Words(2L * subscribers.count());
+    for (int i = 0; i < subscribers.count(); i++) {
+      rows.set(2L * i, Registration.word(firstValue));
+    }
+  }
+
+  long prefetch(int[] wanted) {
+    long sum = 0;
+    for (int subscriber : wanted) {
+      sum += rows.get(row(subscriber));
+    }
+    return sum;
+  }
+
+  /** 0 if the subscriber is not settled. */
+  long word(int subscriber) {
+    return rows.get(row(subscriber)) & ~HAS_CALL;
+  }
+
+  Map<Integer, Registration> unsettled() {
+    return unsettled;
+  }
+
+  /** Notes a call beside the word, unless the subscriber is unsettled or has one already. */
+  boolean defer(Sent sent) {
+    long row = row(sent.subject());
+    long word = rows.get(row);
+    if (word == UNSETTLED || (word & HAS_CALL) != 0) {
+      return false;
+    }
+    rows.set(row, word | HAS_CALL);
+    rows.set(row + 1, sent.call());
+    return true;
+  }
+
+  /** Removes the call that was noted, if there is one. */
+  OptionalLong takeDeferred(int subscriber) {
+    long row = row(subscriber);
+    long word = rows.get(row);
+    if ((word & HAS_CALL) == 0) {
+      return OptionalLong.empty();
+    }
+    rows.set(row, word & ~HAS_CALL);
+    return OptionalLong.of(rows.get(row + 1));
+  }
+
+  /** The state, without any deferred call. Changes count once it is {@link #put} back. */
+  Registration get(int subscriber) {
+    long word = word(subscriber);
+    if (word == UNSETTLED) {
+      return unsettled.get(subscriber);
+    }
+    Registration state = spares.isEmpty() ? new Registration(stragglerNanos) : spares.pop();
+    state.unpack(word);
+    return state;
+  }
+
+  /** The caller must not use the state afterwards. */
+  void put(int subscriber, Registration state) {
+    long row = row(subscriber);
+    long before = rows.get(row);
+    long word = state.pack();
+    rows.set(row, word | before & HAS_CALL);
+    if (word == UNSETTLED) {
+      unsettled.put(subscriber, state);
+      return;
+    }
+    if (before == UNSETTLED) {
+      unsettled.remove(subscriber);
+    }
+    if (spares.size() < MOST_SPARES) {
+      spares.push(state);
+    }
+  }
+
+  private long row(int subscriber) {
+    return 2L * (subscriber - subscribers.first());
+  }
+}
