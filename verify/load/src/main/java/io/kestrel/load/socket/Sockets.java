@@ -39,7 +39,6 @@ public final class Sockets implements Dialler, AutoCloseable {
   final Executor owner;
 
   private final Selector selector = Selector.open();
-  private final Consumer<SelectionKey> reader = key -> ((TcpConnection) key.attachment()).read();
   private final List<Dial> dials = new ArrayList<>();
   private final List<TcpConnection> connections = new ArrayList<>();
 
@@ -70,7 +69,7 @@ public final class Sockets implements Dialler, AutoCloseable {
 
   /** Hands on what has arrived, without waiting. */
   public void read() throws IOException {
-    selector.selectNow(reader);
+    selector.selectNow(key -> ((TcpConnection) key.attachment()).read());
     for (int i = dials.size() - 1; i >= 0; i--) {
       if (hasEnded(dials.get(i))) {
         dials.remove(i);
