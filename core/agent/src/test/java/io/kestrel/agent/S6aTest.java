@@ -203,6 +203,11 @@ class S6aTest {
     rig.reply(new Answer.Registered(Rig.subscription(fast)));
     assertThat(all(mme.read().avps(), Avp.SUBSCRIPTION_DATA).getFirst())
         .doesNotContain("00010a000009");
+
+    mme.write(mme.ulr(IMSI));
+    rig.reply(
+        new Answer.Registered(Rig.subscription(fast, new StaticAddress("ims", "2001:db8::"))));
+    assertThat(all(mme.read().avps(), Avp.SUBSCRIPTION_DATA).getFirst()).doesNotContain("20010db8");
   }
 
   @Test

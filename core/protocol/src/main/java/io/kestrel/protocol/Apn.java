@@ -16,6 +16,13 @@ public record Apn(
     long uplinkBitsPerSecond,
     long downlinkBitsPerSecond)
     implements Encodable {
+  private static final int IPV4 = 0;
+  private static final int IPV6 = 1;
+
+  /** Whether the PDN-Type allows an address of this family. */
+  public boolean carries(StaticAddress address) {
+    return pdnType != (address.isIpv6() ? IPV4 : IPV6);
+  }
 
   public static Apn decode(Decoder in) {
     return new Apn(

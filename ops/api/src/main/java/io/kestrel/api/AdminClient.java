@@ -20,6 +20,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -115,12 +116,40 @@ public final class AdminClient implements AutoCloseable {
     call("PUT", ProfileSpec.path(profile.name()), ProfileSpec.of(profile), JsonNode.class);
   }
 
+  /** Puts back a backup's profile, even one that {@link ServiceRules} would refuse. */
+  public void restoreProfile(Profile profile) {
+    String path = ProfileSpec.path(profile.name()) + "?" + ServiceRules.VERBATIM + "=true";
+    call("PUT", path, ProfileSpec.of(profile), JsonNode.class);
+  }
+
+  /** As {@link #bulk(Iterator)}, for a backup's rows, which {@link ServiceRules} do not judge. */
+  public BulkResult restore(Iterator<SubscriberWrite> rows) {
+    return bulk(rows, Existing.REPLACE.word() + "&" + ServiceRules.VERBATIM + "=true");
+  }
+
+  /** What each of up to {@link Standing#MAX_ROWS} rows would meet. Nothing changes. */
+  public List<Standing> check(List<SubscriberWrite> rows) {
+    return read(
+            open(request("POST", Standing.PATH, asLines(rows.iterator()))), Standing.OfRows.class)
+        .rows();
+  }
+
   /** Streams the rows as PUTs, in constant memory. The iterator is called on another thread. */
   public BulkResult bulk(Iterator<SubscriberWrite> rows) {
     return bulk(rows, Existing.REPLACE);
   }
 
   public BulkResult bulk(Iterator<SubscriberWrite> rows, Existing existing) {
+    return bulk(rows, existing.word());
+  }
+
+  private BulkResult bulk(Iterator<SubscriberWrite> rows, String query) {
+    return read(
+        open(request("POST", "/v1/subscribers:bulk?existing=" + query, asLines(rows))),
+        BulkResult.class);
+  }
+
+  private static BodyPublisher asLines(Iterator<SubscriberWrite> rows) {
     Iterator<byte[]> chunks =
         new Iterator<>() {
           @Override
@@ -142,13 +171,7 @@ public final class AdminClient implements AutoCloseable {
             return chunk.toByteArray();
           }
         };
-    return read(
-        open(
-            request(
-                "POST",
-                "/v1/subscribers:bulk?existing=" + existing.word(),
-                BodyPublishers.ofByteArrays(() -> chunks))),
-        BulkResult.class);
+    return BodyPublishers.ofByteArrays(() -> chunks);
   }
 
   /** Any call whose body, if it has one, and answer are JSON. Headers come as name, value. */

@@ -80,10 +80,15 @@ public final class Json {
     }
   }
 
+  /** A field's name, unless it could be a key. */
+  public static String printable(String name) {
+    return FIELD_NAME.matcher(name).matches() ? name : "?";
+  }
+
   private static String path(JsonMappingException e) {
     return e.getPath().stream()
         .map(step -> requireNonNullElse(step.getFieldName(), Integer.toString(step.getIndex())))
-        .map(name -> FIELD_NAME.matcher(name).matches() ? name : "?")
+        .map(Json::printable)
         .collect(Collectors.joining("."));
   }
 }

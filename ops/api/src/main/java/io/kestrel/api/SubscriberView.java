@@ -43,7 +43,9 @@ public record SubscriberView(
 
   public static Map<String, String> addressesOf(Subscriber subscriber) {
     Map<String, String> addresses = new TreeMap<>();
-    subscriber.staticAddresses().forEach(each -> addresses.put(each.apn(), each.address()));
+    subscriber
+        .staticAddresses()
+        .forEach(each -> addresses.merge(each.apn(), each.address(), (a, b) -> a + "," + b));
     return addresses;
   }
 

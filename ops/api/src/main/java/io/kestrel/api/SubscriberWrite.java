@@ -1,6 +1,5 @@
 package io.kestrel.api;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -25,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param msisdn empty for no number
  * @param sqn the highest SQN used so far; the stored one never falls
- * @param staticAddresses an IP address for each APN name
+ * @param staticAddresses for each APN name, an IP address, or an IPv4 and an IPv6 one with a comma
+ *     between
  * @param line in a bulk load, the number to report in place of the line's own
  */
 @JsonIgnoreProperties({"version", "state"})
@@ -69,6 +69,21 @@ public record SubscriberWrite(
         line);
   }
 
+  /** The service of a stored subscriber, which an answer may hold. */
+  public static SubscriberWrite withoutSecrets(Subscriber s) {
+    return of(
+        new Subscriber(
+            s.imsi(),
+            s.msisdn(),
+            new byte[0],
+            s.amf(),
+            0,
+            s.profile(),
+            s.barred(),
+            s.staticAddresses()),
+        null);
+  }
+
   /** Checks the fields, and gives the default to each that is absent. */
   public Subscriber toSubscriber(long packedImsi) {
     return over(
@@ -97,6 +112,11 @@ public record SubscriberWrite(
         profile == null ? stored.profile() : Fields.name("profile", profile),
         barred == null ? stored.barred() : barred,
         staticAddresses == null ? stored.staticAddresses() : addresses(staticAddresses));
+  }
+
+  /** The static addresses, checked, one by one. */
+  public List<StaticAddress> addresses() {
+    return addresses(requireNonNullElse(staticAddresses, Map.of()));
   }
 
   /** Keeps the keys out of logs. */
@@ -128,20 +148,23 @@ public record SubscriberWrite(
     Fields.inRange("the number of staticAddresses", byApn.size(), 0, MAX_STATIC_ADDRESSES);
     List<StaticAddress> addresses = new ArrayList<>();
     new TreeMap<>(byApn)
-        .forEach(
-            (apn, address) -> addresses.add(new StaticAddress(Fields.apn(apn), literal(address))));
+        .forEach((apn, text) -> {
+          for (String address : requireNonNullElse(text, "").split(",", -1)) {
+            addresses.add(new StaticAddress(Fields.apn(apn), literal(address.strip())));
+          }
+        });
     return addresses;
   }
 
-  private static String literal(@Nullable String address) {
+  private static String literal(String address) {
     try {
-      InetAddress parsed = InetAddress.ofLiteral(requireNonNullElse(address, ""));
+      InetAddress parsed = InetAddress.ofLiteral(address);
       // The JDK also reads "10.1" as an IPv4 address, which here is a slip.
       // A zone, as in "fe80::1%eth0", would not parse on an agent whose host lacks the interface.
       if (parsed.getAddress().length > Integer.BYTES
           ? !parsed.getHostAddress().contains("%")
           : parsed.getHostAddress().equals(address)) {
-        return requireNonNull(address);
+        return address;
       }
     } catch (IllegalArgumentException _) {
       // Reported below, without the value.

@@ -9,15 +9,16 @@ import java.util.HexFormat;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /** The key under which a SIM vendor encrypts K and OPc. */
 public final class TransportKey {
   /** As agreed with the vendor. None pads. */
   public enum Mode {
-    /** With an IV of sixteen 0x23 bytes, as pySim has it. */
+    /** Usually with an IV of sixteen 0x23 bytes, as pySim has it. */
     AES_CBC,
     AES_ECB,
-    /** Triple DES, with an IV of zeros. */
+    /** Triple DES, usually with an IV of zeros. */
     DES3_CBC,
     DES3_ECB
   }
@@ -30,23 +31,26 @@ public final class TransportKey {
   private final Cipher encrypter;
 
   /**
-   * A wrong key would give plausible but useless SIM keys, so it must match its check value.
+   * A wrong key, mode or IV gives plausible but useless SIM keys: see {@link KnownCard}.
    *
+   * @param hexIv in place of the mode's usual one
    * @param checkValue the first three bytes, in hex, of a block of zeros encrypted under the key
    */
-  public TransportKey(String hexKey, Mode mode, String checkValue) {
+  public TransportKey(
+      String hexKey, Mode mode, @Nullable String hexIv, @Nullable String checkValue) {
     if (!hexKey.matches("(\\p{XDigit}{16}){2,4}")) {
       throw ApiException.invalid("a transport key is 32, 48 or 64 hex digits");
     }
     byte[] key = HexFormat.of().parseHex(hexKey);
-    if (!checkValue(
-            key, mode == Mode.AES_CBC || mode == Mode.AES_ECB ? Mode.AES_ECB : Mode.DES3_ECB)
-        .equalsIgnoreCase(checkValue)) {
+    if (checkValue != null
+        && !checkValue(
+                key, mode == Mode.AES_CBC || mode == Mode.AES_ECB ? Mode.AES_ECB : Mode.DES3_ECB)
+            .equalsIgnoreCase(checkValue)) {
       throw ApiException.invalid(
           "the transport key does not match its check value under this cipher");
     }
-    decrypter = cipher(Cipher.DECRYPT_MODE, key, mode);
-    encrypter = cipher(Cipher.ENCRYPT_MODE, key, mode);
+    decrypter = cipher(Cipher.DECRYPT_MODE, key, mode, hexIv);
+    encrypter = cipher(Cipher.ENCRYPT_MODE, key, mode, hexIv);
   }
 
   /** Tells AES keys apart without revealing them. */
@@ -63,7 +67,7 @@ public final class TransportKey {
   }
 
   private static String checkValue(byte[] key, Mode mode) {
-    Cipher cipher = cipher(Cipher.ENCRYPT_MODE, key, mode);
+    Cipher cipher = cipher(Cipher.ENCRYPT_MODE, key, mode, null);
     return apply(cipher, new byte[cipher.getBlockSize()]).substring(0, 2 * CHECK_BYTES);
   }
 
@@ -76,7 +80,7 @@ public final class TransportKey {
   }
 
   @SuppressWarnings("InsecureCryptoUsage") // The vendors' formats prescribe these.
-  private static Cipher cipher(int direction, byte[] key, Mode mode) {
+  private static Cipher cipher(int direction, byte[] key, Mode mode, @Nullable String hexIv) {
     boolean aes = mode == Mode.AES_CBC || mode == Mode.AES_ECB;
     boolean chained = mode == Mode.AES_CBC || mode == Mode.DES3_CBC;
     String algorithm = aes ? "AES" : "DESede";
@@ -89,6 +93,12 @@ public final class TransportKey {
       Cipher cipher = Cipher.getInstance(algorithm + (chained ? "/CBC" : "/ECB") + "/NoPadding");
       byte[] iv = new byte[cipher.getBlockSize()];
       Arrays.fill(iv, aes ? PYSIM_IV : 0);
+      if (hexIv != null) {
+        if (!chained || !hexIv.matches("\\p{XDigit}{" + 2 * iv.length + "}")) {
+          throw ApiException.invalid("an IV is 32 hex digits for aes_cbc, and 16 for des3_cbc");
+        }
+        iv = HexFormat.of().parseHex(hexIv);
+      }
       cipher.init(
           direction, new SecretKeySpec(full, algorithm), chained ? new IvParameterSpec(iv) : null);
       return cipher;

@@ -1,23 +1,18 @@
 package io.kestrel.importer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.api.SubscriberWrite;
-import io.kestrel.importer.read.ReadOptions;
 import io.kestrel.importer.read.Row;
-import io.kestrel.importer.read.RowReader;
 import io.kestrel.importer.write.RowWriter;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringWriter;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -27,54 +22,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class FormatsTest {
-  private static final String K = "465b5ce8b199b49faa5f0a2ee238a6bc";
-  private static final String OP = "cdc202d5123e20f62b6d676ac72cb318";
-  private static final String OPC = "cd63cb71954a9f4e48a5994e37a02baf";
-  private static final String IMSI = "001010000000001";
-  private static final String TRANSPORT_KEY = "000102030405060708090a0b0c0d0e0f";
-
-  private static final String LONG_KEY = TRANSPORT_KEY + "101112131415161718191a1b1c1d1e1f";
-
-  private OptionalInt radix = OptionalInt.empty();
-  private Optional<TransportKey> transportKey = Optional.empty();
-
-  private List<Row> read(Format format, String text) throws IOException {
-    byte[] bytes =
-        text.replace("$IMSI", IMSI)
-            .replace("$K", K)
-            .replace("$OPC", OPC)
-            .replace("$OP", OP)
-            .getBytes(UTF_8);
-    var options =
-        new ReadOptions(
-            radix,
-            List.of(),
-            format == Format.VENDOR ? Optional.of(OP) : Optional.empty(),
-            transportKey,
-            false,
-            Optional.empty(),
-            0);
-    RowReader reader = RowReader.open(format, new ByteArrayInputStream(bytes), options, _ -> {});
-    List<Row> rows = new ArrayList<>();
-    for (Row row; (row = reader.next()) != null; ) {
-      rows.add(row);
-    }
-    return rows;
-  }
-
-  /** The only row, which must be the known card. */
-  private static Subscriber card(List<Row> rows) {
-    assertThat(rows).singleElement().isInstanceOf(Row.Good.class);
-    Subscriber subscriber = ((Row.Good) rows.getFirst()).write().toSubscriber(Digits.pack(IMSI));
-    assertThat(HexFormat.of().formatHex(subscriber.keys())).isEqualTo(K + OPC);
-    return subscriber;
-  }
-
+class FormatsTest extends Reading {
   @ParameterizedTest
   @ValueSource(
       strings = {
         "imsi,ki,opc\n$IMSI,$K,$OPC",
+        "imsi,ki,opc\r\n$IMSI,$K,$OPC\r\n\u001a",
+        "imsi,ki,opc\r\n$IMSI,$K,$OPC\u001a",
+        "IMSI\u00a0Ki\u00a0OPC\n$IMSI\u00a0$K\u00a0$OPC",
+        "imsi,opc,ki\nIMSI,Ki,OPc\n$IMSI,$K,$OPC",
         "\ufeffOPc;IMSI;K\r\n;;\r\n$OPC;$IMSI;$K\r\n",
         "IMSI list\rIMSI PIN1  Ki OPC\r$IMSI 1234 $K   $OPC\r",
         "\"imsi\",note,ki,op,\n\"$IMSI\",\"two,\nlines\", $K ,$OP,\n\n",
@@ -94,6 +50,7 @@ class FormatsTest {
     assertThat(card(read(Format.CSV, text)).seq()).isEqualTo(0x1234 >> 5);
     radix = OptionalInt.of(10);
     assertThat(card(read(Format.CSV, text)).seq()).isEqualTo(1234 >> 5);
+    assertThat(card(read(Format.CSV, text + ".0")).seq()).isEqualTo(1234 >> 5);
   }
 
   @ParameterizedTest
@@ -120,10 +77,10 @@ class FormatsTest {
     String text =
         "*HEADER DESCRIPTION\nQuantity : 1\nTransport_key: 001\n*OUTPUT VARIABLES\nvar_Out: ICCID/IMSI/KI\n8988211000000000001F $IMSI 82916286ee3bf17274b425ab2cce7f91\n";
     assertThatThrownBy(() -> read(Format.VENDOR, text)).hasMessageContaining("encrypted");
-    assertThatThrownBy(() -> new TransportKey(K, TransportKey.Mode.AES_CBC, "c6a13b"))
+    assertThatThrownBy(() -> new TransportKey(K, TransportKey.Mode.AES_CBC, null, "c6a13b"))
         .hasMessageContaining("check value");
     transportKey =
-        Optional.of(new TransportKey(TRANSPORT_KEY, TransportKey.Mode.AES_CBC, "C6A13B"));
+        Optional.of(new TransportKey(TRANSPORT_KEY, TransportKey.Mode.AES_CBC, null, "C6A13B"));
     card(read(Format.VENDOR, text));
     assertThatThrownBy(() -> read(Format.VENDOR, text.replace(": 1", ": 2")))
         .hasMessageContaining("cut short");
@@ -142,7 +99,7 @@ class FormatsTest {
   })
   void everyTransportCipherAgreesWithOpenssl(
       TransportKey.Mode mode, int keyBytes, String check, String encrypted) throws IOException {
-    var key = new TransportKey(LONG_KEY.substring(0, 2 * keyBytes), mode, check);
+    var key = new TransportKey(LONG_KEY.substring(0, 2 * keyBytes), mode, null, check);
     assertThat(key.encrypt(K)).isEqualTo(encrypted);
     transportKey = Optional.of(key);
     card(read(Format.CSV, "imsi,eki,eopc\n$IMSI," + encrypted + "," + key.encrypt(OPC)));
@@ -158,8 +115,45 @@ class FormatsTest {
         .containsExactly(
             145L, 0x9001, "srsran-qci7", List.of(new StaticAddress("internet", "172.16.0.2")));
     card(read(Format.SRSRAN, "ue1,$IMSI,$K,$OP,8000"));
+    card(read(Format.SRSRAN, "sep=;\nName;IMSI;Key;OP;AMF\nue1;$IMSI;$K;$OP;8000"));
+    assertThat(card(read(Format.SRSRAN, "ue1,$IMSI,$K,op,$OP,8000,70,10.0.0.1")))
+        .extracting(Subscriber::seq, Subscriber::profile)
+        .containsExactly(0L, "srsran-qci70");
     card(read(Format.SRSRAN, "\"# users\",\"\"\n\"ue1\",$IMSI,$K,$OP,8000"));
     assertThat(read(Format.SRSRAN, "ue1,xor,$IMSI,$K,opc,$OPC,9001,000000001234,7,dynamic"))
+        .singleElement()
+        .isInstanceOf(Row.Bad.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ue,$IMSI,$K,$OP,9001,000000001234             | default
+          ue,$IMSI,$K,opc,$OPC,9001,000000001234        | default
+          ue,$IMSI,$K,op,$OP,9001,000000001234,7        | srsran-qci7
+          ue,mil,$IMSI,$K,opc,$OPC,9001,000000001234,7  | srsran-qci7
+          ue,$IMSI,$K,op,$OP,9001,000000001234,7,dynamic | srsran-qci7
+          """)
+  void everyLayoutOfSrsLteIsRead(String row, String profile) throws IOException {
+    assertThat(card(read(Format.SRSRAN, "# OP/OPc: Operator Code/Cyphered Operator Code\n" + row)))
+        .extracting(Subscriber::seq, Subscriber::amf, Subscriber::profile)
+        .containsExactly(145L, 0x9001, profile);
+  }
+
+  @Test
+  void aTableCanHaveTwoNumbersAndTwoAddresses() throws IOException {
+    String header = "imsi,ki,opc,msisdn,static_addresses\n$IMSI,$K,$OPC,";
+    List<Row> rows = read(Format.CSV, header + "447700900001;447700900002,a=10.0.0.1 A=2001:db8::");
+    assertThat(card(rows).msisdn()).isEqualTo(Digits.pack("447700900001"));
+    assertThat(card(rows).staticAddresses())
+        .containsExactly(new StaticAddress("a", "10.0.0.1"), new StaticAddress("a", "2001:db8::"));
+    assertThat(((Row.Good) rows.getFirst()).notes())
+        .singleElement()
+        .asString()
+        .contains("first msisdn");
+    assertThat(read(Format.CSV, header + "\"447,700,900,001\","))
         .singleElement()
         .isInstanceOf(Row.Bad.class);
   }
@@ -199,7 +193,8 @@ class FormatsTest {
     radix = table ? OptionalInt.of(10) : OptionalInt.empty();
     transportKey =
         table
-            ? Optional.of(new TransportKey(TRANSPORT_KEY, TransportKey.Mode.AES_CBC, "c6a13b"))
+            ? Optional.of(
+                new TransportKey(TRANSPORT_KEY, TransportKey.Mode.AES_CBC, null, "c6a13b"))
             : Optional.empty();
     var text = new StringWriter();
     var original =

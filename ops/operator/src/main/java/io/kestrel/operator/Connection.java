@@ -51,6 +51,11 @@ public final class Connection {
       description = "A lab's folder, in place of those three.")
   @Nullable Path lab;
 
+  /** Whether the options or the environment name a cluster. */
+  public boolean isGiven() {
+    return lab != null || admin != null;
+  }
+
   /** The named agent or, in a lab, the first that is ready. */
   public AdminClient open() throws IOException {
     List<AdminClient> clients = openAll(List.of());

@@ -8,6 +8,7 @@ import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApnSpec;
 import io.kestrel.api.Json;
 import io.kestrel.api.ProfileSpec;
+import io.kestrel.api.ServiceRules;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Profile;
 import java.io.IOException;
@@ -46,6 +47,8 @@ public final class ProfileCommand {
               List.of(List.of("PROFILE", "UP BIT/S", "DOWN BIT/S", "ROAMING", "SMS", "APNS")));
       for (ProfileSpec spec : catalogue.profiles()) {
         Profile each = spec.toNamed(requireNonNull(spec.name()));
+        ServiceRules.faultsOf(each)
+            .forEach(fault -> warn("Mend " + each.name() + ": " + fault + "."));
         rows.add(
             List.of(
                 each.name(),

@@ -188,7 +188,8 @@ public final class SubscriberCommand {
     @Option(
         names = "--address",
         paramLabel = "APN=IP",
-        description = "A static address. Those given replace all others; APN= alone clears them.")
+        description =
+            "A static address, or IPV4,IPV6. Those given replace all others; APN= alone clears them.")
     @Nullable Map<String, String> addresses;
 
     private record Keys(@Nullable String k, @Nullable String op, @Nullable String opc) {}

@@ -15,6 +15,7 @@ import io.kestrel.admin.operate.CancelRoutes;
 import io.kestrel.admin.operate.ForgetRoute;
 import io.kestrel.admin.operate.SiteRoutes;
 import io.kestrel.admin.provision.BulkRoute;
+import io.kestrel.admin.provision.CheckRoute;
 import io.kestrel.admin.provision.ListRoute;
 import io.kestrel.admin.provision.ProfileRoutes;
 import io.kestrel.admin.provision.SubscriberRoutes;
@@ -96,6 +97,7 @@ final class Routes {
     http.delete("/v1/subscribers/{imsi}", subscribers::delete);
     http.get("/v1/numbers/{msisdn}", subscribers::getByNumber);
     http.post("/v1/subscribers:bulk", new BulkRoute(cluster, audit)::post);
+    http.post("/v1/subscribers:check", new CheckRoute(cluster)::post);
 
     var profiles = new ProfileRoutes(cluster);
     http.get("/v1/profiles", profiles::list);

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.admin.access.Token;
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.Existing;
+import io.kestrel.api.SubscriberWrite;
 import io.kestrel.client.NodeClient;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
@@ -16,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What the server asks of a node. The client's time runs ten times as fast as the clock. */
 class NodeCallsTest {
@@ -107,6 +114,18 @@ class NodeCallsTest {
         };
     assertThatThrownBy(this::putProfile).hasMessageContaining("try again");
     assertThat(node.profile.roaming()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"KEEP", "MERGE", "RAISE"})
+  void aRowThatIsSentAgainStillCountsAsAdded(Existing existing) {
+    var row = new SubscriberWrite(IMSI, null, null, null, null, null, null, null, null, null, null);
+    int reads = existing == Existing.KEEP ? 1 : 2;
+    node.script.addAll(Collections.nCopies(reads, new Answer.Missing(0)));
+    node.script.add(Refusal.FATE_UNKNOWN.answer());
+    assertThat(api.bulk(List.of(row).iterator(), existing).created()).isOne();
+    node.script.add(Refusal.FATE_UNKNOWN.answer());
+    assertThat(api.bulk(List.of(row).iterator(), existing).created()).isZero();
   }
 
   private void putProfile() {

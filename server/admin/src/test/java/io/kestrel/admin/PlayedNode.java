@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
@@ -30,6 +31,9 @@ final class PlayedNode implements Link {
 
   /** Runs on the client's thread, once a request has been answered. */
   volatile Consumer<Request> afterAnswer = _ -> {};
+
+  /** Answers that are given, in turn, in place of the usual ones to Get and Put. */
+  final Queue<Answer> script = new ConcurrentLinkedQueue<>();
 
   private final NodeClient client;
   private final Queue<ToNode.Call> calls = new ArrayDeque<>();
@@ -55,6 +59,7 @@ final class PlayedNode implements Link {
 
   Answer serve(Request request) {
     return switch (request) {
+      case Request.Get _, Request.Put _ when !script.isEmpty() -> script.remove();
       case Request.FindNumber find -> claim(find.msisdn());
       case Request.ClaimNumber(long key, long claimant, int takeOverVersion) -> {
         Answer.Claim held = claim(key);

@@ -12,6 +12,8 @@ import io.kestrel.api.Existing;
 import io.kestrel.api.Json;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.api.SubscriberWrite;
+import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Profile;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -25,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -161,6 +164,107 @@ class ProvisioningTest {
   }
 
   @Test
+  void aDryRunFindsWhatTheImportFinds() throws IOException {
+    api.call(
+        "PUT",
+        "/v1/profiles/four",
+        Map.of("apns", List.of(Map.of("name", "a", "pdnType", "ipv4"))),
+        JsonNode.class);
+    var random = new Random(1);
+    var all = new StringBuilder();
+    for (String options : List.of("", " --update", "", " --seq-jump 1", " --update")) {
+      var text = new StringBuilder("imsi,msisdn,ki,opc,profile,static_addresses\n");
+      for (int row = 0; row < 60; row++) {
+        text.append(
+            "0010171000000%02d,%s,%s,%s,%s\n"
+                .formatted(
+                    random.nextInt(60),
+                    pick(
+                        random,
+                        "",
+                        "0770",
+                        "4490" + random.nextInt(30),
+                        "4490" + random.nextInt(30)),
+                    pick(random, ",", K + "," + K, K + "," + K, K + "," + OTHER_K),
+                    pick(random, "", "", "", "four", "none"),
+                    pick(random, "", "", "a=10.0.0.1", "a=10.0.0.1 a=2001:db8::")));
+      }
+      Path file = Files.writeString(work.resolve("random.csv"), text);
+      String dry = lab.run("import --dry-run" + options, file).output();
+      String real = lab.run("import" + options, file).output();
+      assertThat(refusals(dry)).isEqualTo(refusals(real));
+      assertThat(dry)
+          .containsPattern(
+              real.replaceAll(
+                  "(?s).*\\b(\\d+) added, (\\d+) updated, (\\d+) already.*",
+                  " $1 would be added, $2 updated and $3 left"));
+      all.append(real);
+    }
+    assertThat(all)
+        .contains(
+            "belongs to", "other keys", "no such profile", "needs k", "international", "ipv6");
+  }
+
+  @Test
+  void aDryRunWithNoClusterFindsANumberThatIsThereTwice() throws Exception {
+    String rows = "imsi,msisdn,ki,opc\n001017200000001,44,$K,$K\n001017200000002,+44,$K,$K\n";
+    Run run =
+        Run.hss(
+            "import --dry-run", Files.writeString(work.resolve("same.csv"), rows.replace("$K", K)));
+    assertThat(run.exitCode()).isOne();
+    assertThat(run.output()).contains("same.csv:3: the msisdn belongs to 001017200000001");
+  }
+
+  @Test
+  void anEncryptedExportComesBackOnlyWithItsKnownCard() throws IOException {
+    Path key = Files.writeString(work.resolve("transport.hex"), "000102030405060708090a0b0c0d0e0f");
+    String transport =
+        " --transport-check c6a13b --transport-key-file " + key + " --transport-cipher ";
+    Path backup = work.resolve("encrypted.backup");
+    Path file = work.resolve("encrypted.csv");
+    lab.ok("backup", backup);
+    String printed =
+        lab.ok("export" + transport + "aes_cbc --key", backupKey(), "--backup", backup, file);
+    Path card =
+        Files.writeString(
+            work.resolve("card.json"),
+            printed.substring(printed.indexOf('{'), printed.indexOf('}') + 1));
+    String command = "import --sqn-base decimal" + transport;
+    assertThat(lab.run(command + "aes_cbc", file).output()).contains("need --known-card");
+    assertThat(lab.run(command + "aes_ecb --known-card", card, file).output())
+        .contains("no row was taken");
+    assertThat(lab.ok(command + "aes_cbc --known-card", card, file)).contains(" 0 refused");
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 1)
+  void whatProvisioningRefusesIsStillRestoredAndCanBeBarred() {
+    String imsi = "001017300000001";
+    var apn = new Apn(1, "a", 0, 1, 8, false, true, 1, 1);
+    var profile = new Profile("old", 0, 0, 0, true, true, 0, List.of(apn));
+    var row =
+        new SubscriberWrite(
+            imsi, "0770", K, null, K, null, null, "old", null, Map.of("a", "2001:db8::"), null);
+    assertThatThrownBy(() -> api.putProfile(profile)).hasMessageContainingAll("GBR", "UE-AMBR");
+    api.restoreProfile(profile);
+    assertThatThrownBy(() -> api.put(imsi, row)).hasMessageContaining("international");
+    assertThat(api.restore(List.of(row).iterator()).created()).isOne();
+    assertThat(lab.run("subscriber set " + imsi + " --address a=2001:db8:1::").output())
+        .contains("static ipv6");
+
+    Path backup = work.resolve("old.backup");
+    lab.ok("backup", backup);
+    api.delete(imsi);
+    lab.ok("profile delete old");
+    lab.ok("restore --overwrite --extra-jump 0 --key", backupKey(), backup);
+    lab.ok("subscriber set " + imsi + " --barred true");
+    assertThat(api.get(imsi))
+        .extracting(SubscriberView::msisdn, SubscriberView::staticAddresses)
+        .containsExactly(row.msisdn(), row.staticAddresses());
+    assertThat(lab.ok("profile list")).contains("Mend old: the UE-AMBR");
+  }
+
+  @Test
   void otherUsersCannotReadTheData() throws IOException {
     for (String name : List.of("a-agent1", "a-agent1/audit.log", "a-node1")) {
       assertThat(
@@ -205,7 +309,7 @@ class ProvisioningTest {
   }
 
   @Test
-  @Order(Order.DEFAULT + 1)
+  @Order(Order.DEFAULT + 2)
   void aSiteThatIsCutOffPassesNothingOffAsCurrent() throws Exception {
     String imsi = "001010000000003";
     Path token = lab.dir.resolve("deployment/authority/monitor.token");
@@ -236,12 +340,23 @@ class ProvisioningTest {
     }
   }
 
+  private static String pick(Random random, String... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+
+  private static List<String> refusals(String output) {
+    return output.lines().filter(line -> line.contains(".csv:")).sorted().toList();
+  }
+
+  private Path backupKey() {
+    return lab.dir.resolve("deployment/authority/backup.key");
+  }
+
   private Path exportWithKeys(String format) {
     Path backup = work.resolve(format + ".backup");
     Path file = work.resolve("keys." + format);
-    Path key = lab.dir.resolve("deployment/authority/backup.key");
     lab.ok("backup", backup);
-    lab.ok("export --clear-keys --format", format, "--key", key, "--backup", backup, file);
+    lab.ok("export --clear-keys --format", format, "--key", backupKey(), "--backup", backup, file);
     return file;
   }
 }

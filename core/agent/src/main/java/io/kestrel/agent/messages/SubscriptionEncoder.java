@@ -82,7 +82,8 @@ public final class SubscriptionEncoder {
   private static void putApn(MessageWriter out, Apn apn, List<StaticAddress> addresses) {
     out.beginGroup(Avp.APN_CONFIGURATION).putInt32(Avp.CONTEXT_IDENTIFIER, apn.contextId());
     for (StaticAddress fixed : addresses) {
-      if (fixed.apn().equalsIgnoreCase(apn.name())) {
+      // The APN's type may have changed since the address was given.
+      if (fixed.apn().equalsIgnoreCase(apn.name()) && apn.carries(fixed)) {
         out.putAddress(
             Avp.SERVED_PARTY_IP_ADDRESS, InetAddress.ofLiteral(fixed.address()).getAddress());
       }

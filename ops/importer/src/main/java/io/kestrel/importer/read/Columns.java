@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** What a table's header says that each cell is. */
 final class Columns {
@@ -19,9 +19,9 @@ final class Columns {
     IMSI("imsi"),
     ICCID("iccid"),
     MSISDN("msisdn", "phonenumber"),
-    K("k", "ki", "key", "authkey", "eki"),
-    OP("op"),
-    OPC("opc", "authopc", "eopc"),
+    K("k", "ki", "key", "authkey", "eki", "kienc", "encki", "kiencrypted", "encryptedki"),
+    OP("op", "eop"),
+    OPC("opc", "authopc", "eopc", "opcenc", "encopc", "opcencrypted", "encryptedopc"),
     AMF("amf"),
     SQN("sqn"),
     PROFILE("profile"),
@@ -35,15 +35,24 @@ final class Columns {
     }
   }
 
-  private static final Set<String> ENCRYPTED = Set.of("eki", "eopc");
+  private static final Pattern ENCRYPTED = Pattern.compile("e(ki|opc?)|.*enc.*");
+  private static final Pattern NUMBER_LIST = Pattern.compile("\\s*[,;|/]\\s*");
+  private static final int MIN_LISTED_DIGITS = 7;
   private static final Map<String, Boolean> TRUTHS =
       Map.of("true", true, "yes", true, "1", true, "false", false, "no", false, "0", false);
 
   private final Map<Column, Integer> indexes = new HashMap<>();
+
+  /** The names of the columns that tell of each row's encryption or algorithm, by index. */
+  private final Map<Integer, String> signColumns = new TreeMap<>();
+
+  private final Map<Integer, String> algorithmColumns = new TreeMap<>();
+  private final KeySigns signs;
   private final ReadOptions options;
   private final int width;
 
-  Columns(List<String> header, ReadOptions options, Consumer<String> notes) {
+  Columns(List<String> header, KeySigns signs, ReadOptions options, Consumer<String> notes) {
+    this.signs = signs;
     this.options = options;
     width = header.size();
     List<String> ignored = new ArrayList<>();
@@ -59,8 +68,15 @@ final class Columns {
       } else if (column.isEmpty() && (name.contains("sqn") || name.contains("sequence"))) {
         throw ApiException.invalid(
             "column " + (i + 1) + " may hold the SQN: name it 'sqn', or remove it");
-      } else if (ENCRYPTED.contains(name) && options.transportKey().isEmpty()) {
+      } else if (column.isPresent()
+          && ENCRYPTED.matcher(name).matches()
+          && options.transportKey().isEmpty()) {
         throw ApiException.invalid("column " + name + " is encrypted: give --transport-key-file");
+      } else if (column.isEmpty() && KeySigns.isSign(header.get(i)) && !name.contains("kcv")) {
+        signColumns.put(i, "column " + (i + 1));
+      } else if (column.isEmpty() && (name.contains("alg") || name.startsWith("auth"))) {
+        algorithmColumns.put(i, "column " + (i + 1));
+        ignored.add(name);
       } else if (column.isEmpty() && !name.isEmpty()) {
         ignored.add(name);
       }
@@ -98,6 +114,7 @@ final class Columns {
             throw ApiException.invalid(
                 "the row has " + cells.size() + " cells, and the header " + width);
           }
+          checkKindOfKeys(cells);
           indexes.forEach((column, index) -> {
             if (!cells.get(index).isEmpty()) {
               fill(draft, column, cells.get(index));
@@ -106,11 +123,26 @@ final class Columns {
         });
   }
 
+  private void checkKindOfKeys(List<String> cells) {
+    signColumns.forEach(
+        (index, name) -> signs.onCell(name, index < cells.size() ? cells.get(index) : ""));
+    algorithmColumns.forEach((index, name) -> {
+      String cell = index < cells.size() ? cells.get(index) : "";
+      if (KeySigns.namesOtherAlgorithm("algorithm " + cell)) {
+        throw ApiException.invalid(
+            name + " names an algorithm other than Milenage, the only one supported");
+      }
+      if (KeySigns.isSign("algorithm " + cell)) {
+        signs.onCell(name, cell);
+      }
+    });
+  }
+
   private void fill(Draft draft, Column column, String cell) {
     switch (column) {
       case IMSI -> draft.imsi = cell;
       case ICCID -> draft.iccid = cell;
-      case MSISDN -> draft.msisdn = cell;
+      case MSISDN -> draft.setNumbers(numbers(cell));
       case K -> draft.k = cell;
       case OP -> draft.op = cell;
       case OPC -> draft.opc = cell;
@@ -121,20 +153,29 @@ final class Columns {
           draft.barred =
               Optional.ofNullable(TRUTHS.get(cell.toLowerCase(Locale.ROOT)))
                   .orElseThrow(() -> ApiException.invalid("barred must be true or false"));
-      case STATIC_ADDRESSES -> draft.staticAddresses = addresses(cell);
+      case STATIC_ADDRESSES -> readAddresses(draft, cell);
     }
   }
 
-  private static Map<String, String> addresses(String cell) {
-    Map<String, String> addresses = new TreeMap<>();
+  /** Short parts, as in 447,700,900,123, are no list but one badly written number. */
+  private static List<String> numbers(String cell) {
+    if (cell.length() <= 2 * MIN_LISTED_DIGITS) {
+      return List.of(cell);
+    }
+    List<String> parts = List.of(NUMBER_LIST.split(cell, -1));
+    return parts.stream().allMatch(part -> part.length() >= MIN_LISTED_DIGITS)
+        ? parts
+        : List.of(cell);
+  }
+
+  private static void readAddresses(Draft draft, String cell) {
     for (String pair : Text.cells(cell, Text.BLANKS)) {
       String[] parts = pair.split("=", -1);
-      if (parts.length != 2 || addresses.put(parts[0], parts[1]) != null) {
-        throw ApiException.invalid(
-            "static_addresses must be apn=address, once for each APN, with spaces between");
+      if (parts.length != 2) {
+        throw ApiException.invalid("static_addresses must be apn=address, with spaces between");
       }
+      draft.addAddress(parts[0], parts[1]);
     }
-    return addresses;
   }
 
   private static String plain(String name) {

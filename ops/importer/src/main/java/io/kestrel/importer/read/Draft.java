@@ -6,12 +6,16 @@ import static java.util.Objects.requireNonNullElse;
 import io.kestrel.aka.Sqn;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Fields;
+import io.kestrel.api.ServiceRules;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.importer.TransportKey;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class Draft {
   private static final Pattern SCIENTIFIC = Pattern.compile("[0-9]([.,][0-9]+)?[eE]\\+?[0-9]+");
   private static final Pattern ZEROED_ICCID = Pattern.compile("[0-9]{15}0{3,5}");
+  private static final Pattern HEX_PREFIX = Pattern.compile("^0[xX]");
+
+  /** As data tools write a column with gaps. More zeros could be thousands. */
+  private static final Pattern ZERO_FRACTION = Pattern.compile("\\.0$");
+
   private static final String DAMAGED =
       " was damaged by a spreadsheet (%s): export the column as text from its source";
 
@@ -35,6 +44,7 @@ final class Draft {
   @Nullable Profile profile;
   @Nullable Boolean barred;
   @Nullable Map<String, String> staticAddresses;
+  private final Set<String> notes = new LinkedHashSet<>();
 
   /** Has a format fill in a draft, and makes any complaint, its own or the format's, a bad row. */
   static Row read(long line, ReadOptions options, Consumer<Draft> fill) {
@@ -47,15 +57,29 @@ final class Draft {
     }
   }
 
+  /** Tells the operator of something that affects service, and is not stored as the file has it. */
+  void note(String text) {
+    notes.add(text);
+  }
+
+  void setNumbers(List<String> numbers) {
+    msisdn = numbers.isEmpty() ? null : numbers.getFirst();
+    if (numbers.size() > 1) {
+      note("only the first msisdn is kept, so texts to the others will not arrive");
+    }
+  }
+
+  void addAddress(String apn, String address) {
+    if (staticAddresses == null) {
+      staticAddresses = new TreeMap<>();
+    }
+    staticAddresses.merge(Fields.apn(apn), address, (first, second) -> first + "," + second);
+  }
+
   static long sqn(String text, int radix) {
+    String digits = (radix == 16 ? HEX_PREFIX : ZERO_FRACTION).matcher(text).replaceFirst("");
     try {
-      return Fields.inRange(
-          "sqn",
-          Long.parseLong(
-              radix == 16 && text.regionMatches(true, 0, "0x", 0, 2) ? text.substring(2) : text,
-              radix),
-          0,
-          Fields.MAX_SQN);
+      return Fields.inRange("sqn", Long.parseLong(digits, radix), 0, Fields.MAX_SQN);
     } catch (NumberFormatException e) {
       throw ApiException.invalid(
           "sqn is not a " + (radix == 16 ? "hexadecimal" : "decimal") + " whole number");
@@ -81,7 +105,11 @@ final class Draft {
         new SubscriberWrite(
             imsi, msisdn, k, op, opc, amf, sqn, name, barred, staticAddresses, line);
     write.toSubscriber(packedImsi);
-    return new Row.Good(line, write, options.profile().isPresent() ? null : profile);
+    Profile defined = options.profile().isPresent() ? null : profile;
+    if (defined != null) {
+      ServiceRules.check(defined, null);
+    }
+    return new Row.Good(line, write, defined, List.copyOf(notes));
   }
 
   private void decrypt(TransportKey key, boolean clearOpc) {

@@ -1,5 +1,6 @@
 package io.kestrel.importer.read;
 
+import io.kestrel.importer.KnownCard;
 import io.kestrel.importer.TransportKey;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import java.util.OptionalInt;
  * @param homePrefixes how every IMSI begins; without any, an IMSI must have 15 digits
  * @param op the OP of rows that have neither OP nor OPc
  * @param clearOpc whether the transport key covers K alone
+ * @param knownCard proves the keys; needed with a transport key
  * @param profile given to every row, in place of what the file says
  * @param seqJump added to every row's SEQ
  */
@@ -21,6 +23,7 @@ public record ReadOptions(
     Optional<String> op,
     Optional<TransportKey> transportKey,
     boolean clearOpc,
+    Optional<KnownCard> knownCard,
     Optional<String> profile,
     long seqJump) {
   /** Keeps OP out of logs. */

@@ -23,11 +23,19 @@ public interface RowReader {
       throw ApiException.invalid(
           "this format has its own base for SQNs, so --sqn-base does not apply");
     }
-    return switch (format) {
-      case CSV -> new CsvReader(new Text(in), options, notes);
-      case VENDOR -> new VendorReader(new Text(in), options, notes);
-      case SRSRAN -> new SrsranReader(new Text(in), options);
-      case OPEN5GS -> new Open5gsReader(in, options);
-    };
+    if (options.transportKey().isPresent() && options.knownCard().isEmpty()) {
+      throw ApiException.invalid(
+          "encrypted keys need --known-card: a wrong cipher or IV passes the key's check value, and yields plausible SIM keys");
+    }
+    var bytes = new WithoutCtrlZ(in);
+    var signs = new KeySigns(options);
+    RowReader rows =
+        switch (format) {
+          case CSV -> new CsvReader(new Text(bytes, signs), signs, options, notes);
+          case VENDOR -> new VendorReader(new Text(bytes, signs), signs, options, notes);
+          case SRSRAN -> new SrsranReader(new Text(bytes, signs), signs, options);
+          case OPEN5GS -> new Open5gsReader(bytes, signs, options);
+        };
+    return options.knownCard().isEmpty() ? rows : new ProvenReader(rows, options.knownCard().get());
   }
 }

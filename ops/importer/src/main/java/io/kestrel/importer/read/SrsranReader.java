@@ -7,25 +7,50 @@ import io.kestrel.api.ProfileSpec;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Profile;
 import java.io.IOException;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/**
- * srsRAN's user_db.csv, which has no header: Name, Auth, IMSI, Key, OP_Type, OP/OPc, AMF, SQN in
- * hex, QCI and IP_alloc. Its oldest form is Name, IMSI, Key, OP and AMF.
- */
+/** srsRAN's and srsLTE's user_db.csv, which has no header. Its columns grew from five to ten. */
 final class SrsranReader implements RowReader {
+  private enum Cell {
+    NAME,
+    AUTH,
+    IMSI,
+    KEY,
+    OP_TYPE,
+    OP,
+    AMF,
+    SQN,
+    QCI,
+    IP_ALLOC
+  }
+
   private static final int OLDEST_CELLS = 5;
-  private static final int CELLS = 10;
+
+  /** The cells that the oldest form lacks, in the order in which releases added them. */
+  private static final List<Cell> ADDED =
+      List.of(Cell.SQN, Cell.OP_TYPE, Cell.QCI, Cell.AUTH, Cell.IP_ALLOC);
+
+  /** What forks of the file leave out, though they have IP_alloc. */
+  private static final List<Cell> LEFT_OUT = List.of(Cell.AUTH, Cell.SQN);
+
+  private static final Pattern IP_ALLOC = Pattern.compile("(?i)dynamic|([0-9]+\\.){3}[0-9]+");
   private static final int MAX_QCI = 254;
 
   private final Text text;
+  private final KeySigns signs;
   private final ReadOptions options;
+  private boolean cardsBegan;
 
-  SrsranReader(Text text, ReadOptions options) {
+  SrsranReader(Text text, KeySigns signs, ReadOptions options) {
     this.text = text;
+    this.signs = signs;
     this.options = options;
   }
 
@@ -34,64 +59,80 @@ final class SrsranReader implements RowReader {
     String record = nextRecord();
     return record == null
         ? null
-        : Draft.read(text.line(), options, draft -> fill(draft, cells(record)));
+        : signs.onRow(
+            Draft.read(text.line(), options, draft -> fill(draft, named(cells(record)))), record);
   }
 
-  /** A spreadsheet may put the file's comments in quotation marks. */
+  /** Skips titles and headers above the first card, and comments that a spreadsheet has quoted. */
   private @Nullable String nextRecord() throws IOException {
-    String line = text.nextLine();
-    while (line != null && line.startsWith("\"#")) {
-      line = text.nextLine();
+    for (String line; (line = text.nextLine()) != null; ) {
+      if (line.startsWith("\"#")) {
+        signs.onComment(text.line(), line);
+      } else if (cardsBegan || KeySigns.hasCardData(line)) {
+        cardsBegan = true;
+        return line;
+      } else {
+        signs.onHeading(text.line(), line);
+      }
     }
-    return line;
+    return null;
   }
 
   private static List<String> cells(String record) {
     return Text.SEPARATORS.stream()
         .map(separator -> Text.cells(record, separator))
         .map(cells -> cells.reversed().stream().dropWhile(String::isEmpty).toList().reversed())
-        .filter(cells -> cells.size() == CELLS || cells.size() == OLDEST_CELLS)
+        .filter(cells -> cells.size() >= OLDEST_CELLS && cells.size() <= Cell.values().length)
         .findFirst()
         .orElseThrow(() ->
             ApiException.invalid(
-                "expected the 10 cells Name,Auth,IMSI,Key,OP_Type,OP/OPc,AMF,SQN,QCI,IP_alloc"));
+                "expected the cells Name,Auth,IMSI,Key,OP_Type,OP/OPc,AMF,SQN,QCI,IP_alloc, or the 5 to 9 of an older release"));
   }
 
-  private static void fill(Draft draft, List<String> cells) {
-    if (cells.size() == OLDEST_CELLS) {
-      draft.imsi = cells.get(1);
-      draft.k = cells.get(2);
-      draft.op = cells.get(3);
-      draft.amf = cells.get(4);
-      return;
-    }
-    if (!cells.get(1).equalsIgnoreCase("mil")) {
+  private static Map<Cell, String> named(List<String> cells) {
+    Set<Cell> layout = EnumSet.allOf(Cell.class);
+    int lacking = layout.size() - cells.size();
+    boolean endsInAddress = IP_ALLOC.matcher(cells.getLast()).matches();
+    (endsInAddress && lacking <= LEFT_OUT.size() ? LEFT_OUT : ADDED.reversed())
+        .subList(0, lacking)
+        .forEach(layout::remove);
+    Map<Cell, String> named = new EnumMap<>(Cell.class);
+    layout.forEach(cell -> named.put(cell, cells.get(named.size())));
+    return named;
+  }
+
+  private static void fill(Draft draft, Map<Cell, String> cells) {
+    if (!cells.getOrDefault(Cell.AUTH, "mil").equalsIgnoreCase("mil")) {
       throw ApiException.invalid("Auth must be mil: only Milenage is supported");
     }
-    draft.imsi = cells.get(2);
-    draft.k = cells.get(3);
-    switch (cells.get(4).toLowerCase(Locale.ROOT)) {
-      case "op" -> draft.op = cells.get(5);
-      case "opc" -> draft.opc = cells.get(5);
+    if (!cells.containsKey(Cell.AUTH)) {
+      draft.note(
+          "the row has no Auth, and is taken for Milenage: check that epc.conf has auth_algo = milenage");
+    }
+    draft.imsi = cells.get(Cell.IMSI);
+    draft.k = cells.get(Cell.KEY);
+    switch (cells.getOrDefault(Cell.OP_TYPE, "op").toLowerCase(Locale.ROOT)) {
+      case "op" -> draft.op = cells.get(Cell.OP);
+      case "opc" -> draft.opc = cells.get(Cell.OP);
       default -> throw ApiException.invalid("OP_Type must be op or opc");
     }
-    draft.amf = cells.get(6);
-    draft.sqn = Draft.sqn(cells.get(7), 16);
+    draft.amf = cells.get(Cell.AMF);
+    String sqn = cells.get(Cell.SQN);
+    draft.sqn = sqn == null ? null : Draft.sqn(sqn, 16);
     Apn usual = Profile.DEFAULT.apns().getFirst();
+    String qciText = cells.getOrDefault(Cell.QCI, Integer.toString(usual.qci()));
     int qci =
         (int)
             Fields.inRange(
-                "QCI",
-                cells.get(8).matches("[0-9]{1,3}") ? Integer.parseInt(cells.get(8)) : 0,
-                1,
-                MAX_QCI);
+                "QCI", qciText.matches("[0-9]{1,3}") ? Integer.parseInt(qciText) : 0, 1, MAX_QCI);
     if (qci != usual.qci()) {
       var apn = new ApnSpec(usual.name(), null, null, qci, null, null, null, null, null);
       draft.profile =
           ProfileSpec.of(Profile.DEFAULT).withApns(List.of(apn)).toNamed("srsran-qci" + qci);
     }
-    if (!cells.get(9).equalsIgnoreCase("dynamic")) {
-      draft.staticAddresses = Map.of(usual.name(), cells.get(9));
+    String address = cells.getOrDefault(Cell.IP_ALLOC, "dynamic");
+    if (!address.equalsIgnoreCase("dynamic")) {
+      draft.addAddress(usual.name(), address);
     }
   }
 }

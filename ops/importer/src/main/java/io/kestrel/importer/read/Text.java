@@ -28,6 +28,7 @@ final class Text {
   private static final CsvFactory CSV = new CsvFactory().enable(CsvParser.Feature.TRIM_SPACES);
 
   private final Reader reader;
+  private final KeySigns signs;
   private final char[] buffer = new char[MAX_RECORD_CHARS];
   private int position;
   private int end;
@@ -35,7 +36,9 @@ final class Text {
   private long lines;
   private long recordLine;
 
-  Text(InputStream in) {
+  /** Comments are skipped, once they have been checked for signs of encryption. */
+  Text(InputStream in, KeySigns signs) {
+    this.signs = signs;
     reader = new InputStreamReader(in, UTF_8);
   }
 
@@ -53,7 +56,9 @@ final class Text {
                 + lines
                 + " is not UTF-8 text: save the file as UTF-8, not as UTF-16 or a workbook");
       }
-      if (!EMPTY_ROW.matcher(line).matches() && !line.stripLeading().startsWith("#")) {
+      if (line.stripLeading().startsWith("#")) {
+        signs.onComment(lines, line);
+      } else if (!EMPTY_ROW.matcher(line).matches()) {
         recordLine = lines;
         return line;
       }
@@ -84,7 +89,7 @@ final class Text {
       parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
       for (JsonToken token; (token = parser.nextToken()) != null; ) {
         if (token.isScalarValue()) {
-          cells.add(parser.getText().replace('\u00a0', ' ').strip());
+          cells.add(parser.getText().strip());
         }
       }
       return cells;
@@ -105,7 +110,7 @@ final class Text {
       }
       if (c == '\n' || c == '\r') {
         lines++;
-        return line.toString();
+        return plain(line);
       }
       if (line.append(c).length() > MAX_RECORD_CHARS) {
         throw new IOException(
@@ -113,7 +118,12 @@ final class Text {
       }
     }
     lines++;
-    return line.isEmpty() ? null : line.toString();
+    return line.isEmpty() ? null : plain(line);
+  }
+
+  /** Text that was pasted from a page or a mail has no-break spaces. */
+  private static String plain(StringBuilder line) {
+    return line.toString().replace('\u00a0', ' ');
   }
 
   private boolean fill() throws IOException {

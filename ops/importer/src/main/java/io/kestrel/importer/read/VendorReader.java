@@ -9,42 +9,50 @@ import org.jspecify.annotations.Nullable;
 
 /** A SIM vendor's output file: {@code name: value} lines, then {@code var_Out}, then the cards. */
 final class VendorReader implements RowReader {
+  private static final String VAR_OUT = "varout";
+
   private final Text text;
+  private final KeySigns signs;
   private final Columns columns;
   private final @Nullable String quantity;
   private long rows;
 
-  VendorReader(Text text, ReadOptions options, Consumer<String> notes) throws IOException {
+  VendorReader(Text text, KeySigns signs, ReadOptions options, Consumer<String> notes)
+      throws IOException {
     this.text = text;
+    this.signs = signs;
     Map<String, String> header = new HashMap<>();
-    while (!header.containsKey("varout")) {
+    while (!header.containsKey(VAR_OUT)) {
       String line = text.nextLine();
       if (line == null || text.line() > 1000) {
         throw new IOException("no var_Out line was found, so this is not a vendor's output file");
       }
-      String[] pair = line.split(":", 2);
+      String[] pair = line.split("[:=]", 2);
+      if (!nameOf(line).equals(VAR_OUT)) {
+        signs.onHeading(text.line(), line);
+      }
       if (pair.length == 2) {
-        header.put(pair[0].toLowerCase(Locale.ROOT).replaceAll("[^a-z]", ""), pair[1].strip());
+        header.put(nameOf(line), pair[1].strip());
       }
     }
-    String keyIndex = header.get("transportkey");
-    if (keyIndex != null && keyIndex.matches("0*") == options.transportKey().isPresent()) {
-      throw new IOException(
-          options.transportKey().isPresent()
-              ? "the header says that the keys are in the clear: leave out --transport-key-file"
-              : "the header says that the keys are encrypted: give --transport-key-file");
-    }
     quantity = header.get("quantity");
-    columns = new Columns(Text.cells(header.get("varout"), '/'), options, notes);
+    columns = new Columns(Text.cells(header.get(VAR_OUT), '/'), signs, options, notes);
   }
 
   @Override
   public @Nullable Row next() throws IOException {
     for (String line; (line = text.nextLine()) != null; ) {
-      if (!line.stripLeading().startsWith("*")) {
-        rows++;
-        return columns.read(text.line(), Text.cells(line, Text.BLANKS));
+      if (line.stripLeading().startsWith("*")) {
+        signs.onHeading(text.line(), line);
+        continue;
       }
+      Row row = columns.read(text.line(), Text.cells(line, Text.BLANKS));
+      if (row instanceof Row.Bad && nameOf(line).equals(VAR_OUT)) {
+        throw new IOException(
+            "line " + text.line() + " begins a second batch: import each batch by itself");
+      }
+      rows++;
+      return signs.onRow(row, line);
     }
     if (quantity != null && !quantity.matches("0*" + rows)) {
       throw new IOException(
@@ -53,5 +61,9 @@ final class VendorReader implements RowReader {
               + " cards, which is not the Quantity in its header: it may be cut short");
     }
     return null;
+  }
+
+  private static String nameOf(String line) {
+    return line.split("[:=]", 2)[0].toLowerCase(Locale.ROOT).replaceAll("[^a-z]", "");
   }
 }

@@ -9,6 +9,8 @@ import io.kestrel.api.Json;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.StaticAddress;
+import java.util.List;
 
 /** A subscriber as mongoimport takes it for Open5GS. */
 final class Open5gsDocument {
@@ -16,7 +18,8 @@ final class Open5gsDocument {
 
   private Open5gsDocument() {}
 
-  static ObjectNode of(SubscriberWrite row, String k, String opc, Profile profile) {
+  static ObjectNode of(
+      SubscriberWrite row, String k, String opc, Profile profile, List<StaticAddress> addresses) {
     ObjectNode document =
         Json.MAPPER.createObjectNode().put("schema_version", 1).put("imsi", row.imsi());
     ArrayNode numbers = document.putArray("msisdn");
@@ -54,15 +57,17 @@ final class Open5gsDocument {
           .put("pre_emption_capability", apn.mayPreempt() ? 2 : 1)
           .put("pre_emption_vulnerability", apn.preemptable() ? 2 : 1);
       putRates(session, apn.uplinkBitsPerSecond(), apn.downlinkBitsPerSecond());
-      String address = requireNonNull(row.staticAddresses()).get(apn.name());
-      if (address != null) {
-        session.putObject("ue").put(address.contains(":") ? "ipv6" : "ipv4", address);
+      for (StaticAddress fixed : addresses) {
+        if (fixed.apn().equals(apn.name())) {
+          session.withObjectProperty("ue").put(fixed.isIpv6() ? "ipv6" : "ipv4", fixed.address());
+        }
       }
     }
     return document
         .put("access_restriction_data", profile.accessRestrictions())
         .put("subscriber_status", requireNonNull(row.barred()) ? 1 : 0)
-        .put("network_access_mode", 0)
+        .put("operator_determined_barring", requireNonNull(row.barred()) ? 1 : 0)
+        .put("network_access_mode", profile.sms() ? 0 : 2)
         .put("subscribed_rau_tau_timer", profile.periodicUpdateSeconds() / 60);
   }
 

@@ -7,6 +7,7 @@ import io.kestrel.importer.Format;
 import io.kestrel.importer.TransportKey;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.StaticAddress;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.HexFormat;
@@ -60,7 +61,7 @@ public final class RowWriter {
     String k = key(row.k());
     String opc = key(row.opc());
     long sqn = requireNonNull(row.sqn());
-    Map<String, String> addresses = requireNonNull(row.staticAddresses());
+    List<StaticAddress> addresses = row.addresses();
     out.write(
         switch (format) {
           case CSV ->
@@ -74,8 +75,8 @@ public final class RowWriter {
                   Long.toString(sqn),
                   row.profile(),
                   String.valueOf(row.barred()),
-                  addresses.entrySet().stream()
-                      .map(Object::toString)
+                  addresses.stream()
+                      .map(each -> each.apn() + "=" + each.address())
                       .collect(Collectors.joining(" ")));
           case VENDOR -> String.join(" ", row.imsi(), k, opc, row.amf(), Long.toString(sqn));
           case SRSRAN -> {
@@ -92,9 +93,13 @@ public final class RowWriter {
                 row.amf(),
                 HexFormat.of().toHexDigits(sqn, 12),
                 Integer.toString(apn.qci()),
-                addresses.getOrDefault(apn.name(), "dynamic"));
+                addresses.stream()
+                    .filter(each -> each.apn().equals(apn.name()) && !each.isIpv6())
+                    .map(StaticAddress::address)
+                    .findFirst()
+                    .orElse("dynamic"));
           }
-          case OPEN5GS -> Open5gsDocument.of(row, k, opc, profile(row)).toString();
+          case OPEN5GS -> Open5gsDocument.of(row, k, opc, profile(row), addresses).toString();
         });
     out.write('\n');
   }

@@ -6,12 +6,14 @@ import static java.util.Objects.requireNonNullElse;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ClusterStatus;
+import io.kestrel.api.Json;
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.backup.BackupReader;
 import io.kestrel.config.setup.PrivateFile;
 import io.kestrel.importer.Format;
+import io.kestrel.importer.KnownCard;
 import io.kestrel.importer.TransportKey;
 import io.kestrel.importer.write.RowWriter;
 import io.kestrel.operator.ApiCommand;
@@ -63,6 +65,7 @@ public final class ExportCommand extends ApiCommand {
 
   private long written;
   private long barred;
+  private @Nullable KnownCard knownCard;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -82,6 +85,10 @@ public final class ExportCommand extends ApiCommand {
         || !clearKeys && (format == Format.SRSRAN || format == Format.OPEN5GS)) {
       throw ApiException.invalid(
           "choose --clear-keys or, for csv and vendor, a --transport-key-file");
+    }
+    if (transportKey.isPresent() && transport.checkValue == null) {
+      throw ApiException.invalid(
+          "give the key's --transport-check: nobody could read a file under a mistyped key");
     }
     BackupFile backup = BackupFile.verify(backupFile, keyFile);
     write(
@@ -144,6 +151,9 @@ public final class ExportCommand extends ApiCommand {
   }
 
   private void copy(SubscriberWrite row, RowWriter rows) throws IOException {
+    if (written == 0 && row.k() != null && !clearKeys) {
+      knownCard = KnownCard.of(row);
+    }
     rows.write(row);
     written++;
     barred += Boolean.TRUE.equals(row.barred()) ? 1 : 0;
@@ -180,6 +190,10 @@ public final class ExportCommand extends ApiCommand {
       target.commit();
     }
     say("Wrote %,d subscribers to %s.".formatted(written, file));
+    if (knownCard != null) {
+      say("An import of it needs this line in the file of its --known-card:");
+      say(new String(Json.bytes(knownCard), UTF_8));
+    }
     if (barred > 0 && (format == Format.VENDOR || format == Format.SRSRAN)) {
       warn(
           "This format has no place for bars: %,d barred subscribers are in the file as if they had service. A csv export lists them."

@@ -6,11 +6,12 @@ import io.kestrel.aka.Sqn;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.Existing;
 import io.kestrel.api.Fields;
+import io.kestrel.api.Json;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.importer.Format;
+import io.kestrel.importer.KnownCard;
 import io.kestrel.importer.TransportKey;
 import io.kestrel.importer.read.ReadOptions;
-import io.kestrel.importer.read.Row;
 import io.kestrel.importer.read.RowReader;
 import io.kestrel.operator.ApiCommand;
 import io.kestrel.operator.Progress;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,6 +41,8 @@ import picocli.CommandLine.Parameters;
     description = "Loads subscribers from a file. Exits 1 if any row is refused.",
     sortOptions = false)
 public final class ImportCommand extends ApiCommand {
+  private static final int LINES_OF_EACH_NOTE = 10;
+
   enum Base {
     DECIMAL,
     HEX
@@ -50,7 +54,10 @@ public final class ImportCommand extends ApiCommand {
   @Option(names = "--format", description = "csv (the default), vendor, srsran or open5gs.")
   Format format = Format.CSV;
 
-  @Option(names = "--dry-run", description = "Check the file alone, with no cluster.")
+  @Option(
+      names = "--dry-run",
+      description =
+          "Store nothing, and report what an import would. It asks the cluster, if one is named.")
   boolean dryRun;
 
   @Option(
@@ -88,6 +95,13 @@ public final class ImportCommand extends ApiCommand {
   @Option(names = "--clear-opc", description = "The transport key covers K alone.")
   boolean clearOpc;
 
+  @Option(
+      names = "--known-card",
+      paramLabel = "FILE",
+      description =
+          "JSON with one card's imsi, and its k and opc or a rand and res. It proves that the keys are read rightly, and encrypted ones need it.")
+  @Nullable Path knownCard;
+
   @Option(names = "--profile", description = "Give every row this profile.")
   @Nullable String profile;
 
@@ -123,43 +137,61 @@ public final class ImportCommand extends ApiCommand {
     if (Files.isDirectory(file)) {
       throw new IOException(file + " is a folder: name one file");
     }
-    if (!dryRun && !show) {
-      return super.call();
+    if ((dryRun || show) && !connection.isGiven()) {
+      rehearse(null);
+      return exitCode();
     }
-    long good = 0;
-    long bad = 0;
-    try (Progress progress = Progress.ofBytes("Check", Files.size(file));
-        InputStream in = Files.newInputStream(file)) {
-      RowReader rows = RowReader.open(format, progress.watch(in), options(), this::warn);
-      for (Row row; (row = rows.next()) != null; ) {
-        switch (row) {
-          case Row.Bad(long line, String error) -> {
-            bad++;
-            refuse(line, error);
-          }
-          case Row.Good each -> {
-            good++;
-            if (show) {
-              say(describe(each.write()));
-            }
-          }
-        }
-      }
-    }
-    requireRows(good + bad);
-    say("%,d rows are fine and %,d would be refused. Nothing was stored.".formatted(good, bad));
-    return exitCode();
+    return super.call();
   }
 
   @Override
   protected void run(AdminClient api) throws IOException {
+    if (dryRun || show) {
+      rehearse(api);
+    } else {
+      upload(api);
+    }
+  }
+
+  private void rehearse(@Nullable AdminClient api) throws IOException {
+    Consumer<SubscriberWrite> taken = show ? write -> say(describe(write)) : _ -> {};
+    Checkpoint.Counts counts;
+    try (Progress progress = Progress.ofBytes("Check", Files.size(file));
+        InputStream in = Files.newInputStream(file);
+        Notes rows = open(progress.watch(in))) {
+      counts = new DryRun(api, rows, existing(), taken, this::refuse).run();
+    }
+    requireRows(counts.rows());
+    if (api != null || counts.created() + counts.failed() < counts.rows()) {
+      say(
+          "%s, %,d would be added, %,d updated and %,d left as they are."
+              .formatted(
+                  api == null ? "In an empty cluster" : "In this cluster",
+                  counts.created(),
+                  counts.updated(),
+                  counts.kept()));
+    }
+    say(
+        "%,d rows are fine and %,d would be refused. Nothing was stored."
+            .formatted(counts.rows() - counts.failed(), counts.failed()));
+  }
+
+  private Notes open(InputStream in) throws IOException {
+    return new Notes(
+        RowReader.open(format, in, options(), this::warn),
+        show ? Long.MAX_VALUE : LINES_OF_EACH_NOTE,
+        this::warnAt,
+        this::warn);
+  }
+
+  private void upload(AdminClient api) throws IOException {
     long began = System.nanoTime();
     var checkpoint =
         new Checkpoint(file, requireNonNullElse(progressFile, Path.of(file + ".progress")));
     Checkpoint.Counts counts;
     try (Progress progress = Progress.ofBytes("Import", Files.size(file));
-        InputStream in = Files.newInputStream(file)) {
-      RowReader rows = RowReader.open(format, progress.watch(in), options(), this::warn);
+        InputStream in = Files.newInputStream(file);
+        Notes rows = open(progress.watch(in))) {
       counts =
           new Upload(api, rows, existing(), rowsPerSecond(api), this::refuse)
               .run(checkpoint, resume);
@@ -173,6 +205,9 @@ public final class ImportCommand extends ApiCommand {
                 counts.kept(),
                 counts.failed(),
                 (System.nanoTime() - began) / 1e9));
+    if (resume && counts.kept() + counts.updated() > 0) {
+      say("Rows that the interrupted import added in its last 10 s are not counted as added.");
+    }
     if (counts.kept() > 0) {
       say(
           "Those already there are unchanged, their SQNs too. To apply the file to them, add --update.");
@@ -207,8 +242,12 @@ public final class ImportCommand extends ApiCommand {
   }
 
   private void refuse(long line, String error) {
-    warn(file + ":" + line + ": " + error);
+    warnAt(line, error);
     fail();
+  }
+
+  private void warnAt(long line, String text) {
+    warn(file + ":" + line + ": " + text);
   }
 
   private ReadOptions options() throws IOException {
@@ -221,6 +260,9 @@ public final class ImportCommand extends ApiCommand {
         op,
         transport.key(),
         clearOpc,
+        knownCard == null
+            ? Optional.empty()
+            : Optional.of(Json.parse(Files.readAllBytes(knownCard), KnownCard.class).checked()),
         Optional.ofNullable(profile),
         Fields.inRange("--seq-jump", seqJump, 0, Sqn.MAX_SEQ));
   }

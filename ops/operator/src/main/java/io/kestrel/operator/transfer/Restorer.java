@@ -37,9 +37,9 @@ final class Restorer {
 
   /** Whether all went back as it was. */
   boolean run() throws IOException {
-    backup.profiles().forEach(api::putProfile);
+    backup.profiles().forEach(api::restoreProfile);
     BulkResult result =
-        backup.read("Restore", reader -> api.bulk(stream(reader).map(this::toWrite).iterator()));
+        backup.read("Restore", reader -> api.restore(stream(reader).map(this::toWrite).iterator()));
     deleted
         .build()
         .mapToObj(Digits::unpack)
@@ -55,7 +55,7 @@ final class Restorer {
         backup.read(
             "Retry",
             reader ->
-                api.bulk(
+                api.restore(
                     stream(reader)
                         .map(BackupReader.Entry::subscriber)
                         .filter(each -> refused.contains(each.imsi()))

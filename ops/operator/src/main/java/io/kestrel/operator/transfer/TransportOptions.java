@@ -20,8 +20,15 @@ final class TransportOptions {
   @Option(
       names = "--transport-cipher",
       paramLabel = "CIPHER",
-      description = "aes_cbc (as pySim), aes_ecb, des3_cbc or des3_ecb.")
+      description = "aes_cbc, aes_ecb, des3_cbc or des3_ecb.")
   TransportKey.@Nullable Mode mode;
+
+  @Option(
+      names = "--transport-iv",
+      paramLabel = "HEX",
+      description =
+          "The IV of CBC (default: 0x23 bytes for AES, as pySim, and zeros for triple DES).")
+  @Nullable String iv;
 
   @Option(
       names = "--transport-check",
@@ -30,13 +37,12 @@ final class TransportOptions {
   @Nullable String checkValue;
 
   Optional<TransportKey> key() throws IOException {
-    if (keyFile == null && mode == null && checkValue == null) {
+    if (keyFile == null && mode == null && iv == null && checkValue == null) {
       return Optional.empty();
     }
-    if (keyFile == null || mode == null || checkValue == null) {
-      throw ApiException.invalid(
-          "give --transport-key-file, --transport-cipher and --transport-check together: a wrong key or cipher yields plausible SIM keys");
+    if (keyFile == null || mode == null) {
+      throw ApiException.invalid("give --transport-key-file and --transport-cipher together");
     }
-    return Optional.of(new TransportKey(Files.readString(keyFile).strip(), mode, checkValue));
+    return Optional.of(new TransportKey(Files.readString(keyFile).strip(), mode, iv, checkValue));
   }
 }

@@ -76,13 +76,17 @@ final class Upload {
     return row.profile() != null && !profiles.contains(row.profile().name());
   }
 
-  private void define(Profile profile) {
-    if (profiles.size() >= MAX_PROFILES) {
+  static void requireRoomAfter(int profiles) {
+    if (profiles >= MAX_PROFILES) {
       throw ApiException.invalid(
           "the file needs more than "
               + MAX_PROFILES
               + " profiles: split it, and give each part one with --profile");
     }
+  }
+
+  private void define(Profile profile) {
+    requireRoomAfter(profiles.size());
     api.putProfile(profile);
     profiles.add(profile.name());
     unused.add(profile.name());

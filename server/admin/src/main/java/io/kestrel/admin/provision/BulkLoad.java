@@ -2,10 +2,10 @@ package io.kestrel.admin.provision;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.BulkResult;
+import io.kestrel.api.RowErrors;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Refusal;
@@ -19,6 +19,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,18 +29,39 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A row waits for the earlier rows that name its IMSI or its number. It may also need a number
  * that an earlier row gives up without naming it, so a conflict is final only if every earlier
- * update had been stored before the row was sent.
+ * update had been stored before the row was sent. For the same reason, a row that frees a number
+ * waits for the earlier rows that name it.
  */
 final class BulkLoad {
   private static final int BATCH_ROWS = 128;
   private static final long RETRY_PAUSE_NANOS = 100_000_000;
 
-  private record Write(long imsi, long msisdn, Cluster.Operation operation) {}
+  /** Starts a row's work on the reactor's thread. It ends in one answer or one error. */
+  @FunctionalInterface
+  interface Operation {
+    void start(Consumer<Answer> done, Turn turn);
+  }
 
-  private static final class Row {
+  /** What a row's work can ask of the load, on the reactor's thread. */
+  interface Turn {
+    void refuse(String error);
+
+    /** Goes on once no earlier row can still ask for a number that this one is about to free. */
+    void beforeFreeing(long msisdn, Runnable next);
+  }
+
+  private record Write(long imsi, long msisdn, Operation operation) {}
+
+  private final class Row implements Turn {
+    final long place = admitted++;
     final long line;
     final @Nullable Write write;
     final List<Row> followers = new ArrayList<>(0);
+    final List<Runnable> afterwards = new ArrayList<>(0);
+
+    /** The row before that names the same number, until this one is settled. */
+    @Nullable Row sameNumber;
+
     int awaitedRows;
     long sentTurn;
     long answeredTurn;
@@ -54,9 +76,17 @@ final class BulkLoad {
       this.line = line;
       this.write = write;
     }
-  }
 
-  private record Reply(Row row, Answer answer) {}
+    @Override
+    public void refuse(String reason) {
+      replies.add(() -> onError(this, reason));
+    }
+
+    @Override
+    public void beforeFreeing(long msisdn, Runnable next) {
+      replies.add(() -> onFreeing(this, msisdn, next));
+    }
+  }
 
   private final Executor reactor;
 
@@ -69,10 +99,11 @@ final class BulkLoad {
   private final ArrayDeque<Row> retries = new ArrayDeque<>();
 
   /** Bounded by the window. */
-  private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> replies = new ConcurrentLinkedQueue<>();
 
   private final List<BulkResult.LineError> errors = new ArrayList<>();
   private List<Row> batch = new ArrayList<>();
+  private long admitted;
   private long turn;
   private long lastUpdateTurn = -1;
   private long progressNanos = System.nanoTime();
@@ -91,11 +122,12 @@ final class BulkLoad {
     this.patienceNanos = patience.toNanos();
   }
 
-  void add(long line, Subscriber subscriber, Cluster.Operation operation) {
+  void add(long line, Subscriber subscriber, Operation operation) {
     Row row = admit(new Row(line, new Write(subscriber.imsi(), subscriber.msisdn(), operation)));
     follow(lastByImsi.put(subscriber.imsi(), row), row);
     if (subscriber.msisdn() != Digits.NONE) {
-      follow(lastByNumber.put(subscriber.msisdn(), row), row);
+      row.sameNumber = lastByNumber.put(subscriber.msisdn(), row);
+      follow(row.sameNumber, row);
     }
     if (row.awaitedRows == 0) {
       send(row);
@@ -149,8 +181,8 @@ final class BulkLoad {
 
   private void advance() {
     long nowNanos = System.nanoTime();
-    for (Reply reply; (reply = replies.poll()) != null; ) {
-      onAnswer(reply.row, reply.answer, nowNanos);
+    for (Runnable reply; (reply = replies.poll()) != null; ) {
+      reply.run();
     }
     while (!retries.isEmpty() && nowNanos - retries.getFirst().retryNanos >= 0) {
       send(retries.removeFirst());
@@ -161,10 +193,10 @@ final class BulkLoad {
     }
   }
 
-  private void onAnswer(Row row, Answer answer, long nowNanos) {
+  private void onAnswer(Row row, Answer answer) {
     row.answeredTurn = ++turn;
     if (Refusals.isTransient(answer)) {
-      row.retryNanos = nowNanos + RETRY_PAUSE_NANOS;
+      row.retryNanos = System.nanoTime() + RETRY_PAUSE_NANOS;
       retries.add(row);
     } else if (answer instanceof Answer.Claim) {
       row.conflict = answer;
@@ -174,18 +206,39 @@ final class BulkLoad {
   }
 
   private void settle(Row row, Answer answer) {
-    row.settled = true;
     if (answer instanceof Answer.Stored stored) {
       row.created = stored.created();
     } else if (Refusal.CONFLICT.matches(answer)) {
       row.kept = true;
     } else if (answer instanceof Answer.Found(SubscriberState stored)) {
-      row.error =
-          Digits.unpack(stored.subscriber().imsi())
-              + " has other keys, from an earlier row or import, and keeps them";
+      row.error = RowErrors.otherKeys(stored.subscriber().imsi());
     } else {
       row.error = Refusals.explain(answer).reason();
     }
+    release(row);
+  }
+
+  private void onFreeing(Row row, long msisdn, Runnable next) {
+    Row earlier = lastByNumber.get(msisdn);
+    while (earlier != null && earlier.place >= row.place) {
+      earlier = earlier.sameNumber;
+    }
+    if (earlier == null || earlier.settled) {
+      reactor.execute(next);
+    } else {
+      earlier.afterwards.add(next);
+    }
+  }
+
+  private void onError(Row row, String error) {
+    row.error = error;
+    release(row);
+  }
+
+  private void release(Row row) {
+    row.settled = true;
+    row.sameNumber = null;
+    row.afterwards.forEach(reactor::execute);
     Write write = requireNonNull(row.write);
     lastByImsi.remove(write.imsi(), row);
     lastByNumber.remove(write.msisdn(), row);
@@ -238,7 +291,9 @@ final class BulkLoad {
     batch = new ArrayList<>(BATCH_ROWS);
     reactor.execute(() -> {
       for (Row row : rows) {
-        requireNonNull(row.write).operation().start(answer -> replies.add(new Reply(row, answer)));
+        requireNonNull(row.write)
+            .operation()
+            .start(answer -> replies.add(() -> onAnswer(row, answer)), row);
       }
     });
   }

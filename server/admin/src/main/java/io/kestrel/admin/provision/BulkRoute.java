@@ -10,6 +10,7 @@ import io.kestrel.api.BulkResult;
 import io.kestrel.api.Existing;
 import io.kestrel.api.Fields;
 import io.kestrel.api.Json;
+import io.kestrel.api.ServiceRules;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.protocol.Subscriber;
 import java.io.IOException;
@@ -45,7 +46,7 @@ public final class BulkRoute {
           ApiException.UNAVAILABLE, "this agent already runs " + MAX_LOADS + " bulk loads");
     }
     try {
-      var writes = new BulkWrites(cluster, existing(http), audit.trailOf(http));
+      var writes = new BulkWrites(cluster, existing(http), isVerbatim(http), audit.trailOf(http));
       BulkResult result = load(http.bodyInputStream(), writes);
       AuditLog.note(
           http,
@@ -59,6 +60,11 @@ public final class BulkRoute {
     } finally {
       loads.release();
     }
+  }
+
+  /** Whether the body comes from a backup, and is to be stored as it is. */
+  static boolean isVerbatim(Context http) {
+    return "true".equals(http.queryParam(ServiceRules.VERBATIM));
   }
 
   private static Existing existing(Context http) {

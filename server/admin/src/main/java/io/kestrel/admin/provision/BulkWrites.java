@@ -6,14 +6,18 @@ import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Existing;
+import io.kestrel.api.ServiceRules;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.client.Provisioning;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import java.security.MessageDigest;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -24,11 +28,16 @@ final class BulkWrites {
   private final Cluster cluster;
   private final Existing existing;
   private final SqnMark mark;
+  private final boolean verbatim;
   private final AuditLog.Trail audit;
 
-  BulkWrites(Cluster cluster, Existing existing, AuditLog.Trail audit) {
+  /** Read when the first row needs them, before that row is handed to the reactor. */
+  private volatile Map<String, Profile> profiles = Map.of();
+
+  BulkWrites(Cluster cluster, Existing existing, boolean verbatim, AuditLog.Trail audit) {
     this.cluster = cluster;
     this.existing = existing;
+    this.verbatim = verbatim;
     this.mark = cluster.sqnMark();
     this.audit = audit;
   }
@@ -37,81 +46,145 @@ final class BulkWrites {
    * The subscriber is the row with its defaults. A CONFLICT means that it was there, and is kept;
    * {@link Answer.Found} that it was there with other keys.
    */
-  Cluster.Operation of(SubscriberWrite row, Subscriber subscriber) {
-    return switch (existing) {
-      case REPLACE ->
-          mark.isOn(row.sqn(), subscriber.imsi())
-              ? done -> update(row, subscriber, _ -> subscriber, done)
-              : done ->
-                  cluster.provisioning().putLikelyNew(subscriber, audited(subscriber, null, done));
-      case KEEP -> done -> add(subscriber, done);
-      case RAISE -> done -> update(row, subscriber, sqnOf(row)::over, done);
-      case MERGE -> done -> update(row, subscriber, row::over, done);
-    };
+  BulkLoad.Operation of(SubscriberWrite row, Subscriber subscriber) {
+    boolean mayChangeAddresses =
+        !subscriber.staticAddresses().isEmpty()
+            || existing == Existing.MERGE && row.profile() != null;
+    if (mayChangeAddresses && profiles.isEmpty()) {
+      profiles = ProfileRoutes.byName(cluster, subscriber.imsi());
+    }
+    return new RowWrite(row, subscriber);
   }
 
-  private void add(Subscriber fresh, Consumer<Answer> done) {
-    put(
-        fresh,
-        null,
-        answer -> {
-          if (Refusal.CONFLICT.matches(answer) && fresh.keys().length > 0) {
-            read(fresh, stored -> done.accept(compareKeys(fresh, stored)));
-          } else {
-            done.accept(answer);
+  static boolean hasOtherKeys(Subscriber wanted, Subscriber stored) {
+    return wanted.keys().length > 0 && !MessageDigest.isEqual(stored.keys(), wanted.keys());
+  }
+
+  /** One row, through all its attempts. */
+  private final class RowWrite implements BulkLoad.Operation {
+    private final SubscriberWrite row;
+    private final Subscriber fresh;
+
+    /** An attempt found no such subscriber and wrote one, and then its answer was lost. */
+    private boolean mayHaveAdded;
+
+    RowWrite(SubscriberWrite row, Subscriber fresh) {
+      this.row = row;
+      this.fresh = fresh;
+    }
+
+    @Override
+    public void start(Consumer<Answer> answered, BulkLoad.Turn turn) {
+      Consumer<Answer> done = answer -> answered.accept(mayHaveAdded ? asAdded(answer) : answer);
+      if (existing == Existing.MERGE) {
+        update(row::over, done, turn);
+      } else if (existing == Existing.RAISE) {
+        update(sqnOf(row)::over, done, turn);
+      } else if (existing == Existing.KEEP) {
+        add(done, turn);
+      } else if (mark.isOn(row.sqn(), fresh.imsi())) {
+        update(_ -> fresh, done, turn);
+      } else if (isAllowed(fresh, null, turn)) {
+        cluster.provisioning().putLikelyNew(fresh, audited(fresh, null, done));
+      }
+    }
+
+    private void add(Consumer<Answer> done, BulkLoad.Turn turn) {
+      put(
+          fresh,
+          null,
+          answer -> {
+            if (Refusal.CONFLICT.matches(answer) && fresh.keys().length > 0) {
+              read(stored -> done.accept(compareKeys(fresh, stored)));
+            } else {
+              done.accept(answer);
+            }
+          },
+          turn);
+    }
+
+    private void update(
+        UnaryOperator<Subscriber> change, Consumer<Answer> done, BulkLoad.Turn turn) {
+      Consumer<Answer> againAfterRace =
+          answer -> done.accept(Refusal.CONFLICT.matches(answer) ? Refusal.BUSY.answer() : answer);
+      read(answer -> {
+        switch (answer) {
+          case Answer.Found(SubscriberState state)
+              when existing == Existing.RAISE && hasOtherKeys(fresh, state.subscriber()) ->
+              done.accept(answer);
+          case Answer.Found(SubscriberState state) -> {
+            Subscriber wanted = change.apply(state.subscriber());
+            boolean shown = mark.wasShown(row.sqn(), state.subscriber());
+            put(shown ? wanted.withSeq(0) : wanted, state, againAfterRace, turn);
           }
-        });
+          case Answer.Missing _ -> put(fresh, null, againAfterRace, turn);
+          default -> done.accept(answer);
+        }
+      });
+    }
+
+    private void read(Consumer<Answer> done) {
+      cluster.call(new Request.Get(fresh.imsi(), true)).start(done);
+    }
+
+    private void put(
+        Subscriber wanted,
+        @Nullable SubscriberState before,
+        Consumer<Answer> done,
+        BulkLoad.Turn turn) {
+      if (!isAllowed(wanted, before == null ? null : before.subscriber(), turn)) {
+        return;
+      }
+      Consumer<Answer> noted =
+          answer -> {
+            mayHaveAdded |= before == null && Refusal.FATE_UNKNOWN.matches(answer);
+            done.accept(answer);
+          };
+      int version = before == null ? Provisioning.ABSENT : before.version();
+      Runnable write =
+          () ->
+              cluster
+                  .provisioning()
+                  .put(wanted, OptionalInt.of(version), audited(wanted, before, noted));
+      long held = before == null ? Digits.NONE : before.subscriber().msisdn();
+      if (held == Digits.NONE || held == wanted.msisdn()) {
+        write.run();
+      } else {
+        turn.beforeFreeing(held, write);
+      }
+    }
+  }
+
+  private boolean isAllowed(Subscriber wanted, @Nullable Subscriber stored, BulkLoad.Turn turn) {
+    try {
+      if (!verbatim) {
+        ServiceRules.check(wanted, stored, profiles::get);
+      }
+      return true;
+    } catch (ApiException e) {
+      turn.refuse(e.reason());
+      return false;
+    }
+  }
+
+  /** The subscriber that a row meets when it is sent again is the one that it added itself. */
+  private static Answer asAdded(Answer answer) {
+    if (answer instanceof Answer.Stored stored) {
+      return new Answer.Stored(stored.version(), true);
+    }
+    return Refusal.CONFLICT.matches(answer) ? new Answer.Stored(1, true) : answer;
   }
 
   private static Answer compareKeys(Subscriber wanted, Answer stored) {
     if (stored instanceof Answer.Found(SubscriberState state)) {
-      return hasOtherKeys(wanted, state) ? stored : Refusal.CONFLICT.answer();
+      return hasOtherKeys(wanted, state.subscriber()) ? stored : Refusal.CONFLICT.answer();
     }
     return stored instanceof Answer.Missing ? Refusal.BUSY.answer() : stored;
-  }
-
-  private static boolean hasOtherKeys(Subscriber wanted, SubscriberState stored) {
-    return wanted.keys().length > 0
-        && !MessageDigest.isEqual(stored.subscriber().keys(), wanted.keys());
   }
 
   private static SubscriberWrite sqnOf(SubscriberWrite row) {
     return new SubscriberWrite(
         row.imsi(), null, null, null, null, null, row.sqn(), null, null, null, null);
-  }
-
-  private void update(
-      SubscriberWrite row,
-      Subscriber fresh,
-      UnaryOperator<Subscriber> change,
-      Consumer<Answer> done) {
-    Consumer<Answer> againAfterRace =
-        answer -> done.accept(Refusal.CONFLICT.matches(answer) ? Refusal.BUSY.answer() : answer);
-    read(
-        fresh,
-        answer -> {
-          switch (answer) {
-            case Answer.Found(SubscriberState state)
-                when existing == Existing.RAISE && hasOtherKeys(fresh, state) ->
-                done.accept(answer);
-            case Answer.Found(SubscriberState state) -> {
-              Subscriber wanted = change.apply(state.subscriber());
-              boolean shown = mark.wasShown(row.sqn(), state.subscriber());
-              put(shown ? wanted.withSeq(0) : wanted, state, againAfterRace);
-            }
-            case Answer.Missing _ -> put(fresh, null, againAfterRace);
-            default -> done.accept(answer);
-          }
-        });
-  }
-
-  private void read(Subscriber subscriber, Consumer<Answer> done) {
-    cluster.call(new Request.Get(subscriber.imsi(), true)).start(done);
-  }
-
-  private void put(Subscriber wanted, @Nullable SubscriberState before, Consumer<Answer> done) {
-    int version = before == null ? Provisioning.ABSENT : before.version();
-    cluster.provisioning().put(wanted, OptionalInt.of(version), audited(wanted, before, done));
   }
 
   /**

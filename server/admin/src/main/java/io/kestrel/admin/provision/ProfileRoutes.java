@@ -8,8 +8,8 @@ import io.kestrel.api.ApiException;
 import io.kestrel.api.ApnSpec;
 import io.kestrel.api.Fields;
 import io.kestrel.api.ProfileSpec;
+import io.kestrel.api.ServiceRules;
 import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -20,7 +20,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Profiles and their APNs. Each partition has a copy, so a change is complete when all have it. */
 public final class ProfileRoutes {
@@ -32,6 +34,13 @@ public final class ProfileRoutes {
 
   public ProfileRoutes(Cluster cluster) {
     this.cluster = cluster;
+  }
+
+  /** The copies in a subscriber's partition. */
+  static Map<String, Profile> byName(Cluster cluster, long imsi) {
+    var request = new Request.GetProfiles(cluster.topology().partitionOf(imsi));
+    return cluster.ask(request, Answer.Profiles.class).profiles().stream()
+        .collect(Collectors.toMap(Profile::name, profile -> profile));
   }
 
   public void list(Context http) {
@@ -55,7 +64,7 @@ public final class ProfileRoutes {
 
   public void put(Context http) {
     ProfileSpec spec = Bodies.parse(http, ProfileSpec.class);
-    change(lease -> store(lease, http, spec, current(http).map(Profile::apns).orElse(List.of())));
+    change(lease -> store(lease, http, spec, current(http).orElse(null)));
   }
 
   public void delete(Context http) {
@@ -111,11 +120,15 @@ public final class ProfileRoutes {
     int place = (int) apns.stream().takeWhile(named.negate()).count();
     apns.removeIf(named);
     apns.addAll(place, replacement);
-    store(lease, http, ProfileSpec.of(profile).withApns(apns), profile.apns());
+    store(lease, http, ProfileSpec.of(profile).withApns(apns), profile);
   }
 
-  private void store(ProfileLease lease, Context http, ProfileSpec spec, List<Apn> earlier) {
-    Profile profile = spec.toProfile(name(http), earlier);
+  private void store(
+      ProfileLease lease, Context http, ProfileSpec spec, @Nullable Profile earlier) {
+    Profile profile = spec.toProfile(name(http), earlier == null ? List.of() : earlier.apns());
+    if (!BulkRoute.isVerbatim(http)) {
+      ServiceRules.check(profile, earlier);
+    }
     AuditLog.note(http, ProfileSpec.of(profile));
     write(lease, profile, partitions());
     if (!converge(lease, profile.name()).equals(Optional.of(profile))) {

@@ -8,6 +8,7 @@ import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Fields;
+import io.kestrel.api.ServiceRules;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.Written;
 import io.kestrel.client.Provisioning;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and changes one subscriber. The ETag is the record's version. */
 public final class SubscriberRoutes {
@@ -52,13 +54,16 @@ public final class SubscriberRoutes {
   public void put(Context http) {
     SubscriberWrite body = body(http);
     Subscriber subscriber = body.toSubscriber(imsi(http));
+    Subscriber before = null;
     if (SqnMark.mayBeOn(body.sqn())) {
       Answer stored = cluster.askAll(List.of(new Request.Get(subscriber.imsi(), true))).getFirst();
       if (!(stored instanceof Answer.Missing)) {
-        subscriber =
-            withoutShownSqn(body, subscriber, Refusals.expect(stored, Answer.Found.class).state());
+        SubscriberState state = Refusals.expect(stored, Answer.Found.class).state();
+        before = state.subscriber();
+        subscriber = withoutShownSqn(body, subscriber, state);
       }
     }
+    check(subscriber, before);
     OptionalInt ifVersion =
         "*".equals(http.header("If-None-Match"))
             ? OptionalInt.of(Provisioning.ABSENT)
@@ -72,6 +77,7 @@ public final class SubscriberRoutes {
     for (int attempt = 1; ; attempt++) {
       SubscriberState stored = read(imsi(http));
       Subscriber subscriber = withoutShownSqn(changes, changes.over(stored.subscriber()), stored);
+      check(subscriber, stored.subscriber());
       Answer answer = write(subscriber, OptionalInt.of(ifVersion.orElse(stored.version())));
       if (!Refusal.CONFLICT.matches(answer) || ifVersion.isPresent() || attempt == PATCH_ATTEMPTS) {
         answer(http, subscriber, answer);
@@ -95,6 +101,11 @@ public final class SubscriberRoutes {
             && cluster.sqnMark().wasShown(body.sqn(), stored.subscriber())
         ? wanted.withSeq(0)
         : wanted;
+  }
+
+  private void check(Subscriber wanted, @Nullable Subscriber stored) {
+    ServiceRules.check(
+        wanted, stored, name -> ProfileRoutes.byName(cluster, wanted.imsi()).get(name));
   }
 
   private Answer write(Subscriber subscriber, OptionalInt ifVersion) {

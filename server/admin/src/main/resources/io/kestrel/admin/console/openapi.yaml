@@ -52,11 +52,21 @@ paths:
       summary: Write a stream of subscribers, one JSON object a line, each with its imsi
       parameters:
         - {name: existing, in: query, schema: {type: string, enum: [replace, merge, keep, raise], default: merge}}
+        - {$ref: "#/components/parameters/verbatim"}
       requestBody:
         required: true
         content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/SubscriberWrite"}}}
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/BulkResult"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/subscribers:check:
+    post:
+      summary: For each of up to 10,000 lines of a bulk load, the stored subscriber, whether the keys differ, and who has the number
+      requestBody:
+        required: true
+        content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/SubscriberWrite"}}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/subscribers/{imsi}:
     parameters: [{$ref: "#/components/parameters/imsi"}]
@@ -133,6 +143,7 @@ paths:
     put:
       summary: Create or replace a profile in every partition
       parameters:
+        - {$ref: "#/components/parameters/verbatim"}
         - {$ref: "#/components/parameters/ifMatch"}
       requestBody:
         required: true
@@ -248,6 +259,7 @@ components:
     apn: {name: apn, in: path, required: true, schema: {type: string}}
     site: {name: site, in: path, required: true, schema: {type: string}}
     partition: {name: partition, in: path, required: true, schema: {type: integer}}
+    verbatim: {name: verbatim, in: query, description: "For a restore: take values that provisioning refuses", schema: {type: boolean}}
     ifMatch: {name: If-Match, in: header, description: An ETag, schema: {type: string}}
   responses:
     Error:
@@ -262,12 +274,12 @@ components:
       properties:
         mmes: {type: array, items: {type: object, required: [host, realm], properties: {host: {type: string}, realm: {type: string}}}}
     Key: {type: string, pattern: "^[0-9a-fA-F]{32}$"}
-    Addresses: {type: object, description: An IP address for each APN name, additionalProperties: {type: string}}
+    Addresses: {type: object, description: "For each APN name, an IP address, or an IPv4 and an IPv6 one with a comma between", additionalProperties: {type: string}}
     SubscriberWrite:
       type: object
       properties:
         imsi: {type: string}
-        msisdn: {type: string, description: Up to 15 digits; empty for none}
+        msisdn: {type: string, description: Up to 15 digits from the country code on; empty for none}
         k: {$ref: "#/components/schemas/Key"}
         op: {$ref: "#/components/schemas/Key"}
         opc: {$ref: "#/components/schemas/Key"}
@@ -333,7 +345,7 @@ components:
         name: {type: string}
         contextId: {type: integer, description: "Kept by name, or the next free one"}
         pdnType: {type: string, enum: [ipv4, ipv6, ipv4v6, ipv4-or-ipv6], default: ipv4v6}
-        qci: {type: integer, minimum: 1, maximum: 254, default: 9}
+        qci: {type: integer, minimum: 1, maximum: 254, default: 9, description: Not a GBR class}
         priorityLevel: {type: integer, minimum: 1, maximum: 15, default: 8}
         mayPreempt: {type: boolean, default: false}
         preemptable: {type: boolean, default: true}

@@ -51,7 +51,7 @@ class BulkLoadTest {
     }
 
     void add(BulkLoad load, long line, Subscriber subscriber) {
-      load.add(line, subscriber, done -> write(subscriber, done));
+      load.add(line, subscriber, (done, _) -> write(subscriber, done));
     }
 
     BulkLoad load(int windowRows) {
@@ -107,10 +107,29 @@ class BulkLoadTest {
   }
 
   @Test
+  void aNumberThatALaterRowGivesUpCannot() {
+    var nodes = new Nodes();
+    LongStream.rangeClosed(1, 30).forEach(imsi -> nodes.numbers.put(imsi, 1000 + imsi));
+    BulkLoad load = nodes.load(1000);
+    for (int imsi = 1; imsi <= 30; imsi++) {
+      nodes.add(load, 2L * imsi, row(100 + imsi, 1000 + imsi));
+      long held = 1000L + imsi;
+      Subscriber moved = row(imsi, 2000 + imsi);
+      load.add(
+          2L * imsi + 1,
+          moved,
+          (done, turn) -> turn.beforeFreeing(held, () -> nodes.write(moved, done)));
+    }
+    assertThat(load.finish())
+        .extracting(BulkResult::created, BulkResult::updated, BulkResult::failed)
+        .containsExactly(0L, 30L, 30L);
+  }
+
+  @Test
   void givesUpOnAClusterThatStaysBusy() {
     var load = new BulkLoad(Runnable::run, 10, Duration.ofMillis(50));
 
-    load.add(17, row(1, 2), done -> done.accept(Refusal.FATE_UNKNOWN.answer()));
+    load.add(17, row(1, 2), (done, _) -> done.accept(Refusal.FATE_UNKNOWN.answer()));
     assertThatThrownBy(load::finish).hasMessageContaining("at line 17");
   }
 

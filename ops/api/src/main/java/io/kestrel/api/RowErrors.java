@@ -1,0 +1,19 @@
+package io.kestrel.api;
+
+import io.kestrel.protocol.Digits;
+
+/** Why a well-formed write is refused, in the same words from the cluster and from a dry run. */
+public final class RowErrors {
+  public static final String UNKNOWN_PROFILE = "no such profile";
+  public static final String KEYS_MISSING = "a new subscriber needs k, and op or opc";
+
+  private RowErrors() {}
+
+  public static String numberTaken(long holderImsi) {
+    return "the msisdn belongs to " + Digits.unpack(holderImsi);
+  }
+
+  public static String otherKeys(long imsi) {
+    return Digits.unpack(imsi) + " has other keys, from an earlier row or import, and keeps them";
+  }
+}

@@ -1,0 +1,107 @@
+package io.kestrel.api;
+
+import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.StaticAddress;
+import io.kestrel.protocol.Subscriber;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses values that can be stored but not served. The rules hold for what a write changes: a
+ * record that already breaks one can still be read, restored, barred and mended.
+ */
+public final class ServiceRules {
+  /** The query parameter with which a restore puts values back unjudged. */
+  public static final String VERBATIM = "verbatim";
+
+  private static final String IPV4 = "ipv4";
+  private static final String IPV6 = "ipv6";
+
+  private ServiceRules() {}
+
+  public static void check(Profile wanted, @Nullable Profile stored) {
+    List<String> faults = faultsOf(wanted);
+    if (stored != null) {
+      faults.removeAll(faultsOf(stored));
+    }
+    if (!faults.isEmpty()) {
+      throw ApiException.invalid(String.join("; ", faults));
+    }
+  }
+
+  /**
+   * Checks a write to a subscriber.
+   *
+   * @param profiles gives null for an unknown name; asked only if there are static addresses
+   */
+  public static void check(
+      Subscriber wanted,
+      @Nullable Subscriber stored,
+      Function<String, @Nullable Profile> profiles) {
+    // No country code begins with 0 (E.164), and SMS centres ask for the international form.
+    if ((stored == null || stored.msisdn() != wanted.msisdn())
+        && Digits.unpack(wanted.msisdn()).startsWith("0")) {
+      throw ApiException.invalid(
+          "msisdn begins with 0, so it is not in international form: begin with the country code");
+    }
+    boolean unchanged =
+        stored != null
+            && stored.profile().equals(wanted.profile())
+            && stored.staticAddresses().equals(wanted.staticAddresses());
+    if (!unchanged && !wanted.staticAddresses().isEmpty()) {
+      checkAddresses(wanted.staticAddresses(), profiles.apply(wanted.profile()));
+    }
+  }
+
+  /** What TS 29.272 forbids an HSS to send. */
+  public static List<String> faultsOf(Profile profile) {
+    List<String> faults = new ArrayList<>();
+    if (profile.uplinkBitsPerSecond() == 0 && profile.downlinkBitsPerSecond() == 0) { // 7.3.2
+      faults.add(
+          "the UE-AMBR cannot be 0 both ways: set uplinkBitsPerSecond or downlinkBitsPerSecond");
+    }
+    if (!profile.apns().isEmpty() && profile.apns().getFirst().name().equals("*")) { // 5.2.1.1.3
+      faults.add("the first APN is the default one, and cannot be the wildcard");
+    }
+    for (Apn apn : profile.apns()) {
+      if (isGuaranteed(apn.qci())) { // 7.3.37
+        faults.add(
+            "the qci of APN "
+                + apn.name()
+                + " is for GBR bearers: a default bearer needs one such as 5 to 9");
+      }
+    }
+    return faults;
+  }
+
+  /** The standardised GBR classes (TS 23.203 6.1.7). Those from 128 are the operator's own. */
+  private static boolean isGuaranteed(int qci) {
+    return qci <= 4 || qci >= 65 && qci <= 67 || qci >= 71 && qci <= 76 || qci >= 82 && qci <= 85;
+  }
+
+  private static void checkAddresses(List<StaticAddress> addresses, @Nullable Profile profile) {
+    Set<String> seen = new HashSet<>();
+    for (StaticAddress fixed : addresses) {
+      if (!seen.add(fixed.apn() + " " + (fixed.isIpv6() ? IPV6 : IPV4))) {
+        throw ApiException.invalid(
+            "an APN can have one static IPv4 address and one static IPv6 address");
+      }
+      for (Apn apn : profile == null ? List.<Apn>of() : profile.apns()) {
+        if (apn.name().equalsIgnoreCase(fixed.apn()) && !apn.carries(fixed)) {
+          throw ApiException.invalid(
+              "APN %s is %s in the profile, so it cannot have a static %s address"
+                  .formatted(
+                      apn.name(),
+                      ApnSpec.PDN_TYPES.get(apn.pdnType()),
+                      fixed.isIpv6() ? IPV6 : IPV4));
+        }
+      }
+    }
+  }
+}

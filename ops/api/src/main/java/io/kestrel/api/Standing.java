@@ -1,0 +1,23 @@
+package io.kestrel.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the cluster holds that bears on one row of a bulk load.
+ *
+ * @param stored the subscriber with the row's IMSI, without keys
+ * @param otherKeys whether the row has keys, and they are not the stored ones
+ * @param numberHolder the IMSI that has the row's number
+ */
+public record Standing(
+    @Nullable SubscriberWrite stored, boolean otherKeys, @Nullable String numberHolder) {
+  public static final String PATH = "/v1/subscribers:check";
+  public static final int MAX_ROWS = 10_000;
+
+  /** That of every row in an empty cluster. */
+  public static final Standing NEW = new Standing(null, false, null);
+
+  /** One for each row, in order. */
+  public record OfRows(List<Standing> rows) {}
+}

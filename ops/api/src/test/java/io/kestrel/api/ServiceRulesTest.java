@@ -1,0 +1,84 @@
+package io.kestrel.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Subscriber;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ServiceRulesTest {
+  private static final Profile PROFILE =
+      profile(
+          """
+          {'uplinkBitsPerSecond': 0, 'apns': [{'name': 'four', 'pdnType': 'ipv4'},
+            {'name': 'six', 'pdnType': 'ipv6', 'qci': 69}, {'name': 'both', 'qci': 128}, {'name': '*'}]}\
+          """);
+
+  private static <T> T parse(String json, Class<T> type) {
+    return Json.parse(json.replace('\'', '"').getBytes(UTF_8), type);
+  }
+
+  private static Profile profile(String json) {
+    return parse(json, ProfileSpec.class).toNamed("default");
+  }
+
+  private static Subscriber subscriber(String json) {
+    return parse(json, SubscriberWrite.class).toSubscriber(Digits.pack("001010000000001"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'apns': [{'name': '*'}, {'name': 'a'}]}               | wildcard
+          {'apns': [{'name': 'a'}, {'name': 'b', 'qci': 1}]}     | APN b is for GBR
+          {'apns': [{'name': 'a', 'qci': 65}]}                   | GBR
+          {'uplinkBitsPerSecond': 0, 'downlinkBitsPerSecond': 0} | UE-AMBR
+          """)
+  void aProfileCannotGainAFaultButCanKeepOne(String json, String message) {
+    assertThatThrownBy(() -> ServiceRules.check(profile(json), PROFILE))
+        .hasMessageContaining(message);
+    assertThatCode(() -> ServiceRules.check(profile(json), profile(json)))
+        .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'msisdn': '07700900001'}                          | international form
+          {'msisdn': '00447700900001'}                       | international form
+          {'staticAddresses': {'four': '2001:db8::'}}        | static ipv6 address
+          {'staticAddresses': {'six': '10.0.0.1'}}           | static ipv4 address
+          {'staticAddresses': {'both': '10.0.0.1,10.0.0.2'}} | one static IPv4
+          """)
+  void norCanASubscriber(String json, String message) {
+    Subscriber faulty = subscriber(json);
+    assertThatThrownBy(() -> ServiceRules.check(faulty, subscriber("{}"), _ -> PROFILE))
+        .hasMessageContaining(message);
+    Subscriber barred = parse("{'barred': true}", SubscriberWrite.class).over(faulty);
+    assertThatCode(() -> ServiceRules.check(barred, faulty, _ -> PROFILE))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void whatTheStandardAllowsPasses() {
+    Subscriber dual =
+        subscriber("{'staticAddresses': {'both': '10.0.0.1, 2001:db8::', 'four': '10.0.0.2'}}");
+    assertThatCode(
+            () -> {
+              ServiceRules.check(PROFILE, null);
+              ServiceRules.check(dual, null, _ -> PROFILE);
+            })
+        .doesNotThrowAnyException();
+  }
+}

@@ -1,0 +1,131 @@
+package io.kestrel.operator.transfer;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.Existing;
+import io.kestrel.api.Standing;
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.importer.read.Row;
+import io.kestrel.protocol.Profile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a file's rows through a {@link Rehearsal}: against a cluster, or else an empty one. */
+final class DryRun {
+  private final @Nullable AdminClient api;
+  private final Notes rows;
+  private final Existing existing;
+  private final Consumer<SubscriberWrite> taken;
+  private final BiConsumer<Long, String> refusals;
+  private final Rehearsal rehearsal;
+  private final long[] outcomes = new long[Rehearsal.Outcome.values().length];
+  private long refused;
+
+  DryRun(
+      @Nullable AdminClient api,
+      Notes rows,
+      Existing existing,
+      Consumer<SubscriberWrite> taken,
+      BiConsumer<Long, String> refusals) {
+    this.api = api;
+    this.rows = rows;
+    this.existing = existing;
+    this.taken = taken;
+    this.refusals = refusals;
+    rehearsal =
+        new Rehearsal(
+            existing,
+            api == null
+                ? List.of()
+                : api.profiles().profiles().stream()
+                    .map(spec -> spec.toNamed(requireNonNull(spec.name())))
+                    .toList());
+    if (api == null) {
+      rehearsal.assume(Profile.DEFAULT.name());
+    }
+  }
+
+  Checkpoint.Counts run() throws IOException {
+    List<Row> batch = new ArrayList<>();
+    try {
+      for (Row row; (row = rows.next()) != null; ) {
+        batch.add(row);
+        if (batch.size() == Standing.MAX_ROWS) {
+          play(batch);
+          batch.clear();
+        }
+      }
+    } catch (IOException e) {
+      play(batch);
+      throw e;
+    }
+    play(batch);
+    return new Checkpoint.Counts(
+        outcomes[Rehearsal.Outcome.ADDED.ordinal()],
+        outcomes[Rehearsal.Outcome.UPDATED.ordinal()],
+        outcomes[Rehearsal.Outcome.KEPT.ordinal()],
+        refused);
+  }
+
+  private void play(List<Row> batch) {
+    List<SubscriberWrite> writes =
+        batch.stream()
+            .filter(Row.Good.class::isInstance)
+            .map(row -> ((Row.Good) row).write())
+            .toList();
+    Iterator<Standing> standings =
+        (api == null ? Collections.nCopies(writes.size(), Standing.NEW) : api.check(writes))
+            .iterator();
+    for (Row row : batch) {
+      switch (row) {
+        case Row.Bad(long line, String error) -> refuse(line, error);
+        case Row.Good good -> play(good, standings.next());
+      }
+    }
+  }
+
+  private void play(Row.Good row, Standing standing) {
+    if (row.profile() != null) {
+      rehearsal.define(row.profile());
+    }
+    Standing assumed = api == null ? assume(row) : standing;
+    try {
+      outcomes[rehearsal.play(row, assumed).ordinal()]++;
+      taken.accept(row.write());
+    } catch (ApiException e) {
+      refuse(row.line(), e.reason());
+    }
+  }
+
+  /** With no cluster to ask, what a row needs of one is taken to be there, and noted. */
+  private Standing assume(Row.Good row) {
+    SubscriberWrite write = row.write();
+    String profile = requireNonNullElse(write.profile(), Profile.DEFAULT.name());
+    if (!rehearsal.knows(profile)) {
+      rehearsal.assume(profile);
+      rows.add(row.line(), "the cluster must have the profile that this row is the first to name");
+    }
+    if (write.k() != null || existing == Existing.KEEP) {
+      return Standing.NEW;
+    }
+    rows.add(row.line(), "the row has no keys, so the subscriber must exist");
+    return new Standing(
+        new SubscriberWrite(null, null, null, null, null, null, null, null, null, null, null),
+        false,
+        null);
+  }
+
+  private void refuse(long line, String error) {
+    refused++;
+    refusals.accept(line, error);
+  }
+}

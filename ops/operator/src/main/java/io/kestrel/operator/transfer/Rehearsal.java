@@ -1,0 +1,135 @@
+package io.kestrel.operator.transfer;
+
+import io.kestrel.api.ApiException;
+import io.kestrel.api.Existing;
+import io.kestrel.api.Fields;
+import io.kestrel.api.RowErrors;
+import io.kestrel.api.ServiceRules;
+import io.kestrel.api.Standing;
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.importer.read.Row;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.StaticAddress;
+import io.kestrel.protocol.Subscriber;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Works out what a bulk load would do with each row, given the cluster and the rows before it. */
+final class Rehearsal {
+  enum Outcome {
+    ADDED,
+    UPDATED,
+    KEPT
+  }
+
+  /** As little of a subscriber as later rows depend on, since a file can have millions. */
+  private record Written(
+      long msisdn, long keysHash, String profile, List<StaticAddress> addresses) {}
+
+  private final Existing existing;
+  private final Map<String, Profile> profiles = new HashMap<>();
+  private final Long2ObjectHashMap<Written> written = new Long2ObjectHashMap<>();
+  private final Long2LongHashMap holders = new Long2LongHashMap(Digits.NONE);
+
+  Rehearsal(Existing existing, List<Profile> stored) {
+    this.existing = existing;
+    stored.forEach(profile -> profiles.put(profile.name(), profile));
+  }
+
+  boolean knows(String profile) {
+    return profiles.containsKey(profile);
+  }
+
+  /** Throws where the import would stop. */
+  void define(Profile profile) {
+    if (!knows(profile.name())) {
+      Upload.requireRoomAfter(profiles.size());
+      profiles.put(profile.name(), profile);
+    }
+  }
+
+  /** Takes on trust a profile that only the cluster could confirm. */
+  void assume(String profile) {
+    profiles.put(profile, new Profile(profile, 0, 0, 0, false, false, 0, List.of()));
+  }
+
+  /** Throws the error that the row would get. */
+  Outcome play(Row.Good row, Standing standing) {
+    long imsi = Fields.imsi(row.write().imsi());
+    Subscriber fresh = row.write().toSubscriber(imsi);
+    Subscriber before = current(imsi, standing.stored());
+    if (before == null) {
+      write(fresh, null, standing);
+      return Outcome.ADDED;
+    }
+    if (existing == Existing.MERGE) {
+      write(row.write().over(before), before, standing);
+      return Outcome.UPDATED;
+    }
+    if (existing == Existing.KEEP) {
+      ServiceRules.check(fresh, null, profiles::get);
+    }
+    Written earlier = written.get(imsi);
+    if (earlier == null
+        ? standing.otherKeys()
+        : fresh.keys().length > 0 && earlier.keysHash != hashOfKeys(fresh)) {
+      throw ApiException.invalid(RowErrors.otherKeys(imsi));
+    }
+    return existing == Existing.KEEP ? Outcome.KEPT : Outcome.UPDATED;
+  }
+
+  private @Nullable Subscriber current(long imsi, @Nullable SubscriberWrite stored) {
+    Written earlier = written.get(imsi);
+    if (earlier != null) {
+      return new Subscriber(
+          imsi, earlier.msisdn, new byte[0], 0, 0, earlier.profile, false, earlier.addresses);
+    }
+    return stored == null ? null : stored.toSubscriber(imsi);
+  }
+
+  private void write(Subscriber wanted, @Nullable Subscriber before, Standing standing) {
+    ServiceRules.check(wanted, before, profiles::get);
+    long holder = holderOf(wanted.msisdn(), standing.numberHolder());
+    if (holder != Digits.NONE && holder != wanted.imsi()) {
+      throw ApiException.invalid(RowErrors.numberTaken(holder));
+    }
+    Profile profile = profiles.get(wanted.profile());
+    if (profile == null) {
+      throw ApiException.invalid(RowErrors.UNKNOWN_PROFILE);
+    }
+    if (before == null && wanted.keys().length == 0) {
+      throw ApiException.invalid(RowErrors.KEYS_MISSING);
+    }
+    if (before != null) {
+      holders.remove(before.msisdn());
+    }
+    if (wanted.msisdn() != Digits.NONE) {
+      holders.put(wanted.msisdn(), wanted.imsi());
+    }
+    written.put(
+        wanted.imsi(),
+        new Written(
+            wanted.msisdn(),
+            hashOfKeys(wanted),
+            profile.name(),
+            List.copyOf(wanted.staticAddresses())));
+  }
+
+  /** The cluster's word on a subscriber holds until a row has written that subscriber. */
+  private long holderOf(long msisdn, @Nullable String inCluster) {
+    long holder = holders.get(msisdn);
+    return holder != Digits.NONE || inCluster == null || written.containsKey(Digits.pack(inCluster))
+        ? holder
+        : Digits.pack(inCluster);
+  }
+
+  private static long hashOfKeys(Subscriber subscriber) {
+    return UUID.nameUUIDFromBytes(subscriber.keys()).getLeastSignificantBits();
+  }
+}

@@ -1,0 +1,100 @@
+package io.kestrel.admin.provision;
+
+import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
+import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Refusals;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.Fields;
+import io.kestrel.api.Json;
+import io.kestrel.api.Standing;
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Tells a dry run what a bulk load's rows would meet. It changes nothing. */
+public final class CheckRoute {
+  private final Cluster cluster;
+
+  public CheckRoute(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  public void post(Context http) throws IOException {
+    List<Subscriber> rows = rowsOf(http);
+    http.json(new Standing.OfRows(standings(rows)));
+  }
+
+  /** One request at a time, which leaves room for changes among the client's calls. */
+  private synchronized List<Standing> standings(List<Subscriber> rows) {
+    List<Request.FindNumber> finds =
+        rows.stream()
+            .filter(row -> row.msisdn() != Digits.NONE)
+            .map(row -> new Request.FindNumber(row.msisdn(), true))
+            .toList();
+    List<Long> claimants =
+        cluster.askAll(finds).stream()
+            .map(answer -> Refusals.expect(answer, Answer.Claim.class).imsi())
+            .filter(imsi -> imsi != Digits.NONE)
+            .toList();
+    List<Request.Get> gets =
+        Stream.concat(rows.stream().map(Subscriber::imsi), claimants.stream())
+            .distinct()
+            .map(imsi -> new Request.Get(imsi, true))
+            .toList();
+    Map<Long, Subscriber> byImsi = new HashMap<>();
+    // A claim outlives its use, so the records have the last word.
+    Map<Long, String> holders = new HashMap<>();
+    for (Answer answer : cluster.askAll(gets)) {
+      if (!(answer instanceof Answer.Missing)) {
+        Subscriber stored = Refusals.expect(answer, Answer.Found.class).state().subscriber();
+        byImsi.put(stored.imsi(), stored);
+        holders.put(stored.msisdn(), Digits.unpack(stored.imsi()));
+      }
+    }
+    holders.remove(Digits.NONE);
+    List<Standing> standings = new ArrayList<>();
+    for (Subscriber row : rows) {
+      Subscriber stored = byImsi.get(row.imsi());
+      standings.add(
+          new Standing(
+              stored == null ? null : SubscriberWrite.withoutSecrets(stored),
+              stored != null && BulkWrites.hasOtherKeys(row, stored),
+              holders.get(row.msisdn())));
+    }
+    return standings;
+  }
+
+  private static List<Subscriber> rowsOf(Context http) throws IOException {
+    List<Subscriber> rows = new ArrayList<>();
+    Lines.read(
+        http.bodyInputStream(),
+        new Lines.Listener() {
+          @Override
+          public void onLine(long number, byte[] bytes, int offset, int length) {
+            if (rows.size() == Standing.MAX_ROWS) {
+              onTooLong(number);
+            }
+            SubscriberWrite row = Json.parse(bytes, offset, length, SubscriberWrite.class);
+            rows.add(row.toSubscriber(Fields.imsi(row.imsi())));
+          }
+
+          @Override
+          public void onTooLong(long number) {
+            throw new ApiException(
+                HttpStatus.CONTENT_TOO_LARGE.getCode(),
+                "a check can have %d lines of %d bytes"
+                    .formatted(Standing.MAX_ROWS, Lines.MAX_LINE_BYTES));
+          }
+        });
+    return rows;
+  }
+}
