@@ -27,7 +27,10 @@ KINDS = [
     "restart_in_split",
     "wipe_and_crash",
     "resize",
+    "reboots_beside_dead_site",
 ]
+SUSPENSION_SECONDS = 62
+RECOVERY_SECONDS = 5
 
 
 class Campaign:
@@ -113,6 +116,16 @@ class Campaign:
                 await inject(f"kill {name}", stopped=site, rebuilt=site)
                 await asyncio.to_thread(shutil.rmtree, data)
                 copy.rename(data)
+            case "reboots_beside_dead_site":
+                await inject(f"kill {site}", stopped=site, restarted=site)
+                await asyncio.sleep(SUSPENSION_SECONDS)
+                for harm, rebuilt in (("reboot", ""), ("wipe", second)):
+                    cut = (f"{harm} {second}", f"reboot {third}", f"start {second}", f"start {third}")
+                    restarted = third if rebuilt else second + third
+                    await inject(*cut, stopped=SITES, restarted=restarted, rebuilt=rebuilt)
+                    await asyncio.sleep(RECOVERY_SECONDS)
+                    await inject(f"kill {site}", stopped=site)  # Times registration at the other two.
+                    await asyncio.sleep(2)
             case "resize":
                 await inject(f"grow {site}", restarted=site)
                 await inject(f"shrink {site}", restarted=site)

@@ -23,14 +23,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hssHost the Origin-Host that every agent shows
  * @param roundTripMillis the longest round trip between two sites
+ * @param suspendAfterSeconds how long a site or node must be silent before it is suspended
  */
 public record ClusterConfig(
     String realm,
     String hssHost,
     @Default("" + Topology.DEFAULT_PARTITIONS) int partitions,
     @Default("60") int roundTripMillis,
+    @Default("" + ClusterConfig.USUAL_SUSPEND_SECONDS) int suspendAfterSeconds,
     List<Site> sites,
     DiameterConfig diameter) {
+
+  public static final int USUAL_SUSPEND_SECONDS = 60;
 
   private static final int HIGHEST_ID = 9999;
   private static final int MOST_THREADS = 64;
@@ -41,6 +45,7 @@ public record ClusterConfig(
     requireHost("hssHost", hssHost);
     requireRange("partitions", partitions, 1, 4096);
     requireRange("roundTripMillis", roundTripMillis, 0, 2000);
+    requireRange("suspendAfterSeconds", suspendAfterSeconds, 5, 1_000_000);
     require(sites.size() == Endpoint.SITES, "sites", "list exactly three sites");
     diameter.settings(hssHost, hssHost, realm);
     Set<String> names = new HashSet<>();
@@ -226,6 +231,10 @@ public record ClusterConfig(
       }
     }
     return new Topology(partitions, List.copyOf(nodes));
+  }
+
+  public Duration suspendAfter() {
+    return Duration.ofSeconds(suspendAfterSeconds);
   }
 
   public Timings timings() {

@@ -100,6 +100,8 @@ final class NodeProcess implements Service {
   public void reload(Configuration next) throws IOException {
     Restarts.refuseChange("port", started, next, each -> each.node().port());
     Restarts.refuseChange("dataDir", started, next, each -> each.process().dataDir());
+    Restarts.refuseChange(
+        "suspendAfterSeconds", started, next, each -> each.cluster().suspendAfter());
     Restarts.refuseChange("witnessDir", started, next, Configuration::witnessDir);
     List<byte[]> masterKeys = next.masterKeys();
     long keyId = keys.currentId();
@@ -182,7 +184,7 @@ final class NodeProcess implements Service {
             started.cluster().topology(),
             started.cluster().timings(),
             founding,
-            Tuning.DEFAULT);
+            Tuning.DEFAULT.suspendingAfter(started.cluster().suspendAfter().toNanos()));
     return CompletableFuture.supplyAsync(
         () -> {
           var core = new Shard(settings, store, new BufferedDrbg(), LOG::info);

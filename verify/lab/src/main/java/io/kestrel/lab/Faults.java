@@ -44,6 +44,11 @@ public final class Faults {
     lab.processes().kill(members);
   }
 
+  /** The data of nodes that are already dead is about to be harmed. */
+  public void markDiskLost(int site) {
+    checker.accept(Fault.DISK_LOST, site);
+  }
+
   /** A replica that moves to another node restarts there, and keeps its table of INDs. */
   public void markMove(int site) {
     checker.accept(Fault.NODE_STOPPED, site);
@@ -63,8 +68,21 @@ public final class Faults {
 
   /** Starts what was stopped here. A process that ended by itself stays down, to be noticed. */
   public void restart() throws IOException, InterruptedException {
-    lab.processes().start(stopped);
-    stopped.clear();
+    restart(List.copyOf(stopped));
+  }
+
+  public void restart(List<Member> members) throws IOException, InterruptedException {
+    lab.processes().start(members);
+    stopped.removeAll(members);
+  }
+
+  /** The other two sites serve again, while this one is still harmed. */
+  public void markServingWithout(int harmed) {
+    for (int site = 0; site < LabShape.SITES.size(); site++) {
+      if (site != harmed) {
+        checker.accept(Fault.SERVING, site);
+      }
+    }
   }
 
   /** Undoes every fault, and returns when all sites serve. */

@@ -92,6 +92,13 @@ public record LabShape(
     }
     int roundTripMillis = (int) wanDelay().multipliedBy(2).toMillis();
     var peers = DiameterConfig.admitting("*." + REALM, Role.MME, Role.SMS_CENTRE, Role.RELAY);
-    return new ClusterConfig(REALM, "hss." + REALM, partitions, roundTripMillis, sites, peers);
+    return new ClusterConfig(
+        REALM,
+        "hss." + REALM,
+        partitions,
+        roundTripMillis,
+        ClusterConfig.USUAL_SUSPEND_SECONDS,
+        sites,
+        peers);
   }
 }

@@ -57,7 +57,13 @@ public final class Relay {
             clients.limits());
     String host = "relay." + hss.realm();
     return new ClusterConfig(
-        host, host, plain.partitions(), plain.roundTripMillis(), plain.sites(), diameter);
+        host,
+        host,
+        plain.partitions(),
+        plain.roundTripMillis(),
+        plain.suspendAfterSeconds(),
+        plain.sites(),
+        diameter);
   }
 
   private static ClusterConfig.Agent firstAgent(ClusterConfig cluster) {

@@ -102,6 +102,8 @@ public final class Campaign {
       case GRACEFUL_RESTART -> faults.stop(process);
       case RESIZE -> resize(node, false);
       case INTERRUPTED_RESIZE -> resize(node, true);
+      case DEAD_SITE -> outlast(members, sites);
+      case DEAD_NODE -> outlast(List.of(node), sites);
     }
   }
 
@@ -121,6 +123,25 @@ public final class Campaign {
     faults.killToHarm(node);
     Disks.copy(copy, disk);
     FileTrees.delete(copy);
+  }
+
+  /** The dead are at the first of the sites. They return with their disks, or without. */
+  private void outlast(List<Member> dead, List<String> sites)
+      throws IOException, InterruptedException {
+    int id = dead.getFirst().id();
+    new LongOutage(lab, faults, dead, log)
+        .play(nodeLike(id, sites.get(1)), nodeLike(id, sites.get(2)));
+    if (random.nextBoolean()) {
+      log.accept("  the dead return with empty disks");
+      faults.markDiskLost(dead.getFirst().site());
+      lab.processes().wipe(dead);
+    }
+  }
+
+  /** The node with an id, if the site has it, since that shares the most partitions. */
+  private Member nodeLike(int id, String site) {
+    List<Member> nodes = lab.processes().named(site).stream().filter(Member::isNode).toList();
+    return nodes.stream().filter(node -> node.id() == id).findFirst().orElse(nodes.getFirst());
   }
 
   private void resize(Member node, boolean interrupted)

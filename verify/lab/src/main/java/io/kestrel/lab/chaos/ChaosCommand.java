@@ -10,6 +10,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,6 +25,7 @@ import picocli.CommandLine.Option;
     })
 public final class ChaosCommand implements Callable<Integer> {
   private static final Duration CALM = Duration.ofSeconds(4);
+  private static final Duration ROOM_FOR_LONG_EPISODES = Duration.ofMinutes(10);
 
   /** The hot subscriber alone would keep a smaller machine busy. */
   private static final int CORES_FOR_HOT_SUBSCRIBER = 8;
@@ -35,8 +37,9 @@ public final class ChaosCommand implements Callable<Integer> {
       names = "--faults",
       split = ",",
       paramLabel = "KIND",
-      description = "Only these, of: ${COMPLETION-CANDIDATES}.")
-  List<Episode> kinds = List.of(Episode.values());
+      description =
+          "Only these, of: ${COMPLETION-CANDIDATES}. Default: all, but the last two only from 10m on.")
+  List<Episode> kinds = List.of();
 
   @Mixin TrialOptions options = new TrialOptions(50_000);
   @Mixin LoadOptions traffic = new LoadOptions();
@@ -65,8 +68,14 @@ public final class ChaosCommand implements Callable<Integer> {
             trial.faults(),
             options.seed(),
             line -> Trial.OUT.printf("%-36s %s%n", line, trial.progress()));
-    int episodes = campaign.run(kinds, duration);
+    int episodes = campaign.run(kinds.isEmpty() ? usualKinds() : kinds, duration);
     trial.phase("healed after " + episodes + " faults");
     trial.watch(CALM);
+  }
+
+  private List<Episode> usualKinds() {
+    return Stream.of(Episode.values())
+        .filter(kind -> !kind.isLong() || duration.compareTo(ROOM_FOR_LONG_EPISODES) >= 0)
+        .toList();
   }
 }

@@ -23,7 +23,16 @@ public enum Episode {
   /** Grows a site, or shrinks one that has grown. */
   RESIZE,
   /** The same, with a node killed while partitions move. */
-  INTERRUPTED_RESIZE;
+  INTERRUPTED_RESIZE,
+  /** Reboots and lost disks at the other sites, once a dead one has been suspended. */
+  DEAD_SITE,
+  /** The same beside one dead node. */
+  DEAD_NODE;
+
+  /** Whether it takes over a minute. */
+  boolean isLong() {
+    return this == DEAD_SITE || this == DEAD_NODE;
+  }
 
   String label() {
     return name().toLowerCase(Locale.ROOT);

@@ -56,6 +56,15 @@ final class DataFaults {
         });
   }
 
+  /** Gives a node these files, or none, and starts it again at once. */
+  void replaceDisks(NodeHost node, List<Disk.Copy> copies) {
+    spoil(
+        new Backup(node, copies),
+        copies.isEmpty(),
+        MS,
+        copies.isEmpty() ? _ -> node.wipe() : _ -> node.restoreDisks(copies));
+  }
+
   /** A partition that moves is copied from the other sites, so a move counts as a loss. */
   void addOrRemoveNode() {
     if (!outages.mayRiskData() || unaware > 0) {
@@ -101,11 +110,14 @@ final class DataFaults {
   }
 
   private void spoil(boolean emptied, Consumer<Backup> how) {
-    Backup backup = world.pick(backups);
+    spoil(world.pick(backups), emptied, outages.drawNanos(), how);
+  }
+
+  private void spoil(Backup backup, boolean emptied, long downNanos, Consumer<Backup> how) {
     NodeHost node = backup.node;
     if (outages.mayRiskData() && cluster.nodes().contains(node)) {
       outages.spoilData(node.site(), emptied);
-      outages.disturb(node.site(), outages.drawNanos(), () -> hosts.bringUp(node));
+      outages.disturb(node.site(), downNanos, () -> hosts.bringUp(node));
       if (world.chance(0.3)) {
         node.losePower();
       }

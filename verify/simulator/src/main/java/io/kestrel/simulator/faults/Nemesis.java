@@ -19,6 +19,7 @@ public final class Nemesis {
   private final Outages outages;
   private final DataFaults data;
   private final Waivers waivers;
+  private final Ambush ambush;
   private final List<Kind> mix = new ArrayList<>();
   private final double share;
   private final long meanGapNanos;
@@ -32,6 +33,7 @@ public final class Nemesis {
     var hosts = new HostFaults(world, cluster, clients.operator(), outages, history.jumps());
     data = new DataFaults(world, cluster, outages, hosts);
     waivers = new Waivers(world, cluster, clients.operator(), history, outages, hosts, data);
+    ambush = new Ambush(world, cluster, hosts, data);
     share = world.pick(List.of(0.15, 0.3, 0.7));
     meanGapNanos = world.roughly(150 * MS, 1500 * MS);
     while (mix.isEmpty()) {
@@ -58,6 +60,7 @@ public final class Nemesis {
       include(2, "empty disk", data::wipeNode);
       include(3, "old disk", data::restoreOldDisks);
       include(2, "damaged file", data::damageFile);
+      include(8, "ambush of a suspension", ambush::begin);
       include(1, "waived site", waivers::waiveDeadSite);
       include(1, "waiver beside a suspended site", waivers::waiveBesideSuspendedSite);
       include(3, "mistaken waiver", waivers::waiveByMistake);
@@ -73,6 +76,7 @@ public final class Nemesis {
   /** Ends the faults and repairs all that are in force. */
   public void heal() {
     stopped = true;
+    ambush.stop();
     world.trace(() -> "everything is repaired");
     outages.repairAll();
   }
