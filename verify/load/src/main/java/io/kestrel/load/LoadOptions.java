@@ -53,6 +53,11 @@ public final class LoadOptions {
   public int sweep = 20_000;
 
   @Option(
+      names = "--racing-percent",
+      description = "ULRs to add from phones that race or return (default: ${DEFAULT-VALUE}).")
+  public double racingPercent;
+
+  @Option(
       names = "--adversary",
       split = ",",
       paramLabel = "KIND",
@@ -81,6 +86,13 @@ public final class LoadOptions {
   /** Every stop of a node is passed to {@link Load#mark}, which makes one check stricter. */
   public boolean faultsMarked;
 
+  /** The mix of the benchmark and the storm. */
+  public static LoadOptions withRacingPhones() {
+    var options = new LoadOptions();
+    options.racingPercent = 3;
+    return options;
+  }
+
   /** Moves this process to cores that it shares with the WAN alone. None stand for any. */
   public void holdTo(List<Integer> cores) throws IOException, InterruptedException {
     Affinity.hold(ProcessHandle.current().pid(), cores);
@@ -102,6 +114,7 @@ public final class LoadOptions {
     require(timeoutMillis >= 1 && timeoutMillis <= 30_000, "--timeout-ms must be 1 to 30,000");
     require(paceMicros >= 1 && paceMicros <= 20_000, "--pace-us must be 1 to 20,000");
     require(adversaryScale >= 0 && adversaryScale <= 100, "--adversary-scale must be 0 to 100");
+    require(racingPercent >= 0 && racingPercent <= 100, "--racing-percent must be 0 to 100");
     require(ageLimit >= 1, "--age-limit must be 1 or more");
     require(sweep >= 0 && floodRate >= 0, "--sweep and --flood-rate must be 0 or more");
   }

@@ -94,7 +94,7 @@ final class Worker implements Turns.Work, AutoCloseable {
     sweep = new Sweep(pool);
     workload =
         switch (share.adversary()) {
-          case null -> new Traffic(pool, checker);
+          case null -> new Traffic(pool, checker, options.racingPercent / 100);
           case RACES -> new Races(pool, options.adversaryScale);
           case PROVISIONING ->
               new Provisioning(

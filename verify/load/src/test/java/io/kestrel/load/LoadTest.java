@@ -80,6 +80,26 @@ class LoadTest {
   }
 
   @Test
+  void racingPhonesAreCheckedAndReportedApart() throws Exception {
+    LoadOptions options = options();
+    options.racingPercent = 50;
+    try (var hss = new ModelHss(SUBSCRIBERS, Bug.NONE);
+        Load load = Load.start(hss.target(), options)) {
+      load.setRates(RATES);
+      waitUntil(
+          () -> load.seconds().stream().mapToLong(s -> s.served(Kind.RACING_ULR)).sum() > 100,
+          Duration.ofSeconds(60));
+      LoadReport report = load.finish();
+
+      Map<Kind, LoadReport.Requests> requests = report.phases().getFirst().traffic().requests();
+      assertThat(report.passed()).isTrue();
+      assertThat(requests.get(Kind.RACING_ULR).results()).containsOnlyKeys("2001");
+      assertThat(requests.get(Kind.RACING_ULR).all().count())
+          .isBetween(100L, requests.get(Kind.ULR).all().count());
+    }
+  }
+
+  @Test
   void everyPlantedBugIsCaught() throws Exception {
     Map<Bug, Promise> expected =
         Map.of(

@@ -38,7 +38,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Mixin Outage outage = new Outage();
   @Mixin TrialOptions options = new TrialOptions(1_000_000);
-  @Mixin LoadOptions traffic = new LoadOptions();
+  @Mixin LoadOptions traffic = LoadOptions.withRacingPhones();
 
   private final BenchSummary summary = new BenchSummary();
 

@@ -37,6 +37,9 @@ final class BenchSummary {
       if (used != null) {
         var figures = new Figures(phase);
         Trial.REQUESTS.forEach(kind -> printWaits(figures, kind, out));
+        if (figures.of(Kind.RACING_ULR).count() > 0) {
+          printWaits(figures, Kind.RACING_ULR, out);
+        }
         out.printf(
             Locale.ROOT,
             "%s attach on_time_percent=%.3f within_ms=%.0f%n",

@@ -11,6 +11,7 @@ import java.util.Set;
 /** What the summaries say about one phase's ordinary traffic. */
 record Figures(LoadReport.Phase phase) {
   private static final Tally.Summary NONE = new Tally.Summary(0, 0, 0, 0, 0, 0, 0);
+  private static final Set<Kind> ALL = Set.of(Kind.AIR, Kind.ULR, Kind.RACING_ULR, Kind.SRR);
   private static final Set<Fault> KILLS =
       Set.of(Fault.NODE_STOPPED, Fault.DISK_LOST, Fault.DISTURBED);
 
@@ -53,11 +54,11 @@ record Figures(LoadReport.Phase phase) {
   }
 
   long served() {
-    return Trial.REQUESTS.stream().mapToLong(kind -> of(kind).count()).sum() - failed();
+    return ALL.stream().mapToLong(kind -> of(kind).count()).sum() - failed();
   }
 
   long failed() {
-    return Trial.REQUESTS.stream().mapToLong(kind -> of(kind).failed()).sum();
+    return ALL.stream().mapToLong(kind -> of(kind).failed()).sum();
   }
 
   /** Of the attaches. */

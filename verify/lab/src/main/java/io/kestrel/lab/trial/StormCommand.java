@@ -53,7 +53,7 @@ public final class StormCommand implements Callable<Integer> {
   @Mixin Outage outage = new Outage();
   @Spec CommandSpec spec = CommandSpec.create();
   @Mixin TrialOptions options = new TrialOptions(SUBSCRIBERS);
-  @Mixin LoadOptions traffic = new LoadOptions();
+  @Mixin LoadOptions traffic = LoadOptions.withRacingPhones();
 
   private final BenchSummary summary = new BenchSummary();
 

@@ -4,6 +4,8 @@ package io.kestrel.load.measure;
 public enum Kind {
   AIR,
   ULR,
+  /** A ULR of a phone that races or returns among the ordinary ones. */
+  RACING_ULR,
   SRR,
   PUR,
   /** An AIR and then a ULR, with a resynchronisation between them if the SIM asks for one. */

@@ -90,7 +90,7 @@ public abstract class Exchange extends Transaction {
     // A site issues new vectors for each transmission, so each is a call of its own.
     if (kind == Kind.AIR) {
       endCall(Outcome.IN_DOUBT, result.code());
-    } else if (kind == Kind.ULR && !isInDoubt()) {
+    } else if (procedure == Procedure.REGISTER && !isInDoubt()) {
       // Nothing has happened, so the next try bears no T flag, and is a new request to the HSS.
       endCall(Outcome.REFUSED, 0);
     }
@@ -125,7 +125,7 @@ public abstract class Exchange extends Transaction {
   private Outcome outcomeOf(Result failure) {
     if (failure.equals(Result.USER_UNKNOWN)) {
       // An earlier transmission may have changed a subscriber that has been deleted since.
-      boolean changes = kind == Kind.ULR || kind == Kind.PUR;
+      boolean changes = procedure == Procedure.REGISTER || procedure == Procedure.PURGE;
       return changes && isInDoubt() ? Outcome.IN_DOUBT : Outcome.USER_UNKNOWN;
     }
     boolean transientFailure =

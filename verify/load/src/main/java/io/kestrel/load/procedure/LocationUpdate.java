@@ -20,7 +20,16 @@ public final class LocationUpdate extends Exchange {
   private static final int SMS_REGISTRATION_REQUIRED = 0;
 
   public LocationUpdate(Pool pool, Client mme, int subscriber) {
-    super(pool, mme, subscriber, Kind.ULR, Procedure.REGISTER);
+    this(pool, mme, subscriber, Kind.ULR);
+  }
+
+  private LocationUpdate(Pool pool, Client mme, int subscriber, Kind kind) {
+    super(pool, mme, subscriber, kind, Procedure.REGISTER);
+  }
+
+  /** The same request, timed apart. */
+  public static LocationUpdate racing(Pool pool, Client mme, int subscriber) {
+    return new LocationUpdate(pool, mme, subscriber, Kind.RACING_ULR);
   }
 
   @Override

@@ -9,8 +9,6 @@ import io.kestrel.load.procedure.Pool;
 import io.kestrel.load.procedure.Purge;
 import io.kestrel.load.procedure.RoutingQuery;
 import java.util.BitSet;
-import java.util.Comparator;
-import java.util.PriorityQueue;
 
 /** Short stories that aim at the known races. A subscriber plays one at a time. */
 public final class Races implements Workload {
@@ -24,14 +22,11 @@ public final class Races implements Workload {
 
   private static final int MAX_SEQS_AHEAD = 50_000;
 
-  private record Step(long nanos, Runnable action) {}
-
   private final Pool pool;
   private final double scale;
   private final Arrivals stories;
   private final BitSet playing = new BitSet();
-  private final PriorityQueue<Step> steps =
-      new PriorityQueue<>(Comparator.comparingLong(Step::nanos));
+  private final Agenda steps = new Agenda();
 
   /** The scale multiplies its rate. */
   public Races(Pool pool, double scale) {
@@ -43,9 +38,7 @@ public final class Races implements Workload {
   @Override
   public void turn(boolean active) {
     stories.run(active ? scale * STORIES_PER_SECOND : 0);
-    while (!steps.isEmpty() && steps.element().nanos() <= pool.nowNanos()) {
-      steps.remove().action().run();
-    }
+    steps.run(pool.nowNanos());
   }
 
   @Override
@@ -162,7 +155,7 @@ public final class Races implements Workload {
   }
 
   private void within(long nanos, Runnable action) {
-    steps.add(new Step(pool.nowNanos() + pool.random().nextLong(nanos), action));
+    steps.add(pool.nowNanos() + pool.random().nextLong(nanos), action);
   }
 
   private Client mme(int index) {

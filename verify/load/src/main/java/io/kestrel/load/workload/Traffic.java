@@ -18,6 +18,9 @@ public final class Traffic implements Workload {
 
   private final Pool pool;
   private final Phones phones;
+  private final RacingPhones racing;
+  private final double racingShare;
+  private final Arrivals races;
   private final Arrivals attaches;
   private final Arrivals authentications;
   private final Arrivals updates;
@@ -31,9 +34,13 @@ public final class Traffic implements Workload {
   private long phonesToReattach;
   private double reattachesPerSecond;
 
-  public Traffic(Pool pool, Checker checker) {
+  /** Racing phones add this share to the ULRs. */
+  public Traffic(Pool pool, Checker checker, double racingShare) {
+    this.racingShare = racingShare;
     this.pool = pool;
     phones = new Phones(pool, checker);
+    racing = new RacingPhones(pool, phones, this::otherMme);
+    races = new Arrivals(pool, this::race);
     attaches = new Arrivals(pool, dueNanos -> register(dueNanos, true));
     authentications = new Arrivals(pool, this::authenticate);
     updates = new Arrivals(pool, dueNanos -> register(dueNanos, false));
@@ -65,8 +72,15 @@ public final class Traffic implements Workload {
     attaches.run(both);
     authentications.run(now.air() - both);
     updates.run(now.ulr() - both);
+    races.run(now.ulr() * racingShare / RacingPhones.ULRS_EACH);
+    racing.turn();
     queries.run(now.srr());
     reattaches.run(active && phonesToReattach > 0 ? reattachesPerSecond : 0);
+  }
+
+  @Override
+  public boolean isIdle() {
+    return racing.isIdle();
   }
 
   @Override
@@ -109,6 +123,15 @@ public final class Traffic implements Workload {
     }
   }
 
+  private void race(long dueNanos) {
+    int phone = phones.forAttach(pool.nowNanos(), SPREAD_SECONDS * rates.ulr());
+    if (phone == Phones.NONE) {
+      miss(Kind.RACING_ULR, dueNanos);
+    } else {
+      racing.begin(phone, dueNanos);
+    }
+  }
+
   private void authenticate(long dueNanos) {
     int phone = phones.forAuthentication();
     if (phone == Phones.NONE) {
@@ -124,7 +147,9 @@ public final class Traffic implements Workload {
   }
 
   private void query(long dueNanos) {
-    int subscriber = pool.subscribers().first() + phones.forQuery();
+    int raced = racing.forQuery();
+    int subscriber =
+        pool.subscribers().first() + (raced == Phones.NONE ? phones.forQuery() : raced);
     RoutingQuery.ofSubscriber(pool, pool.random().nextInt(pool.sites()), subscriber)
         .start(dueNanos, Exchange.Done.IGNORED);
   }
