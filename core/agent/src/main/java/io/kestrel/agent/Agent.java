@@ -23,7 +23,6 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.protocol.Timings;
-import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,7 +49,6 @@ public final class Agent implements Core {
   private final Peers peers;
   private final Admission admission;
   private final RequestEncoder requests;
-  private final Notices notices;
   private final Relay relay;
   private final Router router;
   private Switchboard switchboard =
@@ -74,7 +72,7 @@ public final class Agent implements Core {
       LongSupplier wallMillis,
       Consumer<String> log) {
     this.log = new EventLog(log);
-    client = new NodeClient(self.site(), topology, timings, this::deliver);
+    client = new NodeClient(self.site(), topology, timings);
     traces = new Traces(wallMillis);
     peers = new Peers(settings, client, metrics, traces, this.log, random, this::onRequest);
     admission = new Admission(timings, settings.limits(), wallMillis, client::isReady, peers);
@@ -85,7 +83,7 @@ public final class Agent implements Core {
             .toBytes();
     SubscriptionEncoder subscriptions = new SubscriptionEncoder();
     requests = new RequestEncoder(self, settings.hssHost(), origin, subscriptions, random);
-    notices = new Notices(peers, client, requests);
+    client.deliverTo(new Notices(peers, client, requests)::deliver);
     Transactions transactions =
         new Transactions(
             peers, client, admission, new AnswerEncoder(origin, subscriptions), timings);
@@ -203,9 +201,5 @@ public final class Agent implements Core {
 
   private void onRequest(PeerLink link, Message request, long arrivedNanos) {
     router.onRequest(link, request, arrivedNanos);
-  }
-
-  private void deliver(ToAgent.Deliver deliver) {
-    notices.deliver(deliver);
   }
 }

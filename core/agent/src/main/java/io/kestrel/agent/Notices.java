@@ -7,22 +7,29 @@ import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.client.NodeClient;
+import io.kestrel.codec.Link;
 import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
+import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToAgent;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the CLRs, IDRs, DSRs and ALRs that nodes ask for, and reports those that are answered. */
+/**
+ * Writes the CLRs, IDRs, DSRs and ALRs that nodes ask for, and reports how each copy ended. It says
+ * nothing of a copy that may still reach its peer.
+ */
 final class Notices {
-  /** A message with less time left is not written: it would risk the reset of its connection. */
-  static final long DELIVERY_NANOS = 150_000_000;
-
   private final Message view = new Message();
   private final Peers peers;
   private final NodeClient client;
@@ -34,16 +41,17 @@ final class Notices {
     this.requests = requests;
   }
 
-  void deliver(ToAgent.Deliver deliver) {
+  void deliver(Link shard, ToAgent.Deliver deliver) {
     PeerLink link = peers.find(deliver.connection());
     Application application =
         deliver.notice() instanceof Notice.Alert ? Application.S6C : Application.S6A;
     if (link == null || !canSend(link, application, deliver)) {
       peers.metrics().count(AgentMetrics.Event.NOTICE_DROPPED);
+      shard.send(deliver.ended(CopyOutcome.UNWRITTEN));
       return;
     }
-    Copy copy = new Copy(link, deliver);
-    Host target = deliver.target();
+    Copy copy = new Copy(shard, link, deliver);
+    Host target = copy.target();
     long imsi = deliver.imsi();
     switch (deliver.notice()) {
       case Notice.Cancel cancel ->
@@ -61,62 +69,99 @@ final class Notices {
   }
 
   private boolean canSend(PeerLink link, Application application, ToAgent.Deliver deliver) {
-    return link.has(Role.toUse(application))
-        && link.takes(application)
+    return link.takes(application)
+        && link.has(Role.toUse(application))
         && !link.connection().isBehind()
-        && deliver.deadlineNanos() - client.nowNanos() >= DELIVERY_NANOS;
+        && deliver.deadlineNanos() - client.nowNanos() >= 0;
   }
 
   /** Whether an IDA shows an MME that would go on serving a subscriber whom the IDR barred. */
   private static boolean ignoresBar(Message answer, Result result) {
-    if (result.isSuccess()) {
-      return !Features.announceBarring(answer);
-    }
-    return result.equals(Result.COMMAND_UNSUPPORTED)
-        || (result.isPermanentFailure() && !result.equals(Result.USER_UNKNOWN));
+    return result.isSuccess()
+        ? !Features.announceBarring(answer)
+        : NoticeResults.isLasting(result) && !result.equals(Result.USER_UNKNOWN);
   }
 
-  /** One attempt at a notice. It is delivered when all its requests are settled. */
-  private final class Copy {
+  /** One copy of a notice. It ends when the peer itself has answered all its requests. */
+  private final class Copy implements Consumer<@Nullable Message> {
+    private final Link shard;
     private final PeerLink link;
     private final ToAgent.Deliver deliver;
-    private int unsettled;
+    private CopyOutcome worst = CopyOutcome.ACCEPTED;
+    private int unanswered;
 
-    Copy(PeerLink link, ToAgent.Deliver deliver) {
+    Copy(Link shard, PeerLink link, ToAgent.Deliver deliver) {
+      this.shard = shard;
       this.link = link;
       this.deliver = deliver;
     }
 
-    void send(MessageWriter request) {
-      unsettled++;
-      link.await(view.wrap(request.array(), 0), deliver.imsi(), this::onAnswer);
-      link.connection().sendBy(request, deliver.deadlineNanos());
+    Host target() {
+      Host behindRelay = deliver.behindRelay();
+      return behindRelay == null ? link.peerHost() : behindRelay;
     }
 
-    private void onAnswer(@Nullable Message answer) {
+    void send(MessageWriter request) {
+      unanswered++;
+      link.await(view.wrap(request.array(), 0), deliver.imsi(), this);
+      link.sendWatched(request);
+    }
+
+    @Override
+    public void accept(@Nullable Message answer) {
       if (answer == null) {
         return;
       }
-      Result result = Result.of(answer);
+      try {
+        onAnswer(answer, Result.orNone(answer));
+      } catch (DiameterException unreadable) {
+        // A relay may have made it, and the copy may still be on its way.
+        if (deliver.behindRelay() == null) {
+          end(CopyOutcome.REFUSED);
+        }
+      }
+    }
+
+    private void onAnswer(Message answer, Result result) {
+      if (!NoticeResults.isAcceptance(result)) {
+        if (!isFromTarget(answer)) {
+          return;
+        }
+        peers.metrics().count(AgentMetrics.Event.NOTICE_REJECTED);
+        link.onRefusal(target(), answer.command(), result);
+      }
       if (answer.command() == Command.INSERT_SUBSCRIBER_DATA
           && deliver.notice() instanceof Notice.Update update
           && update.subscription().barred()
           && ignoresBar(answer, result)) {
-        // A cancel takes the update's place. If this call fails, the update's next copy repeats it.
-        var bar = new Request.EnforceBar(deliver.imsi(), deliver.target().key());
-        client.call(bar, client.nowNanos(), _ -> {});
-        return;
+        enforceBar();
+      } else {
+        end(NoticeResults.outcome(answer.command(), result));
       }
-      // An MME that does not know the subscriber has nothing left to cancel or update.
-      boolean done = result.isSuccess() || result.equals(Result.USER_UNKNOWN);
-      if (!done && result.isPermanentFailure()) {
-        peers.metrics().count(AgentMetrics.Event.NOTICE_REJECTED);
-        // RFC 7683 section 8: a throttled request gets 5012. And a refused cancel is still owed.
-        done =
-            !result.equals(Result.UNABLE_TO_COMPLY) && answer.command() != Command.CANCEL_LOCATION;
-      }
-      if (done && --unsettled == 0) {
-        client.delivered(deliver.ticket());
+    }
+
+    /** A relay's error does not show that it never passed the request on (RFC 6733 5.5.4). */
+    private boolean isFromTarget(Message answer) {
+      return deliver.behindRelay() == null
+          || answer.avps().require(Avp.ORIGIN_HOST).identity().equalsIgnoreCase(target().name());
+    }
+
+    /** A cancel takes the update's place. If the call fails, the update's next copy repeats it. */
+    private void enforceBar() {
+      client.call(
+          new Request.EnforceBar(deliver.imsi(), target().key()),
+          client.nowNanos(),
+          answer ->
+              end(
+                  answer instanceof Answer.Done || Refusal.CONFLICT.matches(answer)
+                      ? CopyOutcome.ACCEPTED
+                      : CopyOutcome.REFUSED));
+    }
+
+    private void end(CopyOutcome outcome) {
+      worst = outcome.compareTo(worst) > 0 ? outcome : worst;
+      if (--unanswered == 0) {
+        shard.send(deliver.ended(worst));
       }
     }
   }

@@ -32,6 +32,9 @@ final class Transaction {
   /** Also set for a request that was held up: its sender may have repeated it another way. */
   final boolean retransmitted;
 
+  /** The greatest age at arrival of a request that was held up and has no T flag; else -1. */
+  private final long heldUpNanos;
+
   final boolean hostRouted;
   final long arrivedNanos;
   final long readNanos;
@@ -58,6 +61,10 @@ final class Transaction {
     this.asked = Asked.of(request.command(), fields);
     this.subscriber = fields.subscriber();
     this.retransmitted = request.isRetransmitted() || link.isHeldUp();
+    this.heldUpNanos =
+        retransmitted && !request.isRetransmitted()
+            ? Math.max(0, arrivedNanos - link.echoNanos())
+            : -1;
     this.hostRouted = fields.has(Avp.DESTINATION_HOST);
     this.arrivedNanos = arrivedNanos;
     this.readNanos = readNanos;
@@ -72,6 +79,9 @@ final class Transaction {
   }
 
   Request marked(Request request) {
+    if (heldUpNanos >= 0 && request instanceof Request.UpdateLocation update) {
+      return new Request.HeldUp(heldUpNanos, update);
+    }
     return retransmitted ? NodeRequests.retransmitted(request) : request;
   }
 

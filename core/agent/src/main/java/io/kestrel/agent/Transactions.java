@@ -90,7 +90,7 @@ final class Transactions {
       start(transaction, fields);
     } else {
       peers.metrics().count(AgentMetrics.Event.SHED);
-      write(transaction, transaction.busy(), null, 0);
+      write(transaction, transaction.busy(), null);
     }
   }
 
@@ -180,7 +180,7 @@ final class Transactions {
     if (retries < MAX_RETRIES) {
       last.retry = retry;
     } else {
-      write(retry, retry.fateUnknown(), null, 0);
+      write(retry, retry.fateUnknown(), null);
     }
     return true;
   }
@@ -193,19 +193,15 @@ final class Transactions {
     if (original.isUpdate()) {
       updates.remove(joinKey(original));
     }
-    long deadlineNanos = original.arrivedNanos + timings.answerNanos();
-    if (answer instanceof Answer.Registered && deadlineNanos - nowNanos < Notices.DELIVERY_NANOS) {
-      // The cancel for this registration may already count as settled.
+    if (answer instanceof Answer.Registered
+        && nowNanos - original.arrivedNanos >= timings.answerNanos()) {
+      // It might arrive after its entry is quiet, and so behind a final cancel.
       peers.metrics().count(AgentMetrics.Event.ANSWER_TOO_LATE);
       answer = Refusal.FATE_UNKNOWN.answer();
     }
     for (Transaction next = original; next != null; next = next.retry) {
       if (next.elsewhere == null || !isRelayed(next.elsewhere, original.holder, answer)) {
-        write(
-            next,
-            Results.of(next.asked, answer, next.busy(), next.fateUnknown()),
-            answer,
-            deadlineNanos);
+        write(next, Results.of(next.asked, answer, next.busy(), next.fateUnknown()), answer);
       }
     }
   }
@@ -218,9 +214,7 @@ final class Transactions {
     return confirmed && elsewhere.takes(holder);
   }
 
-  /** The deadline counts only for a successful ULA. */
-  private void write(
-      Transaction transaction, Result result, @Nullable Answer answer, long deadlineNanos) {
+  private void write(Transaction transaction, Result result, @Nullable Answer answer) {
     PeerLink link = transaction.link;
     long nowNanos = client.nowNanos();
     answers.begin(out, transaction.envelope, result);
@@ -232,7 +226,7 @@ final class Transactions {
     }
     transaction.envelope.endAnswer(out);
     if (answer instanceof Answer.Registered) {
-      link.connection().sendBy(out, deadlineNanos);
+      link.sendWatched(out);
     } else {
       link.connection().send(out);
     }

@@ -12,6 +12,7 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
 import io.kestrel.diameter.Vendor;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Notice;
@@ -19,7 +20,6 @@ import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscription;
-import io.kestrel.protocol.ToNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,7 +72,7 @@ class BarringTest {
     mme.write(withFeatures(mme.answer(idr, Result.SUCCESS), Vendor.TGPP, 1, 1));
     assertThat(mme.inbox).isEmpty();
     assertThat(rig.calls).isEmpty();
-    assertThat(rig.told(ToNode.Delivered.class)).hasSize(1);
+    assertThat(rig.outcomes()).containsExactly(CopyOutcome.ACCEPTED);
   }
 
   @ParameterizedTest
@@ -82,7 +82,7 @@ class BarringTest {
     rig.advance(2000 * MS);
     mme.write(mme.answer(mme.read(), Result.base(code)));
     assertThat(rig.reply(Refusal.BUSY.answer())).isEqualTo(enforce);
-    assertThat(rig.told(ToNode.Delivered.class)).isEmpty();
+    assertThat(rig.outcomes()).containsExactly(CopyOutcome.REFUSED);
   }
 
   @Test
@@ -90,7 +90,7 @@ class BarringTest {
     rig.deliver(1, mme, 400 * MS, BAR);
     mme.write(mme.answer(mme.read(), Result.USER_UNKNOWN));
     assertThat(rig.calls).isEmpty();
-    assertThat(rig.told(ToNode.Delivered.class)).hasSize(1);
+    assertThat(rig.outcomes()).containsExactly(CopyOutcome.ACCEPTED);
   }
 
   private static void assertRefusedForBar(Message ula) {

@@ -59,10 +59,11 @@ class CloseReasonsTest {
   @Test
   void aMalformedAnswer() {
     TestPeer mme = rig.open("mme1");
-    byte[] noResult = mme.base(Command.CANCEL_LOCATION).end().toBytes();
-    noResult[4] = 0;
-    mme.write(noResult, rig.nowNanos);
-    assertThat(lineAtCloseOf(mme)).endsWith("a malformed message (5005)");
+    byte[] answer = mme.base(Command.CANCEL_LOCATION).end().toBytes();
+    answer[0] = 2;
+    answer[4] = 0;
+    mme.write(answer, rig.nowNanos);
+    assertThat(lineAtCloseOf(mme)).endsWith("a malformed message (5011)");
   }
 
   @Test

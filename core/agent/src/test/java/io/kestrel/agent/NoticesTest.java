@@ -13,6 +13,7 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.diameter.Vendor;
+import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Profile;
@@ -22,7 +23,6 @@ import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.ToNode;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -36,7 +36,7 @@ class NoticesTest {
   private final TestPeer mme = rig.open("mme1");
 
   @Test
-  void aCancelFollowsItsUlaAndBothCarryDeadlines() {
+  void aCancelFollowsItsUla() {
     long arrivedNanos = rig.nowNanos - 30 * MS;
     mme.write(mme.ulr(IMSI).end().toBytes(), arrivedNanos);
     assertThat(rig.calls.element().arrivedNanos()).isEqualTo(arrivedNanos);
@@ -45,8 +45,6 @@ class NoticesTest {
     assertThat(mme.inbox)
         .extracting(Message::command)
         .containsExactly(Command.UPDATE_LOCATION, Command.CANCEL_LOCATION);
-    assertThat(mme.deadlines)
-        .containsExactly(arrivedNanos + Rig.TIMINGS.answerNanos(), rig.nowNanos + 400 * MS);
     assertThat(at(mme.inbox.getLast(), Avp.DESTINATION_HOST).text()).isEqualTo(mme.host);
     assertThat(at(mme.inbox.getLast(), Avp.CANCELLATION_TYPE).int32()).isZero();
   }
@@ -58,7 +56,7 @@ class NoticesTest {
     rig.reply(Rig.registered());
     rig.deliver(1, mme, 400 * MS, CANCEL);
     assertThat(mme.inbox).extracting(Message::command).containsExactly(Command.UPDATE_LOCATION);
-    assertThat(rig.told(ToNode.Delivered.class)).isEmpty();
+    assertThat(rig.outcomes()).containsExactly(CopyOutcome.UNWRITTEN);
   }
 
   @Test
@@ -70,6 +68,37 @@ class NoticesTest {
     rig.deliver(1, mme, -1, CANCEL);
     assertThat(mme.result()).isEqualTo(Result.UNABLE_TO_DELIVER);
     assertThat(mme.inbox).isEmpty();
+    assertThat(rig.outcomes()).containsExactly(CopyOutcome.UNWRITTEN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true"})
+  void aUlaOrACancelThatIsUndeliveredForEightSecondsEndsItsConnection(
+      boolean cancel, boolean delivered) {
+    mme.delivers = delivered;
+    if (cancel) {
+      rig.deliver(1, mme, 400 * MS, CANCEL);
+    } else {
+      mme.write(mme.ulr(IMSI));
+      rig.reply(Rig.registered());
+    }
+    rig.advance(7900 * MS);
+    assertThat(mme.closed).isFalse();
+    rig.advance(200 * MS);
+    assertThat(mme.closed).isEqualTo(!delivered);
+    assertThat(rig.outcomes()).isEmpty();
+  }
+
+  @Test
+  void answersShowDeliveryWhereTheTransportCannot() {
+    mme.delivers = false;
+    mme.write(mme.ulr(IMSI));
+    rig.reply(Rig.registered());
+    mme.read();
+    rig.advance(1100 * MS);
+    mme.write(mme.answer(mme.read(), Result.SUCCESS));
+    rig.advance(20_000 * MS);
+    assertThat(mme.closed).isFalse();
   }
 
   @Test
@@ -142,39 +171,65 @@ class NoticesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 5005, 0", "false, 5012, 0", "false, 5005, 1"})
-  void aRefusalSettlesAnUpdateUnlessItIsAThrottleAndNeverACancel(
-      boolean cancel, int code, int settled) {
-    var subscription =
-        new Subscription(Digits.NONE, false, false, Encoder.bytesOf(Profile.DEFAULT), List.of());
-    Notice update = new Notice.Update(subscription, 0, List.of());
-    rig.deliver(1, mme, 400 * MS, cancel ? CANCEL : update);
-    mme.write(mme.answer(mme.read(), Result.base(code)));
-    assertThat(rig.told(ToNode.Delivered.class)).hasSize(settled);
+  @CsvSource({
+    "2001, ACCEPTED, ACCEPTED",
+    "e5001, ACCEPTED, ACCEPTED",
+    "3001, REFUSED, REJECTED",
+    "3007, REFUSED, REJECTED",
+    "5005, REFUSED, REJECTED",
+    "5012, REFUSED, REFUSED",
+    "3002, REFUSED, REFUSED",
+    "3004, REFUSED, REFUSED",
+    "e4181, REFUSED, REFUSED",
+    "9999, REFUSED, REFUSED"
+  })
+  void everyResultHasAnOutcomeAndEachCopyItsOwnId(
+      String code, CopyOutcome ofCancel, CopyOutcome ofUpdate) {
+    Result result = new Result(Integer.parseInt(code.replace("e", "")), code.startsWith("e"));
+    rig.deliver(1, mme, 400 * MS, CANCEL);
+    rig.deliver(
+        2, mme, 400 * MS, new Notice.Update(Rig.subscription(Profile.DEFAULT), 0, List.of()));
+    assertThat(mme.inbox).extracting(Message::endToEndId).hasSize(2).doesNotHaveDuplicates();
+    List<Message> requests = List.of(mme.read(), mme.read());
+    rig.advance(2000 * MS);
+    requests.forEach(request -> mme.write(mme.answer(request, result)));
+    assertThat(rig.told(ToNode.Delivered.class))
+        .containsExactly(
+            new ToNode.Delivered(0, 1, ofCancel), new ToNode.Delivered(0, 2, ofUpdate));
+    assertThat(rig.log.stream().filter(line -> line.endsWith("refused our CLR with " + code)))
+        .hasSize(ofCancel == CopyOutcome.ACCEPTED ? 0 : 1);
+    assertThat(mme.closed).isFalse();
   }
 
   @Test
-  void onlyAFinalAnswerSettlesAndEachCopyHasItsOwnId() {
-    Set<Integer> ids = new HashSet<>();
-    for (Result result :
-        List.of(
-            Result.SUCCESS,
-            Result.USER_UNKNOWN,
-            Result.UNABLE_TO_COMPLY,
-            Result.UNABLE_TO_DELIVER,
-            Result.tgpp(4181))) {
-      rig.deliver(result.code(), mme, 400 * MS, CANCEL);
-      Message clr = mme.inbox.removeLast();
-      assertThat(ids.add(clr.endToEndId())).isTrue();
-      rig.advance(2000 * MS);
-      mme.write(mme.answer(clr, result));
-    }
-    assertThat(rig.told(ToNode.Delivered.class))
-        .extracting(ToNode.Delivered::ticket)
-        .containsExactly(2001L, 5001L);
-    assertThat(rig.agent.metrics().total(AgentMetrics.Event.NOTICE_REJECTED)).isEqualTo(1);
-    assertThat(mme.inbox).extracting(Message::command).containsOnly(Command.DEVICE_WATCHDOG);
+  void anAnswerWithNoResultIsARefusalAndKeepsTheConnection() {
+    rig.deliver(1, mme, 400 * MS, CANCEL);
+    Message cla = new Message().wrap(mme.answer(mme.read(), Result.SUCCESS).end().toBytes(), 0);
+    mme.write(new MessageWriter().beginLike(cla, cla.hopByHopId()));
+    assertThat(rig.outcomes()).containsExactly(CopyOutcome.REFUSED);
     assertThat(mme.closed).isFalse();
+  }
+
+  @Test
+  void aRelaysOwnErrorEndsNoCopy() {
+    mme.originHost = "far." + Rig.REALM;
+    rig.deliver(1, mme, 400 * MS, CANCEL);
+    rig.deliver(2, mme, 400 * MS, CANCEL);
+    mme.write(mme.answer(mme.read(), Result.UNABLE_TO_DELIVER));
+    mme.originHost = mme.host;
+    mme.write(mme.answer(mme.read(), Result.UNABLE_TO_DELIVER));
+    assertThat(rig.told(ToNode.Delivered.class))
+        .containsExactly(new ToNode.Delivered(0, 1, CopyOutcome.REFUSED));
+  }
+
+  @Test
+  void aUlrThatIsHeldUpIsAsOldAsTheLastAnsweredRequest() {
+    rig.advance(1050 * MS);
+    mme.write(mme.answer(mme.read(), Result.SUCCESS));
+    rig.advance(3000 * MS);
+    mme.write(mme.ulr(IMSI));
+    assertThat(((Request.HeldUp) rig.reply(Rig.registered())).ageNanos())
+        .isBetween(3000 * MS, 3100 * MS);
   }
 
   @Test
@@ -255,8 +310,8 @@ class NoticesTest {
 
   private boolean countsAsRetransmitted() {
     mme.write(mme.ulr(IMSI));
-    var ulr = (Request.UpdateLocation) rig.reply(Rig.registered());
+    Request request = rig.reply(Rig.registered());
     mme.inbox.removeLast();
-    return ulr.retransmitted();
+    return request instanceof Request.HeldUp heldUp && heldUp.update().retransmitted();
   }
 }

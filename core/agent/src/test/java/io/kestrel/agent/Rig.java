@@ -17,6 +17,7 @@ import io.kestrel.codec.Link;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
@@ -142,12 +143,18 @@ final class Rig implements Link {
             .connection();
     tell(
         new ToAgent.Deliver(
+            0,
             ticket,
             connection,
             nowNanos + withinNanos,
             Digits.pack(IMSI),
-            new Host(peer.host, REALM),
+            peer.originHost.equals(peer.host) ? null : new Host(peer.originHost, REALM),
             notice));
+  }
+
+  /** How the copies of notices have ended. */
+  List<CopyOutcome> outcomes() {
+    return told(ToNode.Delivered.class).stream().map(ToNode.Delivered::outcome).toList();
   }
 
   <T> List<T> told(Class<T> kind) {

@@ -18,7 +18,6 @@ import java.util.function.Function;
 final class TestPeer implements Connection {
   final String host;
   final ArrayDeque<Message> inbox = new ArrayDeque<>();
-  final List<Long> deadlines = new ArrayList<>();
   final Connection.Listener agent;
   String originHost;
   String originRealm = Rig.REALM;
@@ -26,6 +25,7 @@ final class TestPeer implements Connection {
   List<String> certified = List.of();
   boolean writable = true;
   boolean behind;
+  boolean delivers = true;
   boolean closed;
   int lastId;
   private final Rig rig;
@@ -149,9 +149,8 @@ final class TestPeer implements Connection {
   }
 
   @Override
-  public void sendBy(MessageWriter sent, long deadlineNanos) {
-    send(sent);
-    deadlines.add(deadlineNanos);
+  public boolean hasDelivered(long position) {
+    return delivers;
   }
 
   @Override

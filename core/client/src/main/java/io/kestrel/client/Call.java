@@ -66,7 +66,9 @@ final class Call {
 
   /** Whether it is asked again as soon as another replica is better placed to finish it. */
   boolean followsBestReplica() {
-    return request instanceof Request.UpdateLocation || request instanceof Request.RouteSms;
+    return request instanceof Request.UpdateLocation
+        || request instanceof Request.HeldUp
+        || request instanceof Request.RouteSms;
   }
 
   /** Withdraws a refusal's claim that nothing happened, if an abandoned attempt may belie it. */

@@ -18,6 +18,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,33 +33,31 @@ public final class NodeClient implements Core {
   /** A longer gap between two turns was our own pause, in which nobody could be heard. */
   private static final long MAX_TURN_NANOS = 20_000_000;
 
-  private record Ticket(Link link, long number) {}
-
   private final int site;
   private final Timings timings;
-  private final Consumer<ToAgent.Deliver> notices;
   private final ReplicaMap replicas;
   private final Dispatcher dispatcher;
   private final List<ShardLink> shards = new ArrayList<>();
   private final IdentityHashMap<Link, ShardLink> shardsByLink = new IdentityHashMap<>();
   private final Set<ToNode.Reaches> reached = new LinkedHashSet<>();
 
-  /** The shard of a notice that is pushed out asks again. */
-  private final Slots<Ticket> tickets = new Slots<>();
-
+  private BiConsumer<Link, ToAgent.Deliver> notices = (_, _) -> {};
   private Topology topology;
   private long nowNanos;
   private long lastTurnNanos;
   private long listenedNanos;
   private long sinceHeartbeatNanos;
 
-  /** A notice's ticket is this client's own, and new for each copy. */
   public NodeClient(
       int site, Topology topology, Timings timings, Consumer<ToAgent.Deliver> notices) {
+    this(site, topology, timings);
+    deliverTo((_, copy) -> notices.accept(copy));
+  }
+
+  public NodeClient(int site, Topology topology, Timings timings) {
     this.site = site;
     this.topology = topology;
     this.timings = timings;
-    this.notices = notices;
     this.replicas = new ReplicaMap(site, topology.partitions());
     this.dispatcher = new Dispatcher(timings, this::route);
   }
@@ -98,12 +97,9 @@ public final class NodeClient implements Core {
     }
   }
 
-  /** Tells the shard that asked for a notice that its peer has answered. */
-  public void delivered(long ticket) {
-    Ticket original = tickets.remove(ticket);
-    if (original != null) {
-      original.link.send(new ToNode.Delivered(original.number));
-    }
+  /** Names who writes notices. It tells the link that a copy came by how that ended. */
+  public void deliverTo(BiConsumer<Link, ToAgent.Deliver> writer) {
+    notices = writer;
   }
 
   /** Whether every partition has a SERVING replica at this site. */
@@ -159,7 +155,7 @@ public final class NodeClient implements Core {
     }
     switch (ToAgent.decode(message)) {
       case ToAgent.Reply reply -> dispatcher.onReply(shard, reply, nowNanos);
-      case ToAgent.Deliver deliver -> onDeliver(link, deliver);
+      case ToAgent.Deliver deliver -> notices.accept(link, deliver);
       case ToAgent.Hosting hosting -> onHosting(shard, hosting);
       case ToAgent.Heartbeat(long nanos, boolean hearsYou) -> {
         shard.clock.observe(nanos, nowNanos);
@@ -211,18 +207,6 @@ public final class NodeClient implements Core {
     if (superseded != null) {
       dispatcher.abandon(superseded, call -> call.partition == hosting.partition(), nowNanos);
     }
-  }
-
-  /** Shards number their tickets independently, so each gets a number of ours. 0 means none. */
-  private void onDeliver(Link link, ToAgent.Deliver deliver) {
-    notices.accept(
-        new ToAgent.Deliver(
-            deliver.ticket() == 0 ? 0 : tickets.add(new Ticket(link, deliver.ticket())),
-            deliver.connection(),
-            deliver.deadlineNanos(),
-            deliver.imsi(),
-            deliver.target(),
-            deliver.notice()));
   }
 
   /** A replica behind a stalled disk may sit on a call that another site can finish now. */

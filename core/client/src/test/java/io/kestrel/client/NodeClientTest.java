@@ -13,6 +13,7 @@ import static io.kestrel.protocol.Refusal.USER_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Notice;
@@ -235,13 +236,12 @@ class NodeClientTest {
   }
 
   @Test
-  void equalTicketsOfTwoShardsAreKeptApart() {
-    var deliver = new ToAgent.Deliver(5, 1, 0, 11, new Host("a", "b"), new Notice.Cancel(false));
-    home.say(deliver);
+  void aNoticeComesWithTheLinkThatItsEvidenceMustTake() {
+    var deliver = new ToAgent.Deliver(0, 5, 1, 0, 11, new Host("a", "b"), new Notice.Cancel(false));
+    rig.client.deliverTo((link, copy) -> link.send(copy.ended(CopyOutcome.ACCEPTED)));
     away.say(deliver);
-    rig.client.delivered(rig.notices.getLast().ticket());
     assertThat(home.others).isEmpty();
-    assertThat(away.others).containsExactly(new ToNode.Delivered(5));
+    assertThat(away.others).containsExactly(new ToNode.Delivered(0, 5, CopyOutcome.ACCEPTED));
   }
 
   @Test

@@ -18,9 +18,7 @@ import java.util.List;
 final class Rig {
   static final long MS = 1_000_000;
 
-  final List<ToAgent.Deliver> notices = new ArrayList<>();
-  final NodeClient client =
-      new NodeClient(0, new Topology(1, List.of()), Timings.DEFAULT, notices::add);
+  final NodeClient client = new NodeClient(0, new Topology(1, List.of()), Timings.DEFAULT);
   private final List<Shard> shards = new ArrayList<>();
   long nowNanos = -5000 * MS;
 

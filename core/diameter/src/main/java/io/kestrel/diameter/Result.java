@@ -4,6 +4,9 @@ package io.kestrel.diameter;
  * A Result-Code (RFC 6733 7.1), or a 3GPP Experimental-Result-Code (TS 29.272 7.4, TS 29.338 7.3).
  */
 public record Result(int code, boolean experimental) {
+  /** Stands for the result of an answer that has none. */
+  public static final Result NONE = base(0);
+
   public static final Result SUCCESS = base(2001);
   public static final Result COMMAND_UNSUPPORTED = base(3001);
   public static final Result UNABLE_TO_DELIVER = base(3002);
@@ -55,6 +58,15 @@ public record Result(int code, boolean experimental) {
       }
     }
     throw DiameterException.missing(Avp.RESULT_CODE);
+  }
+
+  /** The same, or {@link #NONE} if the answer has no result that can be read. */
+  public static Result orNone(Message answer) {
+    try {
+      return of(answer);
+    } catch (DiameterException unreadable) {
+      return NONE;
+    }
   }
 
   public boolean isSuccess() {

@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.codec.Endpoint;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.disk.Checkpoints;
@@ -30,11 +31,11 @@ final class Partition implements Checkpoints.Subject {
   final PartitionLog log;
   final Lane lane;
   final Move move;
+  final Deliveries deliveries;
   boolean superseded;
   private final int id;
   private final Services shard;
   private final Context context;
-  private final Deliveries deliveries;
   private final Procedures procedures;
   private final Chore laneChore;
   private final Chore sweepChore;
@@ -52,8 +53,7 @@ final class Partition implements Checkpoints.Subject {
     context = shard.context;
 
     PartitionEnvironment env = new PartitionEnvironment(this, shard);
-    deliveries =
-        new Deliveries(context, shard.courier, site -> shard.neighbours.servesAt(site, id));
+    deliveries = new Deliveries(id, context, shard.agents, shard.backlog);
     machine = new PartitionMachine(context, shard.commons, deliveries);
     replica = new Replica<>(id, context.site(), shard.pace, env, machine);
     log = new PartitionLog(context, replica, machine);
@@ -87,7 +87,7 @@ final class Partition implements Checkpoints.Subject {
 
   void tick() {
     replica.tick();
-    machine.tick(replica.appliedIndex());
+    machine.tick(replica.appliedIndex(), servingSites());
     watchOwner();
     procedures.tick();
     deliveries.tick();
@@ -120,7 +120,10 @@ final class Partition implements Checkpoints.Subject {
 
   /** Whether the shard could stop now without failing a request. */
   boolean isAtRest() {
-    return replica.owner() != context.site() && replica.isIdle() && procedures.isIdle();
+    return replica.owner() != context.site()
+        && replica.isIdle()
+        && procedures.isIdle()
+        && deliveries.isIdle();
   }
 
   ReplicaStatus status() {
@@ -180,6 +183,15 @@ final class Partition implements Checkpoints.Subject {
   @Override
   public StateMachine.@Nullable Source checkpoint() {
     return replica.canSave() ? new PartitionImage(this) : null;
+  }
+
+  /** A bit for each site that can be expected to send the notices of the next entry. */
+  private int servingSites() {
+    int sites = 1 << context.site();
+    for (int site = 0; site < Endpoint.SITES; site++) {
+      sites |= shard.neighbours.servesAt(site, id) ? 1 << site : 0;
+    }
+    return sites;
   }
 
   /** Requests wait through a handover, but not at a site that is cut off. */

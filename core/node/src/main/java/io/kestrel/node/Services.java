@@ -5,7 +5,7 @@ import io.kestrel.node.context.Context;
 import io.kestrel.node.disk.GroupCommit;
 import io.kestrel.node.link.Agents;
 import io.kestrel.node.link.Neighbours;
-import io.kestrel.node.notice.Courier;
+import io.kestrel.node.notice.Backlog;
 import io.kestrel.node.state.Commons;
 import io.kestrel.node.state.Epochs;
 import io.kestrel.protocol.Timings;
@@ -28,7 +28,7 @@ final class Services {
   final GroupCommit log;
   final Agents agents;
   final Neighbours neighbours;
-  final Courier courier;
+  final Backlog backlog;
   final Placement placement;
   boolean stopping;
   private int transfers;
@@ -53,7 +53,7 @@ final class Services {
     log = new GroupCommit(context, store);
     agents = new Agents(context);
     neighbours = new Neighbours(context, settings.topology().partitions());
-    courier = new Courier(context, agents);
+    backlog = new Backlog(context, agents);
     placement = new Placement(settings.self(), settings.topology(), neighbours);
   }
 

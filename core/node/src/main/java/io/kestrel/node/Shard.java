@@ -92,6 +92,8 @@ public final class Shard implements Core {
     counters.add(
         new Counter("table_bytes", partitions.all().stream().mapToLong(Partition::bytes).sum()));
     counters.add(new Counter("disk_stalled", services.log.isStalled() ? 1 : 0));
+    counters.add(
+        new Counter("notices_refused_lately", services.backlog.wasRefusedLately() ? 1 : 0));
     counters.addAll(processCounters.get());
     counters.add(
         new Counter(
@@ -149,7 +151,6 @@ public final class Shard implements Core {
       tickNanos = context.nowNanos();
       tick();
     }
-    services.courier.endTurn();
     if (!vouching) {
       services.log.endTurn();
       partitions.checkpoints.endTurn();
@@ -161,7 +162,6 @@ public final class Shard implements Core {
     tickNanos = context.nowNanos() - TICK_NANOS;
     heartbeatNanos = context.nowNanos() - context.timings.heartbeatNanos();
     services.log.start(opened.lastBatch());
-    services.courier.start();
     partitions.start(opened.vouched());
     if (!opened.vouched()) {
       // From here on it is each replica's recovery note that says what cannot be trusted.
@@ -179,8 +179,8 @@ public final class Shard implements Core {
       services.agents.sendHeartbeats();
       partitions.fetchMissing();
     }
+    services.backlog.tick();
     partitions.tick();
-    services.courier.tick();
     Runnable stopped = onStopped;
     long stoppingNanos = context.nanosSince(stopNanos);
     if (stopped != null
@@ -196,7 +196,12 @@ public final class Shard implements Core {
     switch (message) {
       case ToNode.Call call ->
           serve(call, answer -> link.send(new ToAgent.Reply(call.id(), answer)));
-      case ToNode.Delivered delivered -> services.courier.onDelivered(delivered.ticket());
+      case ToNode.Delivered delivered -> {
+        Partition partition = partitions.get(delivered.partition());
+        if (partition != null) {
+          partition.deliveries.onEnded(delivered.copyId(), delivered.outcome());
+        }
+      }
       case ToNode.Heartbeat heartbeat -> services.agents.onHeartbeat(link, heartbeat.nanos());
       case ToNode.Reaches reaches -> services.agents.onReaches(link, reaches);
       case ToNode.Disconnected disconnected ->

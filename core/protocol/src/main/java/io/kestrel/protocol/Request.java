@@ -78,7 +78,7 @@ public sealed interface Request extends Encodable {
   /**
    * ULR. Answered with {@link Answer.Registered}.
    *
-   * @param connection the Diameter connection that will carry the ULA
+   * @param connection the Diameter connection that will carry the ULA; in the log, its route
    * @param retransmitted whether it had the T flag, or was held up on its way
    * @param ratRestriction the Access-Restriction-Data bits that bar the request's RAT-Type
    * @param flags {@link #ROAMING} and {@link #IGNORES_BARS}
@@ -96,6 +96,10 @@ public sealed interface Request extends Encodable {
 
     /** The MME has not announced that it enforces bars. */
     public static final int IGNORES_BARS = 2;
+
+    public UpdateLocation via(long route) {
+      return new UpdateLocation(imsi, mme, requestKey, route, retransmitted, ratRestriction, flags);
+    }
 
     public boolean roaming() {
       return (flags & ROAMING) != 0;
@@ -120,6 +124,19 @@ public sealed interface Request extends Encodable {
           .putBoolean(retransmitted)
           .putInt(ratRestriction)
           .putByte(flags);
+    }
+  }
+
+  /** A ULR that is marked as retransmitted only because it may be this old when it arrives. */
+  record HeldUp(long ageNanos, UpdateLocation update) implements Keyed {
+    @Override
+    public long key() {
+      return update.key();
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(23).putLong(ageNanos).put(update);
     }
   }
 
@@ -500,6 +517,13 @@ public sealed interface Request extends Encodable {
       }
       case 21 -> new Forget(in.getShort(), in.getLong());
       case 22 -> new EnforceBar(in.getLong(), in.getLong());
+      case 23 -> {
+        long ageNanos = in.getLong();
+        if (decode(in) instanceof UpdateLocation update) {
+          yield new HeldUp(ageNanos, update);
+        }
+        throw new MalformedException("only a ULR is marked as held up");
+      }
       case 40 -> new Cancel(in.getLong());
       case 41 -> new Suspect(in.getShort(), in.getAll(Host::decode));
       case 42 -> new EndSuspicion(in.getShort());

@@ -44,18 +44,23 @@ public record Timings(long roundTripNanos) {
     return 70_000 * MS;
   }
 
-  /** A notice reaches its peer within this time of last being known as owed, or never. */
-  public long noticeNanos() {
-    return 380 * MS + 2 * roundTripNanos;
-  }
-
   /** A node answers every call within this time of the request's arrival at the agent. */
   public long callNanos() {
-    return electionNanos() + noticeNanos() + 10 * roundTripNanos;
+    return electionNanos() + stragglerNanos() + 10 * roundTripNanos;
   }
 
-  /** A successful ULA reaches its peer within this time of its ULR's arrival, or never. */
+  /** A successful ULA or a notice is written within this time of its cause, or never. */
   public long answerNanos() {
     return callNanos() + 380 * MS + 2 * roundTripNanos;
+  }
+
+  /** A connection ends when a ULA or a notice has been on its way for this long. */
+  public long deliveryNanos() {
+    return 8000 * MS;
+  }
+
+  /** The ULA or notice of an entry this old has arrived, or never will. */
+  public long quietNanos() {
+    return answerNanos() + deliveryNanos() + 2000 * MS;
   }
 }

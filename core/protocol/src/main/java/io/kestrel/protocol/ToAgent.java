@@ -4,6 +4,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /** What a shard sends on its link to an agent. */
 public sealed interface ToAgent extends Encodable {
@@ -38,24 +39,38 @@ public sealed interface ToAgent extends Encodable {
   }
 
   /**
-   * Asks for a notice to be written behind every answer that came before it on this link. A notice
-   * that is dropped is asked for again.
+   * Asks for a copy of a notice to be written behind every answer that came before it on this link.
    *
-   * @param deadlineNanos on the agent's clock; the peer must have it by then or never
+   * @param deadlineNanos on the agent's clock; it is written by then or never
+   * @param behindRelay the target, unless that is the connection's own peer
    */
   record Deliver(
-      long ticket, long connection, long deadlineNanos, long imsi, Host target, Notice notice)
+      int partition,
+      long copyId,
+      long connection,
+      long deadlineNanos,
+      long imsi,
+      @Nullable Host behindRelay,
+      Notice notice)
       implements ToAgent {
+
+    public ToNode.Delivered ended(CopyOutcome outcome) {
+      return new ToNode.Delivered(partition, copyId, outcome);
+    }
 
     @Override
     public void encode(Encoder out) {
       out.putByte(4)
-          .putLong(ticket)
+          .putShort(partition)
+          .putLong(copyId)
           .putLong(connection)
           .putLong(deadlineNanos)
           .putLong(imsi)
-          .put(target)
-          .put(notice);
+          .putBoolean(behindRelay != null);
+      if (behindRelay != null) {
+        out.put(behindRelay);
+      }
+      out.put(notice);
     }
   }
 
@@ -67,11 +82,12 @@ public sealed interface ToAgent extends Encodable {
       case 3 -> new Reply(in.getLong(), Answer.decode(in));
       case 4 ->
           new Deliver(
+              in.getShort(),
               in.getLong(),
               in.getLong(),
               in.getLong(),
               in.getLong(),
-              Host.decode(in),
+              in.getBoolean() ? Host.decode(in) : null,
               Notice.decode(in));
       default -> throw MalformedException.unknown("ToAgent", tag);
     };

@@ -54,12 +54,13 @@ public sealed interface ToNode extends Encodable {
     }
   }
 
-  /** The peer has answered the notice of a {@link ToAgent.Deliver}, and has acted on it. */
-  record Delivered(long ticket) implements ToNode {
+  /** The copy of a {@link ToAgent.Deliver} has ended. */
+  record Delivered(int partition, long copyId, CopyOutcome outcome) implements ToNode {
+    private static final CopyOutcome[] OUTCOMES = CopyOutcome.values();
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(5).putLong(ticket);
+      out.putByte(5).putShort(partition).putLong(copyId).putEnum(outcome);
     }
   }
 
@@ -70,7 +71,7 @@ public sealed interface ToNode extends Encodable {
       case 2 -> new Call(in.getLong(), in.getLong(), Request.decode(in));
       case 3 -> new Reaches(in.getLong(), in.getLong());
       case 4 -> new Disconnected(in.getLong());
-      case 5 -> new Delivered(in.getLong());
+      case 5 -> new Delivered(in.getShort(), in.getLong(), in.getEnum(Delivered.OUTCOMES));
       default -> throw MalformedException.unknown("ToNode", tag);
     };
   }

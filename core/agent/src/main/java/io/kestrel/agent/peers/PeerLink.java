@@ -10,6 +10,7 @@ import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.diameter.peer.Peer;
@@ -32,10 +33,13 @@ public final class PeerLink implements Peer.Handler {
   /** Hosts beyond this many are served, but not remembered. */
   private static final int MAX_ORIGINS = 1024;
 
+  private static final long REFUSAL_LINE_NANOS = 60_000_000_000L;
+
   private final Peers peers;
   private final long id;
   private final Connection connection;
   private final Peer peer;
+  private final DeliveryWatch delivery;
   private final String expectedHost;
   private final RequestFields fields = new RequestFields();
   private final AwaitedAnswers awaited = new AwaitedAnswers();
@@ -43,6 +47,8 @@ public final class PeerLink implements Peer.Handler {
   private final Set<Long> mmes = new HashSet<>();
   private @Nullable Opened opened;
   private @Nullable Origin lastOrigin;
+  private @Nullable Host peerHost;
+  private long refusalLoggedNanos;
   private long lastMmeKey;
   private int inFlight;
   private long recentRequests;
@@ -60,6 +66,8 @@ public final class PeerLink implements Peer.Handler {
     this.connection = connection;
     this.expectedHost = expectedHost;
     peer = new Peer(connection, peers.localNode(), this, peers::nowNanos, random);
+    delivery = new DeliveryWatch(connection, peers.nowNanos());
+    refusalLoggedNanos = peers.nowNanos() - REFUSAL_LINE_NANOS;
   }
 
   public long id() {
@@ -69,6 +77,11 @@ public final class PeerLink implements Peer.Handler {
   /** The peer's own Origin-Host. */
   public String host() {
     return opened().remote.host();
+  }
+
+  /** The peer itself, in the realm that it last named. */
+  public Host peerHost() {
+    return Objects.requireNonNull(peerHost);
   }
 
   public boolean has(Role role) {
@@ -125,7 +138,33 @@ public final class PeerLink implements Peer.Handler {
 
   /** Whether the request in hand may have been sent long before it arrived. */
   public boolean isHeldUp() {
-    return peer.isHeldUp();
+    return peer.isInDoubt();
+  }
+
+  /** The request in hand was sent no earlier than this. */
+  public long echoNanos() {
+    return peer.echoNanos();
+  }
+
+  /** Sends a ULA or a notice. The connection ends unless that arrives in time. */
+  public void sendWatched(MessageWriter message) {
+    connection.send(message);
+    delivery.onSent(peers.nowNanos());
+  }
+
+  /** Names a host that has refused a notice, at most once a minute. */
+  public void onRefusal(Host host, Command command, Result result) {
+    if (peers.nowNanos() - refusalLoggedNanos >= REFUSAL_LINE_NANOS) {
+      refusalLoggedNanos = peers.nowNanos();
+      peers
+          .log()
+          .add(
+              "Peer %s refused our %s with %s"
+                  .formatted(
+                      host.name(),
+                      command.abbreviation(),
+                      result.equals(Result.NONE) ? "no result" : result));
+    }
   }
 
   /** Whether a request of ours can go out now. */
@@ -143,9 +182,7 @@ public final class PeerLink implements Peer.Handler {
   /** Notes a request that is being sent. {@code done} gets its answer, or null if none comes. */
   public void await(Message request, long subscriber, Consumer<@Nullable Message> done) {
     peers.traces().offer(subscriber, host(), false, request.bytes(), request.offset());
-    awaited.add(
-        request.hopByHopId(),
-        new AwaitedAnswers.Awaited(request.command(), subscriber, peers.nowNanos(), done));
+    awaited.add(request, subscriber, peers.nowNanos(), done);
   }
 
   /** Whether the host is the peer, or has been seen behind it. */
@@ -192,6 +229,7 @@ public final class PeerLink implements Peer.Handler {
   @Override
   public void onOpen(RemoteNode remote) {
     adopt(remote);
+    connection.limitDelivery(peers.client().timings().deliveryNanos());
     peers.log().add("Peer " + remote.host() + " is up");
   }
 
@@ -205,13 +243,13 @@ public final class PeerLink implements Peer.Handler {
       peers.onRequest(this, message, arrivedNanos);
       return;
     }
-    // Before the request is taken: if this throws, it ends with its connection.
-    Result result = Result.of(message);
-    AwaitedAnswers.Awaited request = awaited.take(message);
+    AwaitedAnswers.Awaited request = awaited.find(message);
     if (request != null) {
-      metrics().record(request.command(), result, peers.nowNanos() - request.sentNanos());
-      peers.traces().offer(request.subscriber(), host(), true, message.bytes(), message.offset());
-      request.done().accept(message);
+      peer.onAnswered(request.sentNanos);
+      metrics()
+          .record(message.command(), Result.orNone(message), peers.nowNanos() - request.sentNanos);
+      peers.traces().offer(request.subscriber, host(), true, message.bytes(), message.offset());
+      awaited.end(request, message);
     }
   }
 
@@ -268,7 +306,7 @@ public final class PeerLink implements Peer.Handler {
   void poll() {
     recentRequests /= 2;
     peer.poll();
-    if (opened != null && wasHeldUp != isHeldUp()) {
+    if (opened != null && wasHeldUp != peer.isHeldUp()) {
       wasHeldUp = !wasHeldUp;
       peers.log().add("Peer " + host() + (wasHeldUp ? " is held up" : " is prompt again"));
     }
@@ -281,6 +319,17 @@ public final class PeerLink implements Peer.Handler {
       peer.probe(probeMillis * 1_000_000L);
     }
     awaited.expire(peers.nowNanos());
+    watchDelivery();
+  }
+
+  /** The log counts on every ULA and notice to have arrived, or to be dropped, when it is quiet. */
+  private void watchDelivery() {
+    long waitedNanos = delivery.poll(peers.nowNanos(), peer.echoNanos());
+    if (waitedNanos >= peers.client().timings().deliveryNanos()) {
+      peer.reset("it did not take our messages in time");
+    } else if (waitedNanos > 0) {
+      peer.probe(waitedNanos); // Over SCTP, only an answer can tell.
+    }
   }
 
   /** Applies a new allow list. */
@@ -342,6 +391,9 @@ public final class PeerLink implements Peer.Handler {
     Origin origin =
         new Origin(host, key, rule, known == null ? new Sender(peers.nowNanos()) : known.sender());
     origins.put(key, origin);
+    if (peerHost == null || peerHost.key() == key) {
+      peerHost = host;
+    }
     return origin;
   }
 

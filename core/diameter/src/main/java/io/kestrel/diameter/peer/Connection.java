@@ -38,16 +38,27 @@ public interface Connection {
   /** Copies a whole message, to be written at the end of the turn. Does nothing once closed. */
   void send(MessageWriter message);
 
-  /**
-   * Sends a message that the peer gets by the deadline or never: the connection is reset if it is
-   * still undelivered by then.
-   */
-  void sendBy(MessageWriter message, long deadlineNanos);
+  default void sendBy(MessageWriter message, long deadlineNanos) {
+    send(message);
+  }
+
+  /** The position in the stream, after the messages of all earlier turns. */
+  default long writtenBytes() {
+    return 0;
+  }
+
+  /** Whether the peer's transport is known to have the stream up to a position. It is not cheap. */
+  default boolean hasDelivered(long position) {
+    return false;
+  }
+
+  /** Has the connection end when a message has waited this long, even if this process is paused. */
+  default void limitDelivery(long nanos) {}
 
   /** False while the queue is long: hold back whatever can wait or be dropped. */
   boolean isWritable();
 
-  /** Whether earlier messages still wait for the peer, so that a short deadline is at risk. */
+  /** Whether earlier messages still wait for the peer, so that one more would wait long. */
   default boolean isBehind() {
     return false;
   }

@@ -134,11 +134,11 @@ public final class Peer implements Connection.Listener {
     return ++hopByHopId;
   }
 
-  /** Asks whether the peer's messages still get through, unless it was asked within that time. */
+  /** Asks whether the peer's messages still get through, unless that was shown or asked lately. */
   public void probe(long gapNanos) {
     if (state == State.OPEN && echo.isDue(gapNanos, clock.getAsLong())) {
       beginRequest(Command.DEVICE_WATCHDOG);
-      echo.onRequest(hopByHopId, clock.getAsLong());
+      echo.onWatchdogRequest(hopByHopId, clock.getAsLong());
       send();
     }
   }
@@ -148,9 +148,29 @@ public final class Peer implements Connection.Listener {
     echo.watch();
   }
 
-  /** Whether the message in hand may have been sent long before it arrived. */
+  /** Keeps DWRs as far apart as RFC 3539 3.4.1 asks. */
+  public void setStrictWatchdog(boolean strict) {
+    echo.setStrict(strict);
+  }
+
+  /** The message in hand answers a request that the handler sent at this time. */
+  public void onAnswered(long requestNanos) {
+    echo.onAnswer(requestNanos, clock.getAsLong());
+  }
+
+  /** The peer has all that was sent before this time, and sent what arrives now after it. */
+  public long echoNanos() {
+    return echo.echoNanos();
+  }
+
+  /** Whether the peer's messages have shown a sign of delay. */
   public boolean isHeldUp() {
     return echo.isLate();
+  }
+
+  /** Whether the message in hand may have been sent long before it arrived. */
+  public boolean isInDoubt() {
+    return echo.isInDoubt(clock.getAsLong());
   }
 
   /** Runs the timers. Call it several times a second. */
@@ -299,7 +319,7 @@ public final class Peer implements Connection.Listener {
       }
       case DEVICE_WATCHDOG -> {
         watchdog.onWatchdogAnswer();
-        echo.onAnswer(answer.hopByHopId(), clock.getAsLong());
+        echo.onWatchdogAnswer(answer.hopByHopId(), clock.getAsLong());
       }
       case DISCONNECT_PEER -> {
         if (state == State.CLOSING) {

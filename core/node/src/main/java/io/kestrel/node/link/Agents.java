@@ -3,6 +3,7 @@ package io.kestrel.node.link;
 import io.kestrel.codec.Link;
 import io.kestrel.codec.PeerClock;
 import io.kestrel.node.context.Context;
+import io.kestrel.node.state.Carrier;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.ToAgent;
@@ -23,6 +24,7 @@ public final class Agents {
     final PeerClock clock = new PeerClock();
     final List<Route> routes = new ArrayList<>();
     final long openedNanos = context.nowNanos();
+    final long number = linksOpened++;
 
     Agent(Link link) {
       this.link = link;
@@ -37,34 +39,53 @@ public final class Agents {
     }
   }
 
-  /** One Diameter connection of one agent. */
+  /** One Diameter connection through one link. What it is given is written in that order. */
   public static final class Route {
     private final Agent agent;
     private final long connection;
     private final LongHashSet hostKeys = new LongHashSet();
 
-    private Route(Agent agent, long connection) {
+    /** Random, so that no later route has it, at this shard or any other. */
+    private final long id;
+
+    private Route(Agent agent, long connection, long id) {
       this.agent = agent;
       this.connection = connection;
+      this.id = id;
     }
 
-    public long connection() {
-      return connection;
+    /** Whether its agent is heard, and its link has room. */
+    public boolean isUsable() {
+      return agent.isUsable();
     }
 
-    public void deliver(long ticket, long deadlineNanos, long imsi, Host target, Notice notice) {
+    public void deliver(
+        int partition, long copyId, long deadlineNanos, long imsi, Host target, Notice notice) {
       agent.link.send(
           new ToAgent.Deliver(
-              ticket, connection, agent.clock.toPeer(deadlineNanos), imsi, target, notice));
+              partition,
+              copyId,
+              connection,
+              agent.clock.toPeer(deadlineNanos),
+              imsi,
+              isRelayed() ? target : null,
+              notice));
+    }
+
+    private boolean isRelayed() {
+      return hostKeys.size() > 1;
     }
   }
 
   private final Context context;
   private final Map<Link, Agent> agents = new LinkedHashMap<>();
   private final Long2ObjectHashMap<Route> byConnection = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<Route> byId = new Long2ObjectHashMap<>();
 
   /** This site's agents come first in each list. */
   private final Long2ObjectHashMap<List<Route>> byHost = new Long2ObjectHashMap<>();
+
+  private long linksOpened;
 
   public Agents(Context context) {
     this.context = context;
@@ -90,11 +111,16 @@ public final class Agents {
     Agent agent = agent(link);
     Route route = byConnection.get(reaches.connection());
     if (route != null && !route.agent.link.equals(link)) {
-      remove(route); // The agent has reconnected, and its old link has yet to close.
+      // The agent has reconnected, and its old link has yet to close.
+      if (route.agent.number > agent.number) {
+        return;
+      }
+      remove(route);
       route = null;
     }
     if (route == null) {
-      route = new Route(agent, reaches.connection());
+      route = new Route(agent, reaches.connection(), context.random.nextLong(1, 1L << 59) << 1);
+      byId.put(route.id, route);
       byConnection.put(route.connection, route);
       agent.routes.add(route);
     }
@@ -122,14 +148,19 @@ public final class Agents {
     agents.keySet().forEach(link -> link.send(message));
   }
 
-  /** A connection, if it is open and its agent is heard. */
-  public @Nullable Route connection(long connection) {
+  /** The log's name for the route of a connection, or {@link Carrier#ANY_ROUTE} if it has none. */
+  public long routeOf(long connection) {
     Route route = byConnection.get(connection);
-    return route != null && route.agent.isUsable() ? route : null;
+    return route == null ? Carrier.ANY_ROUTE : route.id | (route.isRelayed() ? Carrier.RELAYED : 0);
   }
 
-  /** A way to a host, or else to a relay. Each attempt starts from another one. */
-  public @Nullable Route route(long hostKey, int attempt) {
+  /** The route with this name, unless it has gone for good or was never ours. */
+  public @Nullable Route route(long name) {
+    return byId.get(name & ~Carrier.RELAYED);
+  }
+
+  /** A usable way to a host, or else to a relay. Each attempt starts from another one. */
+  public @Nullable Route toward(long hostKey, int attempt) {
     Route direct = pick(byHost.get(hostKey), attempt);
     return direct != null ? direct : pick(byHost.get(ToNode.Reaches.ANY_HOST), attempt);
   }
@@ -146,6 +177,7 @@ public final class Agents {
 
   private void remove(Route route) {
     byConnection.remove(route.connection);
+    byId.remove(route.id);
     route.agent.routes.remove(route);
     route.hostKeys.forEachLong(hostKey -> {
       List<Route> routes = byHost.get(hostKey);

@@ -1,139 +1,143 @@
 package io.kestrel.node.notice;
 
-import static io.kestrel.codec.Endpoint.SITES;
-
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.link.Agents;
 import io.kestrel.node.state.Carrier;
-import io.kestrel.node.state.Command;
+import io.kestrel.node.state.NoticeTable;
 import io.kestrel.node.state.Owed;
+import io.kestrel.node.state.OwedNotices;
 import io.kestrel.node.state.PartitionLog;
-import io.kestrel.node.state.PartitionMachine;
-import io.kestrel.protocol.Timings;
-import java.util.ArrayList;
-import java.util.List;
+import io.kestrel.node.state.Settlement;
+import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Notice;
 import java.util.Objects;
-import java.util.function.IntPredicate;
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delivers the notices that one partition owes, in an order that leaves no MME with a wrong belief.
- * Any replica may send a copy. This is the one place that trusts clocks, and only their rate:
- *
- * <ul>
- *   <li>a copy arrives within {@link Timings#noticeNanos} of a moment at which the notice had not
- *       ended anywhere, or never;
- *   <li>its answer settles the notice only if the copy cannot have overtaken a ULA: it took the
- *       ULA's own way, or {@link Timings#answerNanos} had passed.
- * </ul>
+ * One replica's part in delivering a partition's {@link OwedNotices}. It sends the copies that the
+ * log gives to its site, logs how they ended, and claims the notices that have rested. It keeps
+ * nothing for a copy that is under way.
  */
-public final class Deliveries implements PartitionMachine.Listener {
-  private static final int MAX_DOUBLINGS = 2;
+public final class Deliveries implements OwedNotices.Listener {
+  private static final Notice CANCEL = new Notice.Cancel(false);
 
-  /** Answers gather for this long, and then share one entry of the log. */
-  private static final long SETTLE_NANOS = 50_000_000;
-
+  private final int partition;
   private final Context context;
-  private final Courier courier;
-  private final IntPredicate servesAt;
-  private final Long2ObjectHashMap<Delivery> deliveries = new Long2ObjectHashMap<>();
+  private final Agents agents;
+  private final Backlog backlog;
+  private final Rests rests;
+  private final LongConsumer rested = this::onRested;
 
-  private final List<Delivery> answered = new ArrayList<>();
-  private long firstAnsweredNanos;
-
-  /** Absent during the replay, when nothing is sent. */
+  /** Both are absent during the replay, when nothing is sent. */
   private @Nullable PartitionLog log;
 
-  /** We do not know which notices ended before this replica's state began. */
-  private long blindUntilNanos;
+  private @Nullable Settler settler;
 
-  /** {@code servesAt} tells whether another site's replica can be expected to send its share. */
-  public Deliveries(Context context, Courier courier, IntPredicate servesAt) {
+  public Deliveries(int partition, Context context, Agents agents, Backlog backlog) {
+    this.partition = partition;
     this.context = context;
-    this.courier = courier;
-    this.servesAt = servesAt;
+    this.agents = agents;
+    this.backlog = backlog;
+    rests = new Rests(context.timings);
   }
 
   public void start(PartitionLog partitionLog) {
     log = partitionLog;
+    settler = new Settler(context, partitionLog);
     onReplaced();
   }
 
   public void close() {
-    deliveries.values().forEach(courier::forget);
-    deliveries.clear();
-    courier.backlog.removeAll(this);
-    answered.clear();
+    rests.clear();
+    backlog.removeAll(this);
   }
 
   public void tick() {
-    if (!answered.isEmpty() && context.nanosSince(firstAnsweredNanos) >= SETTLE_NANOS) {
-      settle(List.copyOf(answered));
-      answered.clear();
-    }
+    rests.poll(context.nowNanos(), rested);
+    log().keepCurrent();
+    settler().tick();
   }
 
-  /** From when a ULA may go to the MME, with nothing older behind it. It may be in the past. */
-  public long answerableNanos(long imsi, long hostKey) {
-    // An update outlives a purge, and a change meanwhile does not replace it.
-    return owedUpdate(imsi, hostKey) == null
-        ? quietNanos(imsi, hostKey)
-        : context.nowNanos() + context.timings.noticeNanos();
+  /** Whether the log has all the evidence that has come. */
+  public boolean isIdle() {
+    return settler().isIdle();
   }
 
-  private @Nullable Owed owedUpdate(long imsi, long hostKey) {
-    for (Owed owed : log().state().notices.of(imsi)) {
-      if (owed.kind() == Owed.Kind.UPDATE && owed.target().key() == hostKey) {
-        return owed;
-      }
-    }
-    return null;
+  /** The log's name for the way to an agent's connection. */
+  public long routeOf(long connection) {
+    return agents.routeOf(connection);
   }
 
-  /** From when no copy of an ended notice can reach the MME. */
-  private long quietNanos(long imsi, long hostKey) {
-    long nanos = courier.quietTimes.quietNanos(imsi, hostKey);
-    return blindUntilNanos - nanos > 0 ? blindUntilNanos : nanos;
+  /** An agent's evidence. */
+  public void onEnded(long copyId, CopyOutcome outcome) {
+    settler().addEnd(copyId, outcome);
   }
 
   @Override
-  public void onOwed(Owed notice) {
+  public void onCopy(int row, long carrier, boolean anyRoute) {
+    // Until a replica has once been current, it may have sent this very copy before it restarted.
+    if (Carrier.site(carrier) != context.site() || log == null || !log.wasEverCurrent()) {
+      return;
+    }
+    NoticeTable table = table();
+    Agents.Route route = agents.route(Carrier.route(carrier));
+    if (route == null && anyRoute) {
+      route = agents.toward(table.target(row).key(), table.failures(row));
+    }
+    // The entry was not yet committed when the replica was last known to be current.
+    long leftNanos = context.timings.answerNanos() - log.stalenessNanos();
+    if (route == null || !route.isUsable() || leftNanos <= 0) {
+      onEnded(table.id(row), CopyOutcome.UNWRITTEN);
+      return;
+    }
+    context.count(Stat.NOTICES_SENT);
+    route.deliver(
+        partition,
+        table.id(row),
+        context.nowNanos() + leftNanos,
+        table.imsi(row),
+        table.target(row),
+        table.kind(row) == Owed.Kind.CANCEL ? CANCEL : log.state().records.notice(table.read(row)));
+  }
+
+  @Override
+  public void onWaiting(int row, CopyOutcome last, boolean awaited) {
     if (log == null) {
       return;
     }
-    Delivery delivery = add(notice);
-    // The site that carried the ULA goes first, and the others follow if it seems to have failed.
-    int ahead = 0;
-    for (int site = Carrier.site(notice.carrier());
-        site != context.site();
-        site = (site + 1) % SITES) {
-      ahead += servesAt.test(site) ? 1 : 0;
+    NoticeTable table = table();
+    int failures = table.failures(row);
+    if (!last.endsDebt()) {
+      table.setFailures(row, Math.min(failures + 1, Short.MAX_VALUE));
     }
-    if (ahead == 0) {
-      delivery.mayProbe = true;
-      courier.scheduleNow(delivery);
-    } else {
-      courier.schedule(
-          delivery, ahead * (context.timings.noticeNanos() + 2 * context.timings.roundTripNanos()));
+    if (last == CopyOutcome.REFUSED || last == CopyOutcome.UNANSWERED) {
+      backlog.setFailing(table.target(row).key(), table.kind(row), true);
+      context.count(last == CopyOutcome.REFUSED ? Stat.NOTICES_REFUSED : Stat.NOTICES_UNANSWERED);
+    }
+    if (last == CopyOutcome.REFUSED) {
+      backlog.onRefused();
+    }
+    rest(row, Rests.level(last, failures, awaited));
+  }
+
+  @Override
+  public void onAnswered(int row, CopyOutcome outcome) {
+    if (log == null) {
+      return;
+    }
+    backlog.setFailing(table().target(row).key(), table().kind(row), false);
+    if (outcome == CopyOutcome.REJECTED) {
+      context.count(Stat.NOTICES_GIVEN_UP);
+      backlog.onRefused();
     }
   }
 
   @Override
-  public void onEnded(Owed notice) {
-    if (log == null) {
-      return;
-    }
-    long hostKey = notice.target().key();
-    Delivery delivery = deliveries.remove(notice.id());
-    if (delivery != null) {
-      courier.forget(delivery);
-    } else if (parked(notice.imsi(), hostKey, notice.kind()).isEmpty()) {
-      courier.backlog.remove(this, notice);
-    }
-    if (notice.kind() != Owed.Kind.ALERT) {
-      courier.quietTimes.onEnded(notice.imsi(), hostKey);
+  public void onAwaited(long carrier) {
+    if (settler != null && Carrier.site(carrier) == context.site()) {
+      settler.hurry();
     }
   }
 
@@ -141,157 +145,77 @@ public final class Deliveries implements PartitionMachine.Listener {
   public void onReplaced() {
     if (log != null) {
       close();
-      blindUntilNanos = context.nowNanos() + context.timings.noticeNanos();
-      log.state().notices.all().forEach(notice -> courier.backlog.park(this, notice));
+      for (int row = 1; row < table().end(); row++) {
+        if (notices().isWaiting(row)) {
+          onRested(nameOf(row));
+        } else if (table().isOwed(row) && table().kind(row) == Owed.Kind.ALERT) {
+          // Its evidence may be lost. Alerts keep no order, so the next copy need not wait.
+          onEnded(table().id(row), CopyOutcome.UNWRITTEN);
+        }
+      }
     }
   }
 
-  /** An IDA that ignores a bar settles nothing, but it shows that its MME is not deaf. */
-  public void onBarIgnored(long imsi, long hostKey) {
-    Owed update = owedUpdate(imsi, hostKey);
-    if (update != null) {
-      courier.backlog.onAnswered(update);
+  /** Asks for a copy. Returns false if the notice no longer waits. */
+  boolean claim(long notice) {
+    if (!stillWaits(notice)) {
+      return false;
     }
-  }
-
-  void unpark(long imsi, long hostKey, Owed.Kind kind) {
-    for (Owed notice : parked(imsi, hostKey, kind)) {
-      Delivery delivery = add(notice);
-      delivery.mayProbe = true;
-      attempt(delivery);
-    }
-  }
-
-  void attempt(Delivery delivery) {
-    if (delivery.ended) {
-      return;
-    }
-    long waitNanos = waitNanos(delivery);
-    if (delivery.answered) {
-      settleSoon(delivery);
-    } else if (waitNanos > 0) {
-      courier.schedule(delivery, waitNanos);
-    } else if (routeFor(delivery) == null
-        || (!delivery.mayProbe && courier.backlog.isDeaf(delivery.owed))) {
-      park(delivery);
-    } else if (log().stalenessNanos() < context.timings.noticeNanos() / 4) {
-      send(delivery, true);
-    } else {
-      log().query(context.nowNanos(), current -> send(delivery, current));
-    }
-  }
-
-  void onAnswered(Delivery delivery) {
-    courier.backlog.onAnswered(delivery.owed);
-    if (!delivery.answered) {
-      delivery.answered = true;
-      settleSoon(delivery);
-    }
-  }
-
-  /** An update waits until no older one can follow it, and a second copy until it can settle. */
-  private long waitNanos(Delivery delivery) {
-    long nanos = delivery.copies > 0 ? nanosUntilAnyWaySettles(delivery) : 0;
-    if (delivery.owed.kind() == Owed.Kind.UPDATE) {
-      nanos =
-          Math.max(nanos, -context.nanosSince(quietNanos(delivery.owed.imsi(), delivery.hostKey)));
-    }
-    return nanos;
-  }
-
-  private long nanosUntilAnyWaySettles(Delivery delivery) {
-    return delivery.owed.followsAnswer()
-        ? context.timings.answerNanos() - context.nanosSince(delivery.knownNanos)
-        : 0;
-  }
-
-  private void send(Delivery delivery, boolean current) {
-    if (delivery.ended || delivery.answered) {
-      return;
-    }
-    Agents.Route route = routeFor(delivery);
-    long leftNanos = context.timings.noticeNanos() - log().stalenessNanos();
-    if (!current || route == null || leftNanos <= 0) {
-      courier.schedule(delivery, context.timings.callNanos());
-      return;
-    }
-    Owed owed = delivery.owed;
-    boolean settles =
-        nanosUntilAnyWaySettles(delivery) <= 0
-            || (Carrier.site(owed.carrier()) == context.site()
-                && Carrier.connection(owed.carrier()) == route.connection());
-    context.count(settles ? Stat.NOTICES_SENT : Stat.NOTICES_SENT_EARLY);
-    route.deliver(
-        settles ? courier.ticketFor(delivery) : 0,
-        context.nowNanos() + leftNanos,
-        owed.imsi(),
-        owed.target(),
-        log().state().records.notice(owed));
-    int doublings = Math.min(delivery.copies++, MAX_DOUBLINGS);
-    if (settles) {
-      // A probe is not repeated, so a slow peer gets the longest time to answer it.
-      doublings = courier.backlog.isDeaf(owed) ? MAX_DOUBLINGS : doublings;
-      delivery.mayProbe = false;
-      courier.backlog.onSent(owed);
-    }
-    courier.schedule(delivery, context.timings.callNanos() << doublings);
-  }
-
-  private void park(Delivery delivery) {
-    context.count(Stat.NOTICES_PARKED);
-    deliveries.remove(delivery.owed.id());
-    courier.forget(delivery);
-    courier.backlog.park(this, delivery.owed);
-  }
-
-  private List<Owed> parked(long imsi, long hostKey, Owed.Kind kind) {
-    return log().state().notices.of(imsi).stream()
-        .filter(notice ->
-            notice.kind() == kind
-                && notice.target().key() == hostKey
-                && !deliveries.containsKey(notice.id()))
-        .toList();
-  }
-
-  private Agents.@Nullable Route routeFor(Delivery delivery) {
-    Agents.Route carrier =
-        delivery.copies == 0
-            ? courier.agents.connection(Carrier.connection(delivery.owed.carrier()))
-            : null;
-    return carrier != null ? carrier : courier.agents.route(delivery.hostKey, delivery.copies);
-  }
-
-  private void settleSoon(Delivery delivery) {
-    if (answered.isEmpty()) {
-      firstAnsweredNanos = context.nowNanos();
-    }
-    Courier.unschedule(delivery);
-    answered.add(delivery);
-  }
-
-  private void settle(List<Delivery> batch) {
-    List<Command.Settle.Answered> notices = new ArrayList<>(batch.size());
-    batch.forEach(one -> notices.add(new Command.Settle.Answered(one.owed.imsi(), one.owed.id())));
-    log()
-        .submit(
-            new Command.Settle(notices),
-            context.nowNanos(),
-            _ -> {
-              for (Delivery delivery : batch) {
-                if (!delivery.ended) {
-                  courier.schedule(delivery, context.timings.noticeNanos());
-                }
+    NoticeTable table = table();
+    int row = rowOf(notice);
+    Agents.Route own = agents.route(Carrier.route(table.carrier(row)));
+    // Behind its ULA a copy is final. Once that is quiet, a route that fails gives way to others.
+    boolean preferred = table.failures(row) <= 1 || table.answerIndex(row) > log().quietIndex();
+    context.count(Stat.NOTICES_CLAIMED);
+    settler()
+        .addClaim(
+            new Settlement.Claim(
+                table.imsi(row), table.id(row), own != null && own.isUsable() && preferred),
+            () -> {
+              if (stillWaits(notice)) {
+                rest(row, 1);
               }
             });
+    return true;
   }
 
-  private Delivery add(Owed notice) {
-    Delivery delivery = new Delivery(this, notice, context.nowNanos());
-    deliveries.put(notice.id(), delivery);
-    return delivery;
+  private void rest(int row, int level) {
+    rests.add(nameOf(row), level, !log().isOwner(), context.nowNanos());
+  }
+
+  private void onRested(long notice) {
+    if (stillWaits(notice)) {
+      int row = rowOf(notice);
+      backlog.add(table().target(row).key(), table().kind(row), this, notice);
+    }
+  }
+
+  /** A row and part of its id. Queues hold these, and skip those that have moved on. */
+  private long nameOf(int row) {
+    return (long) row << Integer.SIZE | Integer.toUnsignedLong((int) table().id(row));
+  }
+
+  private static int rowOf(long notice) {
+    return (int) (notice >>> Integer.SIZE);
+  }
+
+  private boolean stillWaits(long notice) {
+    return notices().isWaiting(rowOf(notice)) && nameOf(rowOf(notice)) == notice;
+  }
+
+  private NoticeTable table() {
+    return notices().table;
+  }
+
+  private OwedNotices notices() {
+    return log().state().notices;
   }
 
   private PartitionLog log() {
     return Objects.requireNonNull(log);
+  }
+
+  private Settler settler() {
+    return Objects.requireNonNull(settler);
   }
 }

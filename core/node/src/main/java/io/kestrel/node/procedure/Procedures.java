@@ -1,14 +1,11 @@
 package io.kestrel.node.procedure;
 
 import io.kestrel.node.context.Context;
-import io.kestrel.node.context.Stat;
 import io.kestrel.node.lane.Lane;
 import io.kestrel.node.notice.Deliveries;
 import io.kestrel.node.state.Command;
 import io.kestrel.node.state.MessageWaiting;
 import io.kestrel.node.state.PartitionLog;
-import io.kestrel.node.state.PartitionState;
-import io.kestrel.node.state.SubscriberTable;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -28,6 +25,7 @@ public final class Procedures {
   private final PartitionLog log;
   private final Authentication authentication;
   private final Deliveries deliveries;
+  private final LocationUpdates updates;
   private final IntToLongFunction nextSeq;
   private final List<Held> held = new ArrayList<>();
 
@@ -41,18 +39,17 @@ public final class Procedures {
     this.log = log;
     this.authentication = authentication;
     this.deliveries = deliveries;
+    updates = new LocationUpdates(context, log);
     nextSeq = row -> lane.shownSeq(row, log.state().subscribers.offset(row), log.state().epochs);
   }
 
   public void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
     switch (request) {
       case Request.Authenticate air -> authentication.serve(air, arrivedNanos, reply);
-      case Request.UpdateLocation ulr -> register(ulr, arrivedNanos, reply);
+      case Request.UpdateLocation ulr -> register(ulr, 0, arrivedNanos, reply);
+      case Request.HeldUp(long ageNanos, Request.UpdateLocation ulr) ->
+          register(ulr, log.indexAt(arrivedNanos - ageNanos), arrivedNanos, reply);
       case Request.Purge pur -> purge(pur, arrivedNanos, reply);
-      case Request.EnforceBar bar -> {
-        deliveries.onBarIgnored(bar.imsi(), bar.hostKey());
-        change(bar, arrivedNanos, reply);
-      }
       case Request.RouteSms srr -> routeSms(srr, arrivedNanos, reply);
       case Request.FindNumber find ->
           read(find.fresh(), arrivedNanos, reply, () -> log.state().numbers.find(find.msisdn()));
@@ -74,6 +71,7 @@ public final class Procedures {
 
   public void tick() {
     authentication.tick();
+    updates.tick();
     if (!held.isEmpty()) {
       List<Held> due = new ArrayList<>();
       held.removeIf(one ->
@@ -86,10 +84,11 @@ public final class Procedures {
   /** Drops the held answers. Their callers time out, and so learn that the fate is unknown. */
   public void close() {
     held.clear();
+    updates.close();
   }
 
   public boolean isIdle() {
-    return held.isEmpty();
+    return held.isEmpty() && updates.isIdle();
   }
 
   private void change(Request.Change request, long arrivedNanos, Consumer<Answer> done) {
@@ -106,62 +105,10 @@ public final class Procedures {
     }
   }
 
-  private void register(Request.UpdateLocation request, long arrivedNanos, Consumer<Answer> reply) {
-    updateLocation(
-        log.state().registrations.commandFor(context.site(), request),
-        request,
-        arrivedNanos,
-        reply);
-  }
-
-  private void updateLocation(
-      Command command, Request.UpdateLocation request, long arrivedNanos, Consumer<Answer> reply) {
-    log.submit(
-        command,
-        arrivedNanos,
-        outcome -> {
-          if (outcome instanceof Answer.Done) {
-            acknowledge(request, arrivedNanos, reply);
-          } else if (Refusal.CONFLICT.matches(outcome)) {
-            context.count(Stat.MMES_NAMED_AGAIN);
-            updateLocation(new Command.Call(context.site(), request), request, arrivedNanos, reply);
-          } else {
-            reply.accept(outcome);
-          }
-        });
-  }
-
-  /** A copy of an earlier cancel may still reach this MME. The ULA must come after it. */
-  private void acknowledge(
-      Request.UpdateLocation request, long arrivedNanos, Consumer<Answer> reply) {
-    long quietNanos = deliveries.answerableNanos(request.imsi(), request.mme().host().key());
-    if (context.nanosSince(quietNanos) >= 0) {
-      confirm(request, arrivedNanos, reply);
-    } else if (quietNanos - arrivedNanos > context.timings.callNanos()) {
-      reply.accept(Refusal.FATE_UNKNOWN.answer());
-    } else {
-      context.count(Stat.ANSWERS_HELD);
-      held.add(new Held(quietNanos, () -> false, () -> confirm(request, arrivedNanos, reply)));
-    }
-  }
-
-  /** Success, unless the registration was superseded or barred while its answer was held. */
-  private void confirm(Request.UpdateLocation request, long arrivedNanos, Consumer<Answer> reply) {
-    PartitionState state = log.state();
-    int row = state.subscribers.find(request.imsi());
-    if (row == SubscriberTable.NO_ROW || !state.registrations.isLatest(row, request)) {
-      reply.accept(Refusal.FATE_UNKNOWN.answer());
-    } else if (state.registrations.ignoresBar(row, request)) {
-      change(
-          new Request.EnforceBar(request.imsi(), request.mme().host().key()),
-          arrivedNanos,
-          outcome ->
-              reply.accept(
-                  (outcome instanceof Answer.Done ? Refusal.BARRED : Refusal.FATE_UNKNOWN)
-                      .answer()));
-    } else {
-      reply.accept(new Answer.Registered(state.records.subscription(row)));
-    }
+  private void register(
+      Request.UpdateLocation request, long sentIndex, long arrivedNanos, Consumer<Answer> reply) {
+    updates.serve(
+        request, deliveries.routeOf(request.connection()), sentIndex, arrivedNanos, reply);
   }
 
   /** A PUR yields to any registration since its arrival, so that must be known closely. */

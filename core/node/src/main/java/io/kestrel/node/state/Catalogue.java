@@ -57,6 +57,12 @@ final class Catalogue<T extends Encodable> {
         .mapToObj(this::get);
   }
 
+  /** The value with this fingerprint, unless another has taken its id. */
+  @Nullable T known(long wanted) {
+    int id = (int) ids.get(wanted);
+    return id == NONE ? null : get(id);
+  }
+
   boolean hasRoomFor(T value) {
     return values.size() < capacity || !unheld.isEmpty() || find(value) != NONE;
   }

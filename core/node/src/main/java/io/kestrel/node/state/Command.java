@@ -37,18 +37,18 @@ public sealed interface Command extends Encodable {
       long imsi,
       long mmeFingerprint,
       long requestKey,
-      long connection,
+      long route,
       boolean retransmitted,
       int ratRestriction,
       int flags)
       implements Command {
-    Register(int site, Request.UpdateLocation ulr) {
+    Register(int site, Request.UpdateLocation ulr, long route) {
       this(
           site,
           ulr.imsi(),
           ulr.mme().fingerprint(),
           ulr.requestKey(),
-          ulr.connection(),
+          route,
           ulr.retransmitted(),
           ulr.ratRestriction(),
           ulr.flags());
@@ -56,7 +56,7 @@ public sealed interface Command extends Encodable {
 
     Request.UpdateLocation from(ServingNode mme) {
       return new Request.UpdateLocation(
-          imsi, mme, requestKey, connection, retransmitted, ratRestriction, flags);
+          imsi, mme, requestKey, route, retransmitted, ratRestriction, flags);
     }
 
     @Override
@@ -71,15 +71,28 @@ public sealed interface Command extends Encodable {
           .putLong(imsi)
           .putLong(mmeFingerprint)
           .putLong(requestKey)
-          .putLong(connection)
+          .putLong(route)
           .putBoolean(retransmitted)
           .putInt(ratRestriction)
           .putByte(flags);
     }
   }
 
-  /** These notices were answered. */
-  record Settle(List<Answered> notices) implements Command {
+  /** A site's evidence on the copies of notices, and its claims to send more. */
+  record Settle(int site, Settlement batch) implements Command {
+    @Override
+    public boolean needsDurableCommit() {
+      return false;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(20).putByte(site).put(batch);
+    }
+  }
+
+  /** These notices were answered. Only logs of formats 1 to 4 have it. */
+  record EndDebts(List<Answered> notices) implements Command {
     /** One subscriber's notice. */
     public record Answered(long imsi, long id) {
       static Answered decode(Decoder in) {
@@ -191,10 +204,11 @@ public sealed interface Command extends Encodable {
               in.getBoolean(),
               in.getInt(),
               in.getByte());
-      case 11 -> new Settle(in.getAll(Settle.Answered::decode));
+      case 11 -> new EndDebts(in.getAll(EndDebts.Answered::decode));
       case 12 -> new RecoverLane(in.getByte(), in.getInt(), in.getLong());
+      case 20 -> new Settle(in.getByte(), Settlement.decode(in));
       // Only logs of format 1 have these two.
-      case 2 -> new Settle(List.of(Settle.Answered.decode(in)));
+      case 2 -> new EndDebts(List.of(EndDebts.Answered.decode(in)));
       case 6 ->
           new RecoverLane(
               in.getByte(),

@@ -1,6 +1,7 @@
 package io.kestrel.node.state;
 
 import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -12,10 +13,11 @@ import java.nio.ByteOrder;
  * @param stale whether the request may no longer undo a registration made since then
  * @param retransmissionIndex stands in for the arrival of a retransmitted request, whose true age
  *     is unknown
- * @param quietIndex the ULA of an entry up to here can no longer be on its way
+ * @param quietIndex the ULA or notice of an entry up to here can no longer be on its way
  * @param guardsReports false in an earlier release's entry, which must be replayed as it was
  *     applied
  * @param format5 the same, for the rules that came with format 5
+ * @param servingSites a bit for each site that may be given notices to send; none before format 5
  */
 record Horizons(
     long arrivalIndex,
@@ -23,14 +25,17 @@ record Horizons(
     long retransmissionIndex,
     long quietIndex,
     boolean guardsReports,
-    boolean format5) {
+    boolean format5,
+    int servingSites) {
   static final int BYTES = 3 * Long.BYTES + 1;
   private static final int STALE = 1;
   private static final int GUARDS_REPORTS = 1 << 1;
   private static final int FORMAT_5 = 1 << 2;
+  private static final int SITES_SHIFT = 5;
+  private static final int SENT_INDEX = Long.BYTES + 1;
 
   Horizons(long arrivalIndex, boolean stale, long retransmissionIndex, long quietIndex) {
-    this(arrivalIndex, stale, retransmissionIndex, quietIndex, true, true);
+    this(arrivalIndex, stale, retransmissionIndex, quietIndex, true, true, 0b111);
   }
 
   /** Of an entry in an earlier format. */
@@ -40,7 +45,7 @@ record Horizons(
       long retransmissionIndex,
       long quietIndex,
       boolean guardsReports) {
-    this(arrivalIndex, stale, retransmissionIndex, quietIndex, guardsReports, false);
+    this(arrivalIndex, stale, retransmissionIndex, quietIndex, guardsReports, false, 0);
   }
 
   static Horizons decode(Decoder in) {
@@ -52,7 +57,8 @@ record Horizons(
         in.getLong(),
         in.getLong(),
         (flags & GUARDS_REPORTS) != 0,
-        (flags & FORMAT_5) != 0);
+        (flags & FORMAT_5) != 0,
+        flags >>> SITES_SHIFT);
   }
 
   /** For a request that may be as old as any retransmission. */
@@ -63,7 +69,17 @@ record Horizons(
         retransmissionIndex,
         quietIndex,
         guardsReports,
-        format5);
+        format5,
+        servingSites);
+  }
+
+  boolean serves(int site) {
+    return (servingSites & 1 << site) != 0;
+  }
+
+  /** Makes the room at the head of a command, with what its proposer knows. */
+  static Encoder reserve(Encoder out, long arrivalIndex, long sentIndex) {
+    return out.putLong(arrivalIndex).putByte(0).putLong(sentIndex).putLong(0);
   }
 
   /** The request may not undo a registration made after this entry. */
@@ -71,7 +87,7 @@ record Horizons(
     return stale ? arrivalIndex : Long.MAX_VALUE;
   }
 
-  /** Fills the room at the head of a command. Its proposer may have known the arrival better. */
+  /** Fills the room at the head of a command. Its proposer may have known its age better. */
   void writeInto(byte[] command) {
     ByteBuffer head = ByteBuffer.wrap(command).order(ByteOrder.LITTLE_ENDIAN);
     head.putLong(Math.max(arrivalIndex, head.getLong(0)))
@@ -79,8 +95,9 @@ record Horizons(
             (byte)
                 ((stale ? STALE : 0)
                     | (guardsReports ? GUARDS_REPORTS : 0)
-                    | (format5 ? FORMAT_5 : 0)))
-        .putLong(retransmissionIndex)
+                    | (format5 ? FORMAT_5 : 0)
+                    | servingSites << SITES_SHIFT))
+        .putLong(Math.max(retransmissionIndex, head.getLong(SENT_INDEX)))
         .putLong(quietIndex);
   }
 }

@@ -112,7 +112,7 @@ public final class MessageWaiting {
       return;
     }
     for (ServiceCentre centre : waiting(row)) {
-      alert(table.imsi(row), site, centre);
+      state.notices.oweAlert(table.imsi(row), centre, site);
     }
     clear(row);
   }
@@ -134,24 +134,6 @@ public final class MessageWaiting {
       }
     }
     return centres;
-  }
-
-  private void alert(long imsi, int site, ServiceCentre centre) {
-    for (Owed owed : state.notices.of(imsi)) {
-      if (owed.kind() == Owed.Kind.ALERT && owed.centreAddress() == centre.address()) {
-        state.notices.remove(imsi, owed.id());
-      }
-    }
-    state.notices.add(
-        new Owed(
-            ++state.notices.lastId,
-            imsi,
-            Owed.Kind.ALERT,
-            centre.host(),
-            Carrier.of(Carrier.SEVERAL, site),
-            0,
-            Withdrawn.NOTHING,
-            centre.address()));
   }
 
   private int find(long imsi, long msisdn) {

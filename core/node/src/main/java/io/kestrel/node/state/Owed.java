@@ -29,11 +29,6 @@ public record Owed(
     ALERT
   }
 
-  /** Whether the notice could overtake a ULA. */
-  public boolean followsAnswer() {
-    return answerIndex != 0;
-  }
-
   public static Owed decode(Decoder in) {
     return new Owed(
         in.getLong(),

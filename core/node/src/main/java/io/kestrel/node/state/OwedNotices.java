@@ -1,207 +1,361 @@
 package io.kestrel.node.state;
 
-import io.kestrel.protocol.Hashes;
+import static io.kestrel.codec.Endpoint.SITES;
+import static io.kestrel.node.state.NoticeTable.NONE;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
-import io.kestrel.store.Memory;
-import io.kestrel.store.Rows;
+import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ServingNode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
-import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
 
 /**
- * The notices that are owed, by subscriber. Each stays until it is answered or overtaken. MMEs that
- * die with their site are owed millions, so they are chained rows off the heap. Rows count from 1,
- * and a free one has the id 0.
+ * What is owed to peers, and the order in which they may hear it. An MME believes the last thing
+ * that it heard, so:
  *
- * <pre>0 IMSI   8 id   16 carrier   24 answer index   32 SMS centre   40 target   44 next row, kind
- * </pre>
+ * <ol>
+ *   <li>A subscriber has one notice for each peer, with at most one live copy. An entry authorises
+ *       the copy, and it is sent as that entry is applied, or never.
+ *   <li>A copy ends by evidence, which is its peer's answer or that it was never written. Without
+ *       any, it ends when its entry is quiet.
+ *   <li>A ULR takes no effect while its MME has a live copy that its ULA could overtake.
+ *   <li>An answer ends the debt only if its copy was final.
+ * </ol>
  */
 public final class OwedNotices {
-  private static final int ID = 8;
-  private static final int CARRIER = 16;
-  private static final int ANSWER_INDEX = 24;
-  private static final int CENTRE = 32;
-  private static final int TARGET = 40;
-  private static final int NEXT_AND_KIND = 44;
-  private static final int ROW_BYTES = 48;
-  private static final int KIND_BITS = 2;
-  private static final int NONE = 0;
-  private static final int LEAST_BUCKETS = 64;
-  private static final Owed.Kind[] KINDS = Owed.Kind.values();
-
   /** Hears of each change as it is applied. */
   public interface Listener {
-    void onOwed(Owed notice);
+    /**
+     * A copy is authorised, and its entry is wholly applied.
+     *
+     * @param anyRoute whether another route of the carrier's site will do, if that one has gone
+     */
+    void onCopy(int row, long carrier, boolean anyRoute);
 
-    void onEnded(Owed notice);
+    /**
+     * The notice has no live copy, and waits for a claim.
+     *
+     * @param awaited whether a ULR has waited for the last copy, and should come before the next
+     */
+    void onWaiting(int row, CopyOutcome last, boolean awaited);
+
+    /** A peer has accepted a copy that was claimed, or has rejected any copy. */
+    void onAnswered(int row, CopyOutcome outcome);
+
+    /** A ULR must wait for the end of a copy. */
+    void onAwaited(long carrier);
+
+    /** Any notice may have come or gone. */
+    void onReplaced();
   }
 
-  private final Catalogue<Host> targets =
-      new Catalogue<>(Integer.MAX_VALUE, Host::fingerprint, UnaryOperator.identity());
-  private final Long2ObjectHashMap<Withdrawn> withdrawnById = new Long2ObjectHashMap<>();
-  private final Rows rows;
+  /** A live copy in a snapshot. Its notice has the same id. */
+  record SavedCopy(long imsi, long id, long carrier, long index, int flags, boolean owed)
+      implements Encodable {
+    static SavedCopy decode(Decoder in) {
+      return new SavedCopy(
+          in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getByte(), in.getBoolean());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putLong(imsi).putLong(id).putLong(carrier).putLong(index).putByte(flags).putBoolean(owed);
+    }
+  }
+
+  public final NoticeTable table;
+  private final LiveCopies copies = new LiveCopies();
+
+  /** The rows that get a copy at the end of this entry. */
+  private final IntArrayList due = new IntArrayList();
+
+  private final Commons commons;
   private final Listener listener;
-  private int[] buckets = new int[LEAST_BUCKETS];
-  private int firstFree = NONE;
-  private int size;
   long lastId;
 
-  OwedNotices(Memory memory, Listener listener) {
+  OwedNotices(Commons commons, Listener listener) {
+    this.commons = commons;
     this.listener = listener;
-    rows = new Rows(ROW_BYTES, memory);
+    table = new NoticeTable(commons.memory);
   }
 
+  /** The notices that are owed, or of which a copy may still arrive. */
   public int size() {
-    return size;
+    return table.size();
   }
 
-  public List<Owed> all() {
-    List<Owed> all = new ArrayList<>(size);
-    for (int row = 1; row < rows.size(); row++) {
-      if (rows.getLong(row, ID) != 0) {
-        all.add(read(row));
-      }
-    }
-    return all;
-  }
-
-  /** A copy, so a caller may walk it while it adds and removes. */
+  /** A subscriber's debts. It is a copy, so a caller may walk it while it adds and removes. */
   public List<Owed> of(long imsi) {
     List<Owed> found = List.of();
-    for (int row = buckets[bucketOf(imsi)]; row != NONE; row = next(row)) {
-      if (rows.getLong(row, 0) == imsi) {
+    for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
+      if (table.isOwed(row)) {
         found = new ArrayList<>(found);
-        found.add(read(row));
+        found.add(table.read(row));
       }
     }
     return found;
   }
 
-  void add(Owed notice) {
-    load(notice);
-    listener.onOwed(notice);
+  /** Whether the row is owed, and has no live copy. */
+  public boolean isWaiting(int row) {
+    return table.isOwed(row) && !isLive(row);
   }
 
-  void load(Owed notice) {
-    if (++size > buckets.length) {
-      rehash(2 * buckets.length);
+  /** The row of the notice that has this id, or {@link NoticeTable#NONE}. */
+  public int find(long imsi, long id) {
+    int row = table.first(imsi);
+    while (row != NONE && table.id(row) != id) {
+      row = table.after(row);
     }
-    int row = takeFreeRow();
-    rows.putLong(row, 0, notice.imsi());
-    rows.putLong(row, ID, notice.id());
-    rows.putLong(row, CARRIER, notice.carrier());
-    rows.putLong(row, ANSWER_INDEX, notice.answerIndex());
-    rows.putLong(row, CENTRE, notice.centreAddress());
-    rows.putInt(row, TARGET, targets.acquire(notice.target()));
-    rows.putInt(row, NEXT_AND_KIND, notice.kind().ordinal());
-    if (notice.kind() == Owed.Kind.UPDATE) {
-      withdrawnById.put(notice.id(), notice.withdrawn());
-    }
-    link(row);
+    return row;
   }
 
+  /** Whether an MME has a live copy that a ULA by this site and route could overtake. */
+  public boolean blocks(long imsi, long hostKey, long route, int site) {
+    int row = findForMme(imsi, hostKey);
+    return row != NONE
+        && isLive(row)
+        && !Carrier.keepOrder(copies.carrier(table.id(row)), Carrier.of(route, site));
+  }
+
+  /** Whether the next entry with this horizon would end a copy. */
+  public boolean hasCopyUpTo(long quietIndex) {
+    return !copies.isEmpty() && copies.index(copies.firstId()) <= quietIndex;
+  }
+
+  /** Notes that a ULR waits for the copy that {@link #blocks} it. */
+  void await(long imsi, long hostKey) {
+    long id = table.id(findForMme(imsi, hostKey));
+    copies.setFlags(id, copies.flags(id) | LiveCopies.AWAITED);
+    listener.onAwaited(copies.carrier(id));
+  }
+
+  /** Replaces what the MME was owed for this subscriber. */
+  void owe(long imsi, Owed.Kind kind, Host mme, long carrier, long answerIndex, Withdrawn gone) {
+    int row = findForMme(imsi, mme.key());
+    row = row == NONE ? table.add(imsi, mme, Digits.NONE) : row;
+    table.setDebt(row, kind, mme, carrier, answerIndex, gone);
+    onDebt(row);
+  }
+
+  void oweAlert(long imsi, ServiceCentre centre, int site) {
+    int row = table.first(imsi);
+    while (row != NONE
+        && (table.kind(row) != Owed.Kind.ALERT || table.centreAddress(row) != centre.address())) {
+      row = table.after(row);
+    }
+    row = row == NONE ? table.add(imsi, centre.host(), centre.address()) : row;
+    long carrier = Carrier.of(Carrier.ANY_ROUTE, site);
+    table.setDebt(row, Owed.Kind.ALERT, centre.host(), carrier, 0, Withdrawn.NOTHING);
+    onDebt(row);
+  }
+
+  /**
+   * The MME has registered the subscriber anew, so nothing is owed to it. Returns whether its
+   * earlier ULA may still be on its way by another carrier.
+   */
+  boolean onReturn(long imsi, long hostKey, long carrier, long quietIndex) {
+    int row = findForMme(imsi, hostKey);
+    if (row == NONE || !table.isOwed(row)) {
+      return false;
+    }
+    boolean elsewhere = table.answerIndex(row) > quietIndex && table.carrier(row) != carrier;
+    clear(row);
+    return elsewhere;
+  }
+
+  /** Ends a debt. Its live copy stays. */
   void remove(long imsi, long id) {
-    int before = NONE;
-    int row = buckets[bucketOf(imsi)];
-    while (row != NONE && rows.getLong(row, ID) != id) {
-      before = row;
-      row = next(row);
+    int row = find(imsi, id);
+    if (row != NONE) {
+      clear(row);
     }
-    if (row == NONE) {
-      return;
-    }
-    Owed notice = read(row);
-    if (before == NONE) {
-      buckets[bucketOf(imsi)] = next(row);
-    } else {
-      setNext(before, next(row));
-    }
-    free(row);
-    listener.onEnded(notice);
   }
 
   /**
    * Drops all that is owed to a peer that will never return, and says how many notices that was.
    */
   int forget(long hostKey) {
-    List<Owed> owed = all().stream().filter(notice -> notice.target().key() == hostKey).toList();
-    owed.forEach(notice -> remove(notice.imsi(), notice.id()));
-    return owed.size();
-  }
-
-  long bytes() {
-    return rows.bytes();
-  }
-
-  void close() {
-    rows.close();
-    buckets = new int[LEAST_BUCKETS];
-    firstFree = NONE;
-  }
-
-  private Owed read(int row) {
-    long id = rows.getLong(row, ID);
-    Owed.Kind kind = KINDS[rows.getInt(row, NEXT_AND_KIND) & (1 << KIND_BITS) - 1];
-    return new Owed(
-        id,
-        rows.getLong(row, 0),
-        kind,
-        targets.get(rows.getInt(row, TARGET)),
-        rows.getLong(row, CARRIER),
-        rows.getLong(row, ANSWER_INDEX),
-        kind == Owed.Kind.UPDATE ? withdrawnById.get(id) : Withdrawn.NOTHING,
-        rows.getLong(row, CENTRE));
-  }
-
-  private int takeFreeRow() {
-    if (firstFree == NONE) {
-      rows.growTo(1);
-      return rows.append();
+    int dropped = 0;
+    for (int row = 1; row < table.end(); row++) {
+      if (table.isOwed(row) && table.target(row).key() == hostKey) {
+        clear(row);
+        dropped++;
+      }
     }
-    int row = firstFree;
-    firstFree = next(row);
-    return row;
+    listener.onReplaced();
+    return dropped;
   }
 
-  private void free(int row) {
-    targets.release(rows.getInt(row, TARGET));
-    if (!withdrawnById.isEmpty()) {
-      withdrawnById.remove(rows.getLong(row, ID));
+  void settle(long index, Horizons horizons, int site, Settlement batch) {
+    for (int i = 0; i < batch.ends(); i++) {
+      end(batch.copyId(i, lastId), batch.outcome(i));
     }
-    rows.putLong(row, ID, 0);
-    setNext(row, firstFree);
-    firstFree = row;
-    if (--size == 0 && buckets.length > LEAST_BUCKETS) {
-      close();
-    }
-  }
-
-  private void rehash(int bucketCount) {
-    buckets = new int[bucketCount];
-    for (int row = 1; row < rows.size(); row++) {
-      if (rows.getLong(row, ID) != 0) {
-        link(row);
+    for (Settlement.Claim claim : batch.claims) {
+      int row = find(claim.imsi(), claim.id());
+      if (row != NONE && isWaiting(row)) {
+        long carrier =
+            claim.byItsCarrier() ? table.carrier(row) : Carrier.of(Carrier.ANY_ROUTE, site);
+        authorise(row, carrier, index, horizons, LiveCopies.CLAIMED);
       }
     }
   }
 
-  private void link(int row) {
-    int bucket = bucketOf(rows.getLong(row, 0));
-    setNext(row, buckets[bucket]);
-    buckets[bucket] = row;
+  /** Ends the copies whose time is up. */
+  void beginEntry(Horizons horizons) {
+    while (hasCopyUpTo(horizons.quietIndex())) {
+      end(copies.firstId(), CopyOutcome.UNANSWERED);
+    }
   }
 
-  private int next(int row) {
-    return rows.getInt(row, NEXT_AND_KIND) >>> KIND_BITS;
+  /** Authorises a copy for each new debt. */
+  void endEntry(long index, Horizons horizons) {
+    for (int i = 0; i < due.size(); i++) {
+      int row = due.getInt(i);
+      // The ULA of this very entry has yet to leave. And an earlier format names no serving site.
+      if (table.answerIndex(row) == index || horizons.servingSites() == 0) {
+        table.setId(row, ++lastId);
+        listener.onWaiting(row, CopyOutcome.UNWRITTEN, false);
+      } else {
+        authorise(row, firstCarrier(row, horizons), index, horizons, 0);
+      }
+    }
+    due.clear();
   }
 
-  private void setNext(int row, int next) {
-    int kind = rows.getInt(row, NEXT_AND_KIND) & (1 << KIND_BITS) - 1;
-    rows.putInt(row, NEXT_AND_KIND, next << KIND_BITS | kind);
+  long bytes() {
+    return table.bytes();
   }
 
-  private int bucketOf(long imsi) {
-    return (int) Hashes.mix(imsi) & buckets.length - 1;
+  void close() {
+    table.close();
+  }
+
+  /** Every row, for a snapshot. */
+  List<Owed> all() {
+    List<Owed> all = new ArrayList<>(table.size());
+    for (int row = 1; row < table.end(); row++) {
+      if (table.isUsed(row)) {
+        all.add(table.read(row));
+      }
+    }
+    return all;
+  }
+
+  List<SavedCopy> savedCopies() {
+    List<SavedCopy> saved = new ArrayList<>();
+    for (long id = copies.firstId(); id < copies.endId(); id++) {
+      int row = copies.row(id);
+      if (row != NONE) {
+        saved.add(
+            new SavedCopy(
+                table.imsi(row),
+                id,
+                copies.carrier(id),
+                copies.index(id),
+                copies.flags(id),
+                table.isOwed(row)));
+      }
+    }
+    return saved;
+  }
+
+  void load(Owed notice) {
+    Host target = commons.share(new ServingNode(notice.target(), Digits.NONE)).host();
+    int row = table.add(notice.imsi(), target, notice.centreAddress());
+    table.setId(row, notice.id());
+    table.setDebt(
+        row, notice.kind(), target, notice.carrier(), notice.answerIndex(), notice.withdrawn());
+  }
+
+  void load(SavedCopy copy) {
+    int row = find(copy.imsi(), copy.id());
+    copies.add(copy.id(), row, copy.carrier(), copy.index(), copy.flags());
+    if (!copy.owed()) {
+      table.clearDebt(row);
+    }
+  }
+
+  private void onDebt(int row) {
+    if (isLive(row)) {
+      long id = table.id(row);
+      copies.setFlags(id, copies.flags(id) & ~LiveCopies.FINAL | LiveCopies.OUTDATED);
+    } else if (!due.containsInt(row)) {
+      due.addInt(row);
+    }
+  }
+
+  private void clear(int row) {
+    if (isLive(row)) {
+      table.clearDebt(row);
+    } else {
+      due.removeInt(row);
+      table.remove(row);
+    }
+  }
+
+  /** The way of the peer's last ULA. If that site does not serve, the other two share its work. */
+  private long firstCarrier(int row, Horizons horizons) {
+    long carrier = table.carrier(row);
+    int site = Carrier.site(carrier);
+    if (horizons.serves(site)) {
+      return carrier;
+    }
+    int step = 1 + (int) (lastId & 1);
+    do {
+      site = (site + step) % SITES;
+    } while (!horizons.serves(site));
+    return Carrier.of(Carrier.ANY_ROUTE, site);
+  }
+
+  private void authorise(int row, long carrier, long index, Horizons horizons, int flags) {
+    boolean quiet = table.answerIndex(row) <= horizons.quietIndex();
+    boolean behind = Carrier.keepOrder(table.carrier(row), carrier);
+    table.setId(row, ++lastId);
+    copies.add(lastId, row, carrier, index, flags | (quiet || behind ? LiveCopies.FINAL : 0));
+    listener.onCopy(row, carrier, quiet || !behind);
+  }
+
+  private void end(long id, CopyOutcome outcome) {
+    int row = copies.row(id);
+    if (row == NONE) {
+      return;
+    }
+    int flags = copies.flags(id);
+    copies.remove(id);
+    if (outcome == CopyOutcome.REJECTED
+        || (outcome == CopyOutcome.ACCEPTED && (flags & LiveCopies.CLAIMED) != 0)) {
+      listener.onAnswered(row, outcome);
+    }
+    boolean awaited = (flags & LiveCopies.AWAITED) != 0;
+    boolean outdated = (flags & LiveCopies.OUTDATED) != 0;
+    if (!table.isOwed(row) || (outcome.endsDebt() && (flags & LiveCopies.FINAL) != 0)) {
+      table.remove(row);
+    } else if (outdated && !awaited) {
+      due.addInt(row);
+    } else {
+      // An answer to an outdated copy says nothing of the new debt, which was never written.
+      listener.onWaiting(
+          row, outdated && outcome.endsDebt() ? CopyOutcome.UNWRITTEN : outcome, awaited);
+    }
+  }
+
+  private boolean isLive(int row) {
+    return copies.row(table.id(row)) == row;
+  }
+
+  private int findForMme(long imsi, long hostKey) {
+    int row = table.first(imsi);
+    while (row != NONE
+        && (table.kind(row) == Owed.Kind.ALERT || table.target(row).key() != hostKey)) {
+      row = table.after(row);
+    }
+    return row;
   }
 }

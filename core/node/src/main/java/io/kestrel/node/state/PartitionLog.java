@@ -10,12 +10,15 @@ import java.util.function.Consumer;
 
 /** A partition's state, with the two ways to it through the owner: a change and a current read. */
 public final class PartitionLog {
+  private static final long REFRESH_NANOS = 500_000_000;
+
   private final Replica<Answer> replica;
   private final PartitionMachine machine;
   private final Context context;
   private boolean refusing = true;
   private boolean betterElsewhere;
   private boolean everCurrent;
+  private boolean refreshing;
   private long currentNanos;
 
   public PartitionLog(Context context, Replica<Answer> replica, PartitionMachine machine) {
@@ -35,6 +38,32 @@ public final class PartitionLog {
    */
   public long stalenessNanos() {
     return everCurrent ? context.nanosSince(currentNanos) : Long.MAX_VALUE;
+  }
+
+  public boolean wasEverCurrent() {
+    return everCurrent;
+  }
+
+  /** Keeps the staleness low in a partition that is idle at this site. */
+  public void keepCurrent() {
+    if (!refreshing && !refusing && stalenessNanos() > REFRESH_NANOS) {
+      refreshing = true;
+      query(context.nowNanos(), _ -> refreshing = false);
+    }
+  }
+
+  public boolean isOwner() {
+    return replica.owner() == context.site();
+  }
+
+  /** No ULA or notice of an entry up to here can still be on its way. */
+  public long quietIndex() {
+    return machine.timeline.quietIndex();
+  }
+
+  /** An entry that was committed by the given time, or 0. */
+  public long indexAt(long nanos) {
+    return machine.timeline.indexAt(nanos);
   }
 
   public long appliedIndex() {
@@ -70,15 +99,22 @@ public final class PartitionLog {
    * it, or else BUSY or FATE_UNKNOWN.
    */
   public void submit(Command command, long bornNanos, Consumer<Answer> done) {
-    submit(command, bornNanos, 0, done);
+    submit(command, bornNanos, 0, 0, done);
   }
 
   /** The same for a request that has only just arrived, and so follows all that our log holds. */
   public void submitFresh(Command command, long bornNanos, Consumer<Answer> done) {
-    submit(command, bornNanos, replica.lastIndex(), done);
+    submit(command, bornNanos, replica.lastIndex(), 0, done);
   }
 
-  private void submit(Command command, long bornNanos, long arrivalIndex, Consumer<Answer> done) {
+  /** The same for a request that, even as a retransmission, was sent after the given entry. */
+  public void submitSentAfter(
+      Command command, long bornNanos, long sentIndex, Consumer<Answer> done) {
+    submit(command, bornNanos, 0, sentIndex, done);
+  }
+
+  private void submit(
+      Command command, long bornNanos, long arrivalIndex, long sentIndex, Consumer<Answer> done) {
     if (refusing) {
       done.accept(Refusal.BUSY.answer());
       return;
@@ -86,7 +122,7 @@ public final class PartitionLog {
     long askedNanos = context.nowNanos();
     replica.propose(
         new Proposal<>(
-            PartitionMachine.encode(command, arrivalIndex),
+            PartitionMachine.encode(command, arrivalIndex, sentIndex),
             command.needsDurableCommit(),
             bornNanos) {
           @Override

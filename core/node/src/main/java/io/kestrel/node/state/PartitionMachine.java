@@ -13,31 +13,25 @@ import io.kestrel.raft.StateMachine;
 public final class PartitionMachine implements StateMachine<Answer> {
   private static final int MAX_WALKS = 0xffff;
 
-  /** Hears of owed notices, and of a state that replaces all of them. */
-  public interface Listener extends OwedNotices.Listener {
-    void onReplaced();
-  }
-
   private final Context context;
   private final Commons commons;
-  private final Listener listener;
-  private final Timeline timeline;
+  private final OwedNotices.Listener listener;
+  final Timeline timeline;
+  private int servingSites;
   private PartitionState state;
 
-  public PartitionMachine(Context context, Commons commons, Listener listener) {
+  public PartitionMachine(Context context, Commons commons, OwedNotices.Listener listener) {
     this.context = context;
     this.commons = commons;
     this.listener = listener;
     timeline = new Timeline(context.timings);
+    servingSites = 1 << context.site();
     state = new PartitionState(commons, listener);
   }
 
   /** A command as the log carries it, behind the room for the owner's {@link Horizons}. */
-  static byte[] encode(Command command, long arrivalIndex) {
-    int rest = Horizons.BYTES - Long.BYTES;
-    return new Encoder(80)
-        .putLong(arrivalIndex)
-        .putRaw(new byte[rest], 0, rest)
+  static byte[] encode(Command command, long arrivalIndex, long sentIndex) {
+    return Horizons.reserve(new Encoder(Horizons.BYTES + 55), arrivalIndex, sentIndex)
         .put(command)
         .toBytes();
   }
@@ -47,7 +41,8 @@ public final class PartitionMachine implements StateMachine<Answer> {
     return state;
   }
 
-  public void tick(long appliedIndex) {
+  public void tick(long appliedIndex, int servingSites) {
+    this.servingSites = servingSites;
     timeline.mark(context.nowNanos(), appliedIndex);
   }
 
@@ -57,14 +52,21 @@ public final class PartitionMachine implements StateMachine<Answer> {
 
   @Override
   public void order(byte[] command, long bornNanos) {
-    timeline.horizons(context.nowNanos(), bornNanos).writeInto(command);
+    timeline.horizons(context.nowNanos(), bornNanos, servingSites).writeInto(command);
   }
 
   @Override
   public Answer apply(long index, byte[] bytes) {
     Decoder in = new Decoder(bytes);
     Horizons horizons = Horizons.decode(in);
-    switch (readCommand(index, in)) {
+    state.notices.beginEntry(horizons);
+    Answer result = execute(index, horizons, readCommand(index, in));
+    state.notices.endEntry(index, horizons);
+    return result;
+  }
+
+  private Answer execute(long index, Horizons horizons, Command command) {
+    switch (command) {
       case Command.Call call -> {
         return apply(index, horizons, call.site(), call.request());
       }
@@ -75,7 +77,9 @@ public final class PartitionMachine implements StateMachine<Answer> {
         return walk(walk);
       }
       case Command.Settle settle ->
-          settle.notices().forEach(one -> state.notices.remove(one.imsi(), one.id()));
+          state.notices.settle(index, horizons, settle.site(), settle.batch());
+      case Command.EndDebts debts ->
+          debts.notices().forEach(one -> state.notices.remove(one.imsi(), one.id()));
       case Command.RaiseOffset raise ->
           state.subscribers.raiseOffset(
               state.subscribers.findOrAdd(raise.imsi()), state.epochs.offsetFor(raise.seq()));

@@ -40,7 +40,7 @@ public final class PartitionState {
     numbers = new NumberDirectory(commons.memory);
     epochs = new Epochs(commons.rules);
     mmes = new Catalogue<>(MAX_MMES, ServingNode::fingerprint, commons::share);
-    notices = new OwedNotices(commons.memory, listener);
+    notices = new OwedNotices(commons, listener);
   }
 
   public int provisioned() {

@@ -21,25 +21,29 @@ public final class Registrations {
   }
 
   /** Whether this ULR is the one that the subscriber's registration rests on. */
-  public boolean isLatest(int row, Request.UpdateLocation request) {
+  private boolean isLatest(int row, Request.UpdateLocation request) {
     return state.subscribers.requestAge(row, request.requestKey()) == 0
         && isAttachedAt(row, request.mme().host());
   }
 
   /** Whether the subscriber is barred, and this ULR's MME would serve it all the same. */
-  public boolean ignoresBar(int row, Request.UpdateLocation request) {
+  private boolean ignoresBar(int row, Request.UpdateLocation request) {
     return request.ignoresBars() && state.subscribers.has(row, Flag.BARRED);
   }
 
   /** The shortest command for a ULR that this site has taken. */
-  public Command commandFor(int site, Request.UpdateLocation request) {
+  public Command commandFor(int site, Request.UpdateLocation request, long route) {
     return state.mmes.held(request.mme().fingerprint()) == null
-        ? new Command.Call(site, request)
-        : new Command.Register(site, request);
+        ? new Command.Call(site, request.via(route))
+        : new Command.Register(site, request, route);
   }
 
   Answer register(long index, Horizons horizons, Command.Register command) {
-    ServingNode mme = state.mmes.held(command.mmeFingerprint());
+    // A phone that returns at once may have been its MME's last.
+    ServingNode mme =
+        horizons.format5()
+            ? state.mmes.known(command.mmeFingerprint())
+            : state.mmes.held(command.mmeFingerprint());
     return mme == null
         ? Refusal.CONFLICT.answer()
         : updateLocation(index, horizons, command.site(), command.from(mme));
@@ -58,27 +62,26 @@ public final class Registrations {
       withdrawFrom(host.key(), row, index, horizons); // An MME drops a phone that is refused.
       return Refusal.BARRED.answer();
     }
+    if (state.notices.blocks(request.imsi(), host.key(), request.connection(), site)) {
+      state.notices.await(request.imsi(), host.key());
+      return Refusal.BUSY.answer();
+    }
     long carrier = Carrier.of(request.connection(), site);
-    boolean otherCarrier = false;
+    boolean otherCarrier;
     ServingNode previous = mme(row);
     if (previous != null && isSame(previous.host(), host)) {
       otherCarrier =
           table.registeredIndex(row) > horizons.quietIndex() && table.carrier(row) != carrier;
     } else {
       cancel(row, horizons, Owed.Kind.CANCEL);
-      for (Owed owed : state.notices.of(request.imsi())) {
-        if (owed.kind() != Owed.Kind.ALERT && isSame(owed.target(), host)) {
-          // The MME is back. Its earlier ULA may still be on its way, so the next cancel must know.
-          otherCarrier |= owed.answerIndex() > horizons.quietIndex() && owed.carrier() != carrier;
-          state.notices.remove(owed.imsi(), owed.id());
-        }
-      }
+      otherCarrier =
+          state.notices.onReturn(request.imsi(), host.key(), carrier, horizons.quietIndex());
     }
     boolean copy = table.requestAge(row, request.requestKey()) >= 0;
     if (!copy) {
       table.rememberRequest(row, request.requestKey());
     }
-    table.setCarrier(row, otherCarrier ? Carrier.of(Carrier.SEVERAL, site) : carrier);
+    table.setCarrier(row, otherCarrier ? Carrier.of(Carrier.ANY_ROUTE, site) : carrier);
     table.setRegisteredIndex(row, index);
     if (copy) {
       return Answer.DONE; // RFC 6733 3: a copy must not undo a NOR or an RDR that came between.
@@ -280,16 +283,7 @@ public final class Registrations {
     SubscriberTable table = state.subscribers;
     long answerIndex =
         table.registeredIndex(row) > horizons.quietIndex() ? table.registeredIndex(row) : 0;
-    state.notices.add(
-        new Owed(
-            ++state.notices.lastId,
-            table.imsi(row),
-            kind,
-            target,
-            table.carrier(row),
-            answerIndex,
-            withdrawn,
-            Digits.NONE));
+    state.notices.owe(table.imsi(row), kind, target, table.carrier(row), answerIndex, withdrawn);
   }
 
   private static boolean isSame(Host one, Host other) {

@@ -22,7 +22,8 @@ final class Snapshot implements StateMachine.Source {
     NOTICES,
     ADDRESSES,
     WAIVER,
-    UNLOCATED
+    UNLOCATED,
+    COPIES
   }
 
   private final ArrayDeque<Encodable> others = new ArrayDeque<>();
@@ -48,6 +49,7 @@ final class Snapshot implements StateMachine.Source {
     state.unlocated.save(unlocated);
     others.add(out -> out.putRaw(unlocated.array(), 0, unlocated.size()));
     addInChunks(Kind.NOTICES, state.notices.all());
+    addInChunks(Kind.COPIES, state.notices.savedCopies());
     addInChunks(
         Kind.ADDRESSES,
         state.staticAddresses.entrySet().stream()
@@ -74,6 +76,7 @@ final class Snapshot implements StateMachine.Source {
       case SUBSCRIBERS -> state.subscribers.rows.load(in.getRaw(in.remaining()));
       case NUMBERS -> state.numbers.rows.load(in.getRaw(in.remaining()));
       case NOTICES -> in.getAll(Owed::decode).forEach(state.notices::load);
+      case COPIES -> in.getAll(OwedNotices.SavedCopy::decode).forEach(state.notices::load);
       case ADDRESSES -> {
         for (int left = in.getInt(); left > 0; left--) {
           state.staticAddresses.put(in.getLong(), in.getAll(StaticAddress::decode));

@@ -25,17 +25,22 @@ final class Timeline {
       times[at] = nowNanos;
       indexes[at] = appliedIndex;
       retransmissionIndex = indexAt(nowNanos - timings.retransmissionNanos());
-      quietIndex = indexAt(nowNanos - timings.answerNanos());
+      quietIndex = indexAt(nowNanos - timings.quietNanos());
     }
   }
 
-  Horizons horizons(long nowNanos, long bornNanos) {
+  Horizons horizons(long nowNanos, long bornNanos, int servingSites) {
     boolean stale = nowNanos - bornNanos > timings.stragglerNanos();
-    return new Horizons(indexAt(bornNanos), stale, retransmissionIndex, quietIndex);
+    return new Horizons(
+        indexAt(bornNanos), stale, retransmissionIndex, quietIndex, true, true, servingSites);
+  }
+
+  long quietIndex() {
+    return quietIndex;
   }
 
   /** An index that was committed by the given time. Too low is always safe. */
-  private long indexAt(long nanos) {
+  long indexAt(long nanos) {
     long found = 0;
     long low = Math.max(0, marks - MARKS);
     long high = marks - 1;

@@ -184,7 +184,7 @@ class PartitionMachineTest {
       var late = new Request.UpdateLocation(ALICE, mme(9), Hashes.mix(index), 1, false, 0, 0);
       assertThat(
               machine.apply(
-                  ++index, PartitionMachine.encode(new Command.Call(0, late), arrivalIndex)))
+                  ++index, PartitionMachine.encode(new Command.Call(0, late), arrivalIndex, 0)))
           .isEqualTo(others == 3 ? Answer.DONE : BUSY);
     }
   }
@@ -195,11 +195,11 @@ class PartitionMachineTest {
     provision(BOB);
     register(ALICE, mme(1));
     var update = new Request.UpdateLocation(BOB, mme(1), Hashes.mix(index), 1, false, 0, 0);
-    Command command = machine.state().registrations.commandFor(0, update);
+    Command command = machine.state().registrations.commandFor(0, update, 1);
     assertThat(command).isInstanceOf(Command.Register.class);
 
     register(ALICE, mme(2));
-    byte[] entry = PartitionMachine.encode(command, index);
+    byte[] entry = PartitionMachine.encode(command, index, 0);
     assertThat(machine.apply(++index, entry)).isEqualTo(Refusal.CONFLICT.answer());
     register(ALICE, mme(1));
     assertThat(machine.apply(++index, entry)).isEqualTo(Answer.DONE);
@@ -217,7 +217,7 @@ class PartitionMachineTest {
 
   @Test
   void anUnreadableEntryIsNotTakenForTheFaultOfALink() {
-    byte[] entry = PartitionMachine.encode(new Command.Sweep(), 0);
+    byte[] entry = PartitionMachine.encode(new Command.Sweep(), 0, 0);
     entry[Horizons.BYTES] = 99;
     assertThatIllegalStateException().isThrownBy(() -> machine.apply(1, entry));
   }
@@ -240,7 +240,7 @@ class PartitionMachineTest {
 
   private long epochsSpentOnRecovery(long waiver) {
     long before = machine.state().epochs.epoch();
-    machine.apply(++index, PartitionMachine.encode(new Command.RecoverLane(0, 0, waiver), 0));
+    machine.apply(++index, PartitionMachine.encode(new Command.RecoverLane(0, 0, waiver), 0, 0));
     return machine.state().epochs.epoch() - before;
   }
 
@@ -264,7 +264,7 @@ class PartitionMachineTest {
   }
 
   private Answer call(Request.Change request, Horizons horizons) {
-    byte[] entry = PartitionMachine.encode(new Command.Call(0, request), 0);
+    byte[] entry = PartitionMachine.encode(new Command.Call(0, request), 0, 0);
     horizons.writeInto(entry);
     return machine.apply(++index, entry);
   }
@@ -295,15 +295,6 @@ class PartitionMachineTest {
     return new PartitionMachine(
         new Context(self, Timings.DEFAULT, new SplittableRandom(1)),
         new Commons(new Memory(), new Epochs.Rules(1 << 14, 16)),
-        new PartitionMachine.Listener() {
-          @Override
-          public void onOwed(Owed notice) {}
-
-          @Override
-          public void onEnded(Owed notice) {}
-
-          @Override
-          public void onReplaced() {}
-        });
+        new NoticeEvents());
   }
 }

@@ -17,8 +17,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection whose channel runs on another thread than its reactor. A deadline holds until the
- * kernel has taken the message: the JDK cannot see an SCTP association's send queue.
+ * A connection whose channel runs on another thread than its reactor. It cannot tell what has been
+ * delivered: the JDK cannot see an SCTP association's send queue.
  */
 final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> implements Connection {
   private static final int READS_PER_BATCH = 256;
@@ -88,26 +88,6 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
   @Override
   public void send(MessageWriter message) {
     var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(message.toBytes()));
-  }
-
-  @Override
-  public void sendBy(MessageWriter message, long deadlineNanos) {
-    var expiry =
-        channel
-            .eventLoop()
-            .schedule(
-                () -> fail("it did not take our messages in time"),
-                deadlineNanos - System.nanoTime(),
-                TimeUnit.NANOSECONDS);
-    ByteBuf copy = Unpooled.wrappedBuffer(message.toBytes());
-    channel
-        .eventLoop()
-        .execute(() -> {
-          if (System.nanoTime() - deadlineNanos >= 0) {
-            fail("we were too late to write to it");
-          }
-          channel.writeAndFlush(copy).addListener(_ -> expiry.cancel(false));
-        });
   }
 
   @Override

@@ -34,12 +34,6 @@ final class SocketConnection implements Connection {
 
   private static final long BEHIND_BYTES = 64 << 10;
 
-  /** A deadline is checked this early, since turns are up to 5 ms apart and may run late. */
-  private static final long MARGIN_NANOS = 25_000_000;
-
-  /** Linux starts its timeout only at the first retransmission or probe, at least this late. */
-  private static final long LEAST_RTO_NANOS = 200_000_000;
-
   private static final long CLOSE_NANOS = 2_000_000_000;
 
   private final DiameterSockets sockets;
@@ -49,14 +43,12 @@ final class SocketConnection implements Connection {
   private final String remoteAddress;
   private final boolean accepted;
   private final ArrivalClock arrivals;
-  private final Deadlines deadlines = new Deadlines();
   private @Nullable ByteBuf gathered;
-  private boolean gatheredHasDeadline;
-  private long gatheredDeadlineNanos;
+  private long gatheredNanos;
   private long writtenBytes;
   private long sentBytes;
   private long askedNanos;
-  private long kernelTimeoutNanos = Long.MAX_VALUE;
+  private long limitNanos = Long.MAX_VALUE;
   private boolean heard;
   private boolean closing;
   private long closeByNanos;
@@ -113,17 +105,25 @@ final class SocketConnection implements Connection {
     }
     if (gathered == null) {
       gathered = channel.alloc().ioBuffer(8 << 10);
+      gatheredNanos = reactor.nowNanos();
     }
     gathered.writeBytes(message.array(), 0, message.length());
   }
 
   @Override
-  public void sendBy(MessageWriter message, long deadlineNanos) {
-    send(message);
-    if (!gatheredHasDeadline || deadlineNanos - gatheredDeadlineNanos < 0) {
-      gatheredHasDeadline = true;
-      gatheredDeadlineNanos = deadlineNanos;
-    }
+  public long writtenBytes() {
+    return writtenBytes;
+  }
+
+  @Override
+  public boolean hasDelivered(long position) {
+    return channel.isOpen() && writtenBytes - SendQueue.undeliveredBytes(channel) >= position;
+  }
+
+  @Override
+  public void limitDelivery(long nanos) {
+    limitNanos = nanos;
+    setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int) (nanos / 1_000_000));
   }
 
   @Override
@@ -163,49 +163,35 @@ final class SocketConnection implements Connection {
     channel.unsafe().close(channel.voidPromise());
   }
 
-  /** Writes what was gathered and keeps the deadlines. False once the connection has gone. */
+  /** Writes what was gathered. False once the connection has gone. */
   boolean endTurn() {
     if (gathered != null) {
       flush(gathered);
       gathered = null;
     }
-    long nowNanos = reactor.nowNanos();
-    if (channel.isOpen() && (closing || deadlines.remainingNanos(nowNanos) < MARGIN_NANOS)) {
-      checkDelivery(nowNanos);
+    if (closing && channel.isOpen()) {
+      finishClose();
     }
     return channel.isOpen();
   }
 
   private void flush(ByteBuf bytes) {
     // A fresh clock: the process may have been paused since these messages were judged.
-    long remainingNanos =
-        gatheredHasDeadline ? gatheredDeadlineNanos - System.nanoTime() : Long.MAX_VALUE;
-    if (remainingNanos < MARGIN_NANOS || channel.bytesBeforeWritable() > MAX_QUEUED_BYTES) {
+    boolean late = System.nanoTime() - gatheredNanos > limitNanos;
+    if (late || channel.bytesBeforeWritable() > MAX_QUEUED_BYTES) {
       bytes.release();
-      fail(remainingNanos < MARGIN_NANOS ? "we were too late to write to it" : "it does not read");
-      return;
-    }
-    if (remainingNanos < kernelTimeoutNanos - MARGIN_NANOS) {
-      setKernelTimeout(remainingNanos);
-    }
-    var _ = channel.writeAndFlush(bytes, channel.voidPromise());
-    if (gatheredHasDeadline) {
-      deadlines.add(writtenBytes, gatheredDeadlineNanos);
-      gatheredHasDeadline = false;
+      fail(late ? "we were too late to write to it" : "it does not read");
+    } else {
+      var _ = channel.writeAndFlush(bytes, channel.voidPromise());
     }
   }
 
-  private void checkDelivery(long nowNanos) {
-    long undeliveredBytes = SendQueue.undeliveredBytes(channel);
-    deadlines.onDelivered(writtenBytes - undeliveredBytes);
-    long remainingNanos = deadlines.remainingNanos(nowNanos);
-    if (remainingNanos < MARGIN_NANOS || (closing && nowNanos - closeByNanos > 0)) {
-      fail("it did not take our messages in time");
-    } else if (closing && undeliveredBytes == 0) {
+  private void finishClose() {
+    if (hasDelivered(writtenBytes)) {
       setOption(ChannelOption.SO_LINGER, -1);
       var _ = channel.close();
-    } else {
-      setKernelTimeout(remainingNanos);
+    } else if (reactor.nowNanos() - closeByNanos > 0) {
+      fail("it did not take our messages in time");
     }
   }
 
@@ -214,16 +200,6 @@ final class SocketConnection implements Connection {
       fault = why;
     }
     reset();
-  }
-
-  /** Has the kernel give up on a silent peer by the deadline, even while this process is paused. */
-  private void setKernelTimeout(long remainingNanos) {
-    kernelTimeoutNanos = remainingNanos;
-    long millis =
-        remainingNanos == Long.MAX_VALUE
-            ? 0
-            : Math.max(1, (remainingNanos - MARGIN_NANOS - LEAST_RTO_NANOS) / 1_000_000);
-    setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int) millis);
   }
 
   private <T> void setOption(ChannelOption<T> option, T value) {

@@ -119,19 +119,25 @@ class DiameterSocketsTest {
   void aMessageThatIsLateAtTheWriteIsNeverWritten() throws Exception {
     try (Socket peer = connect(listener.address())) {
       Echo server = accepted.take();
-      reactor.execute(() -> server.sendBy(message(1, 0), System.nanoTime() - 1));
+      reactor.execute(() -> {
+        server.connection.limitDelivery(MS);
+        server.connection.send(raw(message(1, 0)));
+        for (long until = System.nanoTime() + 5 * MS; System.nanoTime() - until < 0; ) {
+          Thread.onSpinWait();
+        }
+      });
       assertThatThrownBy(() -> peer.getInputStream().read()).hasMessageContaining("reset");
     }
   }
 
   @Test
-  void aMessageStuckInTheKernelAtItsDeadlineResetsTheConnection() throws Exception {
+  void aMessageStuckInTheKernelPastTheLimitResetsTheConnection() throws Exception {
     try (Socket frozen = connect(listener.address())) {
       Echo server = accepted.take();
       byte[] filler = message(1, 20_000);
       reactor.execute(() -> {
+        server.connection.limitDelivery(300 * MS);
         server.connection.send(raw(filler));
-        server.sendBy(message(2, 0), System.nanoTime() + 300 * MS);
       });
       server.closed.acquire();
       assertThatThrownBy(() -> read(frozen)).isInstanceOf(SocketException.class);
@@ -150,6 +156,7 @@ class DiameterSocketsTest {
       });
       read(slow);
       assertThat(isBehind(server)).isTrue();
+      assertThat(hasDeliveredAll(server)).isFalse();
       for (int id = 1; id < 10; id++) {
         read(slow);
       }
@@ -161,8 +168,12 @@ class DiameterSocketsTest {
   void aPeerThatHasTheMessageButIsSlowToActIsLeftAlone() throws Exception {
     try (Socket slow = connect(listener.address())) {
       Echo server = accepted.take();
-      reactor.execute(() -> server.sendBy(message(2, 0), System.nanoTime() + 500 * MS));
+      reactor.execute(() -> {
+        server.connection.limitDelivery(500 * MS);
+        server.connection.send(raw(message(2, 0)));
+      });
       assertThat(server.closed.tryAcquire(900, TimeUnit.MILLISECONDS)).isFalse();
+      assertThat(hasDeliveredAll(server.connection)).isTrue();
       assertThat(read(slow).hopByHopId()).isEqualTo(2);
     }
   }
@@ -278,9 +289,9 @@ class DiameterSocketsTest {
         assertThat(read(peer).hopByHopId()).isEqualTo(id);
       }
       Echo bridged = accepted.take();
-      reactor.execute(() -> bridged.sendBy(message(1, 0), System.nanoTime() - 1));
+      assertThat(hasDeliveredAll(bridged.connection)).as("it cannot tell").isFalse();
+      reactor.execute(bridged.connection::reset);
       bridged.closed.acquire();
-      assertThat(bridged.connection.fault()).isPresent();
       assertThat(bridged.connection.remoteAddress()).isEqualTo("127.0.0.1");
       assertThatThrownBy(() -> read(peer)).isInstanceOf(IOException.class);
     } finally {
@@ -351,6 +362,12 @@ class DiameterSocketsTest {
   }
 
   /** Its receive window is small, so that a few kilobytes fill it. */
+  private boolean hasDeliveredAll(Connection connection) {
+    return CompletableFuture.supplyAsync(
+            () -> connection.hasDelivered(connection.writtenBytes()), reactor)
+        .join();
+  }
+
   private boolean isBehind(Connection connection) {
     return CompletableFuture.supplyAsync(connection::isBehind, reactor).join();
   }
@@ -401,10 +418,6 @@ class DiameterSocketsTest {
     Echo(Connection connection, boolean echoes) {
       this.connection = connection;
       this.echoes = echoes;
-    }
-
-    void sendBy(byte[] bytes, long deadlineNanos) {
-      connection.sendBy(raw(bytes), deadlineNanos);
     }
 
     @Override

@@ -46,11 +46,18 @@ final class AgentConnection implements Connection {
   }
 
   @Override
-  public void sendBy(MessageWriter message, long deadlineNanos) {
-    if (!closing) {
-      byte[] bytes = message.toBytes();
-      loop.write(() -> socket.sendBy(bytes, loop.process().trueNanos(deadlineNanos)));
-    }
+  public long writtenBytes() {
+    return socket.sentBytes();
+  }
+
+  @Override
+  public boolean hasDelivered(long position) {
+    return socket.deliveredBytes() >= position;
+  }
+
+  @Override
+  public void limitDelivery(long nanos) {
+    socket.setUserTimeout(nanos);
   }
 
   @Override

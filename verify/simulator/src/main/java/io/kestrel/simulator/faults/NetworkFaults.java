@@ -16,6 +16,8 @@ import java.util.function.Consumer;
 /** Splits, and connections that stall or break. */
 final class NetworkFaults {
   private static final long MAX_DELAY_TO_AGENT_NANOS = 100 * World.MS;
+  private static final long MAX_HOLD_NANOS = 5 * World.SECOND;
+  private static final long MAX_STALL_NANOS = 15 * World.SECOND;
 
   private final World world;
   private final Cluster cluster;
@@ -67,10 +69,21 @@ final class NetworkFaults {
     onAnySocket(this::stall);
   }
 
-  /** What an agent writes to an MME is held back, ULAs and cancels included. */
+  /**
+   * What an agent writes to an MME is held back, ULAs and cancels included: in the agent's own
+   * kernel, or on the wire, where it outlasts the connection.
+   */
   void stallMme() {
     Port port = world.pick(clients.mmes()).port();
-    port.sockets(world.pick(port.sites())).forEach(socket -> stall(socket.peer()));
+    for (Socket socket : port.sockets(world.pick(port.sites()))) {
+      if (world.chance(0.3)) {
+        hold(socket.peer());
+      } else if (world.chance(0.2)) {
+        stall(socket.peer(), world.random().nextLong(MAX_STALL_NANOS));
+      } else {
+        stall(socket.peer());
+      }
+    }
   }
 
   void resetConnection() {
@@ -78,8 +91,13 @@ final class NetworkFaults {
   }
 
   private void stall(Socket socket) {
-    boolean fromClient = clients.ports().stream().anyMatch(port -> port.owns(socket));
-    long nanos = fromClient ? world.roughly(1, MAX_DELAY_TO_AGENT_NANOS) : outages.drawNanos();
+    stall(
+        socket,
+        isFromClient(socket) ? world.roughly(1, MAX_DELAY_TO_AGENT_NANOS) : outages.drawNanos());
+  }
+
+  private void stall(Socket socket, long nanos) {
+    boolean fromClient = isFromClient(socket);
     disturbIfLocal(socket, nanos);
     world.trace(() -> socket + " stalls for " + nanos + " ns");
     socket.setStalled(true);
@@ -91,6 +109,19 @@ final class NetworkFaults {
             history.onRequestsDelayed(nanos);
           }
         });
+  }
+
+  private void hold(Socket socket) {
+    long nanos = world.random().nextLong(MAX_HOLD_NANOS);
+    stall(socket, nanos);
+    socket.hold();
+    if (world.chance(0.5)) {
+      outages.repairAfter(world.random().nextLong(nanos + 1), () -> reset(socket));
+    }
+  }
+
+  private boolean isFromClient(Socket socket) {
+    return clients.ports().stream().anyMatch(port -> port.owns(socket));
   }
 
   private void reset(Socket socket) {

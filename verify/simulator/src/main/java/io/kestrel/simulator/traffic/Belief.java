@@ -15,6 +15,12 @@ public final class Belief {
 
   private boolean cancelled;
   private boolean doubted;
+
+  /**
+   * Since its last cancel it has had a ULA that it no longer awaited, and which others might heed.
+   */
+  private boolean lateSuccess;
+
   private boolean gaveUpTexts;
   private boolean cancelledSinceAsking;
   private boolean changedSinceAsking;
@@ -29,6 +35,9 @@ public final class Belief {
    * @param anyOrder a clock has jumped, so a notice need only have come, and not in its turn
    */
   public Optional<String> fault(int mme, Attachment truth, boolean anyOrder) {
+    if (lateSuccess && truth.mme() != mme && !anyOrder) {
+      return Optional.of("last heard a late ULA, against " + truth);
+    }
     if (view == null) {
       boolean wrong = truth.isServedBy(mme) && cancelled && !doubted && !anyOrder;
       return wrong ? Optional.of("is registered, and was cancelled") : Optional.empty();
@@ -65,6 +74,10 @@ public final class Belief {
     doubted = true;
   }
 
+  void onLateSuccess() {
+    lateSuccess = true;
+  }
+
   void onSmsRemoved() {
     gaveUpTexts = true;
   }
@@ -85,6 +98,7 @@ public final class Belief {
       case CANCEL_LOCATION -> {
         cancelled |= view != null;
         cancelledSinceAsking = true;
+        lateSuccess = false;
         view = null;
       }
       case INSERT_SUBSCRIBER_DATA -> {

@@ -3,16 +3,20 @@ package io.kestrel.simulator.traffic;
 import static io.kestrel.simulator.cluster.AgentHost.REALM;
 
 import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Command;
 import io.kestrel.simulator.cluster.AgentHost;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Everyone who talks to the cluster. */
 public record Clients(
     int subscribers, List<Mme> mmes, SmsCentre centre, Phones phones, Operator operator) {
+  private static final Set<Command> OVERTAKEN =
+      Set.of(Command.UPDATE_LOCATION, Command.CANCEL_LOCATION, Command.INSERT_SUBSCRIBER_DATA);
 
   /**
    * Sets the clients up. They connect by themselves.
@@ -33,6 +37,12 @@ public record Clients(
         varied && world.chance(0.3)
             ? new Port(world, "relay." + REALM, Port.RELAY_APPLICATION, all)
             : null;
+    if (relay != null) {
+      relay.setDelays(message ->
+          OVERTAKEN.contains(message.command()) && world.chance(0.3)
+              ? world.roughly(World.MS, 600 * World.MS)
+              : 0);
+    }
     List<Mme> mmes = new ArrayList<>();
     for (int number = 0; number < mmeCount; number++) {
       Port port;
@@ -43,6 +53,7 @@ public record Clients(
         port = new Port(world, Mme.host(number), Application.S6A.id(), agents);
       }
       mmes.add(new Mme(world, history, phones, port, number));
+      mmes.getLast().throttle(varied && world.chance(0.2) ? 0.1 : 0);
     }
     var centre = new SmsCentre(history, new Port(world, SmsCentre.HOST, Application.S6C.id(), all));
     return new Clients(subscribers, mmes, centre, phones, new Operator(cluster, history, phones));

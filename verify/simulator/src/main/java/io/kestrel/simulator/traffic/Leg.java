@@ -12,11 +12,13 @@ import io.kestrel.diameter.Result;
 import io.kestrel.simulator.world.Socket;
 import io.kestrel.simulator.world.World;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A client's end of one Diameter connection. */
@@ -28,6 +30,8 @@ final class Leg {
   private final String host;
   private final BiConsumer<Leg, Message> onRequest;
   private final Map<Integer, Consumer<@Nullable Message>> pending = new LinkedHashMap<>();
+  private final Map<Integer, Consumer<Message>> abandoned = new HashMap<>();
+  private final ToLongFunction<Message> delayNanos;
   private int lastHopByHopId;
   private boolean open;
 
@@ -36,12 +40,14 @@ final class Leg {
       Socket socket,
       String host,
       int application,
+      ToLongFunction<Message> delayNanos,
       BiConsumer<Leg, Message> onRequest) {
     this.world = world;
     this.socket = socket;
     this.host = host;
+    this.delayNanos = delayNanos;
     this.onRequest = onRequest;
-    socket.listen(bytes -> receive(new Message().wrap(bytes, 0)), () -> world.after(0, this::end));
+    socket.listen(bytes -> arrive(new Message().wrap(bytes, 0)), () -> world.after(0, this::end));
     MessageWriter capabilities =
         new MessageWriter()
             .beginRequest(Command.CAPABILITIES_EXCHANGE, 0, 0)
@@ -64,6 +70,12 @@ final class Leg {
 
   /** The answer is null after the timeout, or if the connection is lost. */
   void request(byte[] request, long timeoutNanos, Consumer<@Nullable Message> done) {
+    request(request, timeoutNanos, done, _ -> {});
+  }
+
+  /** {@code late} gets an answer that comes after all. */
+  void request(
+      byte[] request, long timeoutNanos, Consumer<@Nullable Message> done, Consumer<Message> late) {
     int id = ++lastHopByHopId;
     pending.put(id, done);
     ByteBuffer.wrap(request).putInt(HOP_BY_HOP_OFFSET, id);
@@ -72,6 +84,7 @@ final class Leg {
         timeoutNanos,
         () -> {
           if (pending.remove(id) != null) {
+            abandoned.put(id, late);
             done.accept(null);
           }
         });
@@ -108,12 +121,23 @@ final class Leg {
     }
   }
 
+  private void arrive(Message message) {
+    long nanos = delayNanos.applyAsLong(message);
+    if (nanos == 0) {
+      receive(message);
+    } else {
+      world.after(nanos, () -> receive(message));
+    }
+  }
+
   private void receive(Message message) {
     world.traceMessage(() -> socket.peer() + " " + Messages.describe(message));
     if (!message.isRequest()) {
       Consumer<@Nullable Message> done = pending.remove(message.hopByHopId());
       if (done != null) {
         done.accept(message);
+      } else if (abandoned.containsKey(message.hopByHopId())) {
+        abandoned.remove(message.hopByHopId()).accept(message);
       }
     } else if (message.command().application() == Application.BASE) {
       open &= message.command() != Command.DISCONNECT_PEER;

@@ -42,6 +42,7 @@ public final class Mme {
   private final Map<Integer, Belief> beliefs = new HashMap<>();
   private final BitSet updating = new BitSet();
   private int lastEndToEndId;
+  private double throttledShare;
 
   Mme(World world, History history, Phones phones, Port port, int number) {
     this.world = world;
@@ -146,6 +147,11 @@ public final class Mme {
         site, begin(Command.NOTIFY, subscriber).putInt32(Avp.NOR_FLAGS, REMOVE_SMS_REGISTRATION));
   }
 
+  /** Has it refuse a share of the HSS's requests. */
+  void throttle(double share) {
+    throttledShare = share;
+  }
+
   /** An AIR for its result alone. */
   Reply probe(int subscriber, int site) {
     return port.send(site, authenticator.request(subscriber, 1, 0, null));
@@ -168,7 +174,13 @@ public final class Mme {
     world.trace(() ->
         "%s for subscriber=%d at MME %d"
             .formatted(request.command().abbreviation(), subscriber, number));
+    if (world.chance(throttledShare)) {
+      return Result.TOO_BUSY;
+    }
     boolean known = belief(subscriber).serves();
+    if (!known && request.command() == Command.DELETE_SUBSCRIBER_DATA && world.chance(0.5)) {
+      return Result.COMMAND_UNSUPPORTED;
+    }
     belief(subscriber).onRequest(request);
     if (request.command() == Command.CANCEL_LOCATION) {
       history.cancelled(subscriber, number);
@@ -205,7 +217,15 @@ public final class Mme {
     }
 
     void transmit(Leg leg, List<Integer> laterSites) {
-      leg.request(request.toBytes(), timeoutNanos, answer -> onAnswer(answer, laterSites));
+      leg.request(
+          request.toBytes(),
+          timeoutNanos,
+          answer -> onAnswer(answer, laterSites),
+          late -> {
+            if (Messages.outcome(late) == Outcome.SUCCESS) {
+              belief(subscriber).onLateSuccess();
+            }
+          });
     }
 
     private void onAnswer(@Nullable Message answer, List<Integer> laterSites) {

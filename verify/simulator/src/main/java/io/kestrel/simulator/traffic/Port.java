@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ public final class Port {
   private final Map<AgentHost, Leg> legs = new LinkedHashMap<>();
   private final Map<String, Function<Message, Result>> handlers = new HashMap<>();
   private Leg.Manner manner = Leg.Manner.USUAL;
+  private ToLongFunction<Message> delayNanos = _ -> 0;
   private boolean away;
 
   Port(World world, String host, int application, List<AgentHost> agents) {
@@ -74,6 +76,11 @@ public final class Port {
     this.manner = manner;
   }
 
+  /** Has a relay sit on each message from the HSS for so long, and thus change their order. */
+  void setDelays(ToLongFunction<Message> nanos) {
+    delayNanos = nanos;
+  }
+
   /** The handler takes the requests that are addressed to this host. */
   void serve(String destination, Function<Message, Result> handler) {
     handlers.put(destination, handler);
@@ -112,7 +119,15 @@ public final class Port {
           leg.socket().reset();
         }
         SimProcess near = new SimProcess(world, host.split("\\.", 2)[0], agent.site(), _ -> {});
-        legs.put(agent, new Leg(world, agent.connect(near), host, application, this::onRequest));
+        legs.put(
+            agent,
+            new Leg(
+                world,
+                agent.connect(near),
+                host,
+                application,
+                message -> delayNanos.applyAsLong(message),
+                this::onRequest));
       }
     }
     world.after(REDIAL_NANOS, this::dial);

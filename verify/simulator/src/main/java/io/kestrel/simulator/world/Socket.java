@@ -13,7 +13,7 @@ public final class Socket {
   /** Stands for the FIN or RST that follows the data. */
   private static final byte[] END = new byte[0];
 
-  private record Packet(byte[] bytes, long dueNanos) {}
+  private record Packet(byte[] bytes, long sentNanos, long dueNanos) {}
 
   private final World world;
   private final Network network;
@@ -23,9 +23,12 @@ public final class Socket {
   private Consumer<byte[]> onMessage = _ -> {};
   private Runnable onClose = () -> {};
   private long queuedBytes;
-  private long sentCount;
-  private long deliveredCount;
+  private long sentBytes;
+  private long deliveredBytes;
+  private long userTimeoutNanos;
+  private boolean timing;
   private boolean stalled;
+  private boolean held;
   private boolean moving;
   private boolean closed;
   private boolean forgotten;
@@ -55,26 +58,23 @@ public final class Socket {
   public void send(byte[] message) {
     if (!closed) {
       world.note(Arrays.hashCode(message));
-      sentCount++;
+      sentBytes += message.length;
       enqueue(message);
+      watchTimeout();
     }
   }
 
-  /** Resets the connection unless the message has been delivered by the true time given. */
-  public void sendBy(byte[] message, long deadlineNanos) {
-    if (world.nowNanos() >= deadlineNanos) {
-      reset();
-      return;
-    }
-    send(message);
-    long count = sentCount;
-    world.after(
-        deadlineNanos - world.nowNanos(),
-        () -> {
-          if (deliveredCount < count) {
-            reset();
-          }
-        });
+  /** TCP_USER_TIMEOUT: the kernel resets the connection when a message has waited this long. */
+  public void setUserTimeout(long nanos) {
+    userTimeoutNanos = nanos;
+  }
+
+  public long sentBytes() {
+    return sentBytes;
+  }
+
+  public long deliveredBytes() {
+    return deliveredBytes;
   }
 
   /** What was sent is still delivered, however long that takes. */
@@ -95,9 +95,16 @@ public final class Socket {
   /** Holds back what this end sends, or lets it go on at once. */
   public void setStalled(boolean stalled) {
     this.stalled = stalled;
+    held &= stalled;
     if (!stalled && !moving) {
       moveAfter(0);
     }
+  }
+
+  /** A stall out in the network. Neither a reset nor a loss of power recalls what it holds. */
+  public void hold() {
+    stalled = true;
+    held = true;
   }
 
   public long queuedBytes() {
@@ -144,9 +151,30 @@ public final class Socket {
     }
   }
 
+  private void watchTimeout() {
+    if (timing
+        || userTimeoutNanos == 0
+        || outgoing.isEmpty()
+        || outgoing.element().bytes.length == 0) {
+      return;
+    }
+    long leftNanos = outgoing.element().sentNanos + userTimeoutNanos - world.nowNanos();
+    if (leftNanos <= 0) {
+      reset();
+      return;
+    }
+    timing = true;
+    world.after(
+        leftNanos,
+        () -> {
+          timing = false;
+          watchTimeout();
+        });
+  }
+
   private void enqueue(byte[] bytes) {
     long delayNanos = network.delayNanos(owner, peer.owner);
-    outgoing.add(new Packet(bytes, world.nowNanos() + delayNanos));
+    outgoing.add(new Packet(bytes, world.nowNanos(), world.nowNanos() + delayNanos));
     queuedBytes += bytes.length;
     if (!moving && outgoing.size() == 1) {
       moveAfter(delayNanos);
@@ -154,8 +182,10 @@ public final class Socket {
   }
 
   private void dropOutgoing() {
-    outgoing.clear();
-    queuedBytes = 0;
+    if (!held) {
+      outgoing.clear();
+      queuedBytes = 0;
+    }
   }
 
   private void moveAfter(long delayNanos) {
@@ -181,7 +211,7 @@ public final class Socket {
       peer.dropOutgoing();
       peer.shut();
     } else if (!peer.closed) {
-      deliveredCount++;
+      deliveredBytes += bytes.length;
       peer.onMessage.accept(bytes);
     } else if (peer.forgotten && !peer.moving) {
       peer.reset(); // RFC 9293 3.5.2: a kernel resets a connection that it does not know.

@@ -58,9 +58,29 @@ public final class Unchecked {
             request -> seen[0]++ < requests ? result : usual.apply(request));
   }
 
+  /** Notes each request that the MME gets by a port, and acts on it as usual. */
+  public static void listen(Mme mme, Port port, List<String> heard) {
+    port.serve(
+        Mme.host(mme.number()),
+        request -> {
+          heard.add(request.command().abbreviation());
+          return mme.onRequest(request);
+        });
+  }
+
+  /** Has the MME act on our requests, and answer each after up to this long. */
+  public static void answerWithin(Mme mme, long nanos) {
+    mme.port().setManner(new Leg.Manner(true, nanos));
+  }
+
+  /** Has a relay sit on the messages of one command. */
+  public static void delay(Port relay, Command command, long nanos) {
+    relay.setDelays(message -> message.command() == command ? nanos : 0);
+  }
+
   /** Connects a relay that has nobody behind it. */
-  public static void connectRelay(World world, List<AgentHost> agents) {
-    var _ =
-        new Port(world, "relay." + Mme.host(0).split("\\.", 2)[1], Port.RELAY_APPLICATION, agents);
+  public static Port connectRelay(World world, List<AgentHost> agents) {
+    return new Port(
+        world, "relay." + Mme.host(0).split("\\.", 2)[1], Port.RELAY_APPLICATION, agents);
   }
 }

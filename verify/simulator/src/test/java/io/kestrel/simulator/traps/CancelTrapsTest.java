@@ -9,6 +9,7 @@ import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.Outcome;
+import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.world.Socket;
 import java.util.List;
@@ -35,7 +36,7 @@ class CancelTrapsTest {
       s.agent(A).pause();
       s.succeed(s.second.register(ALICE, B));
       s.awaitCancel(s.first);
-      s.succeed(s.first.register(ALICE, C));
+      returnThrough(s, C);
       s.assertServedOnlyBy(s.first);
     });
   }
@@ -51,7 +52,7 @@ class CancelTrapsTest {
       } else {
         s.runUpTo(300);
       }
-      s.succeed(s.first.register(ALICE, C));
+      returnThrough(s, C);
       s.assertServedOnlyBy(s.first);
     });
   }
@@ -97,14 +98,38 @@ class CancelTrapsTest {
   }
 
   @Test
-  void anMmeThatReturnsPastADeadAgentIsAnsweredInTime() {
+  void anMmeThatReturnsPastADeadAgentIsServedOnceItsCancelIsQuiet() {
     tell(s -> {
       s.succeed(s.first.register(ALICE, A));
       s.agent(A).losePower();
       s.succeed(s.second.register(ALICE, B));
       s.runUpTo(1000);
-      s.succeed(s.first.register(ALICE, C));
+      returnThrough(s, C);
       s.assertServedOnlyBy(s.first);
     });
+  }
+
+  @Test
+  void anMmeThatReturnsPastAnAgentKnownToBeDeadIsAnsweredAtOnce() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      s.agent(A).losePower();
+      s.run(250);
+      s.succeed(s.second.register(ALICE, B));
+      s.runUpTo(1000);
+      assertThat(s.millisOf(s.first.register(ALICE, C))).isLessThan(350);
+      s.assertServedOnlyBy(s.first);
+    });
+  }
+
+  /** While a cancel may still reach the first MME, it is refused as busy and nothing changes. */
+  static void returnThrough(Story s, int site) {
+    long untilNanos = s.world.nowNanos() + Timings.DEFAULT.quietNanos() + 500 * MS;
+    Reply reply = s.await(s.first.register(ALICE, site));
+    while (!reply.succeeded()) {
+      assertThat(reply.outcome()).isEqualTo(Outcome.REFUSED);
+      assertThat(s.world.nowNanos()).isLessThan(untilNanos);
+      reply = s.await(s.first.register(ALICE, site));
+    }
   }
 }

@@ -1,0 +1,34 @@
+package io.kestrel.agent;
+
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Result;
+import io.kestrel.protocol.CopyOutcome;
+
+/** What each result means in a peer's own answer to a CLR, IDR, DSR or ALR. */
+final class NoticeResults {
+  private NoticeResults() {}
+
+  static CopyOutcome outcome(Command command, Result result) {
+    if (isAcceptance(result)) {
+      return CopyOutcome.ACCEPTED;
+    }
+    // A cancel is never given up. And by RFC 7683 section 8, a throttled request gets 5012.
+    return command != Command.CANCEL_LOCATION
+            && isLasting(result)
+            && !result.equals(Result.UNABLE_TO_COMPLY)
+        ? CopyOutcome.REJECTED
+        : CopyOutcome.REFUSED;
+  }
+
+  /** A peer that does not know the subscriber has nothing left to cancel or update. */
+  static boolean isAcceptance(Result result) {
+    return result.isSuccess() || result.equals(Result.USER_UNKNOWN);
+  }
+
+  /** Whether the same request would fail again. */
+  static boolean isLasting(Result result) {
+    return result.isPermanentFailure()
+        || result.equals(Result.COMMAND_UNSUPPORTED)
+        || result.equals(Result.APPLICATION_UNSUPPORTED);
+  }
+}

@@ -1,0 +1,79 @@
+package io.kestrel.node.notice;
+
+import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Timings;
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The notices that rest before their next copy. A rest lasts 0, 1, 2, 4 seconds and so on by its
+ * level, and each length has a queue of its own, which is thus in order of time.
+ */
+final class Rests {
+  private static final long SECOND = 1_000_000_000L;
+
+  /** In place of 16 s: until every earlier ULA is quiet. It also outlasts a phone's T3411. */
+  private static final int QUIET_LEVEL = 5;
+
+  private static final int LAST_LEVEL = 9;
+
+  private final long quietNanos;
+
+  /** Pairs of a time and a notice. A follower's queues come after the owner's. */
+  private final @Nullable LongArrayQueue[] queues = new LongArrayQueue[2 * (LAST_LEVEL + 1)];
+
+  private int size;
+
+  Rests(Timings timings) {
+    quietNanos = timings.quietNanos() + SECOND / 4;
+  }
+
+  /** The level after a copy has ended so, and {@code failures} before it. */
+  static int level(CopyOutcome last, int failures, boolean awaited) {
+    int level =
+        switch (last) {
+          case ACCEPTED, REJECTED -> QUIET_LEVEL; // It may have overtaken a ULA.
+          case REFUSED -> Math.min(failures / 2 + 1, LAST_LEVEL);
+          case UNWRITTEN -> Math.min(failures, 3);
+          // Its MME's ULRs were refused for as long as it lived. Give them their turn.
+          case UNANSWERED -> awaited ? QUIET_LEVEL : Math.min(failures, 4);
+        };
+    return Math.max(level, awaited ? 1 : 0);
+  }
+
+  /** A follower waits a second longer, so that as a rule the owner alone claims. */
+  void add(long notice, int level, boolean follower, long nowNanos) {
+    int place = follower ? LAST_LEVEL + 1 + level : level;
+    LongArrayQueue queue = queues[place];
+    if (queue == null) {
+      queue = new LongArrayQueue();
+      queues[place] = queue;
+    }
+    long restNanos = level == QUIET_LEVEL ? quietNanos : (1L << level >> 1) * SECOND;
+    queue.addLong(nowNanos + restNanos + (follower ? SECOND : 0));
+    queue.addLong(notice);
+    size++;
+  }
+
+  void poll(long nowNanos, LongConsumer rested) {
+    for (int place = 0; size > 0 && place < queues.length; place++) {
+      LongArrayQueue queue = queues[place];
+      while (queue != null && nowNanos - queue.peekLong() >= 0) {
+        queue.removeLong();
+        size--;
+        rested.accept(queue.removeLong());
+        if (queue.isEmpty()) {
+          queue = null;
+          queues[place] = null;
+        }
+      }
+    }
+  }
+
+  void clear() {
+    Arrays.fill(queues, null);
+    size = 0;
+  }
+}

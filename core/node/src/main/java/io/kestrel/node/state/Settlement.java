@@ -1,0 +1,84 @@
+package io.kestrel.node.state;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.CopyOutcome;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * One replica's batch: how its copies of notices ended, and the notices that it would send next.
+ */
+public final class Settlement implements Encodable {
+  private static final int OUTCOME_BITS = 3;
+  private static final long ID_MASK = -1 >>> OUTCOME_BITS;
+  private static final CopyOutcome[] OUTCOMES = CopyOutcome.values();
+
+  /**
+   * Asks for a copy of the notice that still has this id.
+   *
+   * @param byItsCarrier the way of the peer's last ULA, or else any route of the claiming site
+   */
+  public record Claim(long imsi, long id, boolean byItsCarrier) implements Encodable {
+    static Claim decode(Decoder in) {
+      return new Claim(in.getLong(), in.getLong(), in.getBoolean());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putLong(imsi).putLong(id).putBoolean(byItsCarrier);
+    }
+  }
+
+  public final List<Claim> claims = new ArrayList<>(0);
+
+  /** The low bits of a copy's id, then its outcome. */
+  private final IntArrayList ends;
+
+  public Settlement(int expectedEnds) {
+    ends = new IntArrayList(expectedEnds, IntArrayList.DEFAULT_NULL_VALUE);
+  }
+
+  static Settlement decode(Decoder in) {
+    int count = in.getInt();
+    Settlement settlement = new Settlement(Math.min(count, in.remaining()));
+    for (int i = 0; i < count; i++) {
+      int end = in.getInt();
+      if ((end & (1 << OUTCOME_BITS) - 1) >= OUTCOMES.length) {
+        throw MalformedException.unknown("outcome", end);
+      }
+      settlement.ends.addInt(end);
+    }
+    settlement.claims.addAll(in.getAll(Claim::decode));
+    return settlement;
+  }
+
+  public void addEnd(long copyId, CopyOutcome outcome) {
+    ends.addInt((int) copyId << OUTCOME_BITS | outcome.ordinal());
+  }
+
+  public int ends() {
+    return ends.size();
+  }
+
+  /** The highest id up to {@code lastId} that has the bits which were kept. */
+  long copyId(int place, long lastId) {
+    return lastId - (lastId - (ends.getInt(place) >>> OUTCOME_BITS) & ID_MASK);
+  }
+
+  CopyOutcome outcome(int place) {
+    return OUTCOMES[ends.getInt(place) & (1 << OUTCOME_BITS) - 1];
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.putInt(ends.size());
+    for (int i = 0; i < ends.size(); i++) {
+      out.putInt(ends.getInt(i));
+    }
+    out.putAll(claims, out::put);
+  }
+}

@@ -1,0 +1,19 @@
+package io.kestrel.protocol;
+
+/** How one copy of a {@link Notice} ended. After each, it can no longer reach its peer. */
+public enum CopyOutcome {
+  /** The peer has acted on it, or does not know the subscriber. */
+  ACCEPTED,
+  /** The peer will never act on it, so it is given up. */
+  REJECTED,
+  /** The peer has not acted on it, and is asked again later. */
+  REFUSED,
+  /** It was not written to any connection, and never will be. */
+  UNWRITTEN,
+  /** Its time is up. Only the log decides this. */
+  UNANSWERED;
+
+  public boolean endsDebt() {
+    return this == ACCEPTED || this == REJECTED;
+  }
+}
