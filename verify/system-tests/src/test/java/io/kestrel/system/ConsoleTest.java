@@ -1,124 +1,276 @@
 package io.kestrel.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.SubscriberView;
-import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Future;
-import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
-import org.openqa.selenium.By;
-import org.openqa.selenium.Keys;
-import org.openqa.selenium.OutputType;
-import org.openqa.selenium.WebElement;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 
-/** The web console, in Chromium, on a lab of real processes. */
+/**
+ * The web console, in Chromium, on one lab of real processes. Each test has subscribers of its own,
+ * and those that harm the lab come last.
+ */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ConsoleTest {
-  private ChromeDriver browser;
+  private static final int LAST = Integer.MAX_VALUE;
+  private static final String KEY = "465b5ce8b199b49faa5f0a2ee238a6bc";
+
+  @TempDir static Path work;
+  @AutoClose static Browser browser;
+  @AutoClose static OperatedLab lab;
+  @AutoClose static AdminClient api;
+
+  @BeforeAll
+  static void start() throws Exception {
+    browser = new Browser(work.resolve("browser"));
+    lab = new OperatedLab(work.resolve("lab"), 100);
+    api = lab.api();
+    browser.open(lab.admin());
+    browser.enter("#token", "not-the-token");
+    browser.await("#trouble", "not valid");
+    browser.enter("#token", lab.token());
+  }
+
+  @BeforeEach
+  void reload() throws Exception {
+    browser.open(lab.admin());
+    browser.await("#summary", "100 subscribers");
+  }
 
   @Test
-  void showsASiteDieAndEditsASubscriber(@TempDir Path work) throws Exception {
-    Optional<File> chromium = onPath("chromium");
-    Optional<File> driver = onPath("chromedriver");
-    if (chromium.isEmpty() || driver.isEmpty()) {
-      System.out.println("SKIPPED: the console's test needs chromium and chromedriver on PATH");
-    }
-    assumeTrue(chromium.isPresent() && driver.isPresent());
-    var options =
-        new ChromeOptions()
-            .setBinary(chromium.orElseThrow())
-            .addArguments(
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--window-size=1200,1200",
-                "--user-data-dir=" + work.resolve("browser"));
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox"); // It does not start as root otherwise.
-    }
-    browser =
-        new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(driver.orElseThrow()).build(),
-            options);
-    try (var lab = new OperatedLab(work.resolve("lab"), 100);
-        AdminClient api = lab.api()) {
-      Future<Run> load = lab.play(4, 90);
-      browser.get(lab.admin().toString());
-      type("#token", "not-the-token");
-      awaitText("#trouble", "not valid");
-      type("#token", lab.token());
-      awaitText("#summary", "100 subscribers");
-      awaitText("#commands", "update location");
-      awaitText("#peers", "mme-");
+  void showsTrafficAndLoadsNothingFromElsewhere() throws Exception {
+    Future<Run> load = lab.play(4, 90);
+    browser.await("#commands", "update location");
+    browser.await("#peers", "mme-");
+    browser.photograph("console-traffic");
+    assertThat(load.get().exitCode()).as(load.get().output()).isZero();
+    assertThat(
+            browser
+                .run(
+                    "return performance.getEntriesByType('resource').map(each => each.name).join(' ')")
+                .split(" ", -1))
+        .allSatisfy(url -> assertThat(url).startsWith(lab.admin().toString()));
+  }
 
-      type("#query", "<b>bold</b>");
-      awaitText("#outcome", "<b>bold</b> is neither");
-      type("#query", "999000000099");
-      awaitText("#identity", "001010000000099");
-      find("[name=barred]").click();
-      type("[name=msisdn]", "4477");
-      awaitText("#outcome", "Saved");
-      assertThat(api.get("001010000000099"))
-          .extracting(SubscriberView::msisdn, SubscriberView::barred)
-          .containsExactly("4477", true);
-      lab.ok("subscriber set 001010000000099 --barred false");
-      type("[name=msisdn]", "4478");
-      awaitText("#outcome", "has changed");
+  @Test
+  void theFailingPeerAndTheOneThatIsBusiestNowComeFirst() throws Exception {
+    browser.intercept(
+        """
+        async (call, send) => call !== 'GET v1/traffic' ? send() : Response.json({
+          boundsMillis: [], commands: [],
+          peers: Array.from({length: 200}, (_, i) => {
+            const now = Math.round(performance.now());
+            return {host: `mme${i}.example`, connections: 1, total: (200 - i) * 1e9 + now * (i === 20 ? 9 : 1),
+              declined: i === 3 ? now : 0, failed: i === 100 ? now : 0};
+          })})
+        """);
+    browser.await("#peer-count", "200 connected, 0 gone, 1 failing");
+    browser.await("#peers tr:nth-child(2)", "mme100.example");
+    browser.await("#peers tr:nth-child(3)", "mme20.example");
+    browser.photograph("console-peers");
+    browser.fill("#peer-filter", "MME177");
+    browser.await("#peers tr:nth-child(2)", "mme177.example");
+  }
 
-      assertThat(load.get().exitCode()).as(load.get().output()).isZero();
-      lab.ok("lab kill c");
-      awaitText("#alarms", "SITE_UNREACHABLE at site c");
-      awaitText("#sites .site2", "Owns 0 partitions");
-      assertThat(
-              (List<?>)
-                  browser.executeScript(
-                      "return performance.getEntriesByType('resource').map(each => each.name)"))
-          .isNotEmpty()
-          .allSatisfy(url -> assertThat(url.toString()).startsWith(lab.admin().toString()));
-      Files.write(Path.of("target/console.png"), browser.getScreenshotAs(OutputType.BYTES));
+  @Test
+  void findAndTheFormReadANumberAlike() throws Exception {
+    browser.enter("#query", "<b>bold</b>");
+    browser.await("#outcome", "<b>bold</b> is neither");
+    find("999 000-000.099", imsi(99));
+    browser.find("[name=barred]").click();
+    browser.enter("[name=msisdn]", "+44 (7700) 900-099");
+    awaitChange("Saved " + imsi(99), imsi(99));
+    assertThat(api.get(imsi(99)))
+        .extracting(SubscriberView::msisdn, SubscriberView::barred)
+        .containsExactly("447700900099", true);
+    find(imsi(98), imsi(98));
+    find("+44 (7700) 900-099", imsi(99));
+  }
+
+  @Test
+  void aLateAnswerNeverPutsAnotherSubscriberInTheForm() throws Exception {
+    browser.intercept(
+        """
+        async (call, send) => {
+          if (call.includes('%s')) {
+            await (window.held ??= new Promise(release => window.release = release));
+          }
+          const answer = await send();
+          // Each look-up ends by reading the profiles.
+          window.ended = (window.ended ?? 0) + call.endsWith('profiles');
+          return answer;
+        }
+        """
+            .formatted(imsi(97)));
+    browser.enter("#query", imsi(97));
+    find(imsi(96), imsi(96));
+    browser.run("release()");
+    OperatedLab.await("both have been answered", () -> browser.run("return ended").equals("2"));
+    browser.find("[name=barred]").click();
+    browser.find("#edit .primary").click();
+    browser.await("#outcome", "Saved");
+    assertThat(List.of(api.get(imsi(96)).barred(), api.get(imsi(97)).barred()))
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void aStaleFormStoresNothingAndOffersToReload() throws Exception {
+    find(imsi(95), imsi(95));
+    lab.ok("subscriber set " + imsi(95) + " --barred true");
+    browser.enter("[name=msisdn]", "447700900095");
+    browser.await("#outcome", "Nothing was stored: " + imsi(95) + " has changed");
+    browser.find("#reload").click();
+    browser.await("#identity", imsi(95));
+    assertThat(browser.find("[name=barred]").isSelected()).isTrue();
+    assertThat(api.get(imsi(95)).msisdn()).isEqualTo("999000000095");
+  }
+
+  @Test
+  void aStoredChangeIsNeverCalledAFailure() throws Exception {
+    find(imsi(94), imsi(94));
+    loseAnswersTo("GET v1/subscribers");
+    browser.enter("[name=msisdn]", "447700900094");
+    browser.await("#outcome.good", "Saved " + imsi(94) + " at two sites. It cannot be shown again");
+
+    loseAnswersTo("PATCH");
+    find(imsi(94), imsi(94));
+    browser.enter("[name=msisdn]", "447700900194");
+    browser.await("#outcome", "may or may not be stored");
+    browser.find("#reload").click();
+    browser.await("#identity", imsi(94));
+    assertThat(browser.find("[name=msisdn]").getDomProperty("value")).isEqualTo("447700900194");
+  }
+
+  @Test
+  void addsAndDeletesASubscriberButOverwritesNone() throws Exception {
+    browser.find("#new").click();
+    browser.await("#identity", "A new subscriber");
+    browser.fill("[name=k]", KEY);
+    browser.fill("[name=opc]", KEY);
+    browser.fill("[name=msisdn]", "+44 7700 900500");
+    browser.enter("[name=imsi]", imsi(93));
+    browser.await("#outcome", imsi(93) + " already exists");
+    assertThat(api.get(imsi(93)).msisdn()).isEqualTo("999000000093");
+    browser.photograph("console-add");
+
+    browser.enter("[name=imsi]", imsi(500));
+    awaitChange("Added " + imsi(500), imsi(500));
+    assertThat(api.get(imsi(500)).msisdn()).isEqualTo("447700900500");
+    browser.find("#delete").click();
+    assertThat(browser.dialog().getText()).contains(imsi(500), "447700900500");
+    browser.dialog().dismiss();
+    find(imsi(500), imsi(500));
+    browser.find("#delete").click();
+    browser.dialog().accept();
+    browser.await("#outcome", "Deleted " + imsi(500));
+    browser.enter("#query", imsi(500));
+    browser.await("#outcome", "No subscriber has " + imsi(500));
+  }
+
+  @Test
+  void showsTheSmsRegistrationTheWaitingCentresAndThePurge() throws Exception {
+    browser.intercept(
+        """
+        async (call, send) => {
+          const body = await (await send()).json();
+          if (call.endsWith('/sites')) {
+            Object.assign(body.sites[1].subscriber.state, {purged: true, waitingCentres: ['smsc.example']});
+            body.sites[2].subscriber.state.registeredForSms = true;
+          }
+          return Response.json(body);
+        }
+        """);
+    find(imsi(92), imsi(92));
+    assertThat(browser.text("#copies"))
+        .contains(
+            "Purged\tRegistered for SMS\tCentres waiting",
+            "a\t1\tnone\tno\tno\tnone",
+            "b\t1\tnone\tyes\tno\tsmsc.example",
+            "c\t1\tnone\tno\tyes\tnone");
+  }
+
+  @Test
+  @Order(LAST - 3)
+  void aLoneSiteShowsItsOwnCopiesAndNoFiguresForTheOthers() throws Exception {
+    lab.ok("lab split a b,c");
+    try {
+      browser.await("#alarms", "Restore a link between any two sites");
+      browser.await("#sites .site1", "What it owns is unknown");
+      browser.await("#sites .site1", "Unknown requests a second");
+      browser.await("#links", "b – c unknown");
+      assertThat(atSiteA("status")).containsPattern("b +unreachable +0/1 +\\? +\\?");
+      for (String query : List.of(imsi(91))) {
+        find(query, imsi(91));
+        browser.await("#unconfirmed", "may be out of date");
+        assertThat(browser.find("#save").isEnabled()).isFalse();
+      }
+      browser.photograph("console-split");
+      browser.enter("#query", imsi(501));
+      browser.await("#outcome", "its owner cannot be asked");
     } finally {
-      browser.quit();
+      lab.ok("lab heal");
     }
+    OperatedLab.await("the alarms have gone", () -> browser.text("#alarms").isEmpty());
   }
 
-  private WebElement find(String selector) {
-    return browser.findElement(By.cssSelector(selector));
+  @Test
+  @Order(LAST - 2)
+  void aFrozenAgentsPageTurnsGreyUntilItAnswersAgain() throws Exception {
+    String filter = "return getComputedStyle(document.querySelector('main')).filter";
+    lab.ok("lab pause a-agent1");
+    try {
+      browser.await("#trouble", "what is shown is old");
+      assertThat(browser.run(filter)).isEqualTo("grayscale(1)");
+      browser.photograph("console-frozen");
+    } finally {
+      lab.ok("lab resume a-agent1");
+    }
+    OperatedLab.await("the colours are back", () -> browser.run(filter).equals("none"));
   }
 
-  private void type(String selector, String text) {
-    find(selector).clear();
-    find(selector).sendKeys(text, Keys.ENTER);
+  @Test
+  @Order(LAST)
+  void showsASiteDie() throws Exception {
+    lab.ok("lab kill c");
+    browser.await("#alarms", "SITE_UNREACHABLE at site c");
+    browser.await("#sites .site2", "Owns 0 partitions");
   }
 
-  /** Reads in the page, since an element may be replaced between two calls of the driver. */
-  private void awaitText(String selector, String text) throws Exception {
-    OperatedLab.await(
-        selector + " shows " + text,
-        () ->
-            String.valueOf(
-                    browser.executeScript(
-                        "return document.querySelector(arguments[0])?.innerText", selector))
-                .contains(text));
+  /** A lab's folder would lead the command to a site that is well. */
+  private static String atSiteA(String command) throws Exception {
+    Path token = Files.writeString(Files.createTempFile(work, "token", ""), lab.token());
+    return Run.hss(command + " --admin " + lab.admin() + " --token-file", token).output();
   }
 
-  private static Optional<File> onPath(String program) {
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
-        .map(folder -> new File(folder, program))
-        .filter(File::canExecute)
-        .findFirst();
+  private static void find(String query, String imsi) throws Exception {
+    browser.enter("#query", query);
+    browser.await("#identity", imsi);
+  }
+
+  private static void awaitChange(String outcome, String imsi) throws Exception {
+    browser.await("#outcome", outcome);
+    browser.await("#identity", imsi);
+  }
+
+  /** The requests still arrive. */
+  private static void loseAnswersTo(String calls) {
+    browser.intercept(
+        "(call, send) => send().then(answer => call.startsWith('%s') ? Promise.reject(new TypeError('Failed to fetch')) : answer)"
+            .formatted(calls));
+  }
+
+  private static String imsi(int number) {
+    return "00101%010d".formatted(number);
   }
 }

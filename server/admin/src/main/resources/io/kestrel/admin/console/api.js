@@ -1,12 +1,25 @@
 // @ts-check
 
-/** A refusal by the API, with its HTTP status. */
+export const UNAUTHORIZED = 401;
+export const NOT_FOUND = 404;
+export const PRECONDITION_FAILED = 412;
+export const UNAVAILABLE = 503;
+
+/** In place of a status: the request may have arrived, but no answer did. */
+export const NO_ANSWER = 0;
+
+/** A call that was not served, with its HTTP status. */
 export class ApiError extends Error {
   /** @param {number} status @param {string} message */
   constructor(status, message) {
     super(message);
     this.status = status;
   }
+}
+
+/** @param {unknown} error @param {...number} statuses */
+export function hasStatus(error, ...statuses) {
+  return error instanceof ApiError && statuses.includes(error.status);
 }
 
 /**
@@ -16,12 +29,17 @@ export class ApiError extends Error {
  * @returns {Promise<any>}
  */
 export async function call(path, request = {}) {
-  const response = await fetch(`v1/${path}`, {
-    ...request,
-    headers: { ...request.headers, Authorization: `Bearer ${sessionStorage.getItem("token")}` },
-    signal: AbortSignal.timeout(10_000),
-  });
-  const body = await response.json();
+  let response, body;
+  try {
+    response = await fetch(`v1/${path}`, {
+      ...request,
+      headers: { ...request.headers, Authorization: `Bearer ${sessionStorage.getItem("token")}` },
+      signal: AbortSignal.timeout(10_000),
+    });
+    body = await response.json();
+  } catch {
+    throw new ApiError(NO_ANSWER, "this agent does not answer");
+  }
   if (!response.ok) {
     throw new ApiError(response.status, body.error);
   }

@@ -1,5 +1,5 @@
 // @ts-check
-import { ApiError, call } from "./api.js";
+import { call, hasStatus, UNAUTHORIZED } from "./api.js";
 import { showCluster } from "./cluster.js";
 import { byId } from "./dom.js";
 import { startSubscriberPanel } from "./subscriber.js";
@@ -7,8 +7,14 @@ import { showTraffic } from "./traffic.js";
 
 const POLL_MILLIS = 1000;
 
-/** @type {{status: import("./cluster.js").Status, traffic: import("./traffic.js").Traffic, millis: number}|undefined} */
-let last;
+/** A frozen agent refuses nothing, so its silence must count too. */
+const SILENCE_MILLIS = 4000;
+
+/** This agent's rates are taken over this many polls, so that the order of its peers holds still. */
+const TRAFFIC_POLLS = 5;
+
+/** Oldest first. @type {{status: import("./cluster.js").Status, traffic: import("./traffic.js").Traffic, millis: number}[]} */
+let polls = [];
 
 /** @param {string} message empty for none */
 function showTrouble(message) {
@@ -22,25 +28,39 @@ function showSignedIn(signedIn) {
   byId("sign-out").hidden = /** @type {HTMLElement} */ (document.querySelector("main")).hidden = !signedIn;
 }
 
+function showSilence() {
+  if (!document.body.classList.contains("stale")) {
+    showTrouble(`This agent has not answered since ${new Date().toLocaleTimeString()}, so what is shown is old. Open another site's console.`);
+    document.body.classList.add("stale");
+  }
+  polls = [];
+}
+
 async function poll() {
   const millis = performance.now();
+  const silence = setTimeout(showSilence, SILENCE_MILLIS);
   try {
     const [status, traffic] = await Promise.all([call("status"), call("traffic")]);
-    const before = last ?? { status, traffic, millis: millis - POLL_MILLIS };
-    const seconds = (millis - before.millis) / 1000;
-    showCluster(status, before.status, seconds);
-    showTraffic(traffic, before.traffic, seconds);
-    last = { status, traffic, millis };
+    const last = polls.at(-1);
+    showCluster(status, last?.status, (millis - (last?.millis ?? NaN)) / 1000);
+    if (last) {
+      showTraffic(traffic, polls[0].traffic, (millis - polls[0].millis) / 1000);
+    }
+    polls = [...polls, { status, traffic, millis }].slice(-TRAFFIC_POLLS);
+    document.body.classList.remove("stale");
     showTrouble("");
     showSignedIn(true);
   } catch (error) {
-    if (error instanceof ApiError && error.status === 401) {
+    if (hasStatus(error, UNAUTHORIZED)) {
       sessionStorage.removeItem("token");
+      document.body.classList.remove("stale");
       showTrouble("That token is not valid.");
       showSignedIn(false);
       return;
     }
-    showTrouble("This agent does not answer, so what is shown is old. Try another site's console.");
+    showSilence();
+  } finally {
+    clearTimeout(silence);
   }
   setTimeout(poll, millis + POLL_MILLIS - performance.now());
 }

@@ -22,14 +22,19 @@ export function shape(tag, attributes, text = "") {
   return node;
 }
 
-/** @param {string} text @param {boolean} good */
-export function badge(text, good) {
-  return element("span", good ? "badge good" : "badge bad", text);
+/** @param {string} text @param {"good"|"bad"|"unknown"} tone */
+export function badge(text, tone) {
+  return element("span", `badge ${tone}`, text);
 }
 
-/** @param {string} id @param {string[]} heading @param {string[][]} rows */
+/** Sets what stands between backticks as code. @param {string} text */
+export function withCode(text) {
+  return text.split("`").map((part, i) => (i % 2 ? element("code", "", part) : part));
+}
+
+/** @param {string} id @param {string[]} heading @param {(Node|string)[][]} rows */
 export function fillTable(id, heading, rows) {
-  /** @param {string} tag @param {string[]} cells */
+  /** @param {string} tag @param {(Node|string)[]} cells */
   const row = (tag, cells) => element("tr", "", ...cells.map((cell) => element(tag, "", cell)));
   byId(id).replaceChildren(row("th", heading), ...rows.map((cells) => row("td", cells)));
 }

@@ -1,0 +1,58 @@
+// @ts-check
+import { call, hasStatus, NOT_FOUND, UNAVAILABLE } from "./api.js";
+
+/**
+ * @typedef {{mme?: string, registeredForSms: boolean, purged: boolean, nextSeq: number,
+ *   noticesOwed: string[], waitingCentres: string[]}} State
+ * @typedef {{imsi: string, msisdn?: string, profile: string, barred: boolean, version: number, state: State}} Subscriber
+ * @typedef {{partition: number, owner?: string, sites: {site: string, subscriber?: Subscriber, error?: string}[]}} Copies
+ * @typedef {{subscriber: Subscriber, copies: Copies, confirmed: boolean}} Found confirmed, if by its owner
+ */
+
+/** A number without the marks that people write into one. Every field reads numbers so. @param {string} typed */
+export function plainNumber(typed) {
+  return typed.replace(/[\s\p{Cf}\p{Pd}().]/gu, "");
+}
+
+/** Tries digits as an IMSI, then as an MSISDN, which a plus sign asks for. @param {string} typed @returns {Promise<Found>} */
+export async function lookUp(typed) {
+  const number = plainNumber(typed);
+  if (!/^\+?\d{1,15}$/.test(number)) {
+    throw new Error(`${typed} is neither an IMSI nor an MSISDN.`);
+  }
+  const asNumber = `numbers/${number.replace("+", "")}`;
+  const paths = /^\d{6,}$/.test(number) ? [`subscribers/${number}`, asNumber] : [asNumber];
+  let certain = true;
+  for (const path of paths) {
+    try {
+      return await read(path);
+    } catch (error) {
+      if (!hasStatus(error, NOT_FOUND, UNAVAILABLE)) {
+        throw error;
+      }
+      certain &&= hasStatus(error, NOT_FOUND);
+    }
+  }
+  throw new Error(
+    certain ? `No subscriber has ${number}.` : `No site within reach has ${number}, and its owner cannot be asked.`,
+  );
+}
+
+/** Gives the owner's word or, failing that, the newest copy. @param {string} path @returns {Promise<Found>} */
+export async function read(path) {
+  try {
+    const subscriber = await call(path);
+    return { subscriber, copies: await call(`subscribers/${subscriber.imsi}/sites`), confirmed: true };
+  } catch (error) {
+    if (!hasStatus(error, UNAVAILABLE)) {
+      throw error;
+    }
+    /** @type {Copies} */
+    const copies = await call(`${path}/sites`).catch(() => Promise.reject(error));
+    const [newest] = copies.sites.flatMap((copy) => copy.subscriber ?? []).sort((a, b) => b.version - a.version);
+    if (!newest) {
+      throw error;
+    }
+    return { subscriber: newest, copies, confirmed: false };
+  }
+}
