@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** TS 29.272 7.3.10, on ODB-all-APN. */
 class BarringTest {
   private static final Subscription BARRED =
-      new Subscription(Digits.NONE, true, false, Encoder.bytesOf(Profile.DEFAULT), List.of());
+      new Subscription(Digits.NONE, true, false, Encoder.bytesOf(Profile.DEFAULT), List.of(), 0);
   private static final Notice BAR = new Notice.Update(BARRED, 0, List.of());
 
   private final Rig rig = new Rig();

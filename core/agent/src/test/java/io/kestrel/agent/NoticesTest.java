@@ -248,7 +248,7 @@ class NoticesTest {
   @Test
   void anUpdateIsSettledByBothItsAnswers() {
     Subscription barred =
-        new Subscription(Digits.NONE, true, false, Encoder.bytesOf(Profile.DEFAULT), List.of());
+        new Subscription(Digits.NONE, true, false, Encoder.bytesOf(Profile.DEFAULT), List.of(), 0);
     rig.deliver(1, mme, 400 * MS, new Notice.Update(barred, 8 | 1 << 13, List.of(7)));
     Message idr = mme.read();
     Message dsr = mme.read();

@@ -102,7 +102,7 @@ final class Rig implements Link {
 
   static Subscription subscription(Profile profile, StaticAddress... addresses) {
     return new Subscription(
-        Digits.pack("15550100123"), false, true, Encoder.bytesOf(profile), List.of(addresses));
+        Digits.pack("15550100123"), false, true, Encoder.bytesOf(profile), List.of(addresses), 0);
   }
 
   /** Vectors whose bytes count up from 1. */

@@ -217,7 +217,7 @@ class S6aTest {
     rig.reply(Rig.registered());
     assertThat(all(mme.read().avps(), Avp.SUPPORTED_FEATURES))
         .extracting(list -> list.substring(list.length() - 8))
-        .containsExactly("20200001", "08800001");
+        .containsExactly("20200001", "18800001");
   }
 
   @Test
@@ -235,7 +235,8 @@ class S6aTest {
             .putInt32(Avp.ALERT_REASON, 1));
     assertThat(rig.reply(Answer.DONE))
         .isEqualTo(
-            new Request.Notify(Digits.pack(IMSI), Hashes.hostKey(mme.host), true, true, false));
+            new Request.Notify(
+                Digits.pack(IMSI), Hashes.hostKey(mme.host), true, true, false, "", 0));
     assertThat(mme.result()).isEqualTo(Result.SUCCESS);
   }
 

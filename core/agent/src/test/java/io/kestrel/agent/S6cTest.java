@@ -10,9 +10,11 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.MwdStatus;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -26,7 +28,7 @@ class S6cTest {
   private static final String MSISDN = "15550100123";
   private static final Answer CLAIM = new Answer.Claim(Digits.pack(IMSI), 1);
   private static final Answer ABSENT =
-      new Answer.Absent(Digits.pack(IMSI), true, true, true, false);
+      new Answer.Absent(Digits.pack(IMSI), Absence.PURGED, MwdStatus.MNRF);
 
   private final Rig rig = new Rig();
   private final TestPeer smsc = rig.open("smsc");
@@ -39,12 +41,15 @@ class S6cTest {
     assertThat(rig.reply(CLAIM)).isEqualTo(new Request.FindNumber(Digits.pack(MSISDN), false));
     rig.reply(
         new Answer.SmsRoute(
-            Digits.pack(IMSI), new ServingNode(new Host("mme", "realm"), Digits.pack("123"))));
+            Digits.pack(IMSI),
+            new ServingNode(new Host("mme", "realm"), Digits.pack("123")),
+            MwdStatus.MCEF));
     Message sra = smsc.read();
     assertThat(at(sra, Avp.USER_NAME).text()).isEqualTo(IMSI);
     assertThat(at(sra, Avp.SERVING_NODE, Avp.MME_NAME).text()).isEqualTo("mme");
     assertThat(at(sra, Avp.SERVING_NODE, Avp.MME_REALM).text()).isEqualTo("realm");
     assertThat(at(sra, Avp.SERVING_NODE, Avp.MME_NUMBER_FOR_MT_SMS).tbcd()).isEqualTo("123");
+    assertThat(at(sra, Avp.MWD_STATUS).int32()).isEqualTo(4);
   }
 
   @Test
@@ -58,6 +63,13 @@ class S6cTest {
     smsc.write(srr().putInt32(Avp.SRR_FLAGS, 6));
     assertThat(rig.reply(ABSENT))
         .isEqualTo(new Request.RouteSms(Digits.pack(IMSI), Digits.NONE, List.of(), true));
+  }
+
+  @Test
+  void anAbsenceWithoutAReasonIsGivenNone() {
+    smsc.write(srr());
+    rig.reply(new Answer.Absent(Digits.pack(IMSI), Absence.UNEXPLAINED, MwdStatus.MNRF));
+    assertThat(smsc.read().avps().find(Avp.MME_ABSENT_USER_DIAGNOSTIC_SM)).isFalse();
   }
 
   @Test
@@ -100,6 +112,7 @@ class S6cTest {
             .beginGroup(Avp.SM_DELIVERY_OUTCOME)
             .beginGroup(Avp.MME_SM_DELIVERY_OUTCOME)
             .putInt32(Avp.SM_DELIVERY_CAUSE, 0)
+            .putInt32(Avp.ABSENT_USER_DIAGNOSTIC_SM, 1)
             .endGroup()
             .endGroup());
     rig.reply(CLAIM);
@@ -110,7 +123,8 @@ class S6cTest {
                 Digits.pack(MSISDN),
                 centre,
                 Request.DeliveryCause.MEMORY_FULL,
-                false));
+                false,
+                1));
     assertThat(smsc.result()).isEqualTo(Result.SUCCESS);
     rig.deliver(1, smsc, 400 * MS, new Notice.Alert(Digits.pack(MSISDN), centre.address()));
     Message alr = smsc.read();

@@ -47,27 +47,24 @@ public sealed interface Answer extends Encodable {
     }
   }
 
-  record SmsRoute(long imsi, ServingNode mme) implements Answer {
+  /** {@code mwdStatus} has the bits of {@link MwdStatus}. */
+  record SmsRoute(long imsi, ServingNode mme, int mwdStatus) implements Answer {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(5).putLong(imsi).put(mme);
+      out.putByte(5).putLong(imsi).put(mme).putByte(mwdStatus);
     }
   }
 
-  /** The subscriber cannot take a text now. The last three make MWD-Status. */
-  record Absent(
-      long imsi, boolean purged, boolean centreStored, boolean notReachable, boolean memoryFull)
-      implements Answer {
+  /** The subscriber cannot take a text now, for an {@link Absence}. */
+  record Absent(long imsi, int absence, int mwdStatus) implements Answer {
+    public boolean centreStored() {
+      return (mwdStatus & MwdStatus.SC_ADDRESS_NOT_INCLUDED) == 0;
+    }
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(6)
-          .putLong(imsi)
-          .putBoolean(purged)
-          .putBoolean(centreStored)
-          .putBoolean(notReachable)
-          .putBoolean(memoryFull);
+      out.putByte(6).putLong(imsi).putByte(absence).putByte(mwdStatus);
     }
   }
 
@@ -163,10 +160,8 @@ public sealed interface Answer extends Encodable {
       case 2 -> new Done();
       case 3 -> new Vectors(in.getBytes(), in.getBytes(), in.getBoolean());
       case 4 -> new Registered(Subscription.decode(in));
-      case 5 -> new SmsRoute(in.getLong(), ServingNode.decode(in));
-      case 6 ->
-          new Absent(
-              in.getLong(), in.getBoolean(), in.getBoolean(), in.getBoolean(), in.getBoolean());
+      case 5 -> new SmsRoute(in.getLong(), ServingNode.decode(in), in.getByte());
+      case 6 -> new Absent(in.getLong(), in.getByte(), in.getByte());
       case 7 -> new Claim(in.getLong(), in.getInt());
       case 8 -> new Found(SubscriberState.decode(in));
       case 9 -> new Missing(in.getInt());

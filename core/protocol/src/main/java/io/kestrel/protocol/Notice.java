@@ -34,6 +34,11 @@ public sealed interface Notice extends Encodable {
       implements Notice {
     public static final int SMS_WITHDRAWN = 1 << 13;
 
+    /** Whether the MME is no longer registered for SMS. */
+    public boolean withdrawsSms() {
+      return (withdrawn & SMS_WITHDRAWN) != 0;
+    }
+
     @Override
     public void encode(Encoder out) {
       out.putByte(2).put(subscription).putInt(withdrawn).putAll(withdrawnContexts, out::putInt);

@@ -33,6 +33,15 @@ public record Profile(
           3240,
           List.of(new Apn(1, "internet", 2, 9, 8, false, true, 100_000_000, 200_000_000)));
 
+  /** Whether it has the APN of this name, or without a name, of this Context-Identifier. */
+  public boolean allowsApn(String apnName, int contextId) {
+    return apns.stream()
+        .anyMatch(apn ->
+            apnName.isEmpty()
+                ? apn.contextId() == contextId
+                : apn.name().equalsIgnoreCase(apnName) || apn.name().equals("*"));
+  }
+
   public static Profile decode(Decoder in) {
     return new Profile(
         in.getString(),

@@ -21,6 +21,8 @@ public enum Refusal {
   /** For an SRR, and for a ULR from an MME that would not enforce the bar. */
   BARRED,
   WAITING_LIST_FULL,
+  /** A NOR named a PDN gateway for an APN that the subscriber lacks. The rest of it was applied. */
+  APN_NOT_SUBSCRIBED,
   /** The condition of a write does not hold. */
   CONFLICT,
   UNKNOWN_PROFILE,

@@ -81,7 +81,7 @@ public sealed interface Request extends Encodable {
    * @param connection the Diameter connection that will carry the ULA; in the log, its route
    * @param retransmitted whether it had the T flag, or was held up on its way
    * @param ratRestriction the Access-Restriction-Data bits that bar the request's RAT-Type
-   * @param flags {@link #ROAMING} and {@link #IGNORES_BARS}
+   * @param flags {@link #ROAMING}, {@link #IGNORES_BARS}, {@link #KEEPS_SMS} and {@link #missing}
    */
   record UpdateLocation(
       long imsi,
@@ -99,6 +99,24 @@ public sealed interface Request extends Encodable {
 
     public UpdateLocation via(long route) {
       return new UpdateLocation(imsi, mme, requestKey, route, retransmitted, ratRestriction, flags);
+    }
+
+    /** It asks for no change in the MME's registration for SMS. */
+    public static final int KEEPS_SMS = 4;
+
+    private static final int FEATURES_SHIFT = 4;
+
+    /** The flags for these {@link MissingFeatures}. */
+    public static int missing(int features) {
+      return features << FEATURES_SHIFT;
+    }
+
+    public int missingFeatures() {
+      return flags >> FEATURES_SHIFT;
+    }
+
+    public boolean keepsSms() {
+      return (flags & KEEPS_SMS) != 0;
     }
 
     public boolean roaming() {
@@ -169,13 +187,20 @@ public sealed interface Request extends Encodable {
     }
   }
 
-  /** NOR. Answered with {@link Answer.Done}. */
+  /**
+   * NOR. Answered with {@link Answer.Done}.
+   *
+   * @param gatewayApn the APN for which it reports a PDN gateway, or empty
+   * @param gatewayContext the same by Context-Identifier, or 0
+   */
   record Notify(
       long imsi,
       long hostKey,
       boolean readyForSm,
       boolean memoryAvailable,
-      boolean removeSmsRegistration)
+      boolean removeSmsRegistration,
+      String gatewayApn,
+      int gatewayContext)
       implements Report {
     @Override
     public long key() {
@@ -184,12 +209,14 @@ public sealed interface Request extends Encodable {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(4)
+      out.putByte(50)
           .putLong(imsi)
           .putLong(hostKey)
           .putBoolean(readyForSm)
           .putBoolean(memoryAvailable)
-          .putBoolean(removeSmsRegistration);
+          .putBoolean(removeSmsRegistration)
+          .putString(gatewayApn)
+          .putInt(gatewayContext);
     }
   }
 
@@ -216,9 +243,18 @@ public sealed interface Request extends Encodable {
     }
   }
 
-  /** RDR. Answered with {@link Answer.Done}. The MSISDN is checked as in {@link RouteSms}. */
+  /**
+   * RDR. Answered with {@link Answer.Done}. The MSISDN is checked as in {@link RouteSms}.
+   *
+   * @param absence the {@link Absence} that it gives
+   */
   record ReportDelivery(
-      long imsi, long msisdn, ServiceCentre centre, DeliveryCause cause, boolean singleAttempt)
+      long imsi,
+      long msisdn,
+      ServiceCentre centre,
+      DeliveryCause cause,
+      boolean singleAttempt,
+      int absence)
       implements Report {
     @Override
     public long key() {
@@ -227,12 +263,13 @@ public sealed interface Request extends Encodable {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(6)
+      out.putByte(51)
           .putLong(imsi)
           .putLong(msisdn)
           .put(centre)
           .putEnum(cause)
-          .putBoolean(singleAttempt);
+          .putBoolean(singleAttempt)
+          .putByte(absence);
     }
   }
 
@@ -483,18 +520,27 @@ public sealed interface Request extends Encodable {
               in.getInt(),
               in.getByte());
       case 3 -> new Purge(in.getLong(), in.getLong());
-      case 4 ->
-          new Notify(in.getLong(), in.getLong(), in.getBoolean(), in.getBoolean(), in.getBoolean());
+      // Logs before format 5 have tags 4 and 6, without the last fields.
+      case 4, 50 ->
+          new Notify(
+              in.getLong(),
+              in.getLong(),
+              in.getBoolean(),
+              in.getBoolean(),
+              in.getBoolean(),
+              tag == 4 ? "" : in.getString(),
+              tag == 4 ? 0 : in.getInt());
       case 5 ->
           new RouteSms(
               in.getLong(), in.getLong(), in.getAll(ServiceCentre::decode), in.getBoolean());
-      case 6 ->
+      case 6, 51 ->
           new ReportDelivery(
               in.getLong(),
               in.getLong(),
               ServiceCentre.decode(in),
               in.getEnum(DeliveryCause.values()),
-              in.getBoolean());
+              in.getBoolean(),
+              tag == 6 ? Absence.UNEXPLAINED : in.getByte());
       case 7 -> new FindNumber(in.getLong(), in.getBoolean());
       case 8 -> new ClaimNumber(in.getLong(), in.getLong(), in.getInt());
       case 9 -> new Disown(in.getLong(), in.getLong());

@@ -9,14 +9,20 @@ import java.util.List;
  * What an MME is told about a subscriber.
  *
  * @param profile an encoded {@link Profile}, so that an agent can cache its AVPs by these bytes
+ * @param missingFeatures the MME's {@link MissingFeatures}
  */
 public record Subscription(
     long msisdn,
     boolean barred,
     boolean registeredForSms,
     byte[] profile,
-    List<StaticAddress> staticAddresses)
+    List<StaticAddress> staticAddresses,
+    int missingFeatures)
     implements Encodable {
+
+  public boolean misses(int feature) {
+    return (missingFeatures & feature) != 0;
+  }
 
   public static Subscription decode(Decoder in) {
     return new Subscription(
@@ -24,7 +30,8 @@ public record Subscription(
         in.getBoolean(),
         in.getBoolean(),
         in.getBytes(),
-        in.getAll(StaticAddress::decode));
+        in.getAll(StaticAddress::decode),
+        in.getByte());
   }
 
   @Override
@@ -33,6 +40,7 @@ public record Subscription(
         .putBoolean(barred)
         .putBoolean(registeredForSms)
         .putBytes(profile)
-        .putAll(staticAddresses, out::put);
+        .putAll(staticAddresses, out::put)
+        .putByte(missingFeatures);
   }
 }

@@ -44,6 +44,14 @@ public record Timings(long roundTripNanos) {
     return 70_000 * MS;
   }
 
+  /**
+   * After this long, a ULR with a known End-to-End id and no T flag is a new one. Ids are unique
+   * for 4 minutes (RFC 6733 3), and the difference covers the way into the log.
+   */
+  public long duplicateNanos() {
+    return 232_000 * MS;
+  }
+
   /** A node answers every call within this time of the request's arrival at the agent. */
   public long callNanos() {
     return electionNanos() + stragglerNanos() + 10 * roundTripNanos;

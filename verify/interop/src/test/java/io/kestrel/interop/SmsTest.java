@@ -74,7 +74,10 @@ class SmsTest extends LabTest {
     Request notPreferred = ulr(phone).with("SMS-Register-Request", 1);
     assertThat(peer.get(notPreferred).number("ULA-Flags")).isEqualTo(1);
     assertThat(peer.ask(srr(phone)).result()).isEqualTo("E5550");
-    peer.get(ulr(phone));
+    Request indifferent = ulr(phone).with("SMS-Register-Request", 2);
+    assertThat(peer.get(indifferent).number("ULA-Flags")).isEqualTo(1);
+    assertThat(peer.get(indifferent.with("ULR-Flags", 0xa2)).number("ULA-Flags")).isEqualTo(3);
+    assertThat(peer.get(plain).number("ULA-Flags")).as("no change").isEqualTo(3);
     peer.get(srr(phone));
     peer.get(nor(phone, 1 << 9));
     assertThat(peer.ask(srr(phone)).result()).isEqualTo("E5550");
@@ -111,9 +114,12 @@ class SmsTest extends LabTest {
     OtpPeer centre = peer("absent-centre", "a");
     mme.get(ulr(phone));
     centre.get(rdr(phone, ABSENT));
-    assertThat(centre.ask(srr(phone)).result()).isEqualTo("E5550");
-    centre.get(srr(phone).with("SRR-Flags", 1 << 1));
-    mme.get(nor(phone, READY_FOR_SM).with("Alert-Reason", 0));
+    Avps absent = centre.ask(srr(phone));
+    assertThat(absent.result()).isEqualTo("E5550");
+    assertThat(absent.has("MME-Absent-User-Diagnostic-SM")).isFalse();
+    assertThat(centre.get(srr(phone).with("SRR-Flags", 1 << 1)).number("MWD-Status"))
+        .isEqualTo(MNRF);
+    mme.get(nor(phone, 0).with("Alert-Reason", 0));
     centre.await("ALR");
     centre.get(srr(phone));
   }
@@ -137,7 +143,7 @@ class SmsTest extends LabTest {
   }
 
   @Test
-  void aDeliveryByOneCentreAlertsTheOthers() throws Exception {
+  void aDeliveryAlertsEveryWaitingCentre() throws Exception {
     Phone phone = lab.provision();
     peer("delivered-mme", "a").get(ulr(phone));
     OtpPeer lucky = peer("delivered-lucky", "b");
@@ -146,8 +152,8 @@ class SmsTest extends LabTest {
     other.get(rdr(phone, ABSENT).with("SC-Address", tbcd("99904")));
     lucky.get(rdr(phone, DELIVERED));
     other.await("ALR");
-    lucky.get(srr(phone));
-    assertThat(lucky.history()).isEmpty();
+    lucky.await("ALR");
+    assertThat(lucky.get(srr(phone)).number("MWD-Status")).isEqualTo(NOT_STORED);
   }
 
   @Test

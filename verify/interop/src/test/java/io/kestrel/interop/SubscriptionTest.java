@@ -60,8 +60,11 @@ class SubscriptionTest extends LabTest {
   @Test
   void bitRatesMayExceedThirtyTwoBits() throws Exception {
     putProfile("fast", "{uplinkBitsPerSecond: 3000000000, downlinkBitsPerSecond: 10000000000}");
-    Avps ambr =
-        peer("fast", "c").get(ulr(lab.provision("profile: fast"))).one("Subscription-Data/AMBR");
+    Request attach = ulr(lab.provision("profile: fast"));
+    OtpPeer mme = peer("fast", "c");
+    assertThat(mme.get(attach).has("Subscription-Data/AMBR/Extended-Max-Requested-BW-DL"))
+        .isFalse();
+    Avps ambr = mme.get(attach.withLaterFeatures()).one("Subscription-Data/AMBR");
     assertThat(ambr.number("Max-Requested-Bandwidth-UL")).isEqualTo(3_000_000_000L);
     assertThat(ambr.has("Extended-Max-Requested-BW-UL")).isFalse();
     assertThat(ambr.number("Max-Requested-Bandwidth-DL")).isEqualTo(0xffffffffL);
@@ -182,10 +185,11 @@ class SubscriptionTest extends LabTest {
     putProfile("no-timer", "{sms: false, periodicUpdateSeconds: 0}");
     Phone phone = lab.provision();
     OtpPeer mme = peer("deleted", "c");
-    mme.get(ulr(phone));
+    mme.get(ulr(phone).withLaterFeatures());
 
     lab.admin("a", "PATCH", phone.path(), "profile: no-sms");
     Avps sms = mme.await("DSR");
+    assertThat(mme.await("IDR").number("IDR-Flags")).isEqualTo(1 << 6);
     assertThat(sms.number("DSR-Flags")).isEqualTo(1 << 13);
     assertThat(sms.all("TS-Code")).map(Avps::hex).containsExactly("21", "22");
     assertThat(mme.ask(srr(phone)).result()).isEqualTo("E5556");

@@ -7,6 +7,7 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Refusal;
@@ -18,8 +19,6 @@ public final class AnswerEncoder {
   private static final int REGISTERED_FOR_SMS = 1 << 1;
   private static final int FREEZE_M_TMSI = 1;
   private static final int ODB_ALL_APN = 2;
-  private static final int DEREGISTERED = 3;
-  private static final int PURGED = 4;
 
   private final byte[] origin;
   private final SubscriptionEncoder subscriptions;
@@ -40,7 +39,9 @@ public final class AnswerEncoder {
   }
 
   public void putBody(MessageWriter out, Asked asked, Answer answer) {
-    if (asked.features() && asked.command().application() == Application.S6A) {
+    // TS 29.272 7.3.10: a message announces the features that it uses.
+    if ((asked.features() && asked.command().application() == Application.S6A)
+        || (answer instanceof Answer.Registered(Subscription told) && told.registeredForSms())) {
       out.putEncoded(Features.OURS);
     }
     switch (answer) {
@@ -114,17 +115,15 @@ public final class AnswerEncoder {
         .putText(Avp.MME_NAME, route.mme().host().name())
         .putText(Avp.MME_REALM, route.mme().host().realm())
         .putTbcd(Avp.MME_NUMBER_FOR_MT_SMS, Digits.unpack(route.mme().smsNumber()))
-        .endGroup();
+        .endGroup()
+        .putInt32(Avp.MWD_STATUS, route.mwdStatus());
   }
 
-  /** MWD-Status is in TS 29.338 5.3.3.8, and the diagnostics in TS 23.040 3.3.2. */
   private static void putAbsence(MessageWriter out, Answer.Absent absent) {
-    int status =
-        (absent.centreStored() ? 0 : 1)
-            | (absent.notReachable() ? 1 << 1 : 0)
-            | (absent.memoryFull() ? 1 << 2 : 0);
     out.putText(Avp.USER_NAME, Digits.unpack(absent.imsi()))
-        .putInt32(Avp.MWD_STATUS, status)
-        .putInt32(Avp.MME_ABSENT_USER_DIAGNOSTIC_SM, absent.purged() ? PURGED : DEREGISTERED);
+        .putInt32(Avp.MWD_STATUS, absent.mwdStatus());
+    if (absent.absence() != Absence.UNEXPLAINED) {
+      out.putInt32(Avp.MME_ABSENT_USER_DIAGNOSTIC_SM, absent.absence());
+    }
   }
 }

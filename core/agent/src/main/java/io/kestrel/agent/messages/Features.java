@@ -6,35 +6,54 @@ import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Vendor;
+import io.kestrel.protocol.MissingFeatures;
 
-/** Supported-Features on S6a (TS 29.272 7.3.10): ours, and what we need to know of an MME's. */
+/** Supported-Features on S6a (TS 29.272 7.3.10): ours, and those of one message from an MME. */
 public final class Features {
+  // List 1.
   private static final int ODB_ALL_APN = 1;
+  private static final int SM_MO_PP = 1 << 21;
+  private static final int PARTIAL_PURGE = 1 << 29;
 
-  /**
-   * List 1: barring of all APNs, sending texts, and partial purge. List 2: SMS in MME, removal of
-   * the MSISDN, and NR as secondary RAT.
-   */
-  static final byte[] OURS = encode(ODB_ALL_APN | 1 << 21 | 1 << 29, 1 | 1 << 23 | 1 << 27);
+  // List 2.
+  private static final int SMS_IN_MME = 1;
+  private static final int REMOVAL_OF_MSISDN = 1 << 23;
+  private static final int NR_AS_SECONDARY_RAT = 1 << 27;
+  private static final int UNLICENSED_AS_SECONDARY_RAT = 1 << 28;
 
-  private Features() {}
+  static final byte[] OURS =
+      encode(
+          ODB_ALL_APN | SM_MO_PP | PARTIAL_PURGE,
+          SMS_IN_MME | REMOVAL_OF_MSISDN | NR_AS_SECONDARY_RAT | UNLICENSED_AS_SECONDARY_RAT);
+
+  private int first;
+  private int second;
+
+  Features() {
+    clear();
+  }
 
   /** Whether the sender says that it enforces a bar. What cannot be read says nothing. */
   public static boolean announceBarring(Message message) {
+    Features features = new Features();
     try {
       for (AvpReader avps = message.avps(); avps.find(Avp.SUPPORTED_FEATURES); ) {
-        if (announceBarring(avps)) {
-          return true;
-        }
+        features.read(avps);
       }
-      return false;
+      return features.enforcesBars();
     } catch (DiameterException _) {
-      return false;
+      return features.enforcesBars();
     }
   }
 
-  /** The same for one Supported-Features AVP. Each vendor numbers its own lists. */
-  static boolean announceBarring(AvpReader features) {
+  /** An MME that asks to take texts has shown that it can, unless one of its lists denies it. */
+  void clear() {
+    first = SM_MO_PP;
+    second = SMS_IN_MME;
+  }
+
+  /** Takes in one Supported-Features AVP. Each vendor numbers its own lists. */
+  void read(AvpReader features) {
     int vendor = 0;
     int listId = 0;
     int list = 0;
@@ -48,9 +67,33 @@ public final class Features {
         }
       }
     } catch (DiameterException _) {
-      return false;
+      return;
     }
-    return vendor == Vendor.TGPP && listId == 1 && (list & ODB_ALL_APN) != 0;
+    if (vendor == Vendor.TGPP && listId == 1) {
+      first = list;
+    } else if (vendor == Vendor.TGPP && listId == 2) {
+      second = list;
+    }
+  }
+
+  boolean enforcesBars() {
+    return (first & ODB_ALL_APN) != 0;
+  }
+
+  boolean mayTakeTexts() {
+    return (second & SMS_IN_MME) != 0;
+  }
+
+  /** As {@link MissingFeatures}. */
+  int missing() {
+    return unless(first & SM_MO_PP, MissingFeatures.SM_MO_PP)
+        | unless(second & REMOVAL_OF_MSISDN, MissingFeatures.REMOVAL_OF_MSISDN)
+        | unless(second & NR_AS_SECONDARY_RAT, MissingFeatures.NR_AS_SECONDARY_RAT)
+        | unless(second & UNLICENSED_AS_SECONDARY_RAT, MissingFeatures.UNLICENSED_AS_SECONDARY_RAT);
+  }
+
+  private static int unless(int announced, int missing) {
+    return announced == 0 ? missing : MissingFeatures.NONE;
   }
 
   private static byte[] encode(int... lists) {

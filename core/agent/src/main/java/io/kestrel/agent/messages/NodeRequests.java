@@ -19,7 +19,10 @@ import java.util.function.LongFunction;
 public final class NodeRequests {
   private static final byte[] NO_RESYNCHRONISATION = {};
   private static final int ULR_OVER_S6A = 1 << 1;
-  private static final int SMS_NOT_PREFERRED = 1;
+  private static final int ULR_SMS_ONLY = 1 << 7;
+  private static final int SMS_REQUIRED = 0;
+  private static final int SMS_NO_PREFERENCE = 2;
+  private static final int EMERGENCY = 1;
   private static final int NOR_READY_FOR_SM_AT_SGSN = 1 << 2;
   private static final int NOR_READY_FOR_SM = 1 << 6;
   private static final int NOR_REMOVE_SMS_REGISTRATION = 1 << 9;
@@ -85,19 +88,20 @@ public final class NodeRequests {
       long connection,
       boolean retransmitted,
       List<String> homePlmns) {
-    boolean declined =
-        fields.has(Avp.SMS_REGISTER_REQUEST) && fields.smsRegisterRequest == SMS_NOT_PREFERRED;
-    boolean sms = fields.has(Avp.MME_NUMBER_FOR_MT_SMS) && !declined;
+    boolean offered = fields.has(Avp.MME_NUMBER_FOR_MT_SMS);
+    boolean wanted = wantsSms(fields);
     boolean roaming = !Plmn.isHome(fields.visitedPlmn, fields.imsi(), homePlmns);
     return new Request.UpdateLocation(
         fields.imsi(),
-        new ServingNode(mme, sms ? fields.smsNumber : Digits.NONE),
+        new ServingNode(mme, wanted && offered ? fields.smsNumber : Digits.NONE),
         requestKey,
         connection,
         retransmitted,
         restrictionsOf(fields.ratType),
         (roaming ? Request.UpdateLocation.ROAMING : 0)
-            | (fields.enforcesBars() ? 0 : Request.UpdateLocation.IGNORES_BARS));
+            | (fields.features.enforcesBars() ? 0 : Request.UpdateLocation.IGNORES_BARS)
+            | (wanted && !offered ? Request.UpdateLocation.KEEPS_SMS : 0)
+            | Request.UpdateLocation.missing(fields.features.missing()));
   }
 
   /** A combined node's purge of its SGSN side alone is sent as from nobody, and changes nothing. */
@@ -111,12 +115,16 @@ public final class NodeRequests {
     boolean ready =
         (fields.flags & NOR_READY_FOR_SM) != 0
             || (fields.has(Avp.ALERT_REASON) && (fields.flags & NOR_READY_FOR_SM_AT_SGSN) == 0);
+    boolean gateway =
+        fields.has(Avp.MIP6_AGENT_INFO) && (fields.emergencyServices & EMERGENCY) == 0;
     return new Request.Notify(
         fields.imsi(),
         hostKey,
         ready,
         ready && fields.has(Avp.ALERT_REASON) && fields.alertReason == MEMORY_AVAILABLE,
-        (fields.flags & NOR_REMOVE_SMS_REGISTRATION) != 0);
+        (fields.flags & NOR_REMOVE_SMS_REGISTRATION) != 0,
+        gateway ? fields.apn : "",
+        gateway ? fields.contextId : 0);
   }
 
   /** A repeated "ready for SM" can at worst alert an SMS centre once more. */
@@ -149,7 +157,19 @@ public final class NodeRequests {
     long msisdn = fields.msisdn();
     Request.DeliveryCause cause = fields.deliveryCause;
     boolean singleAttempt = (fields.flags & RDR_SINGLE_ATTEMPT) != 0;
-    return imsi -> new Request.ReportDelivery(imsi, msisdn, centre, cause, singleAttempt);
+    int absence = fields.absence;
+    return imsi -> new Request.ReportDelivery(imsi, msisdn, centre, cause, singleAttempt, absence);
+  }
+
+  /**
+   * TS 23.272 C.8.1, for a subscription with SMS, whose Network-Access-Mode is never packet only.
+   * Without an SMS-Register-Request, the number alone asks (TS 29.272 5.2.1.1.3).
+   */
+  private static boolean wantsSms(RequestFields fields) {
+    int wish = fields.has(Avp.SMS_REGISTER_REQUEST) ? fields.smsRegisterRequest : SMS_REQUIRED;
+    return fields.features.mayTakeTexts()
+        && (wish == SMS_REQUIRED
+            || (wish == SMS_NO_PREFERENCE && (fields.flags & ULR_SMS_ONLY) != 0));
   }
 
   /** The bits of Access-Restriction-Data (TS 29.272 7.3.31) that bar a RAT-Type. */

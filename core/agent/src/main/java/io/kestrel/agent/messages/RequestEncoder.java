@@ -16,6 +16,7 @@ public final class RequestEncoder {
   private static final int SUBSCRIPTION_WITHDRAWAL = 2;
   private static final int CLR_OVER_S6A = 1;
   private static final int REATTACH_REQUIRED = 1 << 1;
+  private static final int REMOVE_SMS_REGISTRATION = 1 << 6;
   private static final int COUNTER_BITS = 22;
 
   private final MessageWriter out = new MessageWriter();
@@ -53,9 +54,9 @@ public final class RequestEncoder {
   public MessageWriter insertData(int hopByHopId, Host mme, long imsi, Notice.Update update) {
     begin(Command.INSERT_SUBSCRIBER_DATA, hopByHopId, mme)
         .putText(Avp.USER_NAME, Digits.unpack(imsi));
-    if (update.subscription().barred()) {
-      // So that the IDA says whether the MME enforces the bar.
-      out.putEncoded(Features.OURS);
+    out.putEncoded(Features.OURS);
+    if (update.withdrawsSms()) {
+      out.putInt32(Avp.IDR_FLAGS, REMOVE_SMS_REGISTRATION);
     }
     subscriptions.put(out, update.subscription());
     return out.end();
@@ -64,11 +65,12 @@ public final class RequestEncoder {
   public MessageWriter deleteData(int hopByHopId, Host mme, long imsi, Notice.Update update) {
     begin(Command.DELETE_SUBSCRIBER_DATA, hopByHopId, mme)
         .putText(Avp.USER_NAME, Digits.unpack(imsi))
+        .putEncoded(Features.OURS)
         .putInt32(Avp.DSR_FLAGS, update.withdrawn());
     update.withdrawnContexts().forEach(context -> out.putInt32(Avp.CONTEXT_IDENTIFIER, context));
     // TS 29.272 7.3.25: only the services that are named are withdrawn.
-    if ((update.withdrawn() & Notice.Update.SMS_WITHDRAWN) != 0) {
-      out.putEncoded(SubscriptionEncoder.SMS_CODES);
+    if (update.withdrawsSms()) {
+      out.putEncoded(SubscriptionEncoder.smsCodes(update.subscription()));
     }
     return out.end();
   }
@@ -97,7 +99,6 @@ public final class RequestEncoder {
     return out.beginRequest(
             command, hopByHopId, endToEndPrefix | (int) counter & (1 << COUNTER_BITS) - 1)
         .putText(Avp.SESSION_ID, sessionPrefix + counter)
-        .putApplication(command.application())
         .putNoStateMaintained()
         .putEncoded(origin)
         .putText(Avp.DESTINATION_HOST, target.name())

@@ -7,6 +7,7 @@ import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Request;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestFields {
   private static final int LOWEST_PRIORITY = 15;
+  private static final int MAX_APN_BYTES = 100; // TS 23.003 9.1
 
   private final EnumSet<Avp> seen = EnumSet.noneOf(Avp.class);
   private final Name originHost = new Name();
@@ -32,7 +34,8 @@ public final class RequestFields {
   private long msisdn;
   private int priority;
   private int eutranVectors;
-  private boolean enforcesBars;
+
+  final Features features = new Features();
 
   // Each of these is meaningful only if its AVP was seen.
   int flags;
@@ -43,6 +46,10 @@ public final class RequestFields {
   long smsNumber;
   int smsRegisterRequest;
   int alertReason;
+  String apn = "";
+  int contextId;
+  int emergencyServices;
+  int absence;
   long centreAddress;
   int deliveryNotIntended;
   Request.DeliveryCause deliveryCause = Request.DeliveryCause.ABSENT;
@@ -57,8 +64,11 @@ public final class RequestFields {
     fault = null;
     imsi = Digits.NONE;
     msisdn = Digits.NONE;
-    enforcesBars = false;
+    features.clear();
     flags = 0;
+    apn = "";
+    contextId = 0;
+    emergencyServices = 0;
     eutranVectors = 0;
     utranVectors = 0;
     for (AvpReader avps = request.avps(); avps.next(); ) {
@@ -123,11 +133,6 @@ public final class RequestFields {
     return imsi == Digits.NONE ? msisdn : imsi;
   }
 
-  /** Whether the sender has announced ODB-all-APN. */
-  public boolean enforcesBars() {
-    return enforcesBars;
-  }
-
   /** The DRMP (RFC 7944), or the default. */
   public int priorityOr(int defaultPriority) {
     return has(Avp.DRMP) && priority >= 0 && priority <= LOWEST_PRIORITY
@@ -171,7 +176,7 @@ public final class RequestFields {
       case DRMP -> priority = once(avps).int32();
       case SUPPORTED_FEATURES -> {
         seen.add(avps.avp());
-        enforcesBars |= Features.announceBarring(avps);
+        features.read(avps);
       }
       case OC_SUPPORTED_FEATURES -> {
         seen.add(avps.avp());
@@ -187,6 +192,10 @@ public final class RequestFields {
       case MME_NUMBER_FOR_MT_SMS -> smsNumber = digits(once(avps), avps.tbcd());
       case SMS_REGISTER_REQUEST -> smsRegisterRequest = once(avps).int32();
       case ALERT_REASON -> alertReason = once(avps).int32();
+      case MIP6_AGENT_INFO -> seen.add(avps.avp());
+      case SERVICE_SELECTION -> apn = apnName(once(avps));
+      case CONTEXT_IDENTIFIER -> contextId = avps.int32();
+      case EMERGENCY_SERVICES -> emergencyServices = once(avps).int32();
       case SC_ADDRESS -> centreAddress = digits(once(avps), avps.tbcd());
       case SM_DELIVERY_NOT_INTENDED -> deliveryNotIntended = once(avps).int32();
       case SM_DELIVERY_OUTCOME -> readOutcome(once(avps).group());
@@ -236,6 +245,11 @@ public final class RequestFields {
           throw cause.failure(Result.INVALID_AVP_VALUE);
         }
         deliveryCause = causes[cause.int32()];
+        AvpReader reason = nodes.group();
+        absence =
+            reason.find(Avp.ABSENT_USER_DIAGNOSTIC_SM)
+                ? (int) Math.min(Integer.toUnsignedLong(reason.int32()), Absence.UNEXPLAINED)
+                : Absence.UNEXPLAINED;
         seen.add(Avp.MME_SM_DELIVERY_OUTCOME);
       } else {
         nodes.ignore();
@@ -248,6 +262,13 @@ public final class RequestFields {
       throw avps.failure(Result.AVP_OCCURS_TOO_MANY_TIMES);
     }
     return avps;
+  }
+
+  private static String apnName(AvpReader avps) {
+    if (avps.dataLength() > MAX_APN_BYTES) {
+      throw avps.failure(Result.INVALID_AVP_VALUE);
+    }
+    return avps.text();
   }
 
   private static long digits(AvpReader avps, String text) {

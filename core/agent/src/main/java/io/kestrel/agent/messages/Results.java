@@ -34,7 +34,7 @@ public final class Results {
       case BARRED ->
           command == Command.UPDATE_LOCATION ? Result.ROAMING_NOT_ALLOWED : Result.SERVICE_BARRED;
       case WAITING_LIST_FULL -> Result.MWD_LIST_FULL;
-      case CONFLICT, UNKNOWN_PROFILE, KEYS_MISSING -> Result.UNABLE_TO_COMPLY;
+      case APN_NOT_SUBSCRIBED, CONFLICT, UNKNOWN_PROFILE, KEYS_MISSING -> Result.UNABLE_TO_COMPLY;
     };
   }
 }

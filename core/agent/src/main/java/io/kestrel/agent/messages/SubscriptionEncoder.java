@@ -5,6 +5,7 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.MissingFeatures;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscription;
@@ -23,14 +24,26 @@ public final class SubscriptionEncoder {
   private static final int PACKET_ONLY = 2;
   private static final int ALL_APNS_INCLUDED = 0;
 
-  /** The teleservices of receiving and of sending a text. */
-  static final byte[] SMS_CODES =
-      new MessageWriter()
-          .putOctets(Avp.TS_CODE, new byte[] {0x21})
-          .putOctets(Avp.TS_CODE, new byte[] {0x22})
-          .toBytes();
+  /** The bits of Access-Restriction-Data that belong to a feature. */
+  private static final int NR_NOT_ALLOWED = 1 << 8;
 
-  private final Map<ByteBuffer, byte[]> profiles = new HashMap<>();
+  private static final int UNLICENSED_NOT_ALLOWED = 1 << 9;
+
+  /** The features that change a profile's AVPs. They are the lowest bits, and so make an index. */
+  private static final int SECONDARY_RATS =
+      MissingFeatures.NR_AS_SECONDARY_RAT | MissingFeatures.UNLICENSED_AS_SECONDARY_RAT;
+
+  private static final byte[] RECEIVING =
+      new MessageWriter().putOctets(Avp.TS_CODE, new byte[] {0x21}).toBytes();
+  private static final byte[] RECEIVING_AND_SENDING =
+      new MessageWriter().putEncoded(RECEIVING).putOctets(Avp.TS_CODE, new byte[] {0x22}).toBytes();
+
+  private final Map<ByteBuffer, byte[][]> profiles = new HashMap<>();
+
+  /** The teleservices for texts, as far as the MME has them. */
+  static byte[] smsCodes(Subscription subscription) {
+    return subscription.misses(MissingFeatures.SM_MO_PP) ? RECEIVING : RECEIVING_AND_SENDING;
+  }
 
   void put(MessageWriter out, Subscription subscription) {
     out.beginGroup(Avp.SUBSCRIPTION_DATA)
@@ -42,35 +55,47 @@ public final class SubscriptionEncoder {
       out.putInt32(Avp.OPERATOR_DETERMINED_BARRING, ALL_PACKET_SERVICES);
     }
     if (subscription.registeredForSms()) {
-      out.putOctets(Avp.TELESERVICE_LIST, SMS_CODES);
+      out.putOctets(Avp.TELESERVICE_LIST, smsCodes(subscription));
     }
-    if (subscription.staticAddresses().isEmpty()) {
-      if (profiles.size() > MAX_PROFILES) {
-        profiles.clear();
-      }
-      out.putEncoded(
-          profiles.computeIfAbsent(
-              ByteBuffer.wrap(subscription.profile()),
-              _ -> encode(subscription.profile(), List.of())));
-    } else {
-      out.putEncoded(encode(subscription.profile(), subscription.staticAddresses()));
-    }
-    out.endGroup();
+    out.putEncoded(
+            subscription.staticAddresses().isEmpty() ? shared(subscription) : encode(subscription))
+        .endGroup();
   }
 
-  private static byte[] encode(byte[] encodedProfile, List<StaticAddress> addresses) {
-    Profile profile = Profile.decode(new Decoder(encodedProfile));
+  private byte[] shared(Subscription subscription) {
+    if (profiles.size() > MAX_PROFILES) {
+      profiles.clear();
+    }
+    byte[][] variants =
+        profiles.computeIfAbsent(
+            ByteBuffer.wrap(subscription.profile()), _ -> new byte[SECONDARY_RATS + 1][]);
+    int variant = subscription.missingFeatures() & SECONDARY_RATS;
+    if (variants[variant] == null) {
+      variants[variant] = encode(subscription);
+    }
+    return variants[variant];
+  }
+
+  private static byte[] encode(Subscription subscription) {
+    Profile profile = Profile.decode(new Decoder(subscription.profile()));
+    boolean nr = !subscription.misses(MissingFeatures.NR_AS_SECONDARY_RAT);
+    int unknownRestrictions =
+        (nr ? 0 : NR_NOT_ALLOWED)
+            | (subscription.misses(MissingFeatures.UNLICENSED_AS_SECONDARY_RAT)
+                ? UNLICENSED_NOT_ALLOWED
+                : 0);
     // The restrictions go out even when there are none, so that an IDR lifts earlier ones.
     MessageWriter out =
         new MessageWriter()
             .putInt32(Avp.NETWORK_ACCESS_MODE, profile.sms() ? PACKET_AND_CIRCUIT : PACKET_ONLY)
-            .putInt32(Avp.ACCESS_RESTRICTION_DATA, profile.accessRestrictions());
-    putAmbr(out, profile.uplinkBitsPerSecond(), profile.downlinkBitsPerSecond());
+            .putInt32(
+                Avp.ACCESS_RESTRICTION_DATA, profile.accessRestrictions() & ~unknownRestrictions);
+    putAmbr(out, profile.uplinkBitsPerSecond(), profile.downlinkBitsPerSecond(), nr);
     if (!profile.apns().isEmpty()) {
       out.beginGroup(Avp.APN_CONFIGURATION_PROFILE)
           .putInt32(Avp.CONTEXT_IDENTIFIER, profile.apns().getFirst().contextId())
           .putInt32(Avp.ALL_APN_CONFIGURATIONS_INCLUDED_INDICATOR, ALL_APNS_INCLUDED);
-      profile.apns().forEach(apn -> putApn(out, apn, addresses));
+      profile.apns().forEach(apn -> putApn(out, apn, subscription.staticAddresses(), nr));
       out.endGroup();
     }
     if (profile.periodicUpdateSeconds() > 0) {
@@ -79,7 +104,8 @@ public final class SubscriptionEncoder {
     return out.toBytes();
   }
 
-  private static void putApn(MessageWriter out, Apn apn, List<StaticAddress> addresses) {
+  private static void putApn(
+      MessageWriter out, Apn apn, List<StaticAddress> addresses, boolean nr) {
     out.beginGroup(Avp.APN_CONFIGURATION).putInt32(Avp.CONTEXT_IDENTIFIER, apn.contextId());
     for (StaticAddress fixed : addresses) {
       // The APN's type may have changed since the address was given.
@@ -99,19 +125,22 @@ public final class SubscriptionEncoder {
         .putInt32(Avp.PRE_EMPTION_VULNERABILITY, apn.preemptable() ? 0 : 1)
         .endGroup()
         .endGroup();
-    putAmbr(out, apn.uplinkBitsPerSecond(), apn.downlinkBitsPerSecond());
+    putAmbr(out, apn.uplinkBitsPerSecond(), apn.downlinkBitsPerSecond(), nr);
     out.endGroup();
   }
 
-  /** TS 29.272 7.3.41: a rate beyond 32 bits fills its AVP, and is repeated in kbit/s. */
-  private static void putAmbr(MessageWriter out, long uplink, long downlink) {
+  /**
+   * TS 29.272 7.3.41: a rate beyond 32 bits fills its AVP, and is repeated in kbit/s for an MME
+   * with NR.
+   */
+  private static void putAmbr(MessageWriter out, long uplink, long downlink, boolean nr) {
     out.beginGroup(Avp.AMBR)
         .putInt32(Avp.MAX_REQUESTED_BANDWIDTH_UL, saturated(uplink))
         .putInt32(Avp.MAX_REQUESTED_BANDWIDTH_DL, saturated(downlink));
-    if (uplink > MAX_UNSIGNED32) {
+    if (nr && uplink / 1000 > MAX_UNSIGNED32 / 1000) {
       out.putInt32(Avp.EXTENDED_MAX_REQUESTED_BW_UL, saturated(uplink / 1000));
     }
-    if (downlink > MAX_UNSIGNED32) {
+    if (nr && downlink / 1000 > MAX_UNSIGNED32 / 1000) {
       out.putInt32(Avp.EXTENDED_MAX_REQUESTED_BW_DL, saturated(downlink / 1000));
     }
     out.endGroup();

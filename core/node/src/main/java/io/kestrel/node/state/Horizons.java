@@ -14,6 +14,7 @@ import java.nio.ByteOrder;
  * @param retransmissionIndex stands in for the arrival of a retransmitted request, whose true age
  *     is unknown
  * @param quietIndex the ULA or notice of an entry up to here can no longer be on its way
+ * @param expiredIndex the End-to-End id of an entry up to here may be used again
  * @param guardsReports false in an earlier release's entry, which must be replayed as it was
  *     applied
  * @param format5 the same, for the rules that came with format 5
@@ -24,6 +25,7 @@ record Horizons(
     boolean stale,
     long retransmissionIndex,
     long quietIndex,
+    long expiredIndex,
     boolean guardsReports,
     boolean format5,
     int servingSites) {
@@ -31,11 +33,13 @@ record Horizons(
   private static final int STALE = 1;
   private static final int GUARDS_REPORTS = 1 << 1;
   private static final int FORMAT_5 = 1 << 2;
+  private static final long NOTHING_EXPIRES = Long.MIN_VALUE;
+  private static final int FROM_THE_START = Integer.MAX_VALUE;
   private static final int SITES_SHIFT = 5;
   private static final int SENT_INDEX = Long.BYTES + 1;
 
   Horizons(long arrivalIndex, boolean stale, long retransmissionIndex, long quietIndex) {
-    this(arrivalIndex, stale, retransmissionIndex, quietIndex, true, true, 0b111);
+    this(arrivalIndex, stale, retransmissionIndex, quietIndex, 0, true, true, 0b111);
   }
 
   /** Of an entry in an earlier format. */
@@ -45,19 +49,29 @@ record Horizons(
       long retransmissionIndex,
       long quietIndex,
       boolean guardsReports) {
-    this(arrivalIndex, stale, retransmissionIndex, quietIndex, guardsReports, false, 0);
+    this(
+        arrivalIndex,
+        stale,
+        retransmissionIndex,
+        quietIndex,
+        NOTHING_EXPIRES,
+        guardsReports,
+        false,
+        0);
   }
 
   static Horizons decode(Decoder in) {
     long arrivalIndex = in.getLong();
     int flags = in.getByte();
+    boolean format5 = (flags & FORMAT_5) != 0;
     return new Horizons(
         arrivalIndex,
         (flags & STALE) != 0,
         in.getLong(),
-        in.getLong(),
+        format5 ? indexBelow(arrivalIndex, in.getInt()) : in.getLong(),
+        format5 ? indexBelow(arrivalIndex, in.getInt()) : NOTHING_EXPIRES,
         (flags & GUARDS_REPORTS) != 0,
-        (flags & FORMAT_5) != 0,
+        format5,
         flags >>> SITES_SHIFT);
   }
 
@@ -68,6 +82,7 @@ record Horizons(
         true,
         retransmissionIndex,
         quietIndex,
+        expiredIndex,
         guardsReports,
         format5,
         servingSites);
@@ -90,14 +105,28 @@ record Horizons(
   /** Fills the room at the head of a command. Its proposer may have known its age better. */
   void writeInto(byte[] command) {
     ByteBuffer head = ByteBuffer.wrap(command).order(ByteOrder.LITTLE_ENDIAN);
-    head.putLong(Math.max(arrivalIndex, head.getLong(0)))
+    long arrival = Math.max(arrivalIndex, head.getLong(0));
+    head.putLong(arrival)
         .put(
             (byte)
                 ((stale ? STALE : 0)
                     | (guardsReports ? GUARDS_REPORTS : 0)
                     | (format5 ? FORMAT_5 : 0)
                     | servingSites << SITES_SHIFT))
-        .putLong(Math.max(retransmissionIndex, head.getLong(SENT_INDEX)))
-        .putLong(quietIndex);
+        .putLong(Math.max(retransmissionIndex, head.getLong(SENT_INDEX)));
+    if (format5) {
+      head.putInt(distance(arrival, quietIndex)).putInt(distance(arrival, expiredIndex));
+    } else {
+      head.putLong(quietIndex);
+    }
+  }
+
+  /** One that does not fit is read back as a lower index, which is safe. */
+  private static int distance(long arrivalIndex, long index) {
+    return Math.clamp(arrivalIndex - index, Integer.MIN_VALUE, FROM_THE_START);
+  }
+
+  private static long indexBelow(long arrivalIndex, int distance) {
+    return distance == FROM_THE_START ? 0 : arrivalIndex - distance;
   }
 }

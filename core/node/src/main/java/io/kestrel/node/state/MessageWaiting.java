@@ -1,8 +1,10 @@
 package io.kestrel.node.state;
 
 import io.kestrel.node.state.SubscriberTable.Flag;
+import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.MwdStatus;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
@@ -33,19 +35,23 @@ public final class MessageWaiting {
       return Refusal.BARRED.answer();
     }
     ServingNode mme = state.registrations.mme(row);
-    boolean purged = table.has(row, Flag.PURGED);
     boolean notReachable = table.has(row, Flag.NOT_REACHABLE);
-    boolean memoryFull = table.has(row, Flag.MEMORY_FULL);
-    // A full memory alone does not hold a text back.
-    if (mme != null
-        && mme.smsNumber() != Digits.NONE
-        && !purged
-        && (request.priority() || !notReachable)) {
-      return new Answer.SmsRoute(request.imsi(), mme);
-    }
     boolean stored =
         !request.waitingCentre().isEmpty() && placeOf(row, request.waitingCentre().getFirst()) >= 0;
-    return new Answer.Absent(request.imsi(), purged, stored, notReachable, memoryFull);
+    int status =
+        (stored ? 0 : MwdStatus.SC_ADDRESS_NOT_INCLUDED)
+            | (notReachable ? MwdStatus.MNRF : 0)
+            | (table.has(row, Flag.MEMORY_FULL) ? MwdStatus.MCEF : 0);
+    if (table.has(row, Flag.PURGED)) {
+      return new Answer.Absent(request.imsi(), Absence.PURGED, status);
+    }
+    if (mme == null || !state.smsRegistrations.exists(row, mme)) {
+      return new Answer.Absent(request.imsi(), Absence.DEREGISTERED, status);
+    }
+    // A full memory alone does not hold a text back.
+    return notReachable && !request.priority()
+        ? new Answer.Absent(request.imsi(), table.absence(row), status)
+        : new Answer.SmsRoute(request.imsi(), mme, status);
   }
 
   /** Whether an SRR with this answer must go through the log, to store its SMS centre. */
@@ -76,8 +82,9 @@ public final class MessageWaiting {
     }
     if (report.cause() == Request.DeliveryCause.DELIVERED) {
       int place = placeOf(row, report.centre());
-      // A late report's centre may be waiting anew, for a later text. So it is alerted too.
-      if (place >= 0 && !(horizons.stale() && horizons.guardsReports())) {
+      // The centre may be waiting anew, for a later text whose request overtook this report. So it
+      // is alerted with the others. Earlier releases did that only for a late report, or never.
+      if (place >= 0 && !horizons.format5() && !(horizons.stale() && horizons.guardsReports())) {
         vacate(row, place);
       }
       onReportedReachable(row, index, horizons, site, true);
@@ -88,6 +95,7 @@ public final class MessageWaiting {
       if (!store(row, report.centre())) {
         return Refusal.WAITING_LIST_FULL.answer();
       }
+      table.setAbsence(row, report.absence());
       boolean full = report.cause() == Request.DeliveryCause.MEMORY_FULL;
       table.set(row, Flag.NOT_REACHABLE, !full);
       table.set(row, Flag.MEMORY_FULL, full || table.has(row, Flag.MEMORY_FULL));

@@ -158,7 +158,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
       case Request.Disown disown -> state.provisioner.disown(disown);
       case Request.Put put -> state.provisioner.put(index, horizons, put);
       case Request.Delete delete -> state.provisioner.delete(index, horizons, delete);
-      case Request.PutProfile put -> state.profiles.put(put.profile());
+      case Request.PutProfile put -> state.provisioner.putProfile(horizons, put.profile());
       case Request.DeleteProfile delete -> state.profiles.delete(delete.name());
       case Request.Drain drain -> {
         state.drainedSites =

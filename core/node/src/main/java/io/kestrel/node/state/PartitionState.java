@@ -25,6 +25,7 @@ public final class PartitionState {
   public final Records records = new Records(this);
   final Provisioner provisioner = new Provisioner(this);
   final Unlocated unlocated = new Unlocated(this);
+  final SmsRegistrations smsRegistrations = new SmsRegistrations(this);
   final Profiles profiles = new Profiles();
   final Catalogue<ServingNode> mmes;
   final Catalogue<ServiceCentre> centres =

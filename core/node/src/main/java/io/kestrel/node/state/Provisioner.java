@@ -104,6 +104,13 @@ final class Provisioner {
     return new Answer.Mmes(state.registrations.withdrawalsOwed(row));
   }
 
+  Answer putProfile(Horizons horizons, Profile profile) {
+    if (horizons.format5() && profile.sms()) {
+      state.smsRegistrations.dropUnconfirmedOf(profile.name());
+    }
+    return state.profiles.put(profile);
+  }
+
   Answer disown(Request.Disown request) {
     int row = state.subscribers.findOrAdd(request.imsi());
     if (state.subscribers.msisdn(row) == request.msisdn()) {
@@ -177,6 +184,9 @@ final class Provisioner {
     }
     Profiles.Slot from = state.profiles.get(state.subscribers.profile(row));
     Profiles.Slot to = state.profiles.get(profile);
+    if (horizons.format5()) {
+      state.smsRegistrations.dropUnconfirmed(row);
+    }
     from.subscribers--;
     to.subscribers++;
     write(row, profile, wanted);

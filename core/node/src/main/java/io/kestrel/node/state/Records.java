@@ -4,6 +4,7 @@ import io.kestrel.node.state.SubscriberTable.Flag;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.MissingFeatures;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Request;
@@ -30,10 +31,14 @@ public final class Records {
   public Subscription subscription(int row) {
     SubscriberTable table = state.subscribers;
     Profiles.Slot slot = state.profiles.get(table.profile(row));
-    ServingNode mme = state.registrations.mme(row);
-    boolean sms = slot.profile.sms() && mme != null && mme.smsNumber() != Digits.NONE;
+    boolean sms = state.smsRegistrations.isConfirmed(row, state.registrations.mme(row));
     return new Subscription(
-        table.msisdn(row), table.has(row, Flag.BARRED), sms, slot.encoded, staticAddresses(row));
+        table.msisdn(row),
+        table.has(row, Flag.BARRED),
+        sms,
+        slot.encoded,
+        staticAddresses(row),
+        table.missingFeatures(row));
   }
 
   /** What to send for a notice that is still owed, from the subscription as it is now. */
@@ -46,10 +51,13 @@ public final class Records {
               state.subscribers.msisdn(state.subscribers.find(owed.imsi())), owed.centreAddress());
       case UPDATE -> {
         int row = state.subscribers.find(owed.imsi());
+        Subscription now = subscription(row);
+        // TS 29.272 7.3.10: an MME without that feature keeps the number until its next ULA.
+        boolean keepsMsisdn =
+            now.msisdn() != Digits.NONE || now.misses(MissingFeatures.REMOVAL_OF_MSISDN);
         Withdrawn gone =
-            owed.withdrawn()
-                .absentFrom(state.profileOf(row), state.subscribers.msisdn(row) != Digits.NONE);
-        yield new Notice.Update(subscription(row), gone.flags(), gone.contexts());
+            owed.withdrawn().absentFrom(state.profileOf(row), now.registeredForSms(), keepsMsisdn);
+        yield new Notice.Update(now, gone.flags(), gone.contexts());
       }
     };
   }
@@ -125,11 +133,17 @@ public final class Records {
     return new SubscriberState(
         subscriber(row, withKeys),
         table.version(row),
-        mme == null ? List.of() : List.of(mme),
+        mme == null ? List.of() : List.of(shown(row, mme)),
         table.has(row, Flag.PURGED),
         nextSeq.applyAsLong(row),
         owed,
         state.messageWaiting.waiting(row));
+  }
+
+  private ServingNode shown(int row, ServingNode mme) {
+    return state.smsRegistrations.isConfirmed(row, mme)
+        ? mme
+        : new ServingNode(mme.host(), Digits.NONE);
   }
 
   private List<StaticAddress> staticAddresses(int row) {

@@ -77,7 +77,7 @@ public final class Registrations {
       otherCarrier =
           state.notices.onReturn(request.imsi(), host.key(), carrier, horizons.quietIndex());
     }
-    boolean copy = table.requestAge(row, request.requestKey()) >= 0;
+    boolean copy = isCopy(row, horizons, request);
     if (!copy) {
       table.rememberRequest(row, request.requestKey());
     }
@@ -86,10 +86,16 @@ public final class Registrations {
     if (copy) {
       return Answer.DONE; // RFC 6733 3: a copy must not undo a NOR or an RDR that came between.
     }
-    setMme(row, state.mmes.acquire(request.mme()));
+    boolean keepsSms = state.smsRegistrations.outlasts(row, previous, request);
+    if (!keepsSms) {
+      setMme(row, state.mmes.acquire(request.mme()));
+    }
+    boolean smsDenied = horizons.format5() && !state.profileOf(row).sms();
+    table.setSmsDenied(row, smsDenied);
+    table.setMissingFeatures(row, request.missingFeatures());
     table.set(row, Flag.PURGED, false);
     table.set(row, Flag.ROAMING, horizons.format5() && request.roaming());
-    if (request.mme().smsNumber() != Digits.NONE) {
+    if (!smsDenied && (keepsSms || request.mme().smsNumber() != Digits.NONE)) {
       state.messageWaiting.onReachable(row, site, false);
     }
     return Answer.DONE;
@@ -140,7 +146,11 @@ public final class Registrations {
       state.messageWaiting.onReportedReachable(
           row, index, horizons, site, request.memoryAvailable());
     }
-    return Answer.DONE;
+    boolean namesApn = !request.gatewayApn().isEmpty() || request.gatewayContext() != 0;
+    return namesApn
+            && !state.profileOf(row).allowsApn(request.gatewayApn(), request.gatewayContext())
+        ? Refusal.APN_NOT_SUBSCRIBED.answer()
+        : Answer.DONE;
   }
 
   /** Ends the registration, because the subscriber may no longer be served. */
@@ -173,7 +183,8 @@ public final class Registrations {
   }
 
   /** Tells the serving MME that the subscription has changed. Returns whether there is one. */
-  boolean update(int row, long index, Horizons horizons, Withdrawn withdrawn) {
+  boolean update(int row, long index, Horizons horizons, Withdrawn change) {
+    Withdrawn withdrawn = horizons.format5() ? state.smsRegistrations.review(row, change) : change;
     ServingNode mme = mme(row);
     if (mme == null || state.subscribers.has(row, Flag.PURGED)) {
       return false;
@@ -195,7 +206,7 @@ public final class Registrations {
 
   private @Nullable Refusal refusal(int row, Horizons horizons, Request.UpdateLocation request) {
     SubscriberTable table = state.subscribers;
-    if (table.requestAge(row, request.requestKey()) >= 0) {
+    if (isCopy(row, horizons, request)) {
       if (!isLatest(row, request)) {
         return Refusal.FATE_UNKNOWN; // It took effect once, and has been superseded.
       }
@@ -215,6 +226,14 @@ public final class Registrations {
       return byProfile;
     }
     return state.mmes.hasRoomFor(request.mme()) ? null : Refusal.BUSY;
+  }
+
+  /** RFC 6733 3: a sender may use an End-to-End id again after 4 minutes. */
+  private boolean isCopy(int row, Horizons horizons, Request.UpdateLocation request) {
+    int age = state.subscribers.requestAge(row, request.requestKey());
+    return age >= 0
+        && (request.retransmitted()
+            || state.subscribers.requestIndex(row, age) > horizons.expiredIndex());
   }
 
   private @Nullable Refusal profileRefusal(int row, Request.UpdateLocation request) {

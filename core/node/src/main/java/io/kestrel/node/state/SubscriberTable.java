@@ -1,5 +1,6 @@
 package io.kestrel.node.state;
 
+import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.store.KeyIndex;
 import io.kestrel.store.Memory;
@@ -11,7 +12,8 @@ import io.kestrel.store.Rows;
  *
  * <pre>
  *   0 IMSI       8 K, OPc    40 offset   48 AMF       50 flags      52 profile   54 walk count
- *  56 MSISDN    64 version   68 MME      72 carrier   80 index of the last registration
+ *  56 MSISDN    64 version   68 MME      70 its missing features, SMS denied, the phone's absence
+ *  72 carrier   80 index of the last registration
  *  88 the keys of the last 3 ULRs, newest first      112 four waiting SMS centres
  * </pre>
  */
@@ -43,11 +45,16 @@ public final class SubscriberTable {
   private static final int MSISDN = 56;
   private static final int VERSION = 64;
   private static final int MME = 68;
+  private static final int DETAILS = 70;
   private static final int CARRIER = 72;
   private static final int REGISTERED = 80;
   private static final int REQUESTS = 88;
   private static final int WAITING = 112;
   private static final int ROW_BYTES = 120;
+
+  private static final int FEATURES_MASK = 0xf;
+  private static final int SMS_DENIED = 1 << 4;
+  private static final int ABSENCE_SHIFT = 8;
 
   /** The low bits of a ULR's key give way to those of the index of the registration before it. */
   private static final long INDEX_MASK = (1 << 20) - 1;
@@ -161,11 +168,41 @@ public final class SubscriberTable {
   }
 
   int mme(int row) {
-    return rows.getInt(row, MME);
+    return rows.getShort(row, MME);
   }
 
   void setMme(int row, int id) {
-    rows.putInt(row, MME, id);
+    rows.putShort(row, MME, id);
+  }
+
+  int missingFeatures(int row) {
+    return rows.getShort(row, DETAILS) & FEATURES_MASK;
+  }
+
+  void setMissingFeatures(int row, int features) {
+    setDetails(row, FEATURES_MASK, features);
+  }
+
+  /** Whether the MME's number for SMS does not count. */
+  boolean isSmsDenied(int row) {
+    return (rows.getShort(row, DETAILS) & SMS_DENIED) != 0;
+  }
+
+  void setSmsDenied(int row, boolean denied) {
+    setDetails(row, SMS_DENIED, denied ? SMS_DENIED : 0);
+  }
+
+  /** The {@link Absence} that was last reported: MNRR (TS 23.040 3.2.6). A new row has none. */
+  int absence(int row) {
+    return rows.getShort(row, DETAILS) >> ABSENCE_SHIFT ^ Absence.UNEXPLAINED;
+  }
+
+  void setAbsence(int row, int absence) {
+    setDetails(row, 0xff << ABSENCE_SHIFT, (absence ^ Absence.UNEXPLAINED) << ABSENCE_SHIFT);
+  }
+
+  private void setDetails(int row, int mask, int bits) {
+    rows.putShort(row, DETAILS, rows.getShort(row, DETAILS) & ~mask | bits);
   }
 
   long carrier(int row) {
@@ -195,10 +232,17 @@ public final class SubscriberTable {
     return -1;
   }
 
+  /** The ULR of this age was applied no later than this entry. */
+  long requestIndex(int row, int age) {
+    long last = registeredIndex(row);
+    return age == 0
+        ? last
+        : last - (last - rows.getLong(row, REQUESTS + (age - 1) * Long.BYTES) & INDEX_MASK);
+  }
+
   /** No ULR that has been forgotten was applied after this entry. */
   long forgottenIndex(int row) {
-    long last = registeredIndex(row);
-    return last - (last - rows.getLong(row, WAITING - Long.BYTES) & INDEX_MASK);
+    return requestIndex(row, (WAITING - REQUESTS) / Long.BYTES);
   }
 
   /** Call it before the registration's index is set. */

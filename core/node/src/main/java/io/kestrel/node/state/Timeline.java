@@ -4,55 +4,93 @@ import io.kestrel.protocol.Timings;
 
 /** How far this replica had applied at moments of the recent past. */
 final class Timeline {
-  private static final int MARKS = 1200;
-
   private final Timings timings;
-  private final long gapNanos;
-  private final long[] times = new long[MARKS];
-  private final long[] indexes = new long[MARKS];
-  private long marks;
+  private final Marks fine;
+  private final Marks coarse;
   private long retransmissionIndex;
   private long quietIndex;
+  private long expiredIndex;
 
   Timeline(Timings timings) {
     this.timings = timings;
-    gapNanos = (timings.retransmissionNanos() + 2 * timings.callNanos()) / MARKS;
+    fine = new Marks(1200, timings.retransmissionNanos() + 2 * timings.callNanos());
+    coarse = new Marks(128, timings.duplicateNanos() * 11 / 10);
   }
 
   void mark(long nowNanos, long appliedIndex) {
-    if (marks == 0 || nowNanos - times[(int) ((marks - 1) % MARKS)] >= gapNanos) {
-      int at = (int) (marks++ % MARKS);
-      times[at] = nowNanos;
-      indexes[at] = appliedIndex;
-      retransmissionIndex = indexAt(nowNanos - timings.retransmissionNanos());
-      quietIndex = indexAt(nowNanos - timings.quietNanos());
+    if (fine.mark(nowNanos, appliedIndex)) {
+      retransmissionIndex = fine.indexAt(nowNanos - timings.retransmissionNanos());
+      quietIndex = fine.indexAt(nowNanos - timings.quietNanos());
+      if (coarse.mark(nowNanos, appliedIndex)) {
+        expiredIndex = coarse.indexAt(nowNanos - timings.duplicateNanos());
+      }
     }
   }
 
   Horizons horizons(long nowNanos, long bornNanos, int servingSites) {
     boolean stale = nowNanos - bornNanos > timings.stragglerNanos();
     return new Horizons(
-        indexAt(bornNanos), stale, retransmissionIndex, quietIndex, true, true, servingSites);
+        fine.indexAt(bornNanos),
+        stale,
+        retransmissionIndex,
+        quietIndex,
+        expiredIndex,
+        true,
+        true,
+        servingSites);
   }
 
   long quietIndex() {
     return quietIndex;
   }
 
-  /** An index that was committed by the given time. Too low is always safe. */
   long indexAt(long nanos) {
-    long found = 0;
-    long low = Math.max(0, marks - MARKS);
-    long high = marks - 1;
-    while (low <= high) {
-      long middle = (low + high) >>> 1;
-      if (times[(int) (middle % MARKS)] - nanos <= 0) {
-        found = indexes[(int) (middle % MARKS)];
-        low = middle + 1;
-      } else {
-        high = middle - 1;
-      }
+    return fine.indexAt(nanos);
+  }
+
+  /** A ring of times and indexes, evenly spread over a span. */
+  private static final class Marks {
+    private final long gapNanos;
+    private final long[] times;
+    private final long[] indexes;
+    private long marks;
+
+    Marks(int count, long spanNanos) {
+      gapNanos = spanNanos / count;
+      times = new long[count];
+      indexes = new long[count];
     }
-    return found;
+
+    /** Returns whether it was time for a mark. */
+    boolean mark(long nowNanos, long appliedIndex) {
+      if (marks > 0 && nowNanos - times[placeOf(marks - 1)] < gapNanos) {
+        return false;
+      }
+      int at = placeOf(marks++);
+      times[at] = nowNanos;
+      indexes[at] = appliedIndex;
+      return true;
+    }
+
+    /** An index that was committed by the given time. Too low is always safe. */
+    long indexAt(long nanos) {
+      long found = 0;
+      long low = Math.max(0, marks - times.length);
+      long high = marks - 1;
+      while (low <= high) {
+        long middle = (low + high) >>> 1;
+        if (times[placeOf(middle)] - nanos <= 0) {
+          found = indexes[placeOf(middle)];
+          low = middle + 1;
+        } else {
+          high = middle - 1;
+        }
+      }
+      return found;
+    }
+
+    private int placeOf(long mark) {
+      return (int) (mark % times.length);
+    }
   }
 }

@@ -19,7 +19,7 @@ public record Withdrawn(int flags, List<Integer> contexts) implements Encodable 
 
   static Withdrawn between(Profile before, Profile after) {
     return new Withdrawn(heldIn(before), before.apns().stream().map(Apn::contextId).toList())
-        .absentFrom(after, true);
+        .absentFrom(after, after.sms(), true);
   }
 
   Withdrawn and(Withdrawn more) {
@@ -28,13 +28,22 @@ public record Withdrawn(int flags, List<Integer> contexts) implements Encodable 
         Stream.concat(contexts.stream(), more.contexts.stream()).distinct().toList());
   }
 
+  boolean hasSms() {
+    return (flags & SMS) != 0;
+  }
+
+  Withdrawn withoutSms() {
+    return hasSms() ? new Withdrawn(flags & ~SMS, contexts) : this;
+  }
+
   /** Leaves out whatever the subscriber has been given again. */
-  Withdrawn absentFrom(Profile profile, boolean hasMsisdn) {
+  Withdrawn absentFrom(Profile profile, boolean hasSms, boolean hasMsisdn) {
     List<Integer> gone =
         contexts.stream()
             .filter(id -> profile.apns().stream().noneMatch(apn -> apn.contextId() == id))
             .toList();
-    int stillGone = (SMS | PERIODIC_TIMER) & ~heldIn(profile) | (hasMsisdn ? 0 : MSISDN);
+    int stillGone =
+        PERIODIC_TIMER & ~heldIn(profile) | (hasSms ? 0 : SMS) | (hasMsisdn ? 0 : MSISDN);
     return new Withdrawn(flags & stillGone | (gone.isEmpty() ? 0 : CONTEXTS), gone);
   }
 

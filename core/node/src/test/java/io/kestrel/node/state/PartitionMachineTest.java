@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
 import io.kestrel.node.context.Context;
+import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
@@ -61,6 +62,7 @@ class PartitionMachineTest {
       var centre = new ServiceCentre(host(2), ALICE + number);
       assertThat(report(ALICE, centre, Request.DeliveryCause.ABSENT)).isEqualTo(Answer.DONE);
       report(ALICE, centre, Request.DeliveryCause.DELIVERED);
+      call(new Request.Forget(0, centre.host().key()));
     }
     assertThat(machine.state().messageWaiting.waiting(row(BOB))).containsExactly(steady);
   }
@@ -99,7 +101,7 @@ class PartitionMachineTest {
     var centre = new ServiceCentre(host(2), BOB);
     call(update);
     report(ALICE, centre, Request.DeliveryCause.ABSENT);
-    call(new Request.Notify(ALICE, host(1).key(), false, false, true));
+    call(new Request.Notify(ALICE, host(1).key(), false, false, true, "", 0));
     assertThat(call(update)).isEqualTo(Answer.DONE);
     assertThat(servingNode(ALICE)).isEqualTo(mme(1));
     assertThat(machine.state().messageWaiting.waiting(row(ALICE))).containsExactly(centre);
@@ -107,13 +109,19 @@ class PartitionMachineTest {
 
   @ParameterizedTest
   @CsvSource({"false, true, 0", "true, true, 1", "true, false, 0"})
-  void onlyALateDeliveryAlertsItsOwnCentre(boolean stale, boolean guardsReports, int alerts) {
+  void inAnEarlierReleaseOnlyALateDeliveryAlertsItsOwnCentre(
+      boolean stale, boolean guardsReports, int alerts) {
     provision(ALICE);
     var centre = new ServiceCentre(host(1), BOB);
     report(ALICE, centre, Request.DeliveryCause.ABSENT);
     call(
         new Request.ReportDelivery(
-            ALICE, Digits.NONE, centre, Request.DeliveryCause.DELIVERED, false),
+            ALICE,
+            Digits.NONE,
+            centre,
+            Request.DeliveryCause.DELIVERED,
+            false,
+            Absence.UNEXPLAINED),
         new Horizons(index, stale, index, index, guardsReports));
     assertThat(machine.state().messageWaiting.waiting(row(ALICE))).isEmpty();
     assertThat(machine.state().notices.of(ALICE)).hasSize(alerts);
@@ -124,7 +132,7 @@ class PartitionMachineTest {
     provision(ALICE);
     register(ALICE, mme(1));
     var earlier = new Horizons(index, true, index, index, false);
-    call(new Request.Notify(ALICE, host(1).key(), true, false, false), earlier);
+    call(new Request.Notify(ALICE, host(1).key(), true, false, false, "", 0), earlier);
     call(new Request.UpdateLocation(ALICE, mme(2), Hashes.mix(-1), 1, true, 0, 0), earlier);
     assertThat(servingNode(ALICE)).isEqualTo(mme(2));
   }
@@ -256,7 +264,8 @@ class PartitionMachineTest {
   }
 
   private Answer report(long imsi, ServiceCentre centre, Request.DeliveryCause cause) {
-    return call(new Request.ReportDelivery(imsi, Digits.NONE, centre, cause, false));
+    return call(
+        new Request.ReportDelivery(imsi, Digits.NONE, centre, cause, false, Absence.UNEXPLAINED));
   }
 
   private Answer call(Request.Change request) {
@@ -290,7 +299,7 @@ class PartitionMachineTest {
     return new Profile(name, 1, 1, 0, true, true, 0, Profile.DEFAULT.apns());
   }
 
-  private static PartitionMachine newMachine() {
+  static PartitionMachine newMachine() {
     var self = new Endpoint(Endpoint.Role.NODE, 0, 1, 0);
     return new PartitionMachine(
         new Context(self, Timings.DEFAULT, new SplittableRandom(1)),

@@ -85,6 +85,13 @@ public record Request(String name, Map<String, Object> avps) {
         "Supported-Features", Map.of("Vendor-Id", 10415, "Feature-List-ID", 1, "Feature-List", 1));
   }
 
+  /** Announces SMS in MME, removal of the MSISDN, and NR as secondary RAT. */
+  public Request withLaterFeatures() {
+    return with(
+        "Supported-Features",
+        Map.of("Vendor-Id", 10415, "Feature-List-ID", 2, "Feature-List", 0x08800001));
+  }
+
   public Request without(String avp) {
     return with(avp, List.of());
   }

@@ -26,6 +26,11 @@ public record Account(
         && (profile().apns().isEmpty() || (attachment.abroad() && !profile().roaming()));
   }
 
+  /** Whether an MME is registered for texts that its profile no longer has. */
+  public boolean isDueSmsRemoval() {
+    return line != null && attachment.sms() && !profile().sms();
+  }
+
   Line provisioned() {
     return Objects.requireNonNull(line);
   }

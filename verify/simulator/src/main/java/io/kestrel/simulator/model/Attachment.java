@@ -9,6 +9,10 @@ public record Attachment(int mme, boolean sms, boolean purged, boolean abroad) {
     return new Attachment(mme, sms, purged, false);
   }
 
+  Attachment withoutSms() {
+    return new Attachment(mme, false, purged, abroad);
+  }
+
   public boolean isServedBy(int number) {
     return mme == number && !purged;
   }

@@ -69,12 +69,17 @@ public sealed interface Step {
 
   /**
    * In its own time, the HSS cancels a subscriber that has no APN left, or may no longer roam (TS
-   * 29.272 5.2.1.2).
+   * 29.272 5.2.1.2). It also ends a registration for SMS that the profile has lost (TS 23.272
+   * C.8.2.1).
    */
   record Withdraw() implements Step {
     @Override
     public Effect applyToKnown(Account account) {
-      return done(account.isDueWithdrawal() ? account.with(Attachment.NONE) : account);
+      if (account.isDueWithdrawal()) {
+        return done(account.with(Attachment.NONE));
+      }
+      return done(
+          account.isDueSmsRemoval() ? account.with(account.attachment().withoutSms()) : account);
     }
   }
 
@@ -93,9 +98,11 @@ public sealed interface Step {
       if (visit.abroad() && !profile.roaming()) {
         return new Effect(account, "e5004");
       }
-      Waiting waiting = visit.sms() ? account.waiting().reachable(false) : account.waiting();
-      return done(
-          account.with(new Attachment(mme, visit.sms(), false, visit.abroad())).with(waiting));
+      Attachment old = account.attachment();
+      boolean kept = visit.texts() == Visit.Texts.UNSAID && old.isServedBy(mme) && old.sms();
+      boolean sms = profile.sms() && (kept || visit.texts() == Visit.Texts.REQUIRED);
+      Waiting waiting = sms ? account.waiting().reachable(false) : account.waiting();
+      return done(account.with(new Attachment(mme, sms, false, visit.abroad())).with(waiting));
     }
   }
 
@@ -122,9 +129,7 @@ public sealed interface Step {
   record RemoveSms(int mme) implements Step {
     @Override
     public Effect applyToKnown(Account account) {
-      var withoutSms =
-          new Attachment(mme, false, account.attachment().purged(), account.attachment().abroad());
-      return notified(account, mme, account.with(withoutSms));
+      return notified(account, mme, account.with(account.attachment().withoutSms()));
     }
   }
 
@@ -148,16 +153,18 @@ public sealed interface Step {
       if (account.provisioned().barred()) {
         return new Effect(account, "e5557");
       }
-      if (at.sms() && !at.purged() && (priority || !waiting.notReachable())) {
-        return new Effect(account, DONE + " at " + at.mme());
+      boolean registered = at.sms() && !at.purged();
+      if (registered && (priority || !waiting.notReachable())) {
+        return new Effect(account, routed(at.mme(), waiting.notReachable(), waiting.memoryFull()));
       }
       waiting = centre == NO_CENTRE ? waiting : waiting.with(centre);
       boolean stored = centre != NO_CENTRE && waiting.has(centre);
-      return new Effect(account.with(waiting), absent(stored, waiting.memoryFull(), at.purged()));
+      return new Effect(
+          account.with(waiting), absent(stored, waiting.memoryFull(), at.purged(), registered));
     }
   }
 
-  /** RDR (TS 29.338 5.2.3.3). */
+  /** RDR (TS 29.338 5.2.3.3). A delivery alerts every waiting centre, its own too. */
   record Report(long msisdn, int centre, DeliveryCause cause, boolean singleAttempt)
       implements Step {
     @Override
@@ -166,7 +173,7 @@ public sealed interface Step {
         return new Effect(account, UNKNOWN);
       }
       if (cause == DeliveryCause.DELIVERED) {
-        return done(account.with(account.waiting().served(centre).reachable(true)));
+        return done(account.with(account.waiting().reachable(true)));
       }
       if (singleAttempt) {
         return done(account);
@@ -181,11 +188,16 @@ public sealed interface Step {
     }
   }
 
-  static String absent(boolean stored, boolean memoryFull, boolean purged) {
+  static String routed(int mme, boolean notReachable, boolean memoryFull) {
+    return DONE + " at " + mme + (notReachable ? " absent" : "") + (memoryFull ? " full" : "");
+  }
+
+  static String absent(boolean stored, boolean memoryFull, boolean purged, boolean registered) {
     return "e5550"
         + (stored ? " stored" : "")
         + (memoryFull ? " full" : "")
-        + (purged ? " purged" : "");
+        + (purged ? " purged" : "")
+        + (registered ? " registered" : "");
   }
 
   private static Effect done(Account account) {

@@ -1,8 +1,15 @@
 package io.kestrel.simulator.model;
 
-/** Where and how a phone attaches, and whether its MME offers to take texts. */
-public record Visit(boolean abroad, boolean narrowband, boolean sms) {
-  public static final Visit USUAL = new Visit(false, false, true);
+/** Where and how a phone attaches, and what its MME says of texts. */
+public record Visit(boolean abroad, boolean narrowband, Texts texts) {
+  /** By SMS-Register-Request (TS 29.272 7.3.162). */
+  public enum Texts {
+    REQUIRED,
+    DECLINED,
+    UNSAID
+  }
+
+  public static final Visit USUAL = new Visit(false, false, Texts.REQUIRED);
 
   /** The bits of Access-Restriction-Data (TS 29.272 7.3.31) for wideband E-UTRAN and NB-IoT. */
   public static final int WIDEBAND_BARRED = 1 << 4;

@@ -20,12 +20,6 @@ public record Waiting(
     return Integer.bitCount(centres) == MAX_CENTRES ? this : withCentres(centres | 1 << centre);
   }
 
-  /** The centre's text has arrived. It needs no alert, but gets one if its report was late. */
-  Waiting served(int centre) {
-    int own = centres & 1 << centre;
-    return new Waiting(centres & ~own, notReachable, memoryFull, due, released | own);
-  }
-
   Waiting withFlags(boolean absent, boolean full) {
     return new Waiting(centres, absent, full, due, released);
   }

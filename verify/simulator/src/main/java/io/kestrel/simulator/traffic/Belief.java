@@ -1,15 +1,22 @@
 package io.kestrel.simulator.traffic;
 
+import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Message;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
 import io.kestrel.simulator.model.Attachment;
 import io.kestrel.simulator.model.Line;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What one MME believes of one subscriber: the last thing that it heard. */
 public final class Belief {
+  private static final int MSISDN_WITHDRAWN = 1 << 23;
+
+  private final boolean removesMsisdn;
+
   /** Null unless it believes that it serves the subscriber. */
   private @Nullable View view;
 
@@ -24,6 +31,11 @@ public final class Belief {
   private boolean gaveUpTexts;
   private boolean cancelledSinceAsking;
   private boolean changedSinceAsking;
+
+  /** {@code removesMsisdn} says whether its MME announces that feature. */
+  Belief(boolean removesMsisdn) {
+    this.removesMsisdn = removesMsisdn;
+  }
 
   public boolean serves() {
     return view != null;
@@ -54,10 +66,16 @@ public final class Belief {
       return Optional.empty();
     }
     Map<String, Object> held = view.items();
-    Map<String, Object> expected = View.expected(line, profile);
-    // An MME that has given up texts is not told so, nor if a ULR in doubt brings them back.
-    if ((!sms || (gaveUpTexts && doubted)) && expected.remove(View.TEXTS) != null) {
-      held.remove(View.TEXTS);
+    Map<String, Object> expected = View.expected(line, profile, sms);
+    for (Map<String, Object> items : List.of(held, expected)) {
+      // An MME that has given up texts is not told so, nor if a ULR in doubt changes that.
+      if ((gaveUpTexts && !sms) || doubted) {
+        items.remove(View.TEXTS);
+        items.remove(View.SMS_REGISTRATION);
+      }
+      if (!removesMsisdn && line.msisdn() == Digits.NONE) {
+        items.remove(View.MSISDN);
+      }
     }
     return held.equals(expected) && !profile.apns().isEmpty()
         ? Optional.empty()
@@ -94,6 +112,9 @@ public final class Belief {
   }
 
   void onRequest(Message request) {
+    if (!removesMsisdn && View.hasFlag(request, Avp.DSR_FLAGS, MSISDN_WITHDRAWN)) {
+      throw new Violation("SUBSCRIPTION a DSR used a feature that its MME lacks");
+    }
     switch (request.command()) {
       case CANCEL_LOCATION -> {
         cancelled |= view != null;

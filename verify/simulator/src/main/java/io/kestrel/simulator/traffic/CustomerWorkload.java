@@ -48,7 +48,13 @@ public final class CustomerWorkload extends Mix {
 
   private void attach() {
     Mme mme = mme();
-    var visit = new Visit(world.chance(0.2), world.chance(0.2), mme.number() % 4 != 3);
+    Visit.Texts texts =
+        world.chance(0.5) ? Visit.Texts.REQUIRED : world.pick(List.of(Visit.Texts.values()));
+    var visit =
+        new Visit(
+            world.chance(0.2),
+            world.chance(0.2),
+            mme.number() % 4 == 3 ? Visit.Texts.UNSAID : texts);
     change(customer(), new Step.Register(mme.number(), visit), sites(mme));
   }
 

@@ -156,6 +156,7 @@ public final class Customers {
             Objects.equals(a.line(), line)
                 && a.attachment().shown().equals(attachment)
                 && !a.isDueWithdrawal()
+                && !a.isDueSmsRemoval()
                 && profiles.containsAll(a.profiles())
                 && a.waiting().centres() == centres;
     if (!of(customer).mayBe(fits, world.nowNanos())) {

@@ -29,9 +29,12 @@ final class Messages {
   /** MWD-Status (TS 29.338 5.3.3.8). */
   private static final int SC_ADDRESS_NOT_INCLUDED = 1;
 
+  private static final int NOT_REACHABLE = 1 << 1;
   private static final int MEMORY_FULL = 1 << 2;
 
-  /** A reason for absence (TS 23.040 3.3.2). */
+  /** Reasons for absence (TS 23.040 3.3.2). */
+  private static final int DEREGISTERED = 3;
+
   private static final int PURGED = 4;
 
   private Messages() {}
@@ -44,10 +47,14 @@ final class Messages {
 
   /** Announces ODB-all-APN (TS 29.272 7.3.10). */
   static MessageWriter putFeatures(MessageWriter out) {
+    return putFeatures(out, 1, 1);
+  }
+
+  static MessageWriter putFeatures(MessageWriter out, int listId, int list) {
     return out.beginGroup(Avp.SUPPORTED_FEATURES)
         .putInt32(Avp.VENDOR_ID, Vendor.TGPP)
-        .putInt32(Avp.FEATURE_LIST_ID, 1)
-        .putInt32(Avp.FEATURE_LIST, 1)
+        .putInt32(Avp.FEATURE_LIST_ID, listId)
+        .putInt32(Avp.FEATURE_LIST, list)
         .endGroup();
   }
 
@@ -91,11 +98,17 @@ final class Messages {
     Result result = Result.of(answer);
     if (result.equals(Result.ABSENT_USER)) {
       int status = answer.avps().require(Avp.MWD_STATUS).int32();
-      int reason = answer.avps().require(Avp.MME_ABSENT_USER_DIAGNOSTIC_SM).int32();
-      return Step.absent(isCentreStored(answer), (status & MEMORY_FULL) != 0, reason == PURGED);
+      // These centres give no reason for an absence, so the HSS has none for a registered phone.
+      AvpReader avps = answer.avps();
+      int reason = avps.find(Avp.MME_ABSENT_USER_DIAGNOSTIC_SM) ? avps.int32() : -1;
+      boolean registered = reason != PURGED && reason != DEREGISTERED;
+      return Step.absent(
+          isCentreStored(answer), (status & MEMORY_FULL) != 0, reason == PURGED, registered);
     }
     if (result.isSuccess() && answer.command() == Command.SEND_ROUTING_INFO_FOR_SM) {
-      return result + " at " + servingMme(answer);
+      int status = answer.avps().require(Avp.MWD_STATUS).int32();
+      return Step.routed(
+          servingMme(answer), (status & NOT_REACHABLE) != 0, (status & MEMORY_FULL) != 0);
     }
     if (result.isSuccess() && answer.command() == Command.PURGE_UE) {
       return result + (answer.avps().require(Avp.PUA_FLAGS).int32() == 0 ? " unfrozen" : "");

@@ -28,6 +28,10 @@ public final class Mme {
   private static final int FOREIGN_PLMN = 0x130014;
   private static final int S6A_INITIAL_ATTACH = 0x22;
   private static final int SMS_REGISTRATION_REQUIRED = 0;
+  private static final int NO_PREFERENCE = 2;
+
+  /** Of list 2 (TS 29.272 7.3.10). */
+  private static final int SMS_IN_MME_AND_REMOVAL_OF_MSISDN = 1 | 1 << 23;
 
   /** NOR-Flags (TS 29.272 7.3.49). */
   private static final int READY_FOR_SM = 1 << 6;
@@ -70,7 +74,7 @@ public final class Mme {
   }
 
   public Belief belief(int subscriber) {
-    return beliefs.computeIfAbsent(subscriber, _ -> new Belief());
+    return beliefs.computeIfAbsent(subscriber, _ -> new Belief(removesMsisdn()));
   }
 
   /** Sends an AIR, and holds the vectors in place of any that it had. */
@@ -162,6 +166,10 @@ public final class Mme {
         .putText(Avp.USER_NAME, TestSubscribers.imsi(subscriber));
   }
 
+  private boolean removesMsisdn() {
+    return number % 3 != 1;
+  }
+
   private void endUpdate(
       int subscriber, long call, Outcome outcome, @Nullable Message answer, Reply reply) {
     updating.clear(subscriber);
@@ -208,10 +216,15 @@ public final class Mme {
               .putInt32(Avp.RAT_TYPE, visit.narrowband() ? NB_IOT : EUTRAN)
               .putInt32(Avp.ULR_FLAGS, S6A_INITIAL_ATTACH)
               .putInt24(Avp.VISITED_PLMN_ID, visit.abroad() ? FOREIGN_PLMN : TestSubscribers.PLMN);
-      if (visit.sms()) {
+      if (removesMsisdn()) {
+        Messages.putFeatures(request, 2, SMS_IN_MME_AND_REMOVAL_OF_MSISDN);
+      }
+      if (visit.texts() != Visit.Texts.UNSAID) {
         request
             .putTbcd(Avp.MME_NUMBER_FOR_MT_SMS, "99800" + number)
-            .putInt32(Avp.SMS_REGISTER_REQUEST, SMS_REGISTRATION_REQUIRED);
+            .putInt32(
+                Avp.SMS_REGISTER_REQUEST,
+                visit.texts() == Visit.Texts.REQUIRED ? SMS_REGISTRATION_REQUIRED : NO_PREFERENCE);
       }
       request.end();
     }

@@ -18,19 +18,22 @@ import java.util.TreeMap;
  */
 final class View {
   static final String TEXTS = "texts";
+  static final String SMS_REGISTRATION = "registered for SMS";
+  static final String MSISDN = "msisdn";
 
   private static final String APN = "apn ";
 
   /** By the bits of DSR-Flags (TS 29.272 7.3.25). */
-  private static final Map<Integer, String> WITHDRAWN =
-      Map.of(13, TEXTS, 14, "timer", 23, "msisdn");
+  private static final Map<Integer, String> WITHDRAWN = Map.of(13, TEXTS, 14, "timer", 23, MSISDN);
 
   private static final int CONTEXTS_WITHDRAWN = 1 << 3;
+  private static final int ULA_REGISTERED_FOR_SMS = 1 << 1;
+  private static final int IDR_REMOVE_SMS_REGISTRATION = 1 << 6;
 
   private final Map<String, Object> items = new TreeMap<>();
 
-  /** What the MME should hold, if it is registered for SMS. */
-  static Map<String, Object> expected(Line line, Profile profile) {
+  /** What the MME should hold. */
+  static Map<String, Object> expected(Line line, Profile profile, boolean sms) {
     Map<String, Object> items = new TreeMap<>();
     items.put("status", line.barred() ? 1 : 0);
     items.put("restrictions", profile.accessRestrictions());
@@ -39,9 +42,10 @@ final class View {
       items.put("barring", 1);
     }
     if (line.msisdn() != Digits.NONE) {
-      items.put("msisdn", Digits.unpack(line.msisdn()));
+      items.put(MSISDN, Digits.unpack(line.msisdn()));
     }
-    if (profile.sms()) {
+    if (sms) {
+      items.put(SMS_REGISTRATION, true);
       items.put(TEXTS, true);
     }
     if (profile.periodicUpdateSeconds() > 0) {
@@ -53,6 +57,8 @@ final class View {
       line.addresses().stream()
           .filter(fixed -> fixed.apn().equals(apn.name()))
           .map(fixed -> InetAddress.ofLiteral(fixed.address()).getAddress())
+          // PDN-Type 0 is IPv4 alone, and 1 is IPv6 alone.
+          .filter(address -> apn.pdnType() != (address.length == 4 ? 1 : 0))
           .forEach(address -> text.append(' ').append(HexFormat.of().formatHex(address)));
       items.put(APN + apn.contextId(), text.toString());
     }
@@ -72,12 +78,18 @@ final class View {
         case ACCESS_RESTRICTION_DATA -> items.put("restrictions", data.int32());
         case AMBR ->
             items.put("uplink", data.group().require(Avp.MAX_REQUESTED_BANDWIDTH_UL).int32());
-        case MSISDN -> items.put("msisdn", data.tbcd());
+        case MSISDN -> items.put(MSISDN, data.tbcd());
         case TELESERVICE_LIST -> items.put(TEXTS, true);
         case SUBSCRIBED_PERIODIC_RAU_TAU_TIMER -> items.put("timer", data.int32());
         case APN_CONFIGURATION_PROFILE -> insertApns(data.group());
         default -> {}
       }
+    }
+    if (hasFlag(message, Avp.ULA_FLAGS, ULA_REGISTERED_FOR_SMS)) {
+      items.put(SMS_REGISTRATION, true);
+    }
+    if (hasFlag(message, Avp.IDR_FLAGS, IDR_REMOVE_SMS_REGISTRATION)) {
+      items.remove(SMS_REGISTRATION);
     }
     if (Integer.valueOf(0).equals(items.get("status"))) {
       items.remove("barring");
@@ -97,6 +109,11 @@ final class View {
     while ((flags & CONTEXTS_WITHDRAWN) != 0 && avps.find(Avp.CONTEXT_IDENTIFIER)) {
       items.remove(APN + avps.int32());
     }
+  }
+
+  static boolean hasFlag(Message message, Avp flags, int flag) {
+    AvpReader avps = message.avps();
+    return avps.find(flags) && (avps.int32() & flag) != 0;
   }
 
   private void insertApns(AvpReader profile) {
