@@ -1,8 +1,8 @@
 package io.kestrel.admin.cluster;
 
 import io.kestrel.api.ApiException;
+import io.kestrel.api.RowErrors;
 import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Refusal;
 import java.util.List;
 
@@ -45,8 +45,7 @@ public final class Refusals {
   /** The error for any answer but the one that was wanted. */
   public static ApiException explain(Answer answer) {
     if (answer instanceof Answer.Claim holder) {
-      return new ApiException(
-          ApiException.CONFLICT, "the msisdn belongs to " + Digits.unpack(holder.imsi()));
+      return new ApiException(ApiException.CONFLICT, RowErrors.numberTaken(holder.imsi()));
     }
     Refusal reason =
         answer instanceof Answer.Missing
@@ -58,8 +57,8 @@ public final class Refusals {
           new ApiException(
               ApiException.PRECONDITION_FAILED,
               "the subscriber already exists, or has changed since it was read");
-      case UNKNOWN_PROFILE -> ApiException.invalid("no such profile");
-      case KEYS_MISSING -> ApiException.invalid("a new subscriber needs k, and op or opc");
+      case UNKNOWN_PROFILE -> ApiException.invalid(RowErrors.UNKNOWN_PROFILE);
+      case KEYS_MISSING -> ApiException.invalid(RowErrors.KEYS_MISSING);
       case FATE_UNKNOWN ->
           new ApiException(
               ApiException.UNAVAILABLE,
