@@ -10,10 +10,12 @@ import io.kestrel.protocol.Profile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking, thread-safe client of one agent's admin API. Failures throw {@link ApiException}. */
@@ -224,10 +227,11 @@ public final class AdminClient implements AutoCloseable {
         .method(method, body);
   }
 
-  private InputStream open(HttpRequest.Builder request) {
+  private InputStream open(HttpRequest.Builder builder) {
+    HttpRequest request = builder.build();
     try {
       HttpResponse<InputStream> response =
-          http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+          http.send(request, HttpResponse.BodyHandlers.ofInputStream());
       if (response.statusCode() / 100 == 2) {
         return response.body();
       }
@@ -237,11 +241,13 @@ public final class AdminClient implements AutoCloseable {
           ? ApiException.noSuchCall(
               response.statusCode(), response.request().method(), response.uri().getRawPath())
           : new ApiException(response.statusCode(), error);
-    } catch (IOException e) {
+    } catch (ConnectException | HttpConnectTimeoutException | SSLHandshakeException e) {
       throw unreachable(e);
+    } catch (IOException e) {
+      throw unanswered(request, e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw unreachable(e);
+      throw unanswered(request, e);
     }
   }
 
@@ -258,6 +264,13 @@ public final class AdminClient implements AutoCloseable {
     } catch (IOException e) {
       throw unreachable(e);
     }
+  }
+
+  /** The request may have arrived. */
+  private ApiException unanswered(HttpRequest request, Exception cause) {
+    String doubt =
+        request.method().equals("GET") ? "" : ". The change may or may not have been made";
+    return new ApiException(ApiException.UNAVAILABLE, unreachable(cause).reason() + doubt);
   }
 
   private ApiException unreachable(Exception cause) {

@@ -3,6 +3,7 @@ package io.kestrel.api;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -27,6 +28,21 @@ class AdminClientTest {
 
   private static void open(String url) {
     new AdminClient(URI.create(url + ":8080"), "token").close();
+  }
+
+  @Test
+  void aChangeThatGetsNoAnswerIsNotCalledAFailure() throws IOException {
+    var agent = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    agent.createContext("/", HttpExchange::close);
+    agent.start();
+    try (var api =
+        new AdminClient(URI.create("http://127.0.0.1:" + agent.getAddress().getPort()), "token")) {
+      assertThatThrownBy(() -> api.delete("001010000000001"))
+          .hasMessageContaining("may or may not");
+      assertThatThrownBy(api::status).hasMessageNotContaining("may or may not");
+    } finally {
+      agent.stop(0);
+    }
   }
 
   @Test

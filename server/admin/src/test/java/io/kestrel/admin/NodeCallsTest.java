@@ -128,6 +128,33 @@ class NodeCallsTest {
     assertThat(api.bulk(List.of(row).iterator(), existing).created()).isZero();
   }
 
+  @Test
+  void aForgetWhoseFirstAnswerWasLostDoesNotCallItsCountExact() {
+    node.script.addAll(List.of(Refusal.FATE_UNKNOWN.answer(), new Answer.Forgotten(0)));
+    assertThat(forget().path("exact").asBoolean()).isFalse();
+    node.script.addAll(List.of(Refusal.BUSY.answer(), new Answer.Forgotten(3)));
+    JsonNode outcome = forget();
+    assertThat(outcome.path("exact").asBoolean()).isTrue();
+    assertThat(outcome.path("dropped").asInt()).isEqualTo(3);
+  }
+
+  @Test
+  void aChangeInDoubtIsNotCalledBusyBecauseItsRepeatsWere() {
+    List<Runnable> changes =
+        List.of(this::forget, () -> api.call("DELETE", "/v1/sites/a/drain", null, JsonNode.class));
+    for (Runnable change : changes) {
+      node.script.add(Refusal.FATE_UNKNOWN.answer());
+      node.script.addAll(Collections.nCopies(3, Refusal.BUSY.answer()));
+      assertThatThrownBy(change::run).hasMessageContaining("is unknown");
+      node.script.addAll(Collections.nCopies(4, Refusal.BUSY.answer()));
+      assertThatThrownBy(change::run).hasMessageContaining("busy");
+    }
+  }
+
+  private JsonNode forget() {
+    return api.call("DELETE", "/v1/peers/mme/notices?confirm=mme", null, JsonNode.class);
+  }
+
   private void putProfile() {
     api.call("PUT", "/v1/profiles/default", Map.of("roaming", false), JsonNode.class);
   }

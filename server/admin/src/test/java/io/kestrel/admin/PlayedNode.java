@@ -32,7 +32,7 @@ final class PlayedNode implements Link {
   /** Runs on the client's thread, once a request has been answered. */
   volatile Consumer<Request> afterAnswer = _ -> {};
 
-  /** Answers that are given, in turn, in place of the usual ones to Get and Put. */
+  /** Answers that are given, in turn, in place of the usual ones to Get, Put, Forget and Drain. */
   final Queue<Answer> script = new ConcurrentLinkedQueue<>();
 
   private final NodeClient client;
@@ -59,7 +59,8 @@ final class PlayedNode implements Link {
 
   Answer serve(Request request) {
     return switch (request) {
-      case Request.Get _, Request.Put _ when !script.isEmpty() -> script.remove();
+      case Request.Get _, Request.Put _, Request.Forget _, Request.Drain _ when !script.isEmpty() ->
+          script.remove();
       case Request.FindNumber find -> claim(find.msisdn());
       case Request.ClaimNumber(long key, long claimant, int takeOverVersion) -> {
         Answer.Claim held = claim(key);

@@ -102,7 +102,7 @@ public final class ProfileRoutes {
             partitions().mapToObj(at -> new Request.DeleteProfile(at, profile.name())).toList());
     boolean inUse = answers.stream().anyMatch(Refusal.CONFLICT::matches);
     if (!inUse) {
-      answers.forEach(answer -> Refusals.expect(answer, Answer.Done.class));
+      Refusals.expectEverywhere(answers);
     }
     // If it is in use, the partitions where nobody has it have let it go, and get it back here.
     if (converge(lease, profile.name()).isPresent()) {
@@ -145,7 +145,7 @@ public final class ProfileRoutes {
     for (int round = 0; round < MAX_ROUNDS; round++) {
       List<Optional<Profile>> copies =
           cluster.askEveryPartition(Request.GetProfiles::new).stream()
-              .map(answer -> find(Refusals.expect(answer, Answer.Profiles.class).profiles(), name))
+              .map(answer -> find(profilesAfterChange(answer), name))
               .toList();
       Optional<Profile> first = copies.stream().flatMap(Optional::stream).findFirst();
       if (copies.stream().allMatch(first::equals)) {
@@ -160,6 +160,14 @@ public final class ProfileRoutes {
         ApiException.UNAVAILABLE, "other agents keep changing this profile: send it again");
   }
 
+  /** The change has been written by now, so a failed read must not be called busy. */
+  private static List<Profile> profilesAfterChange(Answer answer) {
+    if (answer instanceof Answer.Profiles found) {
+      return found.profiles();
+    }
+    throw Refusals.explain(Refusal.FATE_UNKNOWN.answer());
+  }
+
   private IntStream partitions() {
     return IntStream.range(0, cluster.topology().partitions());
   }
@@ -171,7 +179,7 @@ public final class ProfileRoutes {
       throw new ApiException(
           ApiException.CONFLICT, "the profiles would take too much room: delete unused ones");
     }
-    answers.forEach(answer -> Refusals.expect(answer, Answer.Done.class));
+    Refusals.expectEverywhere(answers);
   }
 
   private Profile existing(Context http) {

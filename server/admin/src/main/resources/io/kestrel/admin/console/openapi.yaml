@@ -192,7 +192,8 @@ paths:
   /v1/sites/{site}/waive:
     parameters: [{$ref: "#/components/parameters/site"}]
     post:
-      summary: Let recovery go on without a lost site, whose data becomes void
+      summary: Let the partitions that wait for a site's silent nodes go on without them
+      description: Both other sites must agree. 409 means that nothing was done, and 503 that the outcome is partly unknown.
       parameters:
         - {name: confirm, in: query, required: true, description: The site's name, schema: {type: string}}
       responses:
@@ -203,6 +204,7 @@ paths:
       - {name: host, in: path, required: true, description: The peer's Origin-Host, schema: {type: string}}
     delete:
       summary: Drop the notices that are owed to a peer that is gone for good
+      description: The answer has the number `dropped`, which is a lower bound unless `exact` is true.
       parameters:
         - {name: confirm, in: query, required: true, description: The peer's name, schema: {type: string}}
       responses:
