@@ -107,6 +107,11 @@ public final class NodeClient implements Core {
     return replicas.isServingAtHome();
   }
 
+  /** Whether every partition has a SERVING replica within reach, at any site. */
+  public boolean reachesEveryOwner() {
+    return replicas.isServingSomewhere();
+  }
+
   public int inFlight() {
     return dispatcher.inFlight();
   }

@@ -6,6 +6,7 @@ import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ToAgent;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Where each partition's replicas are, as the shards have announced, and which one to ask. */
@@ -77,6 +78,11 @@ final class ReplicaMap {
       }
     }
     return true;
+  }
+
+  boolean isServingSomewhere() {
+    return IntStream.range(0, partitions)
+        .allMatch(partition -> nearest(partition, Readiness.SERVING, 0) != null);
   }
 
   /** Home first. Odd and even partitions then go opposite ways, so both other sites share. */

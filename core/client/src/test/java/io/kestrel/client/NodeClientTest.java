@@ -151,6 +151,14 @@ class NodeClientTest {
   }
 
   @Test
+  void everyOwnerIsReachedWhileAnySiteServes() {
+    home.close();
+    assertThat(rig.client.reachesEveryOwner()).isTrue();
+    away.host(1, ISOLATED);
+    assertThat(rig.client.reachesEveryOwner()).isFalse();
+  }
+
+  @Test
   void aStoppingHomeFinishesItsCallsButGetsNoMore() {
     call(WRITE);
     home.host(1, GONE);

@@ -133,7 +133,7 @@ final class Routes {
     }
     if (!cluster.isReady()) {
       throw new ApiException(
-          ApiException.UNAVAILABLE, "some partitions are not served at this site");
+          ApiException.UNAVAILABLE, "some partitions are served at no site within reach");
     }
     if (cluster.isRestoring()) {
       throw new ApiException(ApiException.UNAVAILABLE, "no peer is admitted during a restore");

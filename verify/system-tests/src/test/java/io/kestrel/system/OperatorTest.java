@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.aka.Sqn;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.Json;
+import io.kestrel.api.MmeList;
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberWrite;
 import java.io.IOException;
@@ -257,8 +258,11 @@ class OperatorTest {
     SubscriberWrite card = SubscriberWrite.of(deleted, "", K, OPC, "8000", 0);
     api.put(deleted, SubscriberWrite.of(deleted, "", K, OPC, "8000", 1L << 40));
     api.delete(deleted);
+    var far = new MmeList.Mme("far.example", "example");
+    api.call("POST", "/v1/unlocated", new MmeList(List.of(far)), MmeList.class);
     Path backup = Files.createDirectory(work.resolve("backups")).resolve("first");
     lab.ok("backup", backup);
+    lab.ok("reset --finish");
     assertThat(lab.run("restore --key", backupKey, backup).output()).contains("--overwrite");
     long subscribers = api.status().subscribers();
     long passed = api.get(FIRST).sqn();
@@ -273,6 +277,8 @@ class OperatorTest {
         }
         empty.ok("restore --key", backupKey, backup);
         assertThat(restored.isReady()).isFalse();
+        assertThat(empty.ok("subscriber cancel", FIRST)).contains(far.host());
+        assertThat(restored.get(FIRST).state().noticesOwed()).contains(far.host());
         empty.open();
         assertThat(Sqn.of(restored.get(FIRST).state().nextSeq(), 0)).isGreaterThan(passed);
         OperatedLab.await("all are counted", () -> restored.status().subscribers() == subscribers);

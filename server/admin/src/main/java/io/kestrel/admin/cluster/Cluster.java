@@ -105,7 +105,7 @@ public final class Cluster {
   }
 
   public boolean isReady() {
-    return CompletableFuture.supplyAsync(client::isReady, reactor).join();
+    return CompletableFuture.supplyAsync(client::reachesEveryOwner, reactor).join();
   }
 
   /** The clock by which calls are timed. */
