@@ -87,6 +87,13 @@ public final class MessageWriter {
     return put(avp.code, avp.flags, avp.vendor, data, offset, dataBytes);
   }
 
+  /**
+   * Adds an AVP whose data the caller then writes into {@link #array}, from the offset returned.
+   */
+  public int reserveOctets(Avp avp, int dataBytes) {
+    return reserve(avp.code, avp.flags, avp.vendor, dataBytes);
+  }
+
   public MessageWriter putText(Avp avp, String text) {
     return putOctets(avp, text.getBytes(StandardCharsets.UTF_8));
   }

@@ -110,17 +110,17 @@ public final class AnswerEncoder {
   }
 
   private static void putRoute(MessageWriter out, Answer.SmsRoute route) {
-    out.putText(Avp.USER_NAME, Digits.unpack(route.imsi()))
+    DigitAvps.putText(out, Avp.USER_NAME, route.imsi())
         .beginGroup(Avp.SERVING_NODE)
-        .putText(Avp.MME_NAME, route.mme().host().name())
-        .putText(Avp.MME_REALM, route.mme().host().realm())
-        .putTbcd(Avp.MME_NUMBER_FOR_MT_SMS, Digits.unpack(route.mme().smsNumber()))
+        .putOctets(Avp.MME_NAME, route.mme().host().nameOctets())
+        .putOctets(Avp.MME_REALM, route.mme().host().realmOctets());
+    DigitAvps.putTbcd(out, Avp.MME_NUMBER_FOR_MT_SMS, route.mme().smsNumber())
         .endGroup()
         .putInt32(Avp.MWD_STATUS, route.mwdStatus());
   }
 
   private static void putAbsence(MessageWriter out, Answer.Absent absent) {
-    out.putText(Avp.USER_NAME, Digits.unpack(absent.imsi()))
+    DigitAvps.putText(out, Avp.USER_NAME, absent.imsi())
         .putInt32(Avp.MWD_STATUS, absent.mwdStatus());
     if (absent.absence() != Absence.UNEXPLAINED) {
       out.putInt32(Avp.MME_ABSENT_USER_DIAGNOSTIC_SM, absent.absence());

@@ -1,5 +1,7 @@
 package io.kestrel.agent.messages;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.kestrel.codec.Endpoint;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
@@ -22,7 +24,7 @@ public final class RequestEncoder {
   private final MessageWriter out = new MessageWriter();
   private final byte[] origin;
   private final SubscriptionEncoder subscriptions;
-  private final String sessionPrefix;
+  private final byte[] sessionPrefix;
   private final int endToEndPrefix;
   private long counter;
 
@@ -35,15 +37,15 @@ public final class RequestEncoder {
       RandomGenerator random) {
     this.origin = origin;
     this.subscriptions = subscriptions;
-    sessionPrefix = hssHost + ";" + Integer.toUnsignedString(random.nextInt()) + ";";
+    sessionPrefix =
+        (hssHost + ";" + Integer.toUnsignedString(random.nextInt()) + ";").getBytes(UTF_8);
     endToEndPrefix =
         (self.site() << 8 | (self.process() & 0xf) << 4 | self.thread() & 0xf) << COUNTER_BITS;
     counter = random.nextInt(1 << COUNTER_BITS);
   }
 
   public MessageWriter cancelLocation(int hopByHopId, Host mme, long imsi, Notice.Cancel cancel) {
-    return begin(Command.CANCEL_LOCATION, hopByHopId, mme)
-        .putText(Avp.USER_NAME, Digits.unpack(imsi))
+    return begin(Command.CANCEL_LOCATION, hopByHopId, mme, imsi)
         .putInt32(
             Avp.CANCELLATION_TYPE,
             cancel.withdrawal() ? SUBSCRIPTION_WITHDRAWAL : MME_UPDATE_PROCEDURE)
@@ -52,8 +54,7 @@ public final class RequestEncoder {
   }
 
   public MessageWriter insertData(int hopByHopId, Host mme, long imsi, Notice.Update update) {
-    begin(Command.INSERT_SUBSCRIBER_DATA, hopByHopId, mme)
-        .putText(Avp.USER_NAME, Digits.unpack(imsi));
+    begin(Command.INSERT_SUBSCRIBER_DATA, hopByHopId, mme, imsi);
     out.putEncoded(Features.OURS);
     if (update.withdrawsSms()) {
       out.putInt32(Avp.IDR_FLAGS, REMOVE_SMS_REGISTRATION);
@@ -63,8 +64,7 @@ public final class RequestEncoder {
   }
 
   public MessageWriter deleteData(int hopByHopId, Host mme, long imsi, Notice.Update update) {
-    begin(Command.DELETE_SUBSCRIBER_DATA, hopByHopId, mme)
-        .putText(Avp.USER_NAME, Digits.unpack(imsi))
+    begin(Command.DELETE_SUBSCRIBER_DATA, hopByHopId, mme, imsi)
         .putEncoded(Features.OURS)
         .putInt32(Avp.DSR_FLAGS, update.withdrawn());
     update.withdrawnContexts().forEach(context -> out.putInt32(Avp.CONTEXT_IDENTIFIER, context));
@@ -94,14 +94,17 @@ public final class RequestEncoder {
     return out.end();
   }
 
+  private MessageWriter begin(Command command, int hopByHopId, Host mme, long imsi) {
+    return DigitAvps.putText(begin(command, hopByHopId, mme), Avp.USER_NAME, imsi);
+  }
+
   private MessageWriter begin(Command command, int hopByHopId, Host target) {
     counter++;
-    return out.beginRequest(
-            command, hopByHopId, endToEndPrefix | (int) counter & (1 << COUNTER_BITS) - 1)
-        .putText(Avp.SESSION_ID, sessionPrefix + counter)
+    out.beginRequest(command, hopByHopId, endToEndPrefix | (int) counter & (1 << COUNTER_BITS) - 1);
+    return DigitAvps.putNumbered(out, Avp.SESSION_ID, sessionPrefix, counter)
         .putNoStateMaintained()
         .putEncoded(origin)
-        .putText(Avp.DESTINATION_HOST, target.name())
-        .putText(Avp.DESTINATION_REALM, target.realm());
+        .putOctets(Avp.DESTINATION_HOST, target.nameOctets())
+        .putOctets(Avp.DESTINATION_REALM, target.realmOctets());
   }
 }

@@ -170,8 +170,8 @@ public final class RequestFields {
       case DESTINATION_REALM -> destinationRealm.read(once(avps));
       case DESTINATION_HOST -> destinationHost.read(once(avps));
       case ROUTE_RECORD -> routeRecords.add(avps.identity());
-      case USER_NAME -> imsi = digits(once(avps), avps.text());
-      case MSISDN -> msisdn = digits(once(avps), avps.tbcd());
+      case USER_NAME -> imsi = DigitAvps.text(once(avps));
+      case MSISDN -> msisdn = DigitAvps.tbcd(once(avps));
       case USER_IDENTIFIER -> readUserIdentifier(once(avps).group());
       case DRMP -> priority = once(avps).int32();
       case SUPPORTED_FEATURES -> {
@@ -189,14 +189,14 @@ public final class RequestFields {
           eutranVectors = readVectorRequest(once(avps).group());
       case REQUESTED_UTRAN_GERAN_AUTHENTICATION_INFO ->
           utranVectors = readVectorRequest(once(avps).group());
-      case MME_NUMBER_FOR_MT_SMS -> smsNumber = digits(once(avps), avps.tbcd());
+      case MME_NUMBER_FOR_MT_SMS -> smsNumber = DigitAvps.tbcd(once(avps));
       case SMS_REGISTER_REQUEST -> smsRegisterRequest = once(avps).int32();
       case ALERT_REASON -> alertReason = once(avps).int32();
       case MIP6_AGENT_INFO -> seen.add(avps.avp());
       case SERVICE_SELECTION -> apn = apnName(once(avps));
       case CONTEXT_IDENTIFIER -> contextId = avps.int32();
       case EMERGENCY_SERVICES -> emergencyServices = once(avps).int32();
-      case SC_ADDRESS -> centreAddress = digits(once(avps), avps.tbcd());
+      case SC_ADDRESS -> centreAddress = DigitAvps.tbcd(once(avps));
       case SM_DELIVERY_NOT_INTENDED -> deliveryNotIntended = once(avps).int32();
       case SM_DELIVERY_OUTCOME -> readOutcome(once(avps).group());
       default -> avps.ignore();
@@ -227,8 +227,8 @@ public final class RequestFields {
   private void readUserIdentifier(AvpReader members) {
     while (members.next()) {
       switch (members.avp()) {
-        case USER_NAME -> imsi = digits(members, members.text());
-        case MSISDN -> msisdn = digits(members, members.tbcd());
+        case USER_NAME -> imsi = DigitAvps.text(members);
+        case MSISDN -> msisdn = DigitAvps.tbcd(members);
         default -> members.ignore();
       }
     }
@@ -269,14 +269,6 @@ public final class RequestFields {
       throw avps.failure(Result.INVALID_AVP_VALUE);
     }
     return avps.text();
-  }
-
-  private static long digits(AvpReader avps, String text) {
-    long packed = Digits.pack(text);
-    if (packed == Digits.NONE) {
-      throw avps.failure(Result.INVALID_AVP_VALUE);
-    }
-    return packed;
   }
 
   /** A DiameterIdentity; empty after one that was not valid. */

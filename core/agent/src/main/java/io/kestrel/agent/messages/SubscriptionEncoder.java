@@ -10,10 +10,9 @@ import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscription;
 import java.net.InetAddress;
-import java.nio.ByteBuffer;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** Writes Subscription-Data (TS 29.272 7.3.2). A shared profile's AVPs are encoded once. */
 public final class SubscriptionEncoder {
@@ -38,7 +37,10 @@ public final class SubscriptionEncoder {
   private static final byte[] RECEIVING_AND_SENDING =
       new MessageWriter().putEncoded(RECEIVING).putOctets(Avp.TS_CODE, new byte[] {0x22}).toBytes();
 
-  private final Map<ByteBuffer, byte[][]> profiles = new HashMap<>();
+  private record Encoded(byte[] profile, byte[][] variants) {}
+
+  /** By the hash of the profile. */
+  private final Int2ObjectHashMap<Encoded> profiles = new Int2ObjectHashMap<>();
 
   /** The teleservices for texts, as far as the MME has them. */
   static byte[] smsCodes(Subscription subscription) {
@@ -49,7 +51,7 @@ public final class SubscriptionEncoder {
     out.beginGroup(Avp.SUBSCRIPTION_DATA)
         .putInt32(Avp.SUBSCRIBER_STATUS, subscription.barred() ? 1 : 0);
     if (subscription.msisdn() != Digits.NONE) {
-      out.putTbcd(Avp.MSISDN, Digits.unpack(subscription.msisdn()));
+      DigitAvps.putTbcd(out, Avp.MSISDN, subscription.msisdn());
     }
     if (subscription.barred()) {
       out.putInt32(Avp.OPERATOR_DETERMINED_BARRING, ALL_PACKET_SERVICES);
@@ -66,9 +68,13 @@ public final class SubscriptionEncoder {
     if (profiles.size() > MAX_PROFILES) {
       profiles.clear();
     }
-    byte[][] variants =
-        profiles.computeIfAbsent(
-            ByteBuffer.wrap(subscription.profile()), _ -> new byte[SECONDARY_RATS + 1][]);
+    int hash = Arrays.hashCode(subscription.profile());
+    Encoded known = profiles.get(hash);
+    if (known == null || !Arrays.equals(known.profile, subscription.profile())) {
+      known = new Encoded(subscription.profile(), new byte[SECONDARY_RATS + 1][]);
+      profiles.put(hash, known);
+    }
+    byte[][] variants = known.variants;
     int variant = subscription.missingFeatures() & SECONDARY_RATS;
     if (variants[variant] == null) {
       variants[variant] = encode(subscription);
