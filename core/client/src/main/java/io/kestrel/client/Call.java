@@ -32,7 +32,8 @@ final class Call {
   /** Where the attempt under way went. */
   @Nullable ShardLink shard;
 
-  long attemptId;
+  long number;
+  short attempts;
 
   /** Whether an attempt was given up without an answer. */
   boolean abandoned;
@@ -42,15 +43,19 @@ final class Call {
 
   boolean answered;
 
-  /** Neighbours in {@link CallList}. */
-  @Nullable Call older;
-
-  @Nullable Call newer;
-
   Call(Request request, long arrivedNanos, Consumer<Answer> done) {
     this.request = request;
     this.arrivedNanos = arrivedNanos;
     this.done = done;
+  }
+
+  /** Names the attempt under way. */
+  long attemptId() {
+    return number << Short.SIZE | attempts & 0xffff;
+  }
+
+  static long numberOf(long attemptId) {
+    return attemptId >>> Short.SIZE;
   }
 
   /** Whether a replica that reaches no owner can only wait or refuse. */

@@ -12,15 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes each call through its attempts, waits and deadline to exactly one answer. */
 final class Dispatcher {
-  static final int MAX_CALLS = Slots.CAPACITY;
+  static final int MAX_CALLS = 1 << 17;
 
   private static final long RETRY_NANOS = 10_000_000;
   private static final Answer BUSY = Refusal.BUSY.answer();
 
   private final Timings timings;
   private final Function<Call, @Nullable ShardLink> router;
-  private final CallList calls = new CallList();
-  private final Slots<Call> attempts = new Slots<>();
+  private final CallRing calls = new CallRing();
   private final ArrayDeque<Call> waiting = new ArrayDeque<>();
 
   /** Answered at the end of the turn, so that a caller is never re-entered. */
@@ -44,8 +43,8 @@ final class Dispatcher {
   }
 
   void onReply(ShardLink from, ToAgent.Reply reply, long nowNanos) {
-    Call call = attempts.get(reply.id());
-    if (call == null || call.shard != from) {
+    Call call = calls.get(Call.numberOf(reply.id()));
+    if (call == null || call.shard != from || call.attemptId() != reply.id()) {
       // The attempt was abandoned. A late ULA from it might follow its own CLR.
       return;
     }
@@ -112,11 +111,11 @@ final class Dispatcher {
     boolean stale = nowNanos - call.arrivedNanos >= timings.callNanos();
     if (shard != null && !stale && !shard.link.isFull()) {
       call.shard = shard;
-      call.attemptId = attempts.add(call);
+      call.attempts++;
       shard.attempts++;
 
       long arrivedNanos = shard.clock.toPeer(call.arrivedNanos);
-      shard.link.send(new ToNode.Call(call.attemptId, arrivedNanos, call.request));
+      shard.link.send(new ToNode.Call(call.attemptId(), arrivedNanos, call.request));
     } else if (shard == null && !stale && call.waitedNanos < timings.suspectNanos()) {
       if (waiting.isEmpty()) {
         lastRetryNanos = nowNanos;
@@ -129,7 +128,7 @@ final class Dispatcher {
   }
 
   private void endAttempt(Call call, ShardLink shard) {
-    attempts.remove(call.attemptId);
+
     shard.attempts--;
     call.shard = null;
   }

@@ -1,0 +1,65 @@
+package io.kestrel.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unanswered calls, by numbers that never repeat. That is also the order of their deadlines,
+ * and nearly that of their answers, so the ring is read as it was written.
+ */
+final class CallRing {
+  private @Nullable Call[] calls = new Call[16];
+  private long oldest;
+  private long next;
+  private int size;
+
+  void add(Call call) {
+    if (next - oldest == calls.length) {
+      @Nullable Call[] larger = new Call[2 * calls.length];
+      for (long number = oldest; number < next; number++) {
+        larger[(int) number & larger.length - 1] = calls[slotOf(number)];
+      }
+      calls = larger;
+    }
+    call.number = next++;
+    calls[slotOf(call.number)] = call;
+    size++;
+  }
+
+  @Nullable Call get(long number) {
+    return number >= oldest && number < next ? calls[slotOf(number)] : null;
+  }
+
+  void remove(Call call) {
+    calls[slotOf(call.number)] = null;
+    size--;
+  }
+
+  @Nullable Call oldest() {
+    while (oldest < next && calls[slotOf(oldest)] == null) {
+      oldest++;
+    }
+    return get(oldest);
+  }
+
+  int size() {
+    return size;
+  }
+
+  List<Call> matching(Predicate<Call> test) {
+    List<Call> matches = new ArrayList<>();
+    for (long number = oldest; number < next; number++) {
+      Call call = calls[slotOf(number)];
+      if (call != null && test.test(call)) {
+        matches.add(call);
+      }
+    }
+    return matches;
+  }
+
+  private int slotOf(long number) {
+    return (int) number & calls.length - 1;
+  }
+}
