@@ -71,6 +71,19 @@ public final class Decoder {
     return (long) LittleEndian.LONG.get(bytes, take(Long.BYTES));
   }
 
+  /** Reads what {@link Encoder#putVarLong} wrote. */
+  public long getVarLong() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = bytes[take(1)];
+      value |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new MalformedException("a number has more than 64 bits");
+  }
+
   public byte[] getBytes() {
     return getRaw(getInt());
   }
@@ -113,6 +126,11 @@ public final class Decoder {
 
   public void skip(int length) {
     take(length);
+  }
+
+  /** The array in which {@link #position} counts. */
+  public byte[] array() {
+    return bytes;
   }
 
   public int position() {

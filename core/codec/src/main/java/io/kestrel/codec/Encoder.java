@@ -16,7 +16,12 @@ public final class Encoder {
   }
 
   public Encoder(int initialBytes) {
-    bytes = new byte[initialBytes];
+    this(new byte[initialBytes]);
+  }
+
+  /** Writes over an array that is no longer needed. */
+  public Encoder(byte[] room) {
+    bytes = room;
   }
 
   /** The bytes of one value. */
@@ -62,6 +67,15 @@ public final class Encoder {
     return this;
   }
 
+  /** Seven bits a byte, the lowest first, so that small numbers are short. */
+  public Encoder putVarLong(long value) {
+    long rest = value;
+    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+      putByte((int) rest | 0x80);
+    }
+    return putByte((int) rest);
+  }
+
   /** Writes the bytes behind their length. */
   public Encoder putBytes(byte[] value) {
     return putInt(value.length).putRaw(value, 0, value.length);
@@ -85,12 +99,21 @@ public final class Encoder {
     return this;
   }
 
-  /** Writes the value behind its length, so that a reader can skip it. */
-  public Encoder putSized(Encodable value) {
-    int at = claim(Integer.BYTES);
-    value.encode(this);
+  /** Begins what {@link #putSized} writes, and returns the argument for {@link #endSized}. */
+  public int beginSized() {
+    return claim(Integer.BYTES);
+  }
+
+  public Encoder endSized(int at) {
     LittleEndian.INT.set(bytes, at, size - at - Integer.BYTES);
     return this;
+  }
+
+  /** Writes the value behind its length, so that a reader can skip it. */
+  public Encoder putSized(Encodable value) {
+    int at = beginSized();
+    value.encode(this);
+    return endSized(at);
   }
 
   public int size() {
@@ -108,11 +131,6 @@ public final class Encoder {
 
   public void clear() {
     size = 0;
-  }
-
-  /** Gives up the room that is not used. */
-  public void shrink() {
-    bytes = toBytes();
   }
 
   /** Keeps the first {@code keptBytes} alone. */

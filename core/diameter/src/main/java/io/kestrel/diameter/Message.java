@@ -56,6 +56,11 @@ public final class Message {
   }
 
   public int length() {
+    return lengthAt(bytes, offset);
+  }
+
+  /** The length field of a message of which four bytes have come. */
+  public static int lengthAt(byte[] bytes, int offset) {
     return BigEndian.getInt(bytes, offset) & 0xffffff;
   }
 

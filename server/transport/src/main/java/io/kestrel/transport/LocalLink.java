@@ -6,7 +6,7 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.ArrayDeque;
 import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
 
 /**
@@ -23,23 +23,27 @@ public final class LocalLink implements Link {
   /** A core, and where it runs. */
   public record End(Reactor reactor, Core core, Endpoint endpoint) {}
 
+  private record Batch(byte[] bytes, int size) {}
+
   /** One direction. Each of its rings has one writer. */
   private static final class Pipe {
-    final OneToOneConcurrentArrayQueue<Encoder> unread =
-        new OneToOneConcurrentArrayQueue<>(BATCHES);
-    final OneToOneConcurrentArrayQueue<Encoder> spare = new OneToOneConcurrentArrayQueue<>(BATCHES);
-    final AtomicInteger unreadBytes = new AtomicInteger();
+    final OneToOneConcurrentArrayQueue<Batch> unread = new OneToOneConcurrentArrayQueue<>(BATCHES);
+    final OneToOneConcurrentArrayQueue<Batch> read =
+        new OneToOneConcurrentArrayQueue<>(2 * BATCHES);
   }
 
   private final End near;
   private final End far;
   private final Pipe out;
   private final Pipe in;
-  private final Decoder frames = new Decoder();
-  private final Decoder message = new Decoder();
+  private final ArrayDeque<byte[]> spare = new ArrayDeque<>();
+
+  /**
+   * New for each batch, like the reader's decoders. Old objects of two threads can come to share a
+   * cache line, which would then change cores at every message.
+   */
   private Encoder batch = new Encoder(USUAL_BATCH_BYTES);
 
-  /** As of the last {@link #post}, which spares each message a look at the reader's cache line. */
   private int unreadBytes;
 
   private LocalLink(End near, End far, Pipe out, Pipe in) {
@@ -80,14 +84,20 @@ public final class LocalLink implements Link {
   /** Hands over what was sent since the last call. */
   void post() {
     int size = batch.size();
-    if (size == 0 || !out.unread.offer(batch)) {
-      unreadBytes = unreadBytes == 0 ? 0 : out.unreadBytes.get();
+    if (size == 0 && unreadBytes < SOFT_BOUND_BYTES) {
       return;
     }
-    unreadBytes = out.unreadBytes.addAndGet(size);
-    Encoder spare = out.spare.poll();
-    batch = spare == null ? new Encoder(USUAL_BATCH_BYTES) : spare;
-    far.reactor.wake();
+    for (Batch read; (read = out.read.poll()) != null; ) {
+      unreadBytes -= read.size;
+      if (read.size <= SOFT_BOUND_BYTES) {
+        spare.push(read.bytes);
+      }
+    }
+    if (size > 0 && out.unread.offer(new Batch(batch.array(), size))) {
+      unreadBytes += size;
+      batch = spare.isEmpty() ? new Encoder(USUAL_BATCH_BYTES) : new Encoder(spare.pop());
+      far.reactor.wake();
+    }
   }
 
   boolean hasUnread() {
@@ -101,16 +111,12 @@ public final class LocalLink implements Link {
       near.reactor.tick();
     }
     for (int left = batches; left > 0; left--) {
-      Encoder received = in.unread.remove();
-      frames.wrap(received.array(), 0, received.size());
-      while (frames.remaining() > 0) {
+      Batch received = in.unread.remove();
+      var message = new Decoder();
+      for (var frames = new Decoder(received.bytes, 0, received.size); frames.remaining() > 0; ) {
         near.core.onMessage(this, frames.getSized(message));
       }
-      in.unreadBytes.addAndGet(-received.size());
-      if (received.size() <= SOFT_BOUND_BYTES) {
-        received.clear();
-        in.spare.offer(received);
-      }
+      in.read.add(received);
     }
     return batches > 0;
   }

@@ -4,7 +4,6 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.transport.Reactor;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -24,8 +23,7 @@ public final class DiameterSockets {
 
   private final Reactor reactor;
   private final List<SocketConnection> connections = new ArrayList<>();
-  private final byte[] frame = new byte[Message.MAX_BYTES];
-  private final Message message = new Message();
+  private final byte[] reads = new byte[SocketConnection.READ_BYTES];
   private long thisPollNanos = System.nanoTime();
   private long lastPollNanos = thisPollNanos;
 
@@ -90,10 +88,8 @@ public final class DiameterSockets {
     return lastPollNanos;
   }
 
-  /** A view of a frame, valid until the next call. */
-  Message view(ByteBuf bytes) {
-    bytes.getBytes(bytes.readerIndex(), frame, 0, bytes.readableBytes());
-    return message.wrap(frame, 0);
+  StreamFramer newFramer(Consumer<Message> receiver) {
+    return new StreamFramer(reads, receiver);
   }
 
   private void endTurn() {

@@ -1,5 +1,6 @@
 package io.kestrel.transport.diameter;
 
+import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.transport.Reactor;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * so that even a killed process leaves nothing behind to arrive late.
  */
 final class SocketConnection implements Connection {
-  private static final int READ_BYTES = 32 << 10;
+  static final int READ_BYTES = 32 << 10;
+  private static final int LEAST_GATHER_BYTES = 4 << 10;
   private static final int READS_PER_TURN = 4;
   private static final WriteBufferWaterMark LONG_QUEUE =
       new WriteBufferWaterMark(256 << 10, 1 << 20);
@@ -44,6 +46,7 @@ final class SocketConnection implements Connection {
   private final boolean accepted;
   private final ArrivalClock arrivals;
   private @Nullable ByteBuf gathered;
+  private int gatherBytes = LEAST_GATHER_BYTES;
   private long gatheredNanos;
   private long writtenBytes;
   private long sentBytes;
@@ -77,7 +80,7 @@ final class SocketConnection implements Connection {
       channel.pipeline().addLast(tls);
     }
     Listener listener = opened.apply(this);
-    channel.pipeline().addLast(new Framer(), new Receiver(listener));
+    channel.pipeline().addLast(new Receiver(listener));
     channel.closeFuture().addListener(closed -> reactor.execute(listener::onClose));
     channel.config().setAutoRead(true);
   }
@@ -104,7 +107,7 @@ final class SocketConnection implements Connection {
       return;
     }
     if (gathered == null) {
-      gathered = channel.alloc().ioBuffer(8 << 10);
+      gathered = channel.alloc().ioBuffer(gatherBytes);
       gatheredNanos = reactor.nowNanos();
     }
     gathered.writeBytes(message.array(), 0, message.length());
@@ -166,6 +169,7 @@ final class SocketConnection implements Connection {
   /** Writes what was gathered. False once the connection has gone. */
   boolean endTurn() {
     if (gathered != null) {
+      gatherBytes = Math.clamp(2L * gathered.readableBytes(), LEAST_GATHER_BYTES, READ_BYTES);
       flush(gathered);
       gathered = null;
     }
@@ -264,17 +268,23 @@ final class SocketConnection implements Connection {
   private final class Receiver extends SimpleChannelInboundHandler<ByteBuf> {
     private final Listener listener;
 
+    private final StreamFramer framer = sockets.newFramer(this::deliver);
+
     Receiver(Listener listener) {
       this.listener = listener;
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+      framer.add(bytes);
+    }
+
+    private void deliver(Message message) {
       if (closing) {
         return;
       }
       try {
-        listener.onMessage(sockets.view(frame), arrivals.arrivedNanos());
+        listener.onMessage(message, arrivals.arrivedNanos());
       } catch (RuntimeException | Error failure) {
         reactor.fail(failure);
       }
