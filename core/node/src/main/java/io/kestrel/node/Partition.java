@@ -21,6 +21,7 @@ import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.protocol.Request;
 import io.kestrel.raft.Replica;
 import io.kestrel.raft.StateMachine;
+import io.kestrel.store.Lookahead;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ final class Partition implements Checkpoints.Subject {
   final Move move;
   final Deliveries deliveries;
   boolean superseded;
+  boolean appliesSoon;
   private final int id;
   private final Services shard;
   private final Context context;
@@ -75,6 +77,18 @@ final class Partition implements Checkpoints.Subject {
     ownedNanos = context.nowNanos() - context.timings.callNanos();
     inTouchNanos = ownedNanos;
     announce(new ToShard.Hosting(id, replica.generation(), readiness()));
+  }
+
+  /** Adds the rows that {@link #serve} will read at once. */
+  void expect(Request request, Lookahead lookahead) {
+    PartitionState state = log.state();
+    if (request instanceof Request.Authenticate air) {
+      lane.expect(state.subscribers, air.imsi(), lookahead);
+    } else if (request instanceof Request.FindNumber find) {
+      state.numbers.expect(find.msisdn(), lookahead);
+    } else if (request instanceof Request.RouteSms srr) {
+      state.subscribers.expect(srr.imsi(), null, lookahead);
+    }
   }
 
   void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {

@@ -62,6 +62,11 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
+  public void requestApply() {
+    shard.applies.add(partition);
+  }
+
+  @Override
   protected void onSeal() {
     if (!partition.isClosed()) {
       partition.replica.onSeal();
@@ -166,7 +171,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
 
   private void append(RecordKind kind, Encodable record) {
     if (!partition.isClosed()) {
-      shard.log.write(kind.of(partition.id(), record));
+      kind.write(partition.id(), record, shard.log);
     }
   }
 }

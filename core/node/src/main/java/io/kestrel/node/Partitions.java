@@ -117,7 +117,7 @@ final class Partitions implements Replay {
 
   /** A batch begins a new segment of the log, and checkpoints behind it free all older files. */
   void rewriteFiles() {
-    shard.log.write(RecordKind.FILLER.of(0, NOTHING));
+    RecordKind.FILLER.write(0, NOTHING, shard.log);
     shard.log.afterFlush(checkpoints::rewriteAll);
   }
 
@@ -158,7 +158,7 @@ final class Partitions implements Replay {
 
   private Partition create(int id) {
     shard.context.count(Stat.REPLICAS_CREATED);
-    shard.log.write(RecordKind.CREATE.of(id, NOTHING));
+    RecordKind.CREATE.write(id, NOTHING, shard.log);
     Partition partition = new Partition(id, shard, checkpoints.here());
     add(partition);
     return partition;
@@ -167,7 +167,7 @@ final class Partitions implements Replay {
   private void drop(Partition partition) {
     shard.context.count(Stat.REPLICAS_DROPPED);
     remove(partition);
-    shard.log.write(RecordKind.DROP.of(partition.id(), NOTHING));
+    RecordKind.DROP.write(partition.id(), NOTHING, shard.log);
     shard.log.afterFlush(() -> store.deleteSnapshot(partition.id()));
     shard.neighbours.broadcast(new ToShard.Dropped(partition.id()));
     shard.agents.broadcast(

@@ -2,6 +2,8 @@ package io.kestrel.node;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.node.disk.GroupCommit;
 
 /** Each record of the write-ahead log starts with its partition and one of these. */
 enum RecordKind {
@@ -19,7 +21,10 @@ enum RecordKind {
     return in.getEnum(ALL);
   }
 
-  Encodable of(int partition, Encodable body) {
-    return out -> out.putShort(partition).putEnum(this).put(body);
+  void write(int partition, Encodable body, GroupCommit log) {
+    Encoder out = log.records();
+    int start = out.beginSized();
+    body.encode(out.putShort(partition).putEnum(this));
+    out.endSized(start);
   }
 }

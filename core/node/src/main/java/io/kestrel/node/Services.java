@@ -24,6 +24,7 @@ final class Services {
   final Pace pace;
   final Memory memory = new Memory();
   final Commons commons;
+  final Applies applies;
   final AuthenticationCentre centre;
   final GroupCommit log;
   final Agents agents;
@@ -49,6 +50,7 @@ final class Services {
             tuning.windowEntries(),
             tuning.retainedEntries());
     commons = new Commons(memory, new Epochs.Rules(tuning.windowSeqs(), tuning.ceilingEpochs()));
+    applies = new Applies(commons.lookahead);
     centre = new AuthenticationCentre(random);
     log = new GroupCommit(context, store);
     agents = new Agents(context);

@@ -10,7 +10,6 @@ import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Counter;
-import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
@@ -37,6 +36,7 @@ public final class Shard implements Core {
   private final Context context;
   private final Store store;
   private final Partitions partitions;
+  private final Calls calls;
   private final Opened opened;
   private Supplier<List<Counter>> processCounters = List::of;
   private boolean started;
@@ -55,6 +55,7 @@ public final class Shard implements Core {
     services = new Services(settings, store, random);
     context = services.context;
     partitions = new Partitions(services, store);
+    calls = new Calls(context, partitions, services.commons.lookahead);
     opened = store.open(partitions);
     opened.damage().forEach(log);
     log.accept(
@@ -138,6 +139,7 @@ public final class Shard implements Core {
 
   @Override
   public void onClose(Link link) {
+    calls.serve();
     if (link.peer().role() == Endpoint.Role.AGENT) {
       services.agents.onClose(link);
     } else {
@@ -147,6 +149,8 @@ public final class Shard implements Core {
 
   @Override
   public void endTurn() {
+    calls.serve();
+    services.applies.run();
     if (context.nanosSince(tickNanos) >= TICK_NANOS) {
       tickNanos = context.nowNanos();
       tick();
@@ -154,6 +158,7 @@ public final class Shard implements Core {
     if (!vouching) {
       services.log.endTurn();
       partitions.checkpoints.endTurn();
+      services.applies.run();
     }
   }
 
@@ -194,8 +199,7 @@ public final class Shard implements Core {
 
   private void fromAgent(Link link, ToNode message) {
     switch (message) {
-      case ToNode.Call call ->
-          serve(call, answer -> link.send(new ToAgent.Reply(call.id(), answer)));
+      case ToNode.Call call -> serve(link, call);
       case ToNode.Delivered delivered -> {
         Partition partition = partitions.get(delivered.partition());
         if (partition != null) {
@@ -203,38 +207,31 @@ public final class Shard implements Core {
         }
       }
       case ToNode.Heartbeat heartbeat -> services.agents.onHeartbeat(link, heartbeat.nanos());
-      case ToNode.Reaches reaches -> services.agents.onReaches(link, reaches);
-      case ToNode.Disconnected disconnected ->
-          services.agents.onDisconnected(disconnected.connection());
+      case ToNode.Reaches reaches -> {
+        calls.serve();
+        services.agents.onReaches(link, reaches);
+      }
+      case ToNode.Disconnected disconnected -> {
+        calls.serve();
+        services.agents.onDisconnected(disconnected.connection());
+      }
     }
   }
 
-  private void serve(ToNode.Call call, Consumer<Answer> reply) {
+  private void serve(Link link, ToNode.Call call) {
     context.count(Stat.CALLS);
     switch (call.request()) {
       case Request.Keyed keyed ->
-          serve(services.settings.topology().partitionOf(keyed.key()), call, reply);
-      case Request.Partitioned partitioned -> serve(partitioned.partition(), call, reply);
-      case Request.GetStatus _ -> reply.accept(status());
+          calls.add(link, call, services.settings.topology().partitionOf(keyed.key()));
+      case Request.Partitioned partitioned -> calls.add(link, call, partitioned.partition());
+      case Request.GetStatus _ -> link.send(new ToAgent.Reply(call.id(), status()));
       case Request.Waive waive -> {
         partitions
             .all()
             .forEach(partition ->
                 partition.replica.waive(waive.site(), waive.orderId(), call.arrivedNanos()));
-        reply.accept(Answer.DONE);
+        link.send(new ToAgent.Reply(call.id(), Answer.DONE));
       }
-    }
-  }
-
-  private void serve(int id, ToNode.Call call, Consumer<Answer> reply) {
-    Partition partition = partitions.get(id);
-    if (partition == null) {
-      reply.accept(Refusal.NOT_HERE.answer());
-    } else if (context.nanosSince(call.arrivedNanos()) > context.timings.callNanos()) {
-      context.count(Stat.CALLS_EXPIRED);
-      reply.accept(Refusal.BUSY.answer());
-    } else {
-      partition.serve(call.request(), call.arrivedNanos(), reply);
     }
   }
 

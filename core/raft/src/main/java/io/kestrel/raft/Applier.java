@@ -1,5 +1,7 @@
 package io.kestrel.raft;
 
+import io.kestrel.codec.Decoder;
+
 /**
  * Feeds committed entries to the machine, and tells their proposers.
  *
@@ -9,11 +11,15 @@ final class Applier<R> {
   /** A follower that is only slow gets more slack: sending it the state would slow it further. */
   private static final long LAG_FACTOR = 4;
 
+  /** The data of many more would be out of the cache again by its turn. */
+  private static final long MOST_EXPECTED = 64;
+
   final StateMachine<R> machine;
   private final Environment env;
   private final Pace pace;
   private final HardState hardState;
   private final Proposals<R> proposals;
+  private final Decoder command = new Decoder();
   private long appliedIndex;
   private long appliedTerm;
 
@@ -38,6 +44,20 @@ final class Applier<R> {
     return new Position(appliedTerm, appliedIndex);
   }
 
+  boolean hasWork() {
+    return appliedIndex < hardState.settledIndex();
+  }
+
+  void expectCommitted() {
+    long lastIndex = Math.min(hardState.settledIndex(), appliedIndex + MOST_EXPECTED);
+    for (long index = appliedIndex + 1; index <= lastIndex; index++) {
+      Entry entry = hardState.log.get(index);
+      if (entry.hasCommand()) {
+        machine.expect(entry.command(command));
+      }
+    }
+  }
+
   void applyCommitted() {
     while (appliedIndex < Math.min(hardState.commitIndex(), hardState.durableIndex())) {
       Entry entry = hardState.log.get(appliedIndex + 1);
@@ -50,8 +70,9 @@ final class Applier<R> {
         appliedTerm = entry.term();
         proposals.onTermCommitted(appliedTerm);
       }
-      if (entry.command().length > 0) {
-        proposals.onApplied(entry.proposalId(), machine.apply(appliedIndex, entry.command()));
+      if (entry.hasCommand()) {
+        proposals.onApplied(
+            entry.proposalId(), machine.apply(appliedIndex, entry.command(command)));
       }
     }
   }

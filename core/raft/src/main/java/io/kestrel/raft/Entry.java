@@ -3,27 +3,102 @@ package io.kestrel.raft;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.LittleEndian;
 
 /**
- * One entry of the log.
+ * A view of one entry of the log. An entry has these same bytes in memory, on a link and on disk.
  *
- * @param durableCommit whether a replica may apply it only once its own disk says that it is
- *     committed
- * @param command empty for the no-op that opens a term
+ * <pre>0 term   8 proposal id   16 durable commit   17 length of the command   21 command</pre>
  */
-record Entry(long term, long proposalId, boolean durableCommit, byte[] command)
-    implements Encodable {
+final class Entry implements Encodable {
+  private static final int PROPOSAL_ID = 8;
+  private static final int DURABLE_COMMIT = 16;
+  private static final int LENGTH = 17;
+  private static final int COMMAND = 21;
 
-  static long termOf(Decoder encoded) {
-    return encoded.getLong();
+  private final byte[] bytes;
+  private final int offset;
+
+  Entry(byte[] bytes, int offset) {
+    this.bytes = bytes;
+    this.offset = offset;
   }
 
+  /** Makes an entry in an array of its own. The no-op that opens a term has an empty command. */
+  Entry(long term, long proposalId, boolean durableCommit, byte[] command) {
+    this(
+        new Encoder(COMMAND + command.length)
+            .putLong(term)
+            .putLong(proposalId)
+            .putBoolean(durableCommit)
+            .putBytes(command)
+            .array(),
+        0);
+  }
+
+  /** The entry of a proposal, which has no term or id as yet. */
+  static Entry draft(boolean durableCommit, Encodable command, Encoder scratch) {
+    scratch.clear();
+    return new Entry(
+        scratch.putLong(0).putLong(0).putBoolean(durableCommit).putSized(command).toBytes(), 0);
+  }
+
+  /** A view of the decoder's own array. */
   static Entry decode(Decoder in) {
-    return new Entry(in.getLong(), in.getLong(), in.getBoolean(), in.getBytes());
+    int start = in.position();
+    skip(in);
+    return new Entry(in.array(), start);
+  }
+
+  static void skip(Decoder in) {
+    in.skip(LENGTH);
+    in.skip(in.getInt());
+  }
+
+  long term() {
+    return LittleEndian.getLong(bytes, offset);
+  }
+
+  void setTerm(long term) {
+    LittleEndian.putLong(bytes, offset, term);
+  }
+
+  long proposalId() {
+    return LittleEndian.getLong(bytes, offset + PROPOSAL_ID);
+  }
+
+  void setProposalId(long id) {
+    LittleEndian.putLong(bytes, offset + PROPOSAL_ID, id);
+  }
+
+  /** Whether a replica may apply it only once its own disk says that it is committed. */
+  boolean durableCommit() {
+    return bytes[offset + DURABLE_COMMIT] != 0;
+  }
+
+  int size() {
+    return COMMAND + commandBytes();
+  }
+
+  boolean hasCommand() {
+    return commandBytes() > 0;
+  }
+
+  /** Points the decoder at the command. */
+  Decoder command(Decoder reused) {
+    return reused.wrap(bytes, offset + COMMAND, commandBytes());
+  }
+
+  void order(StateMachine<?> machine, long bornNanos) {
+    machine.order(bytes, offset + COMMAND, bornNanos);
   }
 
   @Override
   public void encode(Encoder out) {
-    out.putLong(term).putLong(proposalId).putBoolean(durableCommit).putBytes(command);
+    out.putRaw(bytes, offset, size());
+  }
+
+  private int commandBytes() {
+    return LittleEndian.getInt(bytes, offset + LENGTH);
   }
 }

@@ -15,7 +15,12 @@ public interface Environment {
   /** Asks for {@link Replica#onSeal} as the open batch closes, then {@link Replica#onFlushed}. */
   void requestFlush();
 
-  /** Sends a message, which may be lost, delayed or overtaken, but never doubled. */
+  /** Asks for {@link Replica#apply} before the turn ends. */
+  void requestApply();
+
+  /**
+   * Encodes a message now, and sends it. It may be lost, delayed or overtaken, but never doubled.
+   */
   void send(Envelope envelope);
 
   /** Whether there is a way to a site, and it is not congested. */

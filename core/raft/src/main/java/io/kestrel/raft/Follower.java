@@ -64,7 +64,10 @@ final class Follower {
     }
     snapshotReceiver.abandon();
     long term = append.previous().term();
-    for (Entry entry : append.entries()) {
+    Entries entries = append.entries();
+    for (int at = entries.start(); at < entries.end(); ) {
+      var entry = new Entry(entries.bytes(), at);
+      at += entry.size();
       store(++index, entry);
       term = entry.term();
     }
@@ -75,7 +78,7 @@ final class Follower {
     hardState.commit(term == hardState.term() ? index : Math.min(index, append.commitIndex()));
     // A busy owner sends no empty appends, and would take a long flush here for our death.
     boolean overdue = env.nowNanos() - acceptedNanos >= pace.heartbeatNanos();
-    if (append.entries().isEmpty() || verifiedIndex <= hardState.durableIndex() || overdue) {
+    if (entries.count() == 0 || verifiedIndex <= hardState.durableIndex() || overdue) {
       accept();
     }
   }
@@ -92,9 +95,7 @@ final class Follower {
 
   void forward(Proposal<?> proposal) {
     long bornNanos = ownerClock.toPeer(proposal.bornNanos);
-    peers.send(
-        ownerSite,
-        new Message.Forward(proposal.id, bornNanos, proposal.durableCommit, proposal.command));
+    peers.send(ownerSite, new Message.Forward(bornNanos, proposal.entry()));
   }
 
   void onFlushed() {

@@ -173,7 +173,10 @@ final class HardState {
   void save(Encoder out, long appliedIndex) {
     out.put(new LogRecord.Suspended(suspension.at(appliedIndex)));
     out.put(ballot()).put(log.positionAt(appliedIndex)).putLong(commitIndex);
-    out.putAll(log.between(appliedIndex, log.lastIndex()), out::put);
+    out.putInt((int) (log.lastIndex() - appliedIndex));
+    for (long index = appliedIndex + 1; index <= log.lastIndex(); index++) {
+      out.put(log.get(index));
+    }
   }
 
   void load(Decoder in) {

@@ -47,18 +47,19 @@ final class Leader {
   }
 
   /**
-   * Appends a proposal, or returns false to decline it. During a handover it is dropped instead:
-   * its proposer tries again when the next term opens.
+   * Completes a proposal's entry in place and appends it, or returns false to decline it. During a
+   * handover it is dropped instead: its proposer tries again when the next term opens.
    */
-  boolean order(long proposalId, long bornNanos, boolean durableCommit, byte[] command) {
+  boolean order(Entry entry, long bornNanos) {
     long index = hardState.log.lastIndex() + 1;
     if (index - hardState.commitIndex() > pace.windowEntries()
         || env.nowNanos() - bornNanos > pace.expiryNanos()) {
       return false;
     }
     if (successor == null) {
-      applier.machine.order(command, bornNanos);
-      hardState.append(index, new Entry(hardState.term(), proposalId, durableCommit, command));
+      entry.setTerm(hardState.term());
+      entry.order(applier.machine, bornNanos);
+      hardState.append(index, entry);
     }
     return true;
   }

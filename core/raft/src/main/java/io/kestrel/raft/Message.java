@@ -6,7 +6,10 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
 import java.util.List;
 
-/** What the replicas of a partition say to each other. The {@link Envelope} has the term. */
+/**
+ * What the replicas of a partition say to each other. The {@link Envelope} has the term. Entries
+ * are views, so a message does not outlast the call that it is given to.
+ */
 public sealed interface Message extends Encodable {
 
   /**
@@ -19,7 +22,7 @@ public sealed interface Message extends Encodable {
   record AppendEntries(
       int round,
       Position previous,
-      List<Entry> entries,
+      Entries entries,
       long commitIndex,
       long trimIndex,
       long everywhereIndex,
@@ -28,14 +31,29 @@ public sealed interface Message extends Encodable {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(1)
-          .putInt(round)
-          .put(previous)
-          .putAll(entries, out::put)
-          .putLong(commitIndex)
-          .putLong(trimIndex)
-          .putLong(everywhereIndex)
+      long lastIndex = previous.index() + entries.count();
+      out.putByte(1).putVarLong(round).putLong(previous.term()).putVarLong(previous.index());
+      entries.encode(out);
+      // Distances, which are short unless the follower lags.
+      out.putVarLong(lastIndex - commitIndex)
+          .putVarLong(commitIndex - trimIndex)
+          .putVarLong(commitIndex - everywhereIndex)
           .putLong(ownerNanos);
+    }
+
+    private static AppendEntries decode(Decoder in) {
+      int round = (int) in.getVarLong();
+      var previous = new Position(in.getLong(), in.getVarLong());
+      Entries entries = Entries.decode(in);
+      long commitIndex = previous.index() + entries.count() - in.getVarLong();
+      return new AppendEntries(
+          round,
+          previous,
+          entries,
+          commitIndex,
+          commitIndex - in.getVarLong(),
+          commitIndex - in.getVarLong(),
+          in.getLong());
     }
   }
 
@@ -44,7 +62,7 @@ public sealed interface Message extends Encodable {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(2).putLong(matchIndex).putEnum(fitness);
+      out.putByte(2).putVarLong(matchIndex).putEnum(fitness);
     }
   }
 
@@ -62,16 +80,10 @@ public sealed interface Message extends Encodable {
    *
    * @param bornNanos on the owner's clock
    */
-  record Forward(long proposalId, long bornNanos, boolean durableCommit, byte[] command)
-      implements Message {
-
+  record Forward(long bornNanos, Entry entry) implements Message {
     @Override
     public void encode(Encoder out) {
-      out.putByte(4)
-          .putLong(proposalId)
-          .putLong(bornNanos)
-          .putBoolean(durableCommit)
-          .putBytes(command);
+      entry.encode(out.putByte(4).putLong(bornNanos));
     }
   }
 
@@ -241,18 +253,10 @@ public sealed interface Message extends Encodable {
   static Message decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
-      case 1 ->
-          new AppendEntries(
-              in.getInt(),
-              Position.decode(in),
-              in.getAll(Entry::decode),
-              in.getLong(),
-              in.getLong(),
-              in.getLong(),
-              in.getLong());
-      case 2 -> new Accepted(in.getLong(), Fitness.decode(in));
+      case 1 -> AppendEntries.decode(in);
+      case 2 -> new Accepted(in.getVarLong(), Fitness.decode(in));
       case 3 -> new Rejected(in.getInt(), in.getLong());
-      case 4 -> new Forward(in.getLong(), in.getLong(), in.getBoolean(), in.getBytes());
+      case 4 -> new Forward(in.getLong(), Entry.decode(in));
       case 5 -> new Declined(in.getLong());
       case 6 -> new Probe(in.getLong());
       case 7 -> new Confirmed(in.getLong(), in.getLong());

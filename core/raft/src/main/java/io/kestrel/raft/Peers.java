@@ -2,6 +2,8 @@ package io.kestrel.raft;
 
 import static io.kestrel.codec.Endpoint.SITES;
 
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -50,7 +52,8 @@ final class Peers {
     if (hardState.isBallotDurable()) {
       env.send(envelope);
     } else {
-      hold(() -> env.send(envelope));
+      Envelope copy = Envelope.decode(new Decoder(Encoder.bytesOf(envelope)));
+      hold(() -> env.send(copy));
     }
   }
 

@@ -1,11 +1,9 @@
 package io.kestrel.raft;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The owner's stream to one follower: entries while the log has them, else the whole state. */
 final class Progress {
-  private static final int MAX_ENTRIES_PER_APPEND = 256;
 
   final int site;
   final SeenForwards forwards = new SeenForwards();
@@ -140,9 +138,9 @@ final class Progress {
     long readyIndex = peers.counts(site) ? hardState.durableIndex() : hardState.commitIndex();
     long limit = Math.min(readyIndex, Math.max(matchIndex, startIndex) + pace.windowEntries());
     while (sentIndex < limit && env.canStreamTo(site)) {
-      long toIndex = Math.min(limit, sentIndex + MAX_ENTRIES_PER_APPEND);
-      append(sentIndex, hardState.log.between(sentIndex, toIndex));
-      sentIndex = toIndex;
+      Entries run = hardState.log.run(sentIndex, limit);
+      append(sentIndex, run);
+      sentIndex += run.count();
     }
   }
 
@@ -165,7 +163,7 @@ final class Progress {
               applier.machine.snapshot());
     }
     if (env.nowNanos() - sentNanos >= pace.heartbeatNanos()) {
-      append(needsState ? hardState.durableIndex() : sentIndex, List.of());
+      append(needsState ? hardState.durableIndex() : sentIndex, Entries.NONE);
     }
   }
 
@@ -186,7 +184,7 @@ final class Progress {
     needsState = false;
   }
 
-  private void append(long previousIndex, List<Entry> entries) {
+  private void append(long previousIndex, Entries entries) {
     sentNanos = env.nowNanos();
     peers.send(
         site,

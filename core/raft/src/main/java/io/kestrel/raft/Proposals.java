@@ -122,6 +122,9 @@ final class Proposals<R> {
 
   /** Finds a sent proposal, which is nearly always the first. A term of 0 matches any. */
   private @Nullable Proposal<R> remove(long id, long term) {
+    if (term == 0 && !sent.isEmpty() && sent.getFirst().id == id) {
+      return sent.remove();
+    }
     for (Iterator<Proposal<R>> each = sent.iterator(); each.hasNext(); ) {
       Proposal<R> proposal = each.next();
       if (proposal.id == id && (term == 0 || proposal.term == term)) {

@@ -175,6 +175,17 @@ public final class Replica<R> {
     }
   }
 
+  /** Tells the machine of the commands that {@link #apply} will bring. */
+  public void expect() {
+    applier.expectCommitted();
+  }
+
+  /** Applies what is committed. The replicas of a shard do so together, once a turn. */
+  public void apply() {
+    applier.applyCommitted();
+    serveWaiting();
+  }
+
   /** Runs the timers. Call it a few times in each heartbeat interval. */
   public void tick() {
     silence.tick();
@@ -376,13 +387,10 @@ public final class Replica<R> {
       case Message.Rejected rejected -> owner.feed(site).onRejected(rejected);
       case Message.ChunkStored stored -> owner.feed(site).onChunkStored(stored);
       case Message.Forward forward -> {
-        if (owner.feed(site).forwards.add(forward.proposalId())
-            && !owner.order(
-                forward.proposalId(),
-                forward.bornNanos(),
-                forward.durableCommit(),
-                forward.command())) {
-          peers.send(site, new Message.Declined(forward.proposalId()));
+        long id = forward.entry().proposalId();
+        if (owner.feed(site).forwards.add(id)
+            && !owner.order(forward.entry(), forward.bornNanos())) {
+          peers.send(site, new Message.Declined(id));
         }
       }
       default -> {}
@@ -460,7 +468,14 @@ public final class Replica<R> {
   }
 
   private void advance() {
-    applier.applyCommitted();
+    if (applier.hasWork()) {
+      env.requestApply();
+    } else {
+      serveWaiting();
+    }
+  }
+
+  private void serveWaiting() {
     queries.onApplied(applier.appliedIndex());
     dispatch();
   }
@@ -474,8 +489,7 @@ public final class Replica<R> {
     for (Proposal<R> next = proposals.takeFor(term); next != null; next = proposals.takeFor(term)) {
       if (follower != null) {
         follower.forward(next);
-      } else if (leader != null
-          && !leader.order(next.id, next.bornNanos, next.durableCommit, next.command)) {
+      } else if (leader != null && !leader.order(next.entry(), next.bornNanos)) {
         proposals.onDeclined(next.id, term);
       }
     }

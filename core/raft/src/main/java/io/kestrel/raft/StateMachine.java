@@ -1,5 +1,7 @@
 package io.kestrel.raft;
 
+import io.kestrel.codec.Decoder;
+
 /**
  * The state that the log replicates.
  *
@@ -7,10 +9,16 @@ package io.kestrel.raft;
  */
 public interface StateMachine<R> {
   /** Lets the owner write what it knows of time into a command, just before it is appended. */
-  void order(byte[] command, long bornNanos);
+  void order(byte[] bytes, int commandOffset, long bornNanos);
+
+  /**
+   * Tells of a command that is about to be applied, so that its data can be fetched with that of
+   * others.
+   */
+  void expect(Decoder command);
 
   /** Applies a committed command. Every replica must reach the same state and result. */
-  R apply(long index, byte[] command);
+  R apply(long index, Decoder command);
 
   /** The state as of now. Later commands do not change it. */
   Source snapshot();

@@ -2,6 +2,7 @@ package io.kestrel.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.codec.Encoder;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -28,13 +29,18 @@ class EntryLogTest {
         byte[] command = new byte[random.nextInt(300)];
         random.nextBytes(command);
         model.tailMap(index).clear();
-        model.put(index, new Entry(step, random.nextLong(), random.nextBoolean(), command));
+        model.put(index, new Entry(step / 50, random.nextLong(), random.nextBoolean(), command));
         log.put(index, model.get(index));
       }
       assertThat(log.lastIndex() - log.baseIndex()).isEqualTo(model.size());
       if (!model.isEmpty()) {
         long index = random.nextLong(model.firstKey(), model.lastKey() + 1);
-        assertThat(log.get(index).command()).isEqualTo(model.get(index).command());
+        assertThat(Encoder.bytesOf(log.get(index))).isEqualTo(Encoder.bytesOf(model.get(index)));
+        Entries run = log.run(index - 1, random.nextLong(index, model.lastKey() + 1));
+        var expected = new Encoder().putByte(run.count());
+        model.subMap(index, index + run.count()).values().forEach(expected::put);
+        assertThat(run.count()).isPositive();
+        assertThat(Encoder.bytesOf(run)).isEqualTo(expected.toBytes());
         assertThat(log.termAt(index)).isEqualTo(model.get(index).term());
       }
     }

@@ -4,10 +4,12 @@ import static io.kestrel.raft.Trio.MINUTE;
 import static io.kestrel.raft.Trio.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.codec.Decoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -316,7 +318,13 @@ class SuspensionTest {
   }
 
   private static boolean carries(Envelope envelope, Entry kind) {
-    return envelope.message() instanceof Message.AppendEntries append
-        && append.entries().stream().anyMatch(entry -> entry.proposalId() == kind.proposalId());
+    if (!(envelope.message() instanceof Message.AppendEntries append)) {
+      return false;
+    }
+    Entries entries = append.entries();
+    var in = new Decoder(entries.bytes(), entries.start(), entries.end() - entries.start());
+    return Stream.generate(() -> Entry.decode(in))
+        .limit(entries.count())
+        .anyMatch(entry -> entry.proposalId() == kind.proposalId());
   }
 }

@@ -129,7 +129,7 @@ final class Trio {
     Fate fate = new Fate(++lastValue);
     long start = now;
     sites[site].replica.propose(
-        new Proposal<>(new Encoder().putLong(fate.value).toBytes(), false, now) {
+        new Proposal<>(out -> out.putLong(fate.value), false, now, new Encoder()) {
           @Override
           protected void onApplied(Long result) {
             fate.applied = true;
@@ -183,7 +183,7 @@ final class Trio {
       if (replica.isRecovering() && !finishing && replica.owner() != Replica.NO_OWNER) {
         finishing = true;
         replica.propose(
-            new Proposal<>(new Encoder().putLong(0).toBytes(), true, now) {
+            new Proposal<>(out -> out.putLong(0), true, now, new Encoder()) {
               @Override
               protected void onApplied(Long result) {
                 replica.finishRecovery();
@@ -340,11 +340,19 @@ final class Trio {
     }
 
     @Override
-    public void order(byte[] command, long bornNanos) {}
+    public void order(byte[] bytes, int commandOffset, long bornNanos) {}
 
     @Override
-    public Long apply(long index, byte[] command) {
-      long value = new Decoder(command).getLong();
+    public void expect(Decoder command) {}
+
+    @Override
+    public void requestApply() {
+      replica.apply();
+    }
+
+    @Override
+    public Long apply(long index, Decoder command) {
+      long value = command.getLong();
       if (value != 0) {
         values.add(value);
       }

@@ -1,6 +1,7 @@
 package io.kestrel.store;
 
 import io.kestrel.codec.Invariant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds {@link Rows} by the long at their offset 0, with linear probing in a table that is 3/8 to
@@ -43,19 +44,23 @@ public final class KeyIndex {
   }
 
   /** Has {@link Memory#fetchExpected} read the slot at which a look-up of this key begins. */
-  public void expect(long key) {
+  void expect(long key) {
     memory.expect(address((int) hash(key) & mask), Integer.BYTES);
   }
 
-  /** What {@link #find} would nearly always give, without reading any row. */
-  public int guess(long key) {
+  /** The same for the row that {@link #find} would nearly always give. It reads no row itself. */
+  void expectRow(long key, @Nullable Rows beside) {
     long hash = hash(key);
     int tag = tag(hash);
-    for (int slot = (int) hash & mask; ; slot = slot + 1 & mask) {
-      int entry = memory.getInt(address(slot));
-      if (entry == 0 || (entry & ~mask) == tag) {
-        return (entry & mask) - 1;
-      }
+    int slot = (int) hash & mask;
+    int entry = memory.getInt(address(slot));
+    while (entry != 0 && (entry & ~mask) != tag) {
+      slot = slot + 1 & mask;
+      entry = memory.getInt(address(slot));
+    }
+    rows.expect((entry & mask) - 1);
+    if (beside != null) {
+      beside.expect((entry & mask) - 1);
     }
   }
 

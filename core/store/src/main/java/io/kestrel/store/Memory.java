@@ -42,7 +42,7 @@ public final class Memory {
    * Reads all that is expected into the processor's cache. A look-up waits for each miss in turn,
    * while the loads of this short loop overlap. Java has no prefetch instruction.
    */
-  public void fetchExpected() {
+  void fetchExpected() {
     int sum = 0;
     try {
       for (int i = 0; i < expectedCount; i++) {

@@ -52,10 +52,10 @@ public final class Rows {
     }
   }
 
-  /** Has {@link Memory#fetchExpected} read the first bytes of a row, if there is such a row. */
-  public void expect(int row, int length) {
+  /** Has {@link Memory#fetchExpected} read a row, if there is such a row. */
+  void expect(int row) {
     if (row >= 0 && row < size) {
-      memory.expect(address(row, 0, length), length);
+      memory.expect(address(row, 0, rowBytes), rowBytes);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.kestrel.node.disk;
 
-import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
@@ -68,9 +67,11 @@ public final class GroupCommit {
     stalledNanos = context.nowNanos() - STALL_MEMORY_NANOS;
   }
 
-  /** Adds a record. It is flushed soon, and at once if someone waits for it. */
-  public void write(Encodable record) {
-    open.records.putSized(record);
+  /**
+   * The open batch. A record that is added is flushed soon, and at once if someone waits for it.
+   */
+  public Encoder records() {
+    return open.records;
   }
 
   /** False while a stalled disk has let so much gather that what can be lost should be. */

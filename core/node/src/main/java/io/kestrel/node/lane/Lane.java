@@ -9,7 +9,9 @@ import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.state.Command;
 import io.kestrel.node.state.Epochs;
+import io.kestrel.node.state.SubscriberTable;
 import io.kestrel.store.Image;
+import io.kestrel.store.Lookahead;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
 import java.util.ArrayList;
@@ -173,9 +175,9 @@ public final class Lane {
     return context.site() * 2 * IndSlots.HALF_SLOTS + slots.take(row, half, fromTop, hostKey);
   }
 
-  /** Has {@link Memory#fetchExpected} read a subscriber's counter and slots. */
-  public void expect(int row) {
-    rows.expect(row, Long.BYTES + IndSlots.BYTES);
+  /** Adds all that a subscriber's AIR reads. */
+  public void expect(SubscriberTable subscribers, long imsi, Lookahead lookahead) {
+    subscribers.expect(imsi, rows, lookahead);
   }
 
   /** Makes room ahead of need, so that no AIR waits for it. */

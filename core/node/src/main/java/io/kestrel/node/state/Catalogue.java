@@ -5,6 +5,7 @@ import static io.kestrel.codec.Invariant.check;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.node.context.PeerKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -14,7 +15,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +32,11 @@ final class Catalogue<T extends Encodable> {
   private final List<T> values = new ArrayList<>();
   private final IntArrayList holders = new IntArrayList();
   private final BitSet unheld = new BitSet();
-  private final Long2LongHashMap ids = new Long2LongHashMap(NONE);
+  private final PeerKeys.Ids ids;
 
   /** Values with one 64-bit fingerprint count as one. {@code share} gives the copy to keep. */
-  Catalogue(int capacity, ToLongFunction<T> fingerprint, UnaryOperator<T> share) {
+  Catalogue(int capacity, ToLongFunction<T> fingerprint, UnaryOperator<T> share, PeerKeys keys) {
+    ids = keys.newMap();
     this.capacity = capacity;
     this.fingerprint = fingerprint;
     this.share = share;
@@ -47,7 +48,7 @@ final class Catalogue<T extends Encodable> {
 
   /** The value with this fingerprint, if any row holds it. */
   @Nullable T held(long wanted) {
-    int id = (int) ids.get(wanted);
+    int id = ids.get(wanted);
     return id == NONE || unheld.get(id) ? null : get(id);
   }
 
@@ -59,7 +60,7 @@ final class Catalogue<T extends Encodable> {
 
   /** The value with this fingerprint, unless another has taken its id. */
   @Nullable T known(long wanted) {
-    int id = (int) ids.get(wanted);
+    int id = ids.get(wanted);
     return id == NONE ? null : get(id);
   }
 
@@ -101,7 +102,7 @@ final class Catalogue<T extends Encodable> {
   }
 
   private int find(T value) {
-    return (int) ids.get(fingerprint.applyAsLong(value));
+    return ids.get(fingerprint.applyAsLong(value));
   }
 
   private int append(T value) {

@@ -4,6 +4,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import java.util.List;
@@ -52,6 +53,15 @@ public sealed interface Command extends Encodable {
           ulr.retransmitted(),
           ulr.ratRestriction(),
           ulr.flags());
+    }
+
+    /** The IMSI of an encoded command, if it is of this kind. */
+    static long imsiOf(Decoder command) {
+      if (command.getByte() != 10) {
+        return Digits.NONE;
+      }
+      command.skip(1);
+      return command.getLong();
     }
 
     Request.UpdateLocation from(ServingNode mme) {

@@ -1,18 +1,25 @@
 package io.kestrel.node.state;
 
+import io.kestrel.codec.Encoder;
+import io.kestrel.node.context.PeerKeys;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.store.Lookahead;
 import io.kestrel.store.Memory;
 import java.util.HashMap;
 import java.util.Map;
 
 /** What the states of all of a shard's partitions have in common. */
 public final class Commons {
+  public final Lookahead lookahead;
   final Memory memory;
+  final PeerKeys mmeKeys = new PeerKeys();
+  final Encoder scratch = new Encoder();
   final Epochs.Rules rules;
   private final Map<ServingNode, ServingNode> mmes = new HashMap<>();
 
   public Commons(Memory memory, Epochs.Rules rules) {
     this.memory = memory;
+    lookahead = new Lookahead(memory);
     this.rules = rules;
   }
 

@@ -1,9 +1,10 @@
 package io.kestrel.node.state;
 
+import static io.kestrel.codec.LittleEndian.getLong;
+import static io.kestrel.codec.LittleEndian.putLong;
+
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 
 /**
  * What the owner knew of time when it ordered a command, as log indexes. This keeps clocks out of
@@ -103,22 +104,21 @@ record Horizons(
   }
 
   /** Fills the room at the head of a command. Its proposer may have known its age better. */
-  void writeInto(byte[] command) {
-    ByteBuffer head = ByteBuffer.wrap(command).order(ByteOrder.LITTLE_ENDIAN);
-    long arrival = Math.max(arrivalIndex, head.getLong(0));
-    head.putLong(arrival)
-        .put(
-            (byte)
-                ((stale ? STALE : 0)
-                    | (guardsReports ? GUARDS_REPORTS : 0)
-                    | (format5 ? FORMAT_5 : 0)
-                    | servingSites << SITES_SHIFT))
-        .putLong(Math.max(retransmissionIndex, head.getLong(SENT_INDEX)));
-    if (format5) {
-      head.putInt(distance(arrival, quietIndex)).putInt(distance(arrival, expiredIndex));
-    } else {
-      head.putLong(quietIndex);
-    }
+  void writeInto(byte[] bytes, int offset) {
+    long arrival = Math.max(arrivalIndex, getLong(bytes, offset));
+    putLong(bytes, offset, arrival);
+    bytes[offset + Long.BYTES] =
+        (byte)
+            ((stale ? STALE : 0)
+                | (guardsReports ? GUARDS_REPORTS : 0)
+                | (format5 ? FORMAT_5 : 0)
+                | servingSites << SITES_SHIFT);
+    int sentAt = offset + SENT_INDEX;
+    putLong(bytes, sentAt, Math.max(retransmissionIndex, getLong(bytes, sentAt)));
+    long distances =
+        Integer.toUnsignedLong(distance(arrival, quietIndex))
+            | (long) distance(arrival, expiredIndex) << Integer.SIZE;
+    putLong(bytes, sentAt + Long.BYTES, format5 ? distances : quietIndex);
   }
 
   /** One that does not fit is read back as a lower index, which is safe. */

@@ -4,6 +4,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Request;
 import io.kestrel.store.KeyIndex;
+import io.kestrel.store.Lookahead;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
 
@@ -29,6 +30,10 @@ public final class NumberDirectory {
   public Answer.Claim find(long msisdn) {
     int row = index.find(msisdn);
     return row < 0 ? new Answer.Claim(Digits.NONE, 0) : claimAt(row);
+  }
+
+  public void expect(long msisdn, Lookahead lookahead) {
+    lookahead.add(index, msisdn, null);
   }
 
   Answer.Claim claim(Request.ClaimNumber request) {

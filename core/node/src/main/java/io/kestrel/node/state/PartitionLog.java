@@ -122,9 +122,10 @@ public final class PartitionLog {
     long askedNanos = context.nowNanos();
     replica.propose(
         new Proposal<>(
-            PartitionMachine.encode(command, arrivalIndex, sentIndex),
+            out -> command.encode(Horizons.reserve(out, arrivalIndex, sentIndex)),
             command.needsDurableCommit(),
-            bornNanos) {
+            bornNanos,
+            machine.commons.scratch) {
           @Override
           protected void onApplied(Answer result) {
             wasCurrentAt(askedNanos);

@@ -1,10 +1,10 @@
 package io.kestrel.node.state;
 
 import io.kestrel.codec.Decoder;
-import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.raft.StateMachine;
@@ -14,7 +14,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
   private static final int MAX_WALKS = 0xffff;
 
   private final Context context;
-  private final Commons commons;
+  final Commons commons;
   private final OwedNotices.Listener listener;
   final Timeline timeline;
   private int servingSites;
@@ -27,13 +27,6 @@ public final class PartitionMachine implements StateMachine<Answer> {
     timeline = new Timeline(context.timings);
     servingSites = 1 << context.site();
     state = new PartitionState(commons, listener);
-  }
-
-  /** A command as the log carries it, behind the room for the owner's {@link Horizons}. */
-  static byte[] encode(Command command, long arrivalIndex, long sentIndex) {
-    return Horizons.reserve(new Encoder(Horizons.BYTES + 55), arrivalIndex, sentIndex)
-        .put(command)
-        .toBytes();
   }
 
   /** The state as of the last applied entry. A snapshot can replace it, so do not keep it. */
@@ -51,13 +44,21 @@ public final class PartitionMachine implements StateMachine<Answer> {
   }
 
   @Override
-  public void order(byte[] command, long bornNanos) {
-    timeline.horizons(context.nowNanos(), bornNanos, servingSites).writeInto(command);
+  public void order(byte[] bytes, int commandOffset, long bornNanos) {
+    timeline.horizons(context.nowNanos(), bornNanos, servingSites).writeInto(bytes, commandOffset);
   }
 
   @Override
-  public Answer apply(long index, byte[] bytes) {
-    Decoder in = new Decoder(bytes);
+  public void expect(Decoder command) {
+    command.skip(Horizons.BYTES);
+    long imsi = Command.Register.imsiOf(command);
+    if (imsi != Digits.NONE) {
+      state.subscribers.expect(imsi, null, commons.lookahead);
+    }
+  }
+
+  @Override
+  public Answer apply(long index, Decoder in) {
     Horizons horizons = Horizons.decode(in);
     state.notices.beginEntry(horizons);
     Answer result = execute(index, horizons, readCommand(index, in));

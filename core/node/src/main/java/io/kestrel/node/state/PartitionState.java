@@ -1,5 +1,6 @@
 package io.kestrel.node.state;
 
+import io.kestrel.node.context.PeerKeys;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
@@ -30,7 +31,10 @@ public final class PartitionState {
   final Catalogue<ServingNode> mmes;
   final Catalogue<ServiceCentre> centres =
       new Catalogue<>(
-          MAX_CENTRES, centre -> centre.host().fingerprint() + centre.address(), centre -> centre);
+          MAX_CENTRES,
+          centre -> centre.host().fingerprint() + centre.address(),
+          centre -> centre,
+          new PeerKeys());
   final Map<Long, List<StaticAddress>> staticAddresses = new HashMap<>();
   int provisioned;
   int drainedSites;
@@ -40,7 +44,7 @@ public final class PartitionState {
     subscribers = new SubscriberTable(commons.memory);
     numbers = new NumberDirectory(commons.memory);
     epochs = new Epochs(commons.rules);
-    mmes = new Catalogue<>(MAX_MMES, ServingNode::fingerprint, commons::share);
+    mmes = new Catalogue<>(MAX_MMES, ServingNode::fingerprint, commons::share, commons.mmeKeys);
     notices = new OwedNotices(commons, listener);
   }
 

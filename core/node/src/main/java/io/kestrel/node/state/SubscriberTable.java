@@ -3,8 +3,10 @@ package io.kestrel.node.state;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.store.KeyIndex;
+import io.kestrel.store.Lookahead;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The subscribers of a partition, off the heap. A row is never removed or moved, so it has one
@@ -75,6 +77,11 @@ public final class SubscriberTable {
   public int find(long imsi) {
     int row = index.find(imsi);
     return row != NO_ROW && has(row, Flag.PROVISIONED) ? row : NO_ROW;
+  }
+
+  /** Adds a subscriber's row, and the same row of another table. */
+  public void expect(long imsi, @Nullable Rows beside, Lookahead lookahead) {
+    lookahead.add(index, imsi, beside);
   }
 
   /** The row of an IMSI, which is added as a tombstone of version 0 if there is none. */

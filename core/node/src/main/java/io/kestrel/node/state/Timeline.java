@@ -50,6 +50,8 @@ final class Timeline {
 
   /** A ring of times and indexes, evenly spread over a span. */
   private static final class Marks {
+    private static final int RECENT_MARKS = 2;
+
     private final long gapNanos;
     private final long[] times;
     private final long[] indexes;
@@ -77,6 +79,11 @@ final class Timeline {
       long found = 0;
       long low = Math.max(0, marks - times.length);
       long high = marks - 1;
+      // Most times are of a moment ago, and a search from the middle would miss the cache at each
+      // step.
+      if (high - RECENT_MARKS > low && times[placeOf(high - RECENT_MARKS)] - nanos <= 0) {
+        low = high - RECENT_MARKS;
+      }
       while (low <= high) {
         long middle = (low + high) >>> 1;
         if (times[placeOf(middle)] - nanos <= 0) {

@@ -3,6 +3,8 @@ package io.kestrel.node.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
 import io.kestrel.node.context.Context;
@@ -190,9 +192,7 @@ class PartitionMachineTest {
         register(ALICE, mme(i));
       }
       var late = new Request.UpdateLocation(ALICE, mme(9), Hashes.mix(index), 1, false, 0, 0);
-      assertThat(
-              machine.apply(
-                  ++index, PartitionMachine.encode(new Command.Call(0, late), arrivalIndex, 0)))
+      assertThat(applyAt(++index, encode(new Command.Call(0, late), arrivalIndex, 0)))
           .isEqualTo(others == 3 ? Answer.DONE : BUSY);
     }
   }
@@ -207,10 +207,10 @@ class PartitionMachineTest {
     assertThat(command).isInstanceOf(Command.Register.class);
 
     register(ALICE, mme(2));
-    byte[] entry = PartitionMachine.encode(command, index, 0);
-    assertThat(machine.apply(++index, entry)).isEqualTo(Refusal.CONFLICT.answer());
+    byte[] entry = encode(command, index, 0);
+    assertThat(applyAt(++index, entry)).isEqualTo(Refusal.CONFLICT.answer());
     register(ALICE, mme(1));
-    assertThat(machine.apply(++index, entry)).isEqualTo(Answer.DONE);
+    assertThat(applyAt(++index, entry)).isEqualTo(Answer.DONE);
     assertThat(servingNode(BOB)).isEqualTo(mme(1));
   }
 
@@ -225,9 +225,9 @@ class PartitionMachineTest {
 
   @Test
   void anUnreadableEntryIsNotTakenForTheFaultOfALink() {
-    byte[] entry = PartitionMachine.encode(new Command.Sweep(), 0, 0);
+    byte[] entry = encode(new Command.Sweep(), 0, 0);
     entry[Horizons.BYTES] = 99;
-    assertThatIllegalStateException().isThrownBy(() -> machine.apply(1, entry));
+    assertThatIllegalStateException().isThrownBy(() -> applyAt(1, entry));
   }
 
   /** Goes on with a copy of the state, and returns the size of its largest chunk. */
@@ -248,7 +248,7 @@ class PartitionMachineTest {
 
   private long epochsSpentOnRecovery(long waiver) {
     long before = machine.state().epochs.epoch();
-    machine.apply(++index, PartitionMachine.encode(new Command.RecoverLane(0, 0, waiver), 0, 0));
+    applyAt(++index, encode(new Command.RecoverLane(0, 0, waiver), 0, 0));
     return machine.state().epochs.epoch() - before;
   }
 
@@ -273,9 +273,9 @@ class PartitionMachineTest {
   }
 
   private Answer call(Request.Change request, Horizons horizons) {
-    byte[] entry = PartitionMachine.encode(new Command.Call(0, request), 0, 0);
-    horizons.writeInto(entry);
-    return machine.apply(++index, entry);
+    byte[] entry = encode(new Command.Call(0, request), 0, 0);
+    horizons.writeInto(entry, 0);
+    return applyAt(++index, entry);
   }
 
   private int row(long imsi) {
@@ -305,5 +305,13 @@ class PartitionMachineTest {
         new Context(self, Timings.DEFAULT, new SplittableRandom(1)),
         new Commons(new Memory(), new Epochs.Rules(1 << 14, 16)),
         new NoticeEvents());
+  }
+
+  private static byte[] encode(Command command, long arrivalIndex, long sentIndex) {
+    return Horizons.reserve(new Encoder(), arrivalIndex, sentIndex).put(command).toBytes();
+  }
+
+  private Answer applyAt(long at, byte[] entry) {
+    return machine.apply(at, new Decoder(entry));
   }
 }

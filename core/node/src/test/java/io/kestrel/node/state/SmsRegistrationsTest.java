@@ -204,12 +204,12 @@ class SmsRegistrationsTest {
   }
 
   private Answer apply(Command command) {
-    byte[] entry = PartitionMachine.encode(command, 0, 0);
+    byte[] entry = Horizons.reserve(new Encoder(), 0, 0).put(command).toBytes();
     Horizons horizons =
         earlierRelease
             ? new Horizons(index, false, index, index, true)
             : new Horizons(index, false, index, index);
-    horizons.writeInto(entry);
-    return machine.apply(++index, entry);
+    horizons.writeInto(entry, 0);
+    return machine.apply(++index, new Decoder(entry));
   }
 }

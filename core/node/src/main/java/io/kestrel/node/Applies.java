@@ -1,0 +1,42 @@
+package io.kestrel.node;
+
+import io.kestrel.store.Lookahead;
+import java.util.ArrayDeque;
+
+/** The partitions that have committed entries to apply. Their rows are fetched together first. */
+final class Applies {
+  private static final int PARTITIONS_AT_ONCE = 16;
+
+  private final Lookahead lookahead;
+  private final ArrayDeque<Partition> due = new ArrayDeque<>();
+  private final Partition[] batch = new Partition[PARTITIONS_AT_ONCE];
+
+  Applies(Lookahead lookahead) {
+    this.lookahead = lookahead;
+  }
+
+  void add(Partition partition) {
+    if (!partition.appliesSoon) {
+      partition.appliesSoon = true;
+      due.add(partition);
+    }
+  }
+
+  void run() {
+    while (!due.isEmpty()) {
+      int count = 0;
+      while (count < batch.length && !due.isEmpty()) {
+        Partition partition = due.remove();
+        partition.appliesSoon = false;
+        if (!partition.isClosed()) {
+          partition.replica.expect();
+          batch[count++] = partition;
+        }
+      }
+      lookahead.fetch();
+      for (int i = 0; i < count; i++) {
+        batch[i].replica.apply();
+      }
+    }
+  }
+}

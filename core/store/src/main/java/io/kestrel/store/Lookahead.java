@@ -1,0 +1,48 @@
+package io.kestrel.store;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings the rows of a batch of keys into the processor's cache. A look-up misses it twice, for its
+ * slot and then for its row. Here all slots are awaited together, and then all rows.
+ *
+ * <p>No table may change between the first {@link #add} and {@link #fetch}.
+ */
+public final class Lookahead {
+  private static final int CAPACITY = 64;
+
+  private final Memory memory;
+  private final @Nullable KeyIndex[] indexes = new KeyIndex[CAPACITY];
+  private final @Nullable Rows[] besides = new Rows[CAPACITY];
+  private final long[] keys = new long[CAPACITY];
+  private int count;
+
+  public Lookahead(Memory memory) {
+    this.memory = memory;
+  }
+
+  /** {@code beside} is another table with the same row numbers. */
+  public void add(KeyIndex index, long key, @Nullable Rows beside) {
+    if (count == CAPACITY) {
+      fetch();
+    }
+    index.expect(key);
+    indexes[count] = index;
+    besides[count] = beside;
+    keys[count++] = key;
+  }
+
+  public void fetch() {
+    memory.fetchExpected();
+    for (int i = 0; i < count; i++) {
+      KeyIndex index = indexes[i];
+      if (index != null) {
+        index.expectRow(keys[i], besides[i]);
+      }
+    }
+    memory.fetchExpected();
+    Arrays.fill(indexes, 0, count, null);
+    count = 0;
+  }
+}
