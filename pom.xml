@@ -47,7 +47,7 @@
     <!-- Most tests end before the optimising compiler could repay its CPU time. -->
     <quick.jvm>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</quick.jvm>
     <test.jvm>${quick.jvm}</test.jvm>
-    <argLine>--add-exports java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED ${test.jvm}</argLine>
+    <argLine>--add-exports java.base/jdk.internal.misc=ALL-UNNAMED --add-exports java.base/sun.nio.ch=ALL-UNNAMED --enable-native-access=ALL-UNNAMED ${test.jvm}</argLine>
     <!-- Test classes run side by side, in a JVM for every four cores. -->
     <forkCount>0.25C</forkCount>
   </properties>

@@ -16,6 +16,8 @@
 -type command() :: {start, peer(), Host :: binary(), Realm :: binary()}
                  | {connect, peer(), inet:port_number()}
                  | {listen, peer(), inet:port_number(), Options :: [{atom(), term()}]}
+                 | {connect_sctp, peer(), Address :: string(), inet:port_number(), Own :: [string()]}
+                 | {listen_sctp, peer(), inet:port_number(), Own :: [string()]}
                  | {connections | stop, peer()}
                  | {call, peer(), Request :: atom(), Avps :: map()}.
 
@@ -62,13 +64,12 @@ run({connections, Peer}) ->
     #{count => length([C || C <- diameter:service_info(Peer, connections),
                             {watchdog, {_, _, okay}} <- C])};
 run({connect, Peer, Port}) ->
-    true = diameter:subscribe(Peer),
-    {ok, _} = diameter:add_transport(Peer, {connect, transport([{raddr, ?LOOPBACK}, {rport, Port}])}),
-    receive
-        #diameter_event{info = Up} when element(1, Up) == up -> #{};
-        #diameter_event{info = {closed, _, Reason, _}} -> error(Reason)
-    after ?PATIENCE_MILLIS -> error(no_connection)
-    end;
+    connect(Peer, transport([{raddr, ?LOOPBACK}, {rport, Port}]));
+run({connect_sctp, Peer, Address, Port, Own}) ->
+    connect(Peer, sctp(Own, [{raddr, Address}, {rport, Port}]));
+run({listen_sctp, Peer, Port, Own}) ->
+    {ok, Ref} = diameter:add_transport(Peer, {listen, sctp(Own, [{port, Port}])}),
+    await(fun() -> diameter_sctp:ports(Ref) /= [] end, ?PATIENCE_MILLIS);
 run({listen, Peer, Port, Options}) ->
     Transport = transport([{port, Port}, {reuseaddr, true} | Options]),
     {ok, Ref} = diameter:add_transport(Peer, {listen, Transport}),
@@ -81,6 +82,18 @@ run({call, Peer, Request, Avps}) ->
     [persistent_term:put({features, Peer}, Features) || #{'Supported-Features' := Features} <- [Avps]],
     Application = if Request == 'SRR'; Request == 'RDR'; Request == 'ALR' -> s6c; true -> s6a end,
     #{} = diameter:call(Peer, Application, [Request | Avps], [{timeout, ?PATIENCE_MILLIS}]).
+
+-spec connect(peer(), [diameter:transport_opt()]) -> map().
+connect(Peer, Transport) ->
+    true = diameter:subscribe(Peer),
+    {ok, _} = diameter:add_transport(Peer, {connect, Transport}),
+    receive
+        #diameter_event{info = Up} when element(1, Up) == up ->
+            {_, #diameter_caps{host_ip_address = {_, Addresses}}} = element(3, Up),
+            #{addresses => Addresses};
+        #diameter_event{info = {closed, _, Reason, _}} -> error(Reason)
+    after ?PATIENCE_MILLIS -> error(no_connection)
+    end.
 
 -spec await(fun(() -> boolean()), integer()) -> map().
 await(Condition, LeftMillis) when LeftMillis > 0 ->
@@ -106,6 +119,11 @@ service(Host, Realm) ->
 transport(Options) ->
     [{transport_module, diameter_tcp},
      {transport_config, [{ip, ?LOOPBACK}, {nodelay, true}, {message_cb, fun tap/2} | Options]}].
+
+-spec sctp([string()], [{atom(), term()}]) -> [diameter:transport_opt()].
+sctp(Own, Options) ->
+    [{transport_module, diameter_sctp},
+     {transport_config, [{ip, Address} || Address <- Own] ++ [{sctp_nodelay, true} | Options]}].
 
 -spec tap(recv | send | ack, binary() | false) -> [binary()].
 tap(recv, Bytes) -> emit(#{wire => Bytes}), [Bytes];

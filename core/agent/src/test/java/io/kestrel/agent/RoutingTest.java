@@ -43,7 +43,7 @@ class RoutingTest {
   private static final AgentSettings SETTINGS =
       Rig.settings(
           RULES,
-          List.of(new DialledPeer(OLD_HSS, "127.0.0.1", 3868, false)),
+          List.of(new DialledPeer(OLD_HSS, List.of("127.0.0.1"), 3868, DialledPeer.Transport.TCP)),
           List.of(
               new Route("", "001019", "001019", List.of(OLD_HSS)),
               new Route("partner.example", "", "", List.of(OLD_HSS))));

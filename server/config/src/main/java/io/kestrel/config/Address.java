@@ -5,6 +5,8 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.List;
+import java.util.Set;
 
 /** A host and a port, written {@code host:port} or {@code [::1]:port}. */
 public record Address(String host, int port) {
@@ -22,6 +24,20 @@ public record Address(String host, int port) {
     } catch (URISyntaxException e) {
       throw new IllegalArgumentException(advice, e);
     }
+  }
+
+  /** Checks the addresses of one SCTP endpoint, which has one port on all its hosts. */
+  static void requireOneEndpoint(String setting, List<Address> addresses) {
+    InvalidSetting.require(
+        addresses.stream().map(Address::port).distinct().count() == 1
+            && Set.copyOf(addresses).size() == addresses.size(),
+        setting,
+        "list each host once, all with the same port");
+    InvalidSetting.require(
+        addresses.size() == 1
+            || addresses.stream().noneMatch(each -> each.host.matches("0\\.0\\.0\\.0|::")),
+        setting,
+        "a wildcard means every address, so list no other");
   }
 
   /** Looks the host up, which may block. */

@@ -170,13 +170,16 @@ public record ClusterConfig(
   public record InnerAgent(
       @Nullable Address diameter,
       @Nullable Address diameterTls,
-      @Nullable Address diameterSctp,
+      @OneOrMore @Nullable List<Address> diameterSctp,
       @Default(USUAL_ADMIN) Address admin,
       @Nullable String peerHost) {
     public static final InnerAgent USUAL =
         new InnerAgent(null, null, null, Address.parse(USUAL_ADMIN), null);
 
     public InnerAgent {
+      if (diameterSctp != null) {
+        Address.requireOneEndpoint("diameterSctp", diameterSctp);
+      }
       if (peerHost != null) {
         requireHost("peerHost", peerHost);
       }
@@ -188,7 +191,7 @@ public record ClusterConfig(
    *
    * @param diameter where it listens for Diameter over TCP, if not on the usual port of its host
    * @param diameterTls where it listens for Diameter over TLS, if it does
-   * @param diameterSctp where it listens for Diameter over SCTP, if it does
+   * @param diameterSctp the addresses of its SCTP endpoint, if it listens on one
    * @param peerHost its name in the capabilities exchange, if that is not hssHost
    */
   public record Agent(
@@ -196,7 +199,7 @@ public record ClusterConfig(
       String host,
       @Nullable Address diameter,
       @Nullable Address diameterTls,
-      @Nullable Address diameterSctp,
+      @OneOrMore @Nullable List<Address> diameterSctp,
       @Default(USUAL_ADMIN) Address admin,
       @Default("4") int threads,
       @Nullable String peerHost) {
@@ -205,6 +208,9 @@ public record ClusterConfig(
       requireHost("host", host);
       if (peerHost != null) {
         requireHost("peerHost", peerHost);
+      }
+      if (diameterSctp != null) {
+        Address.requireOneEndpoint("diameterSctp", diameterSctp);
       }
       requireRange("threads", threads, 1, MOST_THREADS);
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.DialledPeer;
+import io.kestrel.agent.settings.DialledPeer.Transport;
 import io.kestrel.agent.settings.Limits;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
@@ -68,11 +69,25 @@ public record DiameterConfig(
   }
 
   /** See {@link DialledPeer}. */
-  public record DialEntry(String host, Address address, @Default("false") boolean tls)
+  public record DialEntry(
+      String host,
+      @OneOrMore List<Address> address,
+      @Default("false") boolean tls,
+      @Default("false") boolean sctp)
       implements Entry<DialledPeer> {
+    public DialEntry {
+      Address.requireOneEndpoint("address", address);
+      InvalidSetting.require(!tls || !sctp, "sctp", "there is no DTLS; choose tls or sctp");
+    }
+
     @Override
     public DialledPeer toSetting() {
-      return new DialledPeer(host, address.host(), address.port(), tls);
+      Transport secure = tls ? Transport.TLS : Transport.TCP;
+      return new DialledPeer(
+          host,
+          address.stream().map(Address::host).toList(),
+          address.getFirst().port(),
+          sctp ? Transport.SCTP : secure);
     }
   }
 

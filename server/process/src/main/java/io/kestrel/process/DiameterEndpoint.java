@@ -1,8 +1,11 @@
 package io.kestrel.process;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.kestrel.agent.Agent;
 import io.kestrel.agent.Switchboard;
 import io.kestrel.agent.peers.Dialler;
+import io.kestrel.agent.settings.DialledPeer.Transport;
 import io.kestrel.config.Address;
 import io.kestrel.config.Configuration;
 import io.kestrel.config.ProcessConfig;
@@ -10,8 +13,9 @@ import io.kestrel.transport.Reactor;
 import io.kestrel.transport.diameter.DiameterListener;
 import io.kestrel.transport.diameter.DiameterSockets;
 import io.kestrel.transport.diameter.DiameterTls;
-import io.kestrel.transport.diameter.SctpListener;
+import io.kestrel.transport.diameter.SctpSockets;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,12 +25,18 @@ import org.jspecify.annotations.Nullable;
 final class DiameterEndpoint implements AutoCloseable {
   private final DiameterListener plain;
   private final @Nullable DiameterListener secure;
-  private final @Nullable SctpListener sctp;
+  private final SctpSockets sctp;
   private volatile @Nullable DiameterTls tls;
 
   DiameterEndpoint(Configuration configuration, Threads<Agent> agents, Switchboard switchboard)
       throws IOException {
     tls = loadTls(configuration);
+    List<Address> homes = requireNonNullElse(configuration.agent().diameterSctp(), List.of());
+    List<InetAddress> hosts = new ArrayList<>();
+    for (Address home : homes) {
+      hosts.add(InetAddress.getByName(home.host()));
+    }
+    sctp = new SctpSockets(hosts);
     List<DiameterListener.Loop> loops = new ArrayList<>();
     agents.forEach((reactor, agent) -> {
       var sockets = new DiameterSockets(reactor);
@@ -37,8 +47,9 @@ final class DiameterEndpoint implements AutoCloseable {
     Address secureAddress = configuration.agent().diameterTls();
     secure =
         secureAddress == null ? null : new DiameterListener(secureAddress.resolve(), tls, loops);
-    Address sctpAddress = configuration.agent().diameterSctp();
-    sctp = sctpAddress == null ? null : new SctpListener(sctpAddress.resolve(), loops);
+    if (!homes.isEmpty()) {
+      sctp.listen(homes.getFirst().port(), loops);
+    }
   }
 
   /** Reads the certificates, and returns the step that applies them. */
@@ -59,23 +70,28 @@ final class DiameterEndpoint implements AutoCloseable {
     if (secure != null) {
       secure.close();
     }
-    if (sctp != null) {
-      sctp.stopAccepting();
-    }
+    sctp.stopAccepting();
   }
 
   private Dialler dialler(Reactor reactor, DiameterSockets sockets) {
     // Looking a name up can block, so it is done off the reactor.
     return (peer, opened, failed) ->
         Thread.startVirtualThread(() -> {
-          var address = new InetSocketAddress(peer.address(), peer.port());
-          DiameterTls wanted = peer.tls() ? tls : null;
-          if (peer.tls() && wanted == null) {
+          List<InetSocketAddress> addresses =
+              peer.addresses().stream()
+                  .map(host -> new InetSocketAddress(host, peer.port()))
+                  .filter(address -> !address.isUnresolved())
+                  .toList();
+          DiameterTls wanted = peer.transport() == Transport.TLS ? tls : null;
+          if (peer.transport() == Transport.TLS && wanted == null) {
             reactor.execute(() -> failed.accept("add 'diameterTls' to this agent's file"));
-          } else if (address.isUnresolved()) {
+          } else if (addresses.isEmpty()) {
             reactor.execute(() -> failed.accept("the host name is unknown"));
+          } else if (peer.transport() == Transport.SCTP) {
+            sctp.dial(addresses, reactor, opened, failed);
           } else {
-            sockets.dial(address, wanted, opened, e -> failed.accept("" + e.getMessage()));
+            sockets.dial(
+                addresses.getFirst(), wanted, opened, e -> failed.accept("" + e.getMessage()));
           }
         });
   }

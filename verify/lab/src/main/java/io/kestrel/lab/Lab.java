@@ -53,6 +53,16 @@ public final class Lab {
     if (founding) {
       create(shape);
     }
+    start(hosting, founding, progress);
+  }
+
+  /** Starts a lab that was only {@linkplain #layOut laid out}, as a new cluster. */
+  public void found() throws IOException, InterruptedException {
+    start(Hosting.PLAIN, true, _ -> {});
+  }
+
+  private void start(Hosting hosting, boolean founding, Consumer<String> progress)
+      throws IOException, InterruptedException {
     folder.writeHosting(hosting);
     List<Member> members = folder.cluster().members();
     List<Daemon> started = new ArrayList<>();
@@ -79,7 +89,7 @@ public final class Lab {
     }
   }
 
-  /** Lays out a lab whose data folders will come from elsewhere, and starts nothing. */
+  /** Lays out a lab and starts nothing, so that its settings or data can be changed first. */
   public void layOut(LabShape shape)
       throws IOException, InterruptedException, GeneralSecurityException {
     create(shape);

@@ -6,7 +6,6 @@ import io.kestrel.lab.wan.Link;
 import io.kestrel.lab.wan.Route;
 import io.kestrel.lab.wan.WanControl;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -14,8 +13,6 @@ import java.util.Set;
 
 /** Cuts and heals the links between a lab's sites. A change is in force when its call returns. */
 public final class Network {
-  private static final Duration START_LIMIT = Duration.ofMinutes(1);
-
   private final LabFolder folder;
 
   Network(LabFolder folder) {
@@ -71,7 +68,7 @@ public final class Network {
   void reload() throws IOException, InterruptedException {
     Waiting.until(
         "the WAN process",
-        START_LIMIT,
+        Processes.START_LIMIT,
         () -> {
           Processes.requireRunning(daemon());
           return WanControl.reload(folder.wanSocket());

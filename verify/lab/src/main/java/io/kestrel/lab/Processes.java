@@ -14,7 +14,7 @@ import java.util.List;
 /** Starts, stops and harms a lab's nodes and agents. */
 public final class Processes {
   /** A node replays its disk before it listens. */
-  private static final Duration START_LIMIT = Duration.ofMinutes(10);
+  static final Duration START_LIMIT = Duration.ofMinutes(10);
 
   private static final Duration STOP_LIMIT = Duration.ofSeconds(30);
 

@@ -50,7 +50,7 @@ public final class Relay {
             List.of(server.peers().getFirst(), clients.peers().getFirst()),
             List.of(
                 new DiameterConfig.DialEntry(
-                    hss.hssHost(), firstAgent(hss).diameterAddress(), false)),
+                    hss.hssHost(), List.of(firstAgent(hss).diameterAddress()), false, false)),
             List.of(new DiameterConfig.RouteEntry(hss.realm(), "", "", List.of(hss.hssHost()))),
             List.of(),
             List.of(),

@@ -25,6 +25,11 @@ public interface Connection {
   /** Our own address, for Host-IP-Address: 4 or 16 octets. */
   byte[] localAddress();
 
+  /** All of them, since an SCTP association can have several (RFC 6733 5.3.5). */
+  default List<byte[]> localAddresses() {
+    return List.of(localAddress());
+  }
+
   /** Where the peer is, for the log. */
   default String remoteAddress() {
     return UNKNOWN_ADDRESS;

@@ -24,9 +24,9 @@ public record LocalNode(
   }
 
   /** The rest of a CER or CEA (RFC 6733 5.3, TS 29.272 7.1.7). */
-  void putCapabilities(MessageWriter out, byte[] address) {
-    out.putAddress(Avp.HOST_IP_ADDRESS, address)
-        .putInt32(Avp.VENDOR_ID, Vendor.IETF)
+  void putCapabilities(MessageWriter out, List<byte[]> addresses) {
+    addresses.forEach(address -> out.putAddress(Avp.HOST_IP_ADDRESS, address));
+    out.putInt32(Avp.VENDOR_ID, Vendor.IETF)
         .putText(Avp.PRODUCT_NAME, "Kestrel HSS")
         .putInt32(Avp.SUPPORTED_VENDOR_ID, Vendor.TGPP);
     applications.forEach(out::putApplication);

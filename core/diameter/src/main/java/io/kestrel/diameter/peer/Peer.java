@@ -112,7 +112,7 @@ public final class Peer implements Connection.Listener {
   /** Sends the CER, on a connection that we dialled. */
   public void initiate() {
     state = State.WAIT_CEA;
-    local.putCapabilities(beginRequest(Command.CAPABILITIES_EXCHANGE), connection.localAddress());
+    local.putCapabilities(beginRequest(Command.CAPABILITIES_EXCHANGE), connection.localAddresses());
     send();
   }
 
@@ -347,7 +347,7 @@ public final class Peer implements Connection.Listener {
     envelope.beginAnswer(out, result).putEncoded(origin);
     if (!result.isProtocolError()) {
       if (request.command() == Command.CAPABILITIES_EXCHANGE) {
-        local.putCapabilities(out, connection.localAddress());
+        local.putCapabilities(out, connection.localAddresses());
       } else if (request.applicationId() != Application.BASE.id()) {
         out.putNoStateMaintained();
       }

@@ -8,12 +8,17 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,32 +28,71 @@ import org.jspecify.annotations.Nullable;
 final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> implements Connection {
   private static final int READS_PER_BATCH = 256;
   private static final long TICK_NANOS = 5_000_000;
+  private static final long CLOSE_SECONDS = 2;
+  private static final long MAX_QUEUED_BYTES = 16 << 20;
+  private static final WriteBufferWaterMark LONG_QUEUE =
+      new WriteBufferWaterMark(256 << 10, 1 << 20);
+
+  /** What lies below the channel. */
+  interface Socket {
+    List<byte[]> localAddresses() throws IOException;
+
+    /** Whether closing drops what is undelivered, also when the process is killed. */
+    void setAbortive(boolean abortive) throws IOException;
+
+    void limitDelivery(long nanos) throws IOException;
+  }
+
+  private interface Step {
+    void run() throws IOException;
+  }
 
   private final Channel channel;
+  private final Socket socket;
+  private final boolean accepted;
   private final Reactor reactor;
-  private final byte[] localAddress;
+  private final List<byte[]> localAddresses;
   private final String remoteAddress;
-  private @Nullable Listener listener;
   private volatile @Nullable String fault;
+  private volatile boolean closing;
+
+  // These belong to the reactor.
+  private @Nullable Listener listener;
+  private ChannelFuture lastWrite;
 
   // These belong to the channel's thread.
   private long emptyNanos = System.nanoTime();
   private long tickNanos = emptyNanos;
   private long batchNanos;
   private int batchReads;
+  private int untakenBatches;
   private boolean quiet;
 
-  private BridgedConnection(Channel channel, Reactor reactor) {
+  private BridgedConnection(Channel channel, Socket socket, boolean accepted, Reactor reactor)
+      throws IOException {
     this.channel = channel;
+    this.socket = socket;
+    this.accepted = accepted;
     this.reactor = reactor;
-    localAddress = Addresses.local(channel);
+    localAddresses = socket.localAddresses();
+    if (localAddresses.isEmpty()) {
+      throw new IOException("it closed at once");
+    }
     remoteAddress = Addresses.remote(channel);
+    lastWrite = channel.newSucceededFuture();
   }
 
   /** Call it on the channel's thread, before the first read. */
-  static void start(Channel channel, DiameterListener.Loop loop) {
-    Reactor reactor = loop.sockets().reactor();
-    BridgedConnection bridge = new BridgedConnection(channel, reactor);
+  static void start(
+      Channel channel,
+      Socket socket,
+      boolean accepted,
+      Reactor reactor,
+      Function<Connection, Listener> opened)
+      throws IOException {
+    socket.setAbortive(true);
+    var bridge = new BridgedConnection(channel, socket, accepted, reactor);
+    channel.config().setWriteBufferWaterMark(LONG_QUEUE);
     // An SCTP read returns one message, so a short one does not show that the socket is empty.
     channel
         .config()
@@ -57,7 +101,7 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
                 .respectMaybeMoreData(false)
                 .maxMessagesPerRead(READS_PER_BATCH));
     channel.pipeline().addLast(new Framer(), bridge);
-    reactor.execute(() -> bridge.listener = loop.accept().apply(bridge));
+    reactor.execute(() -> bridge.listener = opened.apply(bridge));
     var ticks =
         channel
             .eventLoop()
@@ -68,11 +112,17 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
           ticks.cancel(false);
           reactor.execute(() -> bridge.listener().onClose());
         });
+    bridge.decideReading();
   }
 
   @Override
   public byte[] localAddress() {
-    return localAddress;
+    return localAddresses.getFirst();
+  }
+
+  @Override
+  public List<byte[]> localAddresses() {
+    return localAddresses;
   }
 
   @Override
@@ -87,7 +137,17 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
 
   @Override
   public void send(MessageWriter message) {
-    var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(message.toBytes()));
+    if (channel.isOpen() && channel.bytesBeforeWritable() > MAX_QUEUED_BYTES) {
+      fail("it does not read");
+    }
+    if (!closing) {
+      lastWrite = channel.writeAndFlush(Unpooled.wrappedBuffer(message.toBytes()));
+    }
+  }
+
+  @Override
+  public void limitDelivery(long nanos) {
+    onChannelThread(() -> socket.limitDelivery(nanos));
   }
 
   @Override
@@ -97,12 +157,30 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
 
   @Override
   public void close() {
-    var _ = channel.close();
+    if (closing) {
+      return;
+    }
+    closing = true;
+    lastWrite.addListener(_ ->
+        onChannelThread(() -> {
+          socket.setAbortive(false);
+          var _ = channel.close();
+        }));
+    onChannelThread(() -> {
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(
+                  () -> fail("it did not take our messages in time"),
+                  CLOSE_SECONDS,
+                  TimeUnit.SECONDS);
+    });
   }
 
   @Override
   public void reset() {
-    close();
+    closing = true;
+    var _ = channel.close();
   }
 
   @Override
@@ -112,7 +190,11 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
     }
     Message message = new Message().wrap(ByteBufUtil.getBytes(frame), 0);
     long arrivedNanos = emptyNanos;
-    reactor.execute(() -> listener().onMessage(message, arrivedNanos));
+    reactor.execute(() -> {
+      if (!closing) {
+        listener().onMessage(message, arrivedNanos);
+      }
+    });
   }
 
   /** Reads no more until the reactor has taken this batch. */
@@ -123,13 +205,18 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
     }
     batchReads = 0;
     quiet = false;
-    channel.config().setAutoRead(false);
-    reactor.execute(() -> channel.config().setAutoRead(channel.isWritable()));
+    untakenBatches++;
+    decideReading();
+    reactor.execute(() ->
+        onChannelThread(() -> {
+          untakenBatches--;
+          decideReading();
+        }));
   }
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    channel.config().setAutoRead(channel.isWritable());
+    decideReading();
   }
 
   @Override
@@ -137,8 +224,32 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
     fail(String.valueOf(cause.getMessage()));
   }
 
-  private void fail(String why) {
+  /**
+   * Only the channel's thread decides, or a stale "stop" could land after the last "go". The side
+   * that dialled reads even while its queue is long, or two of us could wait for each other.
+   */
+  private void decideReading() {
+    channel.config().setAutoRead(untakenBatches == 0 && (channel.isWritable() || !accepted));
+  }
+
+  private void onChannelThread(Step step) {
     if (channel.isOpen()) {
+      channel
+          .eventLoop()
+          .execute(() -> {
+            try {
+              if (channel.isOpen()) {
+                step.run();
+              }
+            } catch (IOException e) {
+              fail(String.valueOf(e.getMessage()));
+            }
+          });
+    }
+  }
+
+  private void fail(String why) {
+    if (channel.isOpen() && fault == null) {
       fault = why;
     }
     reset();

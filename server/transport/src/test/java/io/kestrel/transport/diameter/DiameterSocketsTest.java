@@ -12,6 +12,7 @@ import io.kestrel.transport.Reactor;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -36,7 +37,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -276,8 +276,10 @@ class DiameterSocketsTest {
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
-                  protected void initChannel(Channel channel) {
-                    BridgedConnection.start(channel, loops.getFirst());
+                  protected void initChannel(Channel channel) throws IOException {
+                    DiameterListener.Loop loop = loops.getFirst();
+                    BridgedConnection.start(
+                        channel, new TcpSocket(channel), true, reactor, loop.accept());
                   }
                 })
             .bind(FREE_PORT)
@@ -299,25 +301,20 @@ class DiameterSocketsTest {
     }
   }
 
-  @Test
-  void sctpCarriesMessages() throws Exception {
-    try (var peer = openSctpOrSkip();
-        var sctp = new SctpListener(FREE_PORT, loops)) {
-      peer.connect(sctp.address());
-      peer.send(
-          ByteBuffer.wrap(message(5, 100)), com.sun.nio.sctp.MessageInfo.createOutgoing(null, 0));
-      ByteBuffer answer = ByteBuffer.allocate(1000);
-      assertThat(peer.receive(answer, null, null).payloadProtocolID()).isEqualTo(46);
-      assertThat(new Message().wrap(answer.array(), 0).hopByHopId()).isEqualTo(5);
+  /** Stands in for an SCTP association, which few kernels have. */
+  private record TcpSocket(Channel channel) implements BridgedConnection.Socket {
+    @Override
+    public List<byte[]> localAddresses() {
+      return List.of(Addresses.local(channel));
     }
-  }
 
-  private static com.sun.nio.sctp.SctpChannel openSctpOrSkip() {
-    try {
-      return com.sun.nio.sctp.SctpChannel.open();
-    } catch (IOException | UnsupportedOperationException refused) {
-      return Assumptions.abort("this machine has no SCTP: " + refused.getMessage());
+    @Override
+    public void setAbortive(boolean abortive) {
+      channel.config().setOption(ChannelOption.SO_LINGER, abortive ? 0 : -1);
     }
+
+    @Override
+    public void limitDelivery(long nanos) {}
   }
 
   private Echo accept(Connection connection) {

@@ -31,6 +31,18 @@ public final class OtpPeer implements AutoCloseable {
     return this;
   }
 
+  /** Returns the Host-IP-Addresses of the CEA. */
+  public List<String> connectSctp(String address, int port, List<String> ownAddresses) {
+    JsonNode up =
+        erlang.run("connect_sctp", peer, '"' + address + '"', "" + port, terms(ownAddresses));
+    return new Avps(up).texts("addresses");
+  }
+
+  public OtpPeer listenSctp(int port, List<String> ownAddresses) {
+    erlang.run("listen_sctp", peer, "" + port, terms(ownAddresses));
+    return this;
+  }
+
   public OtpPeer listen(int port) {
     erlang.run("listen", peer, "" + port, "[]");
     return this;
@@ -109,6 +121,10 @@ public final class OtpPeer implements AutoCloseable {
   public void close() {
     erlang.run("stop", peer);
     inbox.forEach(Erlang::faultless);
+  }
+
+  private static String terms(List<String> addresses) {
+    return "[\"" + String.join("\",\"", addresses) + "\"]";
   }
 
   private Avps find(String name, Predicate<Avps> wanted) throws Exception {

@@ -14,6 +14,24 @@ public final class Relay implements AutoCloseable {
   private final Process process;
 
   public Relay(TestLab lab, String name, boolean tls, OtpPeer peer, int peerPort) throws Exception {
+    this(
+        lab,
+        name,
+        "No_SCTP;",
+        link("127.0.0.1", tls ? lab.tlsPort() : lab.port("a"), tls ? "" : "No_TLS;"),
+        peer,
+        peerPort);
+  }
+
+  /** Reaches site a over SCTP, and the other peer over TCP. */
+  public static Relay overSctp(TestLab lab, String name, OtpPeer peer, int peerPort)
+      throws Exception {
+    String hss = link(TestLab.SCTP_HOSTS.getFirst(), lab.port("a"), "No_TLS; No_TCP;");
+    return new Relay(lab, name, "", hss, peer, peerPort);
+  }
+
+  private Relay(TestLab lab, String name, String options, String hss, OtpPeer peer, int peerPort)
+      throws Exception {
     host = name + "." + TestLab.REALM;
     Path folder = Files.createDirectories(TestLab.FOLDER.resolve(name));
     Credentials files = Credentials.issue(lab, host);
@@ -24,24 +42,24 @@ public final class Relay implements AutoCloseable {
         Realm = "%s";
         Port = 0;
         SecPort = 0;
-        No_SCTP;
+        %s
         TcTimer = 1;
         TLS_Cred = "%s", "%s";
         TLS_CA = "%s";
-        ConnectPeer = "%s" { ConnectTo = "127.0.0.1"; Port = %d; %s };
-        ConnectPeer = "%s" { ConnectTo = "127.0.0.1"; Port = %d; No_TLS; };
+        ConnectPeer = "%s" %s;
+        ConnectPeer = "%s" %s;
         """
             .formatted(
                 host,
                 TestLab.REALM,
+                options,
                 files.certificate(),
                 files.key(),
                 files.authority(),
                 TestLab.HSS,
-                tls ? lab.tlsPort() : lab.port("a"),
-                tls ? "" : "No_TLS;",
+                hss,
                 peer.host(),
-                peerPort));
+                link("127.0.0.1", peerPort, "No_TLS; No_SCTP;")));
     log = folder.resolve("relay.log");
     process =
         new ProcessBuilder("freeDiameterd", "-c", "relay.conf")
@@ -49,6 +67,10 @@ public final class Relay implements AutoCloseable {
             .redirectErrorStream(true)
             .redirectOutput(log.toFile())
             .start();
+  }
+
+  private static String link(String address, int port, String options) {
+    return "{ ConnectTo = \"%s\"; Port = %d; %s }".formatted(address, port, options);
   }
 
   public String host() {

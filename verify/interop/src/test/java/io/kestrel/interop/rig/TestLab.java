@@ -10,7 +10,6 @@ import io.kestrel.config.Member;
 import io.kestrel.config.setup.Deployment;
 import io.kestrel.config.setup.FileTrees;
 import io.kestrel.config.setup.PrivateFiles;
-import io.kestrel.lab.Hosting;
 import io.kestrel.lab.Lab;
 import io.kestrel.lab.LabShape;
 import io.kestrel.lab.Ports;
@@ -28,7 +27,10 @@ import org.jspecify.annotations.Nullable;
 public final class TestLab {
   public static final String REALM = LabShape.REALM;
   public static final String HSS = "hss." + REALM;
-  public static final Duration PATIENCE = Duration.ofSeconds(30);
+  public static final Duration PATIENCE = Duration.ofSeconds(Guest.INSIDE ? 300 : 30);
+
+  /** In the guest, site a also listens for SCTP on these hosts, at the port that it has for TCP. */
+  public static final List<String> SCTP_HOSTS = List.of("127.0.0.2", "127.0.0.3");
 
   static final Path FOLDER = Path.of("target/interop").toAbsolutePath();
 
@@ -127,7 +129,7 @@ public final class TestLab {
 
   /** How often an agent has logged this text. */
   public long logged(String site, String text) throws IOException {
-    return Files.readAllLines(lab.folder().daemon(site + "-agent1").log()).stream()
+    return Files.readAllLines(lab.folder().daemon(agent(site).name()).log()).stream()
         .filter(line -> line.contains(text))
         .count();
   }
@@ -141,6 +143,10 @@ public final class TestLab {
     lab.awaitServing();
   }
 
+  private Member agent(String site) {
+    return lab.agents().get(LabShape.SITES.indexOf(site));
+  }
+
   private Deployment deployment() {
     return lab.folder().deployment();
   }
@@ -152,25 +158,27 @@ public final class TestLab {
     Integer wanted = Integer.getInteger("hss.basePort");
     int basePort = wanted == null ? Ports.findFree(ports + 1 + SPARE_PORTS) : wanted;
     tlsPort = basePort + ports;
-    lab.up(shapeAt(basePort), Hosting.PLAIN, _ -> {});
-    lab.agents().forEach(agent -> admins.add(lab.admin(agent)));
+    lab.layOut(shapeAt(basePort));
     allow("");
     configure("limits: {watchdogSeconds: 6}");
-    listenForTls();
+    addListeners();
+    lab.found();
+    lab.agents().forEach(agent -> admins.add(lab.admin(agent)));
   }
 
-  /** A new listener takes a restart. */
-  private void listenForTls() throws Exception {
-    List<Member> agent = named("a-agent1");
-    lab.processes().stop(agent);
-    Path processFile = deployment().processFile(agent.getFirst());
+  private void addListeners() throws IOException {
+    Path processFile = deployment().processFile(agent("a"));
     ObjectNode process = read(processFile);
     PrivateFiles.write(
         processFile, YAML.writeValueAsString(process.set("diameterTls", process.get("tls"))));
     ObjectNode cluster = read(clusterFile());
-    cluster.withObject("/sites/0/agents/0").put("diameterTls", "127.0.0.1:" + tlsPort);
+    ObjectNode entry =
+        cluster.withObject(agent("a").isNode() ? "/sites/0/nodes/0/agent" : "/sites/0/agents/0");
+    entry.put("diameterTls", "127.0.0.1:" + tlsPort);
+    if (Guest.INSIDE) {
+      SCTP_HOSTS.forEach(host -> entry.withArray("diameterSctp").add(host + ":" + port("a")));
+    }
     PrivateFiles.write(clusterFile(), YAML.writeValueAsString(cluster));
-    repair();
   }
 
   private Path clusterFile() {
@@ -189,7 +197,10 @@ public final class TestLab {
   }
 
   private static LabShape shapeAt(int basePort) {
-    return new LabShape(0, 1, 1, 1, 1, 2, 8, 2000, basePort);
+    // An emulated processor is slow, so the guest gets few processes and patient timers.
+    return Guest.INSIDE
+        ? new LabShape(0, 1, 1, 0, 1, 1, 3, 200_000, basePort)
+        : new LabShape(0, 1, 1, 1, 1, 2, 8, 2000, basePort);
   }
 
   private static ObjectNode read(Path file) throws IOException {
