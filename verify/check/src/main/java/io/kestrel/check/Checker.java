@@ -74,13 +74,26 @@ public final class Checker implements Consumer<Event> {
   }
 
   /**
-   * Brings what calls of this kind need to know of these subscribers into the cache. Java has no
-   * prefetch but a read, so the caller must keep the result, which means nothing.
+   * Brings the first so many of these calls into the cache. Java has no prefetch but a read, so the
+   * caller must keep the result, which means nothing.
    */
-  public long prefetch(Procedure procedure, int[] subscribers) {
-    return procedure == Procedure.AUTHENTICATE
-        ? vectors.prefetch(subscribers)
-        : registrations.prefetch(subscribers);
+  public long prefetchCalls(long[] calls, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      Sent sent = open.get(calls[i]);
+      sum += sent == null ? 0 : sent.site();
+    }
+    return sum;
+  }
+
+  /** The same for where these subscribers are. */
+  public long prefetchRegistrations(int[] subscribers, int count) {
+    return registrations.prefetch(subscribers, count);
+  }
+
+  /** The same for the vectors that they have had. */
+  public long prefetchVectors(int[] subscribers, int count) {
+    return vectors.prefetch(subscribers, count);
   }
 
   /** Has the background take the memory for so many sites. A restart makes one count twice. */

@@ -29,7 +29,7 @@ final class Register {
 
   private final long stragglerNanos;
   private final Write settled = new Write(ANY, Write.LONG_AGO);
-  private final List<Write> writes = new ArrayList<>(2);
+  private final List<Write> writes = new ArrayList<>(3);
   private final ArrayDeque<Call> open = new ArrayDeque<>(1);
 
   /**

@@ -33,8 +33,8 @@ final class RegistrationCheck {
     table = new RegistrationTable(conditions.subscribers(), first, conditions.stragglerNanos());
   }
 
-  long prefetch(int[] subscribers) {
-    return table.prefetch(subscribers);
+  long prefetch(int[] subscribers, int count) {
+    return table.prefetch(subscribers, count);
   }
 
   /**

@@ -33,10 +33,10 @@ final class RegistrationTable {
     }
   }
 
-  long prefetch(int[] wanted) {
+  long prefetch(int[] wanted, int count) {
     long sum = 0;
-    for (int subscriber : wanted) {
-      sum += rows.get(row(subscriber));
+    for (int i = 0; i < count; i++) {
+      sum += rows.get(row(wanted[i]));
     }
     return sum;
   }

@@ -118,17 +118,18 @@ public final class Sims {
     acceptedSeqs.reserve(sites);
   }
 
-  /** See {@link Checker#prefetch}. */
-  public long prefetch(int[] subscribers) {
-    return acceptedSeqs.prefetch(subscribers);
+  /** See {@link Checker#prefetchCalls}. */
+  public long prefetch(int[] subscribers, int count) {
+    return acceptedSeqs.prefetch(subscribers, count);
   }
 
   /** SQN_MS. */
   public long highestSqn(int subscriber) {
     long highest = 0;
-    for (int used = acceptedSeqs.used(subscriber); used != 0; used &= used - 1) {
-      int ind = Integer.numberOfTrailingZeros(used);
-      highest = Math.max(highest, Sqn.of(acceptedSeqs.get(subscriber, ind, 0), ind));
+    for (int inds = acceptedSeqs.inds(); inds != 0; inds &= inds - 1) {
+      int ind = Integer.numberOfTrailingZeros(inds);
+      long seq = acceptedSeqs.get(subscriber, ind, 0);
+      highest = Math.max(highest, seq == 0 ? 0 : Sqn.of(seq, ind));
     }
     return highest;
   }

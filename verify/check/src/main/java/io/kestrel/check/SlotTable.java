@@ -19,6 +19,7 @@ final class SlotTable {
   private final @Nullable Words[] planes = new Words[Math.ceilDiv(Sqn.IND_COUNT, ROW_SLOTS)];
   private final ArrayDeque<Words> blank = new ArrayDeque<>();
   private int taken;
+  private int inds;
 
   SlotTable(Range subscribers, int words, Executor background) {
     this.background = background;
@@ -33,27 +34,30 @@ final class SlotTable {
   }
 
   void put(int subscriber, int ind, int word, long value) {
+    inds |= 1 << ind;
     plane(ind).set(slot(subscriber, ind) + word, value);
   }
 
-  /** A bit for each IND whose first word is not 0. */
-  int used(int subscriber) {
+  /** A bit for each IND that was put for any subscriber. */
+  int inds() {
+    return inds;
+  }
+
+  /** A bit for each of these INDs whose first word is not 0. */
+  int used(int subscriber, int among) {
     int used = 0;
-    long row = slot(subscriber, 0);
-    for (int i = 0; i < planes.length; i++) {
-      Words plane = planes[i];
-      for (int slot = 0; plane != null && slot < ROW_SLOTS; slot++) {
-        used |= (plane.get(row + (long) slot * words) == 0 ? 0 : 1) << i * ROW_SLOTS + slot;
-      }
+    for (int rest = among; rest != 0; rest &= rest - 1) {
+      int ind = Integer.numberOfTrailingZeros(rest);
+      used |= get(subscriber, ind, 0) == 0 ? 0 : 1 << ind;
     }
     return used;
   }
 
-  /** See {@link Checker#prefetch}. A row lies in two cache lines at most. */
-  long prefetch(int[] wanted) {
+  /** See {@link Checker#prefetchCalls}. A row lies in two cache lines at most. */
+  long prefetch(int[] wanted, int count) {
     long sum = 0;
     for (Words plane : planes) {
-      for (int i = 0; plane != null && i < wanted.length; i++) {
+      for (int i = 0; plane != null && i < count; i++) {
         long row = slot(wanted[i], 0);
         sum += plane.get(row) + plane.get(row + (long) ROW_SLOTS * words - 1);
       }

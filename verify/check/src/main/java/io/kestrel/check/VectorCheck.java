@@ -45,7 +45,11 @@ final class VectorCheck {
   private final UnseenFetches unseen;
   private final BitSet moved = new BitSet();
   private final Int2ObjectHashMap<Overlap> overlaps = new Int2ObjectHashMap<>();
-  private final ArrayDeque<Overlap> spares = new ArrayDeque<>();
+
+  /** The AIRs that overlap none, as most do. Each borrows {@link #alone} when it ends. */
+  private final Int2ObjectHashMap<Sent> lone = new Int2ObjectHashMap<>();
+
+  private final Overlap alone = new Overlap();
 
   VectorCheck(Conditions conditions, SlotLosses losses, Findings findings, Executor background) {
     subscribers = conditions.subscribers();
@@ -60,21 +64,27 @@ final class VectorCheck {
     issued.reserve(sites);
   }
 
-  long prefetch(int[] wanted) {
-    return issued.prefetch(wanted);
+  long prefetch(int[] wanted, int count) {
+    return issued.prefetch(wanted, count);
   }
 
   void onSent(Sent sent) {
     Overlap overlap = overlaps.get(sent.subject());
     if (overlap == null) {
-      overlap = spares.isEmpty() ? new Overlap() : spares.pop();
+      Sent earlier = lone.put(sent.subject(), sent);
+      if (earlier == null) {
+        return;
+      }
+      lone.remove(sent.subject());
+      overlap = new Overlap();
+      overlap.open.add(earlier);
       overlaps.put(sent.subject(), overlap);
     }
     overlap.open.add(sent);
   }
 
   void onVectors(Sent sent, Event.Vectors answer) {
-    Overlap overlap = overlaps.get(sent.subject());
+    Overlap overlap = overlapAtEnd(sent);
     long previous = Sims.FORGED;
     for (long sqn : answer.sqns()) {
       findings.checked(Promise.RIGHT_ANSWER);
@@ -102,7 +112,7 @@ final class VectorCheck {
 
   void onNoVectors(Sent sent, long nanos) {
     unseen.add(sent.subject(), nanos);
-    close(sent, overlaps.get(sent.subject()));
+    close(sent, overlapAtEnd(sent));
   }
 
   void onSimMoved(int subscriber) {
@@ -188,7 +198,7 @@ final class VectorCheck {
     int site = Slices.site(ind);
     // Those that may have fetched unseen count too. The open AIRs include the one answered now.
     int others = overlap.open.size() + unseen.since(subscriber, askedNanos - LINGER_NANOS);
-    int slots = issued.used(subscriber) & Slices.mask(site) & ~(1 << ind);
+    int slots = issued.used(subscriber, Slices.mask(site) & ~(1 << ind));
     for (; slots != 0; slots &= slots - 1) {
       long other = issued.get(subscriber, Integer.numberOfTrailingZeros(slots), ISSUE);
       if (seq(other) > seq(earlier)) {
@@ -227,11 +237,19 @@ final class VectorCheck {
       case NONE -> false;
       case ONE_TABLE -> {
         // Each other IND of the half went to an MME, before the held vector or after it.
-        int seen = Integer.bitCount(issued.used(subscriber) & Slices.halfMask(ind) & ~(1 << ind));
+        int seen = Integer.bitCount(issued.used(subscriber, Slices.halfMask(ind) & ~(1 << ind)));
         yield seen + overlap.open.size() + unseen.since(subscriber, Long.MIN_VALUE) > OTHER_MMES;
       }
       case ANY -> true;
     };
+  }
+
+  private Overlap overlapAtEnd(Sent sent) {
+    if (lone.remove(sent.subject()) == null) {
+      return overlaps.get(sent.subject());
+    }
+    alone.open.add(sent);
+    return alone;
   }
 
   private void close(Sent sent, Overlap overlap) {
@@ -239,8 +257,6 @@ final class VectorCheck {
     Sent oldest = overlap.open.peek();
     if (oldest == null) {
       overlaps.remove(sent.subject());
-      overlap.arrivals.clear();
-      spares.push(overlap);
       return;
     }
     while (!overlap.arrivals.isEmpty() && overlap.arrivals.element().nanos() < oldest.nanos()) {

@@ -11,6 +11,7 @@ import io.kestrel.load.measure.Timeline;
 import io.kestrel.load.peer.Client;
 import io.kestrel.load.peer.Dialler;
 import io.kestrel.load.peer.Network;
+import io.kestrel.load.procedure.Foresight;
 import io.kestrel.load.procedure.Pool;
 import io.kestrel.load.socket.DeafConnection;
 import io.kestrel.load.workload.Flood;
@@ -72,6 +73,9 @@ final class Worker implements Turns.Work, AutoCloseable {
                 conditions);
     turns = new Turns(originNanos, 1000L * options.paceMicros);
     Dialler deaf = (address, opened, failed) -> DeafConnection.dial(turns, address, opened, failed);
+    var sims = new Sims(share.subscribers(), target.seed(), options.ageLimit, this::inBackground);
+    var foresight = new Foresight(checker, sims);
+    turns.sockets.beforeBatch(foresight::fetch);
     var network =
         new Network(
             target.realm(),
@@ -80,7 +84,8 @@ final class Worker implements Turns.Work, AutoCloseable {
             options.attempts,
             Instant.now().getEpochSecond(),
             turns.clock,
-            new SplittableRandom(options.trafficSeed * 65_536 + share.mmes().first()));
+            new SplittableRandom(options.trafficSeed * 65_536 + share.mmes().first()),
+            foresight::add);
     pool =
         new Pool(
             network,
@@ -88,7 +93,7 @@ final class Worker implements Turns.Work, AutoCloseable {
                 client == 0 && share.adversary() == Adversary.FROZEN_MME ? deaf : turns.sockets,
             share.mmes(),
             share.subscribers(),
-            new Sims(share.subscribers(), target.seed(), options.ageLimit, this::inBackground),
+            sims,
             new Meter(network.sites(), target.roundTrip().toNanos(), timeline),
             this::onEvent);
     sweep = new Sweep(pool);

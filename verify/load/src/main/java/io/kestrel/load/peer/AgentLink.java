@@ -181,11 +181,11 @@ final class AgentLink implements Peer.Handler {
     }
   }
 
-  private Connection.Listener onConnected(Connection opened) {
+  private Dialler.Listener onConnected(Connection opened) {
     connection = opened;
     peer = new Peer(opened, local, this, network.clock(), network.random());
     peer.initiate();
-    return peer;
+    return new Ear(peer);
   }
 
   private void onNotConnected(Throwable cause) {
@@ -195,5 +195,31 @@ final class AgentLink implements Peer.Handler {
 
   private void redial() {
     dialAtNanos = network.nowNanos() + REDIAL_NANOS + network.random().nextLong(REDIAL_NANOS);
+  }
+
+  private final class Ear implements Dialler.Listener {
+    private final Peer base;
+
+    Ear(Peer base) {
+      this.base = base;
+    }
+
+    @Override
+    public void foresee(Message message) {
+      Transaction transaction = message.isRequest() ? null : pending.get(message.hopByHopId());
+      if (transaction != null) {
+        network.foreseen().accept(transaction);
+      }
+    }
+
+    @Override
+    public void onMessage(Message message, long arrivedNanos) {
+      base.onMessage(message, arrivedNanos);
+    }
+
+    @Override
+    public void onClose() {
+      base.onClose();
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.kestrel.load.peer;
 
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -12,6 +13,7 @@ import java.util.random.RandomGenerator;
  * @param timeoutNanos how long a client waits for each transmission's answer
  * @param attempts how many transmissions a request may have
  * @param startSeconds the wall-clock time of the start, which keeps ids apart between runs
+ * @param foreseen hears of each transaction shortly before its answer is handled
  */
 public record Network(
     String realm,
@@ -20,7 +22,8 @@ public record Network(
     int attempts,
     long startSeconds,
     LongSupplier clock,
-    RandomGenerator random) {
+    RandomGenerator random,
+    Consumer<Transaction> foreseen) {
 
   public int sites() {
     return agents.size();

@@ -27,12 +27,12 @@ public abstract class Exchange extends Transaction {
   final Client client;
   final int subscriber;
   private final Kind kind;
-  private final Procedure procedure;
+  final Procedure procedure;
   private final Ledger ledger;
   private Done done = Done.IGNORED;
   private long dueNanos;
   private int firstSite;
-  private long call = NO_CALL;
+  long call = NO_CALL;
   private boolean refused;
 
   Exchange(Pool pool, Client client, int subscriber, Kind kind, Procedure procedure) {

@@ -3,6 +3,7 @@ package io.kestrel.load.socket;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.peer.Connection;
+import io.kestrel.load.peer.Dialler;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -29,7 +30,7 @@ public final class DeafConnection implements Connection {
   public static void dial(
       Executor owner,
       InetSocketAddress address,
-      Function<Connection, Listener> opened,
+      Function<Connection, Dialler.Listener> opened,
       Consumer<Throwable> failed) {
     DeafConnection connection;
     try {

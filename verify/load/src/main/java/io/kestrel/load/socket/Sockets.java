@@ -1,13 +1,11 @@
 package io.kestrel.load.socket;
 
-import io.kestrel.diameter.Message;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.load.peer.Dialler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.net.StandardSocketOptions;
-import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
@@ -23,18 +21,18 @@ import org.agrona.CloseHelper;
  * stays the same while the server changes.
  */
 public final class Sockets implements Dialler, AutoCloseable {
+  /** So many messages are foreseen together, and then handled. */
+  public static final int BATCH = 32;
+
   private static final long CONNECT_NANOS = 3_000_000_000L;
-  private static final int READ_BYTES = 128 << 10;
 
   private record Dial(
       SocketChannel channel,
       long sinceNanos,
-      Function<Connection, Connection.Listener> opened,
+      Function<Connection, Listener> opened,
       Consumer<Throwable> failed) {}
 
-  final ByteBuffer received = ByteBuffer.allocateDirect(READ_BYTES);
-  final byte[] frames = new byte[Message.MAX_BYTES + READ_BYTES];
-  final Message message = new Message();
+  final Inbox inbox;
   final TurnClock clock;
   final Executor owner;
 
@@ -46,12 +44,13 @@ public final class Sockets implements Dialler, AutoCloseable {
   public Sockets(TurnClock clock, Executor owner) throws IOException {
     this.clock = clock;
     this.owner = owner;
+    inbox = new Inbox(clock);
   }
 
   @Override
   public void dial(
       InetSocketAddress address,
-      Function<Connection, Connection.Listener> opened,
+      Function<Connection, Listener> opened,
       Consumer<Throwable> failed) {
     SocketChannel channel = null;
     try {
@@ -67,9 +66,15 @@ public final class Sockets implements Dialler, AutoCloseable {
     }
   }
 
+  /** Sets what runs when a batch has been foreseen, before it is handled. */
+  public void beforeBatch(Runnable task) {
+    inbox.beforeBatch = task;
+  }
+
   /** Hands on what has arrived, without waiting. */
   public void read() throws IOException {
     selector.selectNow(key -> ((TcpConnection) key.attachment()).read());
+    inbox.deliver();
     for (int i = dials.size() - 1; i >= 0; i--) {
       if (hasEnded(dials.get(i))) {
         dials.remove(i);

@@ -3,11 +3,11 @@ package io.kestrel.load.socket;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.peer.Connection;
+import io.kestrel.load.peer.Dialler;
 import java.io.IOException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
-import java.util.Arrays;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +17,8 @@ final class TcpConnection implements Connection {
   private static final int LONG_QUEUE_BYTES = 1 << 20;
   private static final int MAX_QUEUE_BYTES = 16 << 20;
   private static final long CLOSE_NANOS = 2_000_000_000;
-  private static final byte[] NONE = {};
 
-  @Nullable Listener listener;
+  Dialler.@Nullable Listener listener;
 
   private final Sockets sockets;
   private final SocketChannel channel;
@@ -27,7 +26,7 @@ final class TcpConnection implements Connection {
   private ByteBuffer unsent = ByteBuffer.allocateDirect(FIRST_BYTES);
 
   /** The start of a message whose end has not arrived. */
-  private byte[] partial = NONE;
+  private byte[] partial = Inbox.NONE;
 
   private boolean closing;
   private boolean closed;
@@ -87,19 +86,23 @@ final class TcpConnection implements Connection {
   }
 
   void read() {
-    int count;
     try {
-      count = channel.read(sockets.received.clear());
+      partial = sockets.inbox.read(this, channel, partial);
     } catch (IOException e) {
-      count = -1;
-    }
-    if (count < 0) {
       reset();
-      return;
     }
-    System.arraycopy(partial, 0, sockets.frames, 0, partial.length);
-    sockets.received.get(0, sockets.frames, partial.length, count);
-    deliver(partial.length + count, sockets.clock.tick());
+  }
+
+  void foresee(Message message) {
+    if (listener != null) {
+      listener.foresee(message);
+    }
+  }
+
+  void deliver(Message message, long nowNanos) {
+    if (!closing && listener != null) {
+      listener.onMessage(message, nowNanos);
+    }
   }
 
   /** False once the connection has gone. */
@@ -124,22 +127,5 @@ final class TcpConnection implements Connection {
       reset();
     }
     return !closed;
-  }
-
-  private void deliver(int end, long nowNanos) {
-    int at = 0;
-    while (!closing && listener != null && end - at >= Message.HEADER_BYTES) {
-      Message message = sockets.message.wrap(sockets.frames, at);
-      int length = message.length();
-      if (length < Message.HEADER_BYTES || length > Message.MAX_BYTES) {
-        reset(); // RFC 6733 2.1: a stream that cannot be framed.
-      } else if (length > end - at) {
-        break;
-      } else {
-        at += length;
-        listener.onMessage(message, nowNanos);
-      }
-    }
-    partial = closing || at == end ? NONE : Arrays.copyOfRange(sockets.frames, at, end);
   }
 }

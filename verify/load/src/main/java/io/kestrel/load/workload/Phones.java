@@ -1,7 +1,6 @@
 package io.kestrel.load.workload;
 
 import io.kestrel.check.Checker;
-import io.kestrel.check.Procedure;
 import io.kestrel.check.Words;
 import io.kestrel.load.procedure.Pool;
 import java.util.function.Consumer;
@@ -36,8 +35,6 @@ final class Phones {
   private final Draws toQuery;
   private final Draws toAuthenticate;
   private final Draws toAttach;
-  private final Draws newcomers;
-  private int drawn;
   private int attached;
 
   @SuppressWarnings("UnusedVariable") // It keeps the reads that prefetch from being dropped.
@@ -48,17 +45,12 @@ final class Phones {
     first = pool.subscribers().first();
     count = pool.subscribers().count();
     states = Words.resident(count);
-    Consumer<int[]> forAir =
-        batch ->
-            prefetched +=
-                prefetch(batch)
-                    + checker.prefetch(Procedure.AUTHENTICATE, batch)
-                    + pool.sims().prefetch(batch);
-    Consumer<int[]> forLocation = batch -> prefetched += checker.prefetch(Procedure.QUERY, batch);
+    Consumer<int[]> forState = batch -> prefetched += prefetch(batch);
+    Consumer<int[]> forLocation =
+        batch -> prefetched += checker.prefetchRegistrations(batch, batch.length);
     toQuery = new Draws(() -> first + drawForQuery(), forLocation);
-    toAuthenticate = new Draws(() -> first + pick(count), forAir);
-    toAttach = new Draws(() -> first + pick(attached), forAir.andThen(forLocation));
-    newcomers = new Draws(() -> first + Math.min(drawn++, count - 1), forAir.andThen(forLocation));
+    toAuthenticate = new Draws(() -> first + pick(count), forState);
+    toAttach = new Draws(() -> first + pick(attached), forState);
   }
 
   /** How many have tried to attach. */
@@ -102,12 +94,7 @@ final class Phones {
         }
       }
     }
-    if (!anyNew) {
-      return forAuthentication();
-    }
-    int phone = newcomers.next() - first;
-    attached++;
-    return (state(phone) & BUSY) == 0 ? phone : forAuthentication();
+    return anyNew && (state(attached++) & BUSY) == 0 ? attached - 1 : forAuthentication();
   }
 
   /** The index of the MME at which it last attached, or NONE. */
