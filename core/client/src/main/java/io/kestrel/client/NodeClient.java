@@ -112,6 +112,11 @@ public final class NodeClient implements Core {
     return replicas.isServingSomewhere();
   }
 
+  /** Whether any partition has a SERVING replica within reach, at any site. */
+  public boolean reachesAnOwner() {
+    return replicas.isAnyServing();
+  }
+
   public int inFlight() {
     return dispatcher.inFlight();
   }

@@ -85,6 +85,15 @@ final class ReplicaMap {
         .allMatch(partition -> nearest(partition, Readiness.SERVING, 0) != null);
   }
 
+  boolean isAnyServing() {
+    for (int partition = 0; partition < partitions; partition++) {
+      if (nearest(partition, Readiness.SERVING, 0) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Home first. Odd and even partitions then go opposite ways, so both other sites share. */
   private @Nullable ShardLink nearest(int partition, Readiness least, int excludedSites) {
     int step = 1 + (partition & 1);
