@@ -53,11 +53,15 @@ public final class SubscriberCommand {
 
     @Override
     protected void run(AdminClient api) {
-      String imsi = imsiOf(api, who);
-      Optional<SubscriberView> confirmed = confirmed(api, imsi);
+      String path = who.startsWith("+") ? numberPath(who) : AdminClient.subscriberPath(who);
+      Optional<SubscriberView> confirmed = confirmed(api, path);
       SubscriberAtSites found =
           api.call(
-              "GET", AdminClient.subscriberPath(imsi) + "/sites", null, SubscriberAtSites.class);
+              "GET",
+              confirmed.map(view -> AdminClient.subscriberPath(view.imsi())).orElse(path)
+                  + "/sites",
+              null,
+              SubscriberAtSites.class);
       if (json) {
         sayJson(found);
         return;
@@ -78,13 +82,13 @@ public final class SubscriberCommand {
     }
 
     /** Without the owner's word the copies are still worth seeing, but they are no answer. */
-    private Optional<SubscriberView> confirmed(AdminClient api, String imsi) {
+    private Optional<SubscriberView> confirmed(AdminClient api, String path) {
       try {
-        return Optional.of(api.get(imsi));
+        return Optional.of(api.call("GET", path, null, SubscriberView.class));
       } catch (ApiException e) {
-        if (e.status() == ApiException.NOT_FOUND) {
+        if (e.status() == ApiException.NOT_FOUND && !who.startsWith("+")) {
           throw new ApiException(
-              e.status(), "no such subscriber: " + imsi + " (a phone number needs a + before it)");
+              e.status(), "no such subscriber: " + who + " (a phone number needs a + before it)");
         }
         if (e.status() != ApiException.UNAVAILABLE) {
           throw e;
@@ -278,13 +282,12 @@ public final class SubscriberCommand {
   /** The IMSI itself, or that of the MSISDN behind a plus sign. */
   static String imsiOf(AdminClient api, String who) {
     return who.startsWith("+")
-        ? api.call(
-                "GET",
-                "/v1/numbers/" + Digits.unpack(Fields.msisdn(who)),
-                null,
-                SubscriberView.class)
-            .imsi()
+        ? api.call("GET", numberPath(who), null, SubscriberView.class).imsi()
         : who;
+  }
+
+  private static String numberPath(String number) {
+    return "/v1/numbers/" + Digits.unpack(Fields.msisdn(number));
   }
 
   private static String[] ifMatch(@Nullable Integer version) {

@@ -12,6 +12,7 @@ import io.kestrel.admin.operate.AgentRoutes;
 import io.kestrel.admin.operate.AuditRoute;
 import io.kestrel.admin.operate.BackupRoute;
 import io.kestrel.admin.operate.CancelRoutes;
+import io.kestrel.admin.operate.CopiesRoutes;
 import io.kestrel.admin.operate.ForgetRoute;
 import io.kestrel.admin.operate.SiteRoutes;
 import io.kestrel.admin.provision.BulkRoute;
@@ -109,8 +110,11 @@ final class Routes {
   }
 
   void operate(List<AgentThread> threads, Optional<Path> backupKey) {
+    var copies = new CopiesRoutes(cluster);
+    http.get("/v1/subscribers/{imsi}/sites", copies::byImsi);
+    http.get("/v1/numbers/{msisdn}/sites", copies::byNumber);
+
     var sites = new SiteRoutes(cluster);
-    http.get("/v1/subscribers/{imsi}/sites", sites::showSubscriber);
     http.put("/v1/sites/{site}/drain", sites::drain);
     http.delete("/v1/sites/{site}/drain", sites::undrain);
     http.post("/v1/sites/{site}/waive", sites::waive);

@@ -210,7 +210,10 @@ class ConsoleTest {
       browser.await("#sites .site1", "Unknown requests a second");
       browser.await("#links", "b – c unknown");
       assertThat(atSiteA("status")).containsPattern("b +unreachable +0/1 +\\? +\\?");
-      for (String query : List.of(imsi(91))) {
+      assertThat(atSiteA("subscriber show +999000000091"))
+          .contains("may be out of date")
+          .containsPattern("(?m)^a +1 ");
+      for (String query : List.of(imsi(91), "999000000091", "+999000000091")) {
         find(query, imsi(91));
         browser.await("#unconfirmed", "may be out of date");
         assertThat(browser.find("#save").isEnabled()).isFalse();

@@ -80,12 +80,16 @@ function siteCard(status, index, rate) {
     element("h2", "", `Site ${site.name} `, badge(state, state === "serving" ? "good" : "bad")),
     element("div", "", element("span", "figure", Number.isFinite(rate) ? count(rate) : "Unknown"), " requests a second"),
     element("div", "", owned, answers(site) ? `, ${up} of ${site.shards.length} shards up` : ""),
-    element(
-      "div",
-      "muted",
-      answers(site)
-        ? `${count(site.lagEntries)} entries behind, ${count(site.noticesOwed)} notices owed`
-        : `Does not answer site ${status.seenFrom}'s agent`,
-    ),
+    element("div", "muted", backlog(status, site)),
   );
+}
+
+/** @param {Status} status @param {Site} site */
+function backlog(status, site) {
+  if (!answers(site)) {
+    return `Does not answer site ${status.seenFrom}'s agent`;
+  }
+  return status.sites.filter(answers).length > 1
+    ? `${count(site.lagEntries)} entries behind, ${count(site.noticesOwed)} notices owed`
+    : "How far it is behind is unknown";
 }

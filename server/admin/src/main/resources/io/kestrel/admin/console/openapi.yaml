@@ -11,7 +11,7 @@ paths:
     get: {summary: The process is alive, security: [], responses: {"200": {description: Alive}}}
   /readyz:
     get:
-      summary: Every partition is served at this site
+      summary: Every partition is served at this site, and the Diameter threads run
       security: []
       responses: {"200": {description: Ready}, "503": {$ref: "#/components/responses/Error"}}
   /metrics:
@@ -126,6 +126,13 @@ paths:
       summary: Find the subscriber who has a number
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Subscriber"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/numbers/{msisdn}/sites:
+    parameters: [{$ref: "#/components/parameters/msisdn"}]
+    get:
+      summary: Each site's copy of the subscriber who has a number there. A site that is cut off answers too
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/profiles:
     get:
@@ -363,7 +370,7 @@ components:
       properties:
         seenFrom: {type: string}
         subscribers: {type: integer, format: int64}
-        sites: {type: array, items: {type: object}}
+        sites: {type: array, description: "The counts of one that is UNREACHABLE are unknown, and read 0", items: {type: object}}
         links:
           type: array
           description: Those with an end that answers this agent
@@ -371,4 +378,4 @@ components:
         owners: {type: array, description: "Each partition's owner, as an index into sites, or -1", items: {type: integer}}
         alarms:
           type: array
-          items: {type: object, properties: {name: {type: string}, site: {type: string}, detail: {type: string}}}
+          items: {type: object, properties: {name: {type: string}, site: {type: string}, detail: {type: string}, action: {type: string}}}
