@@ -46,6 +46,8 @@ Its check excuses one race, which it met 4 times and could provoke. A centre sen
 | Always alert | The only whole cure, but it departs from TS 23.040 for every centre, to guard those that reorder their own requests. |
 | **Leave it, and say so** | Chosen. The calls overlap, and any HSS that they reach in that order does the same. A retransmission differs: its centre has done nothing wrong. |
 
+We later [closed this race](reading-s6a.md#a-delivery-report-that-is-overtaken) by always alerting.
+
 ## The campaign on release 0.6.0
 
 A third checker ran the same 20 rounds on `2dc2fdf`. No check of data, order or alerts failed, and the race above was met 6 times. One check of service did: 10 s after all sites had rebooted, one refused 3 of the campaign's 90,000 closing SRRs with 3004.

@@ -121,9 +121,9 @@ class RegistrationTest extends LabTest {
         peer("features", "a").get(ulr(lab.provision()).with("Supported-Features", offered));
     assertThat(answer.numbers("Supported-Features/Feature-List-ID")).containsExactly(1L, 2L);
     // TS 29.272 7.3.10. List 1: barring of all APNs, originated SMS, partial purge.
-    // List 2: SMS in MME, removal of the MSISDN, NR as secondary RAT.
+    // List 2: SMS in MME, removal of the MSISDN, NR and unlicensed spectrum as secondary RAT.
     assertThat(answer.numbers("Supported-Features/Feature-List"))
-        .containsExactly(1 | 1L << 21 | 1L << 29, 1 | 1L << 23 | 1L << 27);
+        .containsExactly(1 | 1L << 21 | 1L << 29, 1 | 1L << 23 | 1L << 27 | 1L << 28);
   }
 
   @Test

@@ -104,7 +104,7 @@ class TsharkTest extends LabTest {
     peer.ask(air(phone, 1).without("User-Name"));
     peer.ask(air(phone, 1).with("Destination-Realm", "example.org"));
     peer.ask(srr(phone));
-    peer.get(ulr(phone));
+    peer.get(ulr(phone).withLaterFeatures());
     peer.await("ALR");
     for (Request request : List.of(srr(phone), rdr(phone, DELIVERED), nor(phone, 0))) {
       peer.get(request);

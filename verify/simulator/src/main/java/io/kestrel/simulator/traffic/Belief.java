@@ -4,6 +4,7 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Message;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.model.Attachment;
 import io.kestrel.simulator.model.Line;
 import java.util.List;
@@ -28,6 +29,12 @@ public final class Belief {
    */
   private boolean lateSuccess;
 
+  /**
+   * Its last ULR came so soon after one in doubt that they may have taken effect in either order.
+   */
+  private boolean mayBeOvertaken;
+
+  private long doubtEndsNanos = Long.MIN_VALUE;
   private boolean gaveUpTexts;
   private boolean cancelledSinceAsking;
   private boolean changedSinceAsking;
@@ -69,7 +76,7 @@ public final class Belief {
     Map<String, Object> expected = View.expected(line, profile, sms);
     for (Map<String, Object> items : List.of(held, expected)) {
       // An MME that has given up texts is not told so, nor if a ULR in doubt changes that.
-      if ((gaveUpTexts && !sms) || doubted) {
+      if ((gaveUpTexts && (!sms || doubted)) || mayBeOvertaken) {
         items.remove(View.TEXTS);
         items.remove(View.SMS_REGISTRATION);
       }
@@ -82,13 +89,15 @@ public final class Belief {
         : Optional.of("holds " + held + " in place of " + expected);
   }
 
-  void onUpdateSent() {
+  void onUpdateSent(long nowNanos) {
+    mayBeOvertaken = nowNanos < doubtEndsNanos;
     cancelledSinceAsking = false;
     changedSinceAsking = false;
   }
 
   /** A ULR that may yet take effect can leave its MME registered and cancelled. */
-  void onUpdateInDoubt() {
+  void onUpdateInDoubt(long nowNanos) {
+    doubtEndsNanos = nowNanos + Timings.DEFAULT.answerNanos();
     doubted = true;
   }
 

@@ -209,7 +209,7 @@ public final class Mme {
       this.subscriber = subscriber;
       this.timeoutNanos = timeoutNanos;
       updating.set(subscriber);
-      belief(subscriber).onUpdateSent();
+      belief(subscriber).onUpdateSent(world.nowNanos());
       call = history.sent(Procedure.REGISTER, subscriber, number, site);
       request =
           Messages.putFeatures(begin(Command.UPDATE_LOCATION, subscriber))
@@ -262,7 +262,7 @@ public final class Mme {
       // effect.
       boolean unsure = doubted && outcome != Outcome.SUCCESS && outcome != Outcome.REFUSED;
       if (unsure) {
-        belief(subscriber).onUpdateInDoubt();
+        belief(subscriber).onUpdateInDoubt(world.nowNanos());
       }
       endUpdate(subscriber, call, unsure ? Outcome.IN_DOUBT : outcome, answer, reply);
     }
