@@ -29,7 +29,7 @@ def _parser() -> argparse.ArgumentParser:
     traffic.add_argument("--count", type=int, help="how many; nobody else may use them")
     traffic.add_argument("--names", default="audit", help="the peers are NAMES-mme1 to 8, and NAMES-smsc")
     traffic.add_argument("--scale", type=float, default=1, help="multiplies the open-loop rates")
-    traffic.add_argument("--quiet", type=float, default=12, help="seconds to wait for the last cancels")
+    traffic.add_argument("--quiet", type=float, default=30, help="seconds to wait for the last cancels")
     parser = argparse.ArgumentParser(prog="python3 -m audit", description="Audits the promises from outside.")
     commands = parser.add_subparsers(dest="command", required=True)
 

@@ -54,6 +54,11 @@ public final class Agents {
       this.id = id;
     }
 
+    /** What the log calls it. */
+    public long name() {
+      return id | (isRelayed() ? Carrier.RELAYED : 0);
+    }
+
     /** Whether its agent is heard, and its link has room. */
     public boolean isUsable() {
       return agent.isUsable();
@@ -151,7 +156,7 @@ public final class Agents {
   /** The log's name for the route of a connection, or {@link Carrier#ANY_ROUTE} if it has none. */
   public long routeOf(long connection) {
     Route route = byConnection.get(connection);
-    return route == null ? Carrier.ANY_ROUTE : route.id | (route.isRelayed() ? Carrier.RELAYED : 0);
+    return route == null ? Carrier.ANY_ROUTE : route.name();
   }
 
   /** The route with this name, unless it has gone for good or was never ours. */
@@ -163,6 +168,16 @@ public final class Agents {
   public @Nullable Route toward(long hostKey, int attempt) {
     Route direct = pick(byHost.get(hostKey), attempt);
     return direct != null ? direct : pick(byHost.get(ToNode.Reaches.ANY_HOST), attempt);
+  }
+
+  /** Whether an agent of a site is heard, and knows a way to the host. */
+  public boolean reachesAt(int site, long hostKey) {
+    for (Route route : byHost.getOrDefault(hostKey, List.of())) {
+      if (route.agent.link.peer().site() == site && route.agent.isHeard()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static @Nullable Route pick(@Nullable List<Route> routes, int attempt) {

@@ -21,6 +21,9 @@ public final class Backlog {
 
   private static final long PROBE_NANOS = 1_000_000_000L;
 
+  /** A peer that returns has this long to open its other connections. */
+  private static final long RETURN_NANOS = 1_000_000_000L;
+
   /** Longer than any rest, so that a lasting refusal is a lasting alarm. */
   private static final long MEMORY_NANOS = 300_000_000_000L;
 
@@ -33,10 +36,12 @@ public final class Backlog {
     boolean failing;
 
     long claimedNanos;
+    long absentNanos;
 
-    Queue(long hostKey, long claimedNanos) {
+    Queue(long hostKey, long nowNanos) {
       this.hostKey = hostKey;
-      this.claimedNanos = claimedNanos;
+      claimedNanos = nowNanos - PROBE_NANOS;
+      absentNanos = nowNanos - RETURN_NANOS;
     }
   }
 
@@ -64,7 +69,9 @@ public final class Backlog {
         if (context.nanosSince(queue.claimedNanos) > MEMORY_NANOS) {
           each.remove();
         }
-      } else if (agents.toward(queue.hostKey, 0) != null) {
+      } else if (agents.toward(queue.hostKey, 0) == null) {
+        queue.absentNanos = context.nowNanos();
+      } else if (context.nanosSince(queue.absentNanos) >= RETURN_NANOS) {
         boolean probeDue = context.nanosSince(queue.claimedNanos) >= PROBE_NANOS;
         claim(queue, !queue.failing ? CLAIMS_PER_TICK : probeDue ? 1 : 0);
       }
@@ -112,7 +119,7 @@ public final class Backlog {
   private Queue queueFor(long hostKey, Owed.Kind kind) {
     Queue queue = queues.get(hostKey + kind.ordinal());
     if (queue == null) {
-      queue = new Queue(hostKey, context.nowNanos() - PROBE_NANOS);
+      queue = new Queue(hostKey, context.nowNanos());
       queues.put(hostKey + kind.ordinal(), queue);
     }
     return queue;

@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class Deliveries implements OwedNotices.Listener {
   private static final Notice CANCEL = new Notice.Cancel(false);
 
+  /** The rest in which a replica leaves a notice to the one that is to claim it first: 4 s. */
+  private static final int DEFERRAL_LEVEL = 3;
+
+  /** The bit of a notice's name which says that it has had that rest. */
+  private static final long DEFERRED = 1;
+
   private final int partition;
   private final Context context;
   private final Agents agents;
@@ -84,7 +90,7 @@ public final class Deliveries implements OwedNotices.Listener {
     NoticeTable table = table();
     Agents.Route route = agents.route(Carrier.route(carrier));
     if (route == null && anyRoute) {
-      route = agents.toward(table.target(row).key(), table.failures(row));
+      route = agents.toward(table.target(row).key(), 0);
     }
     // The entry was not yet committed when the replica was last known to be current.
     long leftNanos = context.timings.answerNanos() - log.stalenessNanos();
@@ -119,7 +125,7 @@ public final class Deliveries implements OwedNotices.Listener {
     if (last == CopyOutcome.REFUSED) {
       backlog.onRefused();
     }
-    rest(row, Rests.level(last, failures, awaited));
+    rests.add(nameOf(row), Rests.level(last, failures, awaited), context.nowNanos());
   }
 
   @Override
@@ -156,31 +162,45 @@ public final class Deliveries implements OwedNotices.Listener {
     }
   }
 
-  /** Asks for a copy. Returns false if the notice no longer waits. */
+  /** Asks for a copy. Returns false if the notice no longer waits, or is left to another site. */
   boolean claim(long notice) {
     if (!stillWaits(notice)) {
       return false;
     }
-    NoticeTable table = table();
     int row = rowOf(notice);
-    Agents.Route own = agents.route(Carrier.route(table.carrier(row)));
-    // Behind its ULA a copy is final. Once that is quiet, a route that fails gives way to others.
-    boolean preferred = table.failures(row) <= 1 || table.answerIndex(row) > log().quietIndex();
+    Agents.Route route = routeFor(row);
+    if (route == null || ((notice & DEFERRED) == 0 && !claimsFirst(row))) {
+      rests.add(notice | DEFERRED, DEFERRAL_LEVEL, context.nowNanos());
+      return false;
+    }
     context.count(Stat.NOTICES_CLAIMED);
     settler()
         .addClaim(
-            new Settlement.Claim(
-                table.imsi(row), table.id(row), own != null && own.isUsable() && preferred),
-            () -> {
-              if (stillWaits(notice)) {
-                rest(row, 1);
-              }
-            });
+            new Settlement.Claim(table().imsi(row), table().id(row), route.name()),
+            () -> rests.add(notice, 1, context.nowNanos()));
     return true;
   }
 
-  private void rest(int row, int level) {
-    rests.add(nameOf(row), level, !log().isOwner(), context.nowNanos());
+  /**
+   * A peer tends to keep to one site, and a copy by the way of its next ULR does not block that.
+   */
+  private boolean claimsFirst(int row) {
+    int site = Carrier.site(table().carrier(row));
+    return agents.reachesAt(site, table().target(row).key())
+        ? site == context.site()
+        : log().isOwner();
+  }
+
+  /** Behind its ULA a copy is final. Once that is quiet, a route that fails gives way to others. */
+  private Agents.@Nullable Route routeFor(int row) {
+    NoticeTable table = table();
+    int attempt = table.failures(row) / 2;
+    Agents.Route own = agents.route(Carrier.route(table.carrier(row)));
+    return own != null
+            && own.isUsable()
+            && (attempt == 0 || table.answerIndex(row) > log().quietIndex())
+        ? own
+        : agents.toward(table.target(row).key(), attempt);
   }
 
   private void onRested(long notice) {
@@ -192,7 +212,7 @@ public final class Deliveries implements OwedNotices.Listener {
 
   /** A row and part of its id. Queues hold these, and skip those that have moved on. */
   private long nameOf(int row) {
-    return (long) row << Integer.SIZE | Integer.toUnsignedLong((int) table().id(row));
+    return (long) row << Integer.SIZE | Integer.toUnsignedLong((int) table().id(row) << 1);
   }
 
   private static int rowOf(long notice) {
@@ -200,7 +220,7 @@ public final class Deliveries implements OwedNotices.Listener {
   }
 
   private boolean stillWaits(long notice) {
-    return notices().isWaiting(rowOf(notice)) && nameOf(rowOf(notice)) == notice;
+    return notices().isWaiting(rowOf(notice)) && nameOf(rowOf(notice)) == (notice & ~DEFERRED);
   }
 
   private NoticeTable table() {

@@ -21,8 +21,8 @@ final class Rests {
 
   private final long quietNanos;
 
-  /** Pairs of a time and a notice. A follower's queues come after the owner's. */
-  private final @Nullable LongArrayQueue[] queues = new LongArrayQueue[2 * (LAST_LEVEL + 1)];
+  /** Pairs of a time and a notice, by level. */
+  private final @Nullable LongArrayQueue[] queues = new LongArrayQueue[LAST_LEVEL + 1];
 
   private int size;
 
@@ -37,36 +37,34 @@ final class Rests {
           case ACCEPTED, REJECTED -> QUIET_LEVEL; // It may have overtaken a ULA.
           case REFUSED -> Math.min(failures / 2 + 1, LAST_LEVEL);
           case UNWRITTEN -> Math.min(failures, 3);
-          // Its MME's ULRs were refused for as long as it lived. Give them their turn.
-          case UNANSWERED -> awaited ? QUIET_LEVEL : Math.min(failures, 4);
+          // Its MME's ULRs are refused for as long as each copy lives. Give them their turn.
+          case UNANSWERED -> awaited && failures > 0 ? QUIET_LEVEL : Math.min(failures, 4);
         };
     return Math.max(level, awaited ? 1 : 0);
   }
 
-  /** A follower waits a second longer, so that as a rule the owner alone claims. */
-  void add(long notice, int level, boolean follower, long nowNanos) {
-    int place = follower ? LAST_LEVEL + 1 + level : level;
-    LongArrayQueue queue = queues[place];
+  void add(long notice, int level, long nowNanos) {
+    LongArrayQueue queue = queues[level];
     if (queue == null) {
       queue = new LongArrayQueue();
-      queues[place] = queue;
+      queues[level] = queue;
     }
     long restNanos = level == QUIET_LEVEL ? quietNanos : (1L << level >> 1) * SECOND;
-    queue.addLong(nowNanos + restNanos + (follower ? SECOND : 0));
+    queue.addLong(nowNanos + restNanos);
     queue.addLong(notice);
     size++;
   }
 
   void poll(long nowNanos, LongConsumer rested) {
-    for (int place = 0; size > 0 && place < queues.length; place++) {
-      LongArrayQueue queue = queues[place];
+    for (int level = 0; size > 0 && level < queues.length; level++) {
+      LongArrayQueue queue = queues[level];
       while (queue != null && nowNanos - queue.peekLong() >= 0) {
         queue.removeLong();
         size--;
         rested.accept(queue.removeLong());
         if (queue.isEmpty()) {
           queue = null;
-          queues[place] = null;
+          queues[level] = null;
         }
       }
     }

@@ -200,9 +200,7 @@ public final class OwedNotices {
     for (Settlement.Claim claim : batch.claims) {
       int row = find(claim.imsi(), claim.id());
       if (row != NONE && isWaiting(row)) {
-        long carrier =
-            claim.byItsCarrier() ? table.carrier(row) : Carrier.of(Carrier.ANY_ROUTE, site);
-        authorise(row, carrier, index, horizons, LiveCopies.CLAIMED);
+        authorise(row, Carrier.of(claim.route(), site), index, horizons, LiveCopies.CLAIMED);
       }
     }
   }

@@ -20,16 +20,16 @@ public final class Settlement implements Encodable {
   /**
    * Asks for a copy of the notice that still has this id.
    *
-   * @param byItsCarrier the way of the peer's last ULA, or else any route of the claiming site
+   * @param route one of the claiming site's
    */
-  public record Claim(long imsi, long id, boolean byItsCarrier) implements Encodable {
+  public record Claim(long imsi, long id, long route) implements Encodable {
     static Claim decode(Decoder in) {
-      return new Claim(in.getLong(), in.getLong(), in.getBoolean());
+      return new Claim(in.getLong(), in.getLong(), in.getLong());
     }
 
     @Override
     public void encode(Encoder out) {
-      out.putLong(imsi).putLong(id).putBoolean(byItsCarrier);
+      out.putLong(imsi).putLong(id).putLong(route);
     }
   }
 

@@ -47,10 +47,10 @@ class OwedNoticesTest {
     assertThat(blocks(ROUTE | Carrier.RELAYED)).isFalse();
     quietIndex = index;
     Settlement batch = new Settlement(0);
-    batch.claims.add(new Settlement.Claim(ALICE, notices.lastId, false));
+    batch.claims.add(new Settlement.Claim(ALICE, notices.lastId, OTHER_ROUTE));
     batch.claims.add(batch.claims.getFirst());
     settle(batch);
-    assertThat(heard.copies).hasSize(2).endsWith(Carrier.of(Carrier.ANY_ROUTE, 1));
+    assertThat(heard.copies).hasSize(2).endsWith(Carrier.of(OTHER_ROUTE, 1));
     end(CopyOutcome.ACCEPTED);
     assertThat(notices.size()).isZero();
   }

@@ -35,6 +35,7 @@ final class Alarms {
     REPLICATION_LAG("Check its disks, its CPU and the links' bandwidth, and slow any import."),
     NOTICE_BACKLOG(
         "Reconnect any MME that has no link. For one that is gone for good, run `hss forget`."),
+    NOTICES_REFUSED("Find the peer and its result in the agents' logs."),
     EPOCHS_LOW("Stop whatever restarts its nodes, and restore a link."),
     DISK_STALLED("Check the devices, and run `hss site drain SITE` for a repair."),
     DISK_FILLING("Make room or enlarge them. Delete nothing in a node's data folder."),
@@ -87,6 +88,13 @@ final class Alarms {
               + " partitions are suspended until they answer, so their nodes at other sites may reboot");
     }
     alarms.checkBlockages(survey, sites);
+    alarms.raiseIf(
+        sites.stream()
+            .flatMap(site -> site.shards().stream())
+            .anyMatch(shard -> shard.counter("notices_refused_lately") > 0),
+        Kind.NOTICES_REFUSED,
+        "",
+        "a peer has refused a CLR, IDR, DSR or ALR in the last five minutes");
     for (SiteLink link : links) {
       alarms.raiseIf(
           !link.up() && !silent.contains(link.from()) && !silent.contains(link.to()),

@@ -80,6 +80,18 @@ class SurveyTest {
         .satisfies(alarm -> assertThat(alarm.site()).isEqualTo("b"));
   }
 
+  @Test
+  void aRefusedNoticeRaisesOneAlarmThoughEverySiteSeesIt() {
+    var refused =
+        new Answer.Status(List.of(), List.of(new Counter("notices_refused_lately", 1)), List.of());
+    assertThat(seenFromA(Map.of(A, refused, B, refused)).status().alarms())
+        .extracting(Alarm::name)
+        .containsOnlyOnce("NOTICES_REFUSED");
+    assertThat(seenFromA(List.of(A)).status().alarms())
+        .extracting(Alarm::name)
+        .doesNotContain("NOTICES_REFUSED");
+  }
+
   private static Answer.Status withAgentLinks(int count) {
     return new Answer.Status(List.of(), List.of(new Counter("site_agent_links", count)), List.of());
   }

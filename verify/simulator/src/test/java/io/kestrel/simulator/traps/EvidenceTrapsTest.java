@@ -136,7 +136,7 @@ class EvidenceTrapsTest {
       s.runUpTo(60_000);
       int attempts = 1;
       for (; !s.await(s.first.register(ALICE, C)).succeeded(); attempts++) {
-        assertThat(attempts).isLessThan(3);
+        assertThat(attempts).as("a phone gives up after five").isLessThan(4);
         s.run(10_000); // T3411.
       }
       Unchecked.answerWithin(s.first, 0);
@@ -184,6 +184,22 @@ class EvidenceTrapsTest {
       assertThat(s.millisOf(s.first.register(ALICE, site))).isLessThan(limitMillis);
       s.succeed(away);
       s.assertServedOnlyBy(s.first);
+    });
+  }
+
+  @Test
+  void aParkedCancelTakesTheWayOfItsMmesNextUlrAndSoDoesNotBlockIt() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, C));
+      s.first.port().setAway(true);
+      s.run(100);
+      s.succeed(s.second.register(ALICE, B));
+      s.run(500);
+      Unchecked.answerWithin(s.first, 5 * SECOND);
+      s.first.port().setAway(false);
+      s.awaitCancel(s.first);
+      assertThat(s.millisOf(s.first.register(ALICE, C))).isLessThan(80);
+      Unchecked.answerWithin(s.first, 0);
     });
   }
 
