@@ -1,6 +1,7 @@
 package io.kestrel.store;
 
 import io.kestrel.codec.Decoder;
+import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the records of one encrypted file, for as long as they are authentic. */
 final class RecordReader implements Closeable {
+  private static final int READ_BYTES = 256 << 10;
+
   private final InputStream in;
   private final FrameCipher cipher;
   private final byte[] sealed = new byte[FrameCipher.MAX_LENGTH + FrameCipher.TAG_BYTES];
@@ -17,7 +20,7 @@ final class RecordReader implements Closeable {
 
   RecordReader(Folder folder, StoredFile file) throws IOException {
     cipher = new FrameCipher(file.key());
-    in = folder.read(file.name());
+    in = new BufferedInputStream(folder.read(file.name()), READ_BYTES);
     in.skipNBytes(Header.BYTES);
   }
 

@@ -7,7 +7,6 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.kestrel.store.Folder;
-import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,7 +21,6 @@ import java.util.stream.Stream;
 /** A directory, locked against other processes until it is closed or the process ends. */
 public final class DiskFolder implements Folder, Closeable {
   private static final String LOCK = "lock";
-  private static final int READ_BYTES = 256 << 10;
 
   private final Path directory;
   private final FileChannel lock;
@@ -53,7 +51,7 @@ public final class DiskFolder implements Folder, Closeable {
 
   @Override
   public InputStream read(String name) throws IOException {
-    return new BufferedInputStream(Files.newInputStream(directory.resolve(name)), READ_BYTES);
+    return Files.newInputStream(directory.resolve(name));
   }
 
   @Override
