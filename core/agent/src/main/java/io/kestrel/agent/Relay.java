@@ -5,7 +5,6 @@ import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
-import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
@@ -54,7 +53,7 @@ final class Relay {
    * Copies the request in hand as the next hop is to see it, and returns the step that sends it to
    * some hosts.
    */
-  Consumer<List<String>> prepare(PeerLink link, Envelope envelope, Message request) {
+  Consumer<List<String>> prepare(PeerLink link, Message request) {
     boolean pinnedToUs = peers.settings().isOurHost(link.fields().destinationHost());
     out.beginLike(request, 0);
     for (AvpReader avps = request.avps(); avps.next(); ) {
@@ -63,8 +62,8 @@ final class Relay {
       }
     }
     byte[] bytes = out.putText(Avp.ROUTE_RECORD, link.host()).end().toBytes();
-    Command command = request.command();
-    return hosts -> forward(link, envelope, command, bytes, hosts);
+    int hopByHopId = request.hopByHopId();
+    return hosts -> forward(link, hopByHopId, bytes, hosts);
   }
 
   /** Sends a request that any thread has prepared, if this one has a way to the host. */
@@ -86,10 +85,9 @@ final class Relay {
     return true;
   }
 
-  private void forward(
-      PeerLink link, Envelope envelope, Command command, byte[] bytes, List<String> hosts) {
+  private void forward(PeerLink link, int hopByHopId, byte[] bytes, List<String> hosts) {
     if (relayedBytes > MAX_RELAYED_BYTES) {
-      rejectUndelivered(link, envelope, command);
+      rejectUndelivered(link, hopByHopId, bytes);
       return;
     }
     relayedBytes += bytes.length;
@@ -104,10 +102,10 @@ final class Relay {
           relayedBytes -= bytes.length;
           link.end();
           if (outcome instanceof Answered(Message answer)) {
-            out.beginLike(answer, envelope.hopByHopId()).putAvpsOf(answer).end();
+            out.beginLike(answer, hopByHopId).putAvpsOf(answer).end();
             link.connection().send(out);
           } else {
-            rejectUndelivered(link, envelope, command);
+            rejectUndelivered(link, hopByHopId, bytes);
           }
         });
   }
@@ -132,8 +130,14 @@ final class Relay {
     return peers.find(link.id()) == null;
   }
 
-  private void rejectUndelivered(PeerLink link, Envelope envelope, Command command) {
+  private void rejectUndelivered(PeerLink link, int hopByHopId, byte[] bytes) {
+    Message request = new Message().wrap(bytes, 0);
+    request.wrap(out.beginLike(request, hopByHopId).putAvpsOf(request).end().array(), 0);
     transactions.reject(
-        link, envelope, command, Digits.NONE, new DiameterException(Result.UNABLE_TO_DELIVER));
+        link,
+        Envelope.of(request),
+        request.command(),
+        Digits.NONE,
+        new DiameterException(Result.UNABLE_TO_DELIVER));
   }
 }

@@ -41,7 +41,7 @@ final class Router {
       throw new DiameterException(Result.COMMAND_UNSUPPORTED);
     }
     RequestFields fields = link.fields();
-    Envelope envelope = new Envelope(request);
+    Envelope envelope = transactions.next().envelope.open(request);
     try {
       fields.read(request, envelope);
       peers
@@ -49,10 +49,9 @@ final class Router {
           .offer(fields.subscriber(), link.host(), true, request.bytes(), request.offset());
       List<String> hosts = nextHops(link, request.command(), fields);
       if (hosts.isEmpty()) {
-        transactions.serve(
-            link, envelope, request, arrivedNanos, elsewhere(link, envelope, request));
+        transactions.serve(link, request, arrivedNanos, elsewhere(link, request));
       } else if (request.isProxiable()) {
-        relay.prepare(link, envelope, request).accept(hosts);
+        relay.prepare(link, request).accept(hosts);
       } else {
         throw new DiameterException(Result.UNABLE_TO_DELIVER);
       }
@@ -110,15 +109,14 @@ final class Router {
   }
 
   /** A number has no IMSI to route on, until our own subscribers have been asked. */
-  private Transaction.@Nullable Elsewhere elsewhere(
-      PeerLink link, Envelope envelope, Message request) {
+  private Transaction.@Nullable Elsewhere elsewhere(PeerLink link, Message request) {
     if (link.fields().imsi() != Digits.NONE || !request.isProxiable()) {
       return null;
     }
     for (Route first : peers.settings().routes()) {
       if (first.realm().isEmpty()) {
         String realm = link.fields().destinationRealm();
-        var prepared = relay.prepare(link, envelope, request);
+        var prepared = relay.prepare(link, request);
         return imsi -> {
           // A number that is not ours may be one that has yet to move.
           Route route = imsi == Digits.NONE ? first : route(realm, imsi);

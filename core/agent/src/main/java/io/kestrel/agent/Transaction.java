@@ -3,41 +3,49 @@ package io.kestrel.agent;
 import io.kestrel.agent.messages.Asked;
 import io.kestrel.agent.messages.NodeRequests;
 import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.messages.Results;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
+import io.kestrel.client.Call;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A request that we serve, from its arrival to its answer. */
-final class Transaction {
+/** A request that we serve, from its arrival to its answer. The record is then used for another. */
+// Only a record that has been opened is read.
+@SuppressWarnings("NullAway.Init")
+final class Transaction extends Call {
   /** Relays a request that names a number, if its holder is another HSS's. */
   interface Elsewhere {
     /** {@code imsi} is {@link Digits#NONE} if none of our subscribers has the number. */
     boolean takes(long imsi);
   }
 
-  final PeerLink link;
-  final Origin origin;
-  final Envelope envelope;
-  final Asked asked;
-  final long subscriber;
+  PeerLink link;
+  Origin origin;
+  final Envelope envelope = new Envelope();
+  private final BiConsumer<Transaction, Answer> finish;
+  Asked asked;
+  long subscriber;
 
   /** Also set for a request that was held up: its sender may have repeated it another way. */
-  final boolean retransmitted;
+  boolean retransmitted;
 
   /** The greatest age at arrival of a request that was held up and has no T flag; else -1. */
-  private final long heldUpNanos;
+  private long heldUpNanos;
 
-  final boolean hostRouted;
-  final long arrivedNanos;
-  final long readNanos;
+  boolean hostRouted;
+  long arrivedNanos;
+  long readNanos;
 
   /** The next retransmission that waits for the same answer. */
   @Nullable Transaction retry;
@@ -47,17 +55,23 @@ final class Transaction {
   /** The last subscriber that was asked because it seemed to have the request's number. */
   long holder = Digits.NONE;
 
-  Transaction(
-      PeerLink link,
-      Origin origin,
-      Envelope envelope,
-      Message request,
-      long arrivedNanos,
-      long readNanos) {
+  Transaction(BiConsumer<Transaction, Answer> finish) {
+    this.finish = finish;
+  }
+
+  @Override
+  protected void onAnswer(Answer answer) {
+    finish.accept(this, answer);
+  }
+
+  /** Takes the request whose fields the link holds, and whose AVPs {@link #envelope} has kept. */
+  void open(PeerLink link, Origin origin, Message request, long arrivedNanos, long readNanos) {
+    retry = null;
+    holder = Digits.NONE;
     RequestFields fields = link.fields();
     this.link = link;
     this.origin = origin;
-    this.envelope = envelope;
+
     this.asked = Asked.of(request.command(), fields);
     this.subscriber = fields.subscriber();
     this.retransmitted = request.isRetransmitted() || link.isHeldUp();
@@ -94,6 +108,12 @@ final class Transaction {
   /** Busy says that nothing happened, which we cannot know of a retransmitted update. */
   Result busy() {
     return retransmitted && isUpdate() ? fateUnknown() : Result.base(origin.rule().busyCode());
+  }
+
+  Result resultOf(Answer answer) {
+    return answer instanceof Answer.Refused(Refusal reason)
+        ? Results.of(command(), reason, busy(), fateUnknown())
+        : Results.of(asked, answer);
   }
 
   Result fateUnknown() {

@@ -3,7 +3,6 @@ package io.kestrel.agent;
 import io.kestrel.agent.messages.AnswerEncoder;
 import io.kestrel.agent.messages.NodeRequests;
 import io.kestrel.agent.messages.RequestFields;
-import io.kestrel.agent.messages.Results;
 import io.kestrel.agent.messages.ServingNetworks;
 import io.kestrel.agent.overload.Admission;
 import io.kestrel.agent.peers.Origin;
@@ -24,6 +23,8 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
+import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +35,12 @@ final class Transactions {
   private static final int MAX_HELD_BYTES = 4096;
 
   private static final int MAX_RETRIES = 3;
+  private static final int MAX_SPARE = 4096;
 
   private final MessageWriter out = new MessageWriter();
   private final Long2ObjectHashMap<Transaction> updates = new Long2ObjectHashMap<>();
+  private final ArrayDeque<Transaction> spare = new ArrayDeque<>();
+  private final BiConsumer<Transaction, Answer> finisher = this::finish;
   private final Peers peers;
   private final NodeClient client;
   private final Directory directory;
@@ -54,10 +58,20 @@ final class Transactions {
     this.timings = timings;
   }
 
-  /** Serves the request whose fields the link holds. */
+  /**
+   * The record for the next request, into whose envelope that is read. It is spare until it is
+   * served.
+   */
+  Transaction next() {
+    if (spare.isEmpty()) {
+      spare.push(new Transaction(finisher));
+    }
+    return spare.getFirst();
+  }
+
+  /** Serves the request whose fields the link holds, in the {@link #next} record. */
   void serve(
       PeerLink link,
-      Envelope envelope,
       Message request,
       long arrivedNanos,
       Transaction.@Nullable Elsewhere elsewhere) {
@@ -71,12 +85,12 @@ final class Transactions {
       peers.log().add(ServingNetworks.describeRefusal(fields));
       throw new DiameterException(Result.AUTHORIZATION_REJECTED);
     }
-    if (envelope.heldBytes() > MAX_HELD_BYTES) {
+    if (next().envelope.heldBytes() > MAX_HELD_BYTES) {
       throw new DiameterException(Result.UNABLE_TO_COMPLY);
     }
     long nowNanos = client.nowNanos();
-    Transaction transaction =
-        new Transaction(link, origin, envelope, request, arrivedNanos, nowNanos);
+    Transaction transaction = spare.pop();
+    transaction.open(link, origin, request, arrivedNanos, nowNanos);
     transaction.elsewhere = elsewhere;
     if (transaction.retransmitted && joinOriginal(transaction)) {
       peers.metrics().count(AgentMetrics.Event.RETRY_JOINED);
@@ -91,6 +105,7 @@ final class Transactions {
     } else {
       peers.metrics().count(AgentMetrics.Event.SHED);
       write(transaction, transaction.busy(), null);
+      release(transaction);
     }
   }
 
@@ -142,10 +157,7 @@ final class Transactions {
   }
 
   private void call(Transaction transaction, Request request) {
-    client.call(
-        transaction.marked(request),
-        transaction.arrivedNanos,
-        answer -> finish(transaction, answer));
+    client.call(transaction, transaction.marked(request), transaction.arrivedNanos);
   }
 
   private void callForUser(
@@ -201,8 +213,16 @@ final class Transactions {
     }
     for (Transaction next = original; next != null; next = next.retry) {
       if (next.elsewhere == null || !isRelayed(next.elsewhere, original.holder, answer)) {
-        write(next, Results.of(next.asked, answer, next.busy(), next.fateUnknown()), answer);
+        write(next, next.resultOf(answer), answer);
       }
+    }
+    release(original);
+  }
+
+  /** The newest record is used first, since it is still in the processor's cache. */
+  private void release(Transaction transaction) {
+    if (transaction.isReusable() && spare.size() < MAX_SPARE) {
+      spare.push(transaction);
     }
   }
 

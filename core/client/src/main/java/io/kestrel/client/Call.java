@@ -1,5 +1,7 @@
 package io.kestrel.client;
 
+import static io.kestrel.codec.Invariant.check;
+
 import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
@@ -7,11 +9,15 @@ import io.kestrel.protocol.Request;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One request, from the caller's asking to its one answer, over any number of attempts. */
-final class Call {
-  final Request request;
-  final long arrivedNanos;
-  final Consumer<Answer> done;
+/**
+ * One request, from the caller's asking to its one answer, over any number of attempts. A caller
+ * may extend it with all that it keeps of the request, and use it again.
+ */
+public abstract class Call {
+  private static final Request NONE = new Request.GetStatus();
+
+  Request request = NONE;
+  long arrivedNanos;
 
   /** The only shard that may be asked; null if the partition decides. */
   @Nullable Endpoint target;
@@ -43,10 +49,34 @@ final class Call {
 
   boolean answered;
 
-  Call(Request request, long arrivedNanos, Consumer<Answer> done) {
-    this.request = request;
-    this.arrivedNanos = arrivedNanos;
-    this.done = done;
+  /** Whether it has been in a queue, which may hold it even once it is answered. */
+  boolean queued;
+
+  static Call answering(Consumer<Answer> done) {
+    return new Call() {
+      @Override
+      protected void onAnswer(Answer answer) {
+        done.accept(answer);
+      }
+    };
+  }
+
+  protected abstract void onAnswer(Answer answer);
+
+  /** Whether it may carry another request, once it has its answer. */
+  public final boolean isReusable() {
+    return !queued;
+  }
+
+  final Call begin(Request next, long nextArrivedNanos) {
+    check(!queued && shard == null, "a call is used again only once nothing holds it");
+    request = next;
+    arrivedNanos = nextArrivedNanos;
+    declinedSites = 0;
+    abandoned = false;
+    doneAtDeadline = false;
+    answered = false;
+    return this;
   }
 
   /** Names the attempt under way. */

@@ -36,7 +36,7 @@ final class Dispatcher {
     call.deadlineNanos = nowNanos + timings.callNanos() + 2 * timings.roundTripNanos();
     calls.add(call);
     if (calls.size() > MAX_CALLS) {
-      refused.add(call);
+      enqueue(refused, call);
     } else {
       attempt(call, nowNanos);
     }
@@ -120,11 +120,16 @@ final class Dispatcher {
       if (waiting.isEmpty()) {
         lastRetryNanos = nowNanos;
       }
-      waiting.add(call);
+      enqueue(waiting, call);
     } else {
       // A full link is overload. Spilling it to another site would only spread that.
-      refused.add(call);
+      enqueue(refused, call);
     }
+  }
+
+  private static void enqueue(ArrayDeque<Call> queue, Call call) {
+    call.queued = true;
+    queue.add(call);
   }
 
   private void endAttempt(Call call, ShardLink shard) {
@@ -137,7 +142,7 @@ final class Dispatcher {
     if (!call.answered) {
       call.answered = true;
       calls.remove(call);
-      call.done.accept(call.honest(answer));
+      call.onAnswer(call.honest(answer));
     }
   }
 }

@@ -64,21 +64,25 @@ public final class NodeClient implements Core {
 
   /** Asks any replica. The request is {@link Request.Keyed} or {@link Request.Partitioned}. */
   public void call(Request request, long arrivedNanos, Consumer<Answer> done) {
-    Call call = new Call(request, arrivedNanos, done);
+    call(Call.answering(done), request, arrivedNanos);
+  }
+
+  public void call(Call call, Request request, long arrivedNanos) {
+    call.begin(request, arrivedNanos);
     call.partition = partitionOf(request);
     dispatcher.start(call, nowNanos);
   }
 
   /** Asks one site's replica, and no other. */
   public void callSite(int site, Request request, Consumer<Answer> done) {
-    Call call = new Call(request, nowNanos, done);
+    Call call = Call.answering(done).begin(request, nowNanos);
     call.partition = partitionOf(request);
     call.forbiddenSites = ~(1 << site);
     dispatcher.start(call, nowNanos);
   }
 
   public void callShard(Endpoint shard, Request request, Consumer<Answer> done) {
-    Call call = new Call(request, nowNanos, done);
+    Call call = Call.answering(done).begin(request, nowNanos);
     call.target = shard;
     dispatcher.start(call, nowNanos);
   }

@@ -2,7 +2,6 @@ package io.kestrel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.protocol.Request;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -16,7 +15,7 @@ class CallRingTest {
     long next = 0;
     for (int step = 0; step < 50_000; step++) {
       if (model.isEmpty() || random.nextInt(100) < (step / 5000 % 2 == 0 ? 55 : 45)) {
-        var call = new Call(new Request.GetStatus(), step, _ -> {});
+        var call = Call.answering(_ -> {});
         ring.add(call);
         assertThat(call.number).isEqualTo(next++);
         model.put(call.number, call);

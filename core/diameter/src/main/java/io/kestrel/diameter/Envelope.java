@@ -4,29 +4,36 @@ import org.jspecify.annotations.Nullable;
 
 /** What an answer copies from its request (RFC 6733 6.2). It outlives the request's bytes. */
 public final class Envelope {
-  private static final byte[] NONE = {};
+  private static final int USUAL_SESSION_BYTES = 96;
 
-  private final int proxiable;
-  private final int commandCode;
-  private final int applicationId;
-  private final int hopByHopId;
-  private final int endToEndId;
-  private byte[] sessionId = NONE;
+  private int proxiable;
+  private int commandCode;
+  private int applicationId;
+  private int hopByHopId;
+  private int endToEndId;
+  private byte[] sessionId = new byte[USUAL_SESSION_BYTES];
+  private int sessionBytes;
   private boolean offersDoic;
   private @Nullable MessageWriter proxyInfo;
 
-  /** Takes the header alone: pass the AVPs to {@link #keep} while reading them. */
-  public Envelope(Message request) {
+  /** Starts afresh with the header alone: pass the AVPs to {@link #keep} while reading them. */
+  public Envelope open(Message request) {
     proxiable = request.flags() & Message.PROXIABLE;
     commandCode = request.commandCode();
     applicationId = request.applicationId();
     hopByHopId = request.hopByHopId();
     endToEndId = request.endToEndId();
+    sessionBytes = 0;
+    sessionId =
+        sessionId.length > 4 * USUAL_SESSION_BYTES ? new byte[USUAL_SESSION_BYTES] : sessionId;
+    offersDoic = false;
+    proxyInfo = null;
+    return this;
   }
 
   /** Takes the header, and the AVPs as far as they can be read. */
   public static Envelope of(Message request) {
-    Envelope envelope = new Envelope(request);
+    Envelope envelope = new Envelope().open(request);
     try {
       for (AvpReader avps = request.avps(); avps.next(); ) {
         envelope.keep(avps);
@@ -39,8 +46,13 @@ public final class Envelope {
 
   /** Keeps the reader's AVP if it is the Session-Id or a Proxy-Info, and notes DOIC. */
   public void keep(AvpReader avps) {
-    if (avps.avp() == Avp.SESSION_ID && sessionId.length == 0) {
-      sessionId = avps.encoded();
+    if (avps.avp() == Avp.SESSION_ID && sessionBytes == 0) {
+      sessionBytes = avps.paddedLength();
+      if (sessionBytes > sessionId.length) {
+        sessionId = new byte[sessionBytes];
+      }
+      BigEndian.putInt(sessionId, sessionBytes - 4, 0);
+      avps.copyTo(sessionId, 0);
     } else if (avps.avp() == Avp.PROXY_INFO) {
       if (proxyInfo == null) {
         proxyInfo = new MessageWriter();
@@ -66,14 +78,14 @@ public final class Envelope {
 
   /** How much of the request is held. */
   public int heldBytes() {
-    return sessionId.length + (proxyInfo == null ? 0 : proxyInfo.length());
+    return sessionBytes + (proxyInfo == null ? 0 : proxyInfo.length());
   }
 
   /** Starts the answer: the header, Session-Id (first, by RFC 6733 8.8) and the result. */
   public MessageWriter beginAnswer(MessageWriter out, Result result) {
     int flags = proxiable | (result.isProtocolError() ? Message.ERROR : 0);
     return out.begin(flags, commandCode, applicationId, hopByHopId, endToEndId)
-        .putEncoded(sessionId)
+        .append(sessionId, 0, sessionBytes)
         .putResult(result);
   }
 

@@ -178,7 +178,7 @@ public final class MessageWriter {
     return this;
   }
 
-  private MessageWriter append(byte[] from, int offset, int count) {
+  MessageWriter append(byte[] from, int offset, int count) {
     int at = grow(count);
     System.arraycopy(from, offset, bytes, at, count);
     return this;

@@ -113,7 +113,7 @@ final class EntryLog {
       if (dropped > 0) {
         Page first = pages.getFirst();
         first.bytes.clear();
-        spare = first.bytes.array().length == USUAL_PAGE_BYTES ? first : spare;
+        spare = first.bytes.array().length <= 2 * USUAL_PAGE_BYTES ? first : spare;
         pages.subList(0, dropped).clear();
       }
       baseIndex = index;

@@ -9,15 +9,15 @@ import io.kestrel.protocol.Refusal;
 public final class Results {
   private Results() {}
 
+  /** For any answer but a refusal. */
+  public static Result of(Asked asked, Answer answer) {
+    return answer instanceof Answer.Absent && asked.identityDigits() == 0
+        ? Result.ABSENT_USER
+        : Result.SUCCESS;
+  }
+
   /** {@code busy} and {@code fateUnknown} are the codes that this peer gets for those two cases. */
-  public static Result of(Asked asked, Answer answer, Result busy, Result fateUnknown) {
-    if (answer instanceof Answer.Absent && asked.identityDigits() == 0) {
-      return Result.ABSENT_USER;
-    }
-    if (!(answer instanceof Answer.Refused(Refusal reason))) {
-      return Result.SUCCESS;
-    }
-    Command command = asked.command();
+  public static Result of(Command command, Refusal reason, Result busy, Result fateUnknown) {
     boolean air = command == Command.AUTHENTICATION_INFORMATION;
     return switch (reason) {
       case BUSY, NOT_HERE, VECTORS_UNAVAILABLE ->
