@@ -18,6 +18,7 @@ import io.kestrel.store.Keyring;
 import io.kestrel.store.Store;
 import io.kestrel.store.Witness;
 import io.kestrel.store.file.DiskFolder;
+import io.kestrel.transport.LocalLink;
 import io.kestrel.transport.Reactor;
 import io.kestrel.transport.diameter.DiameterListener;
 import io.kestrel.transport.diameter.DiameterSockets;
@@ -45,15 +46,15 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Three shards and an agent on loopback, under an authority and a master key of their own. They
- * share nothing with the real cluster but its code, sockets and TLS included.
+ * Three shards on loopback, with an agent beside the first, under an authority and a master key of
+ * their own. They share nothing with the real cluster but its code, sockets and TLS included.
  */
 final class ScratchCluster implements Closeable {
   static final String REALM = "invalid";
 
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-  private static final Duration PACE = Duration.ofNanos(100_000);
+
   private static final long SEGMENT_BYTES = 1 << 20;
   private static final Topology TOPOLOGY =
       new Topology(
@@ -84,7 +85,7 @@ final class ScratchCluster implements Closeable {
   private final ArrayDeque<Closeable> opened = new ArrayDeque<>();
   private final Map<Endpoint, InetSocketAddress> addresses = new HashMap<>();
   private final List<Links> callers = new ArrayList<>();
-  private Runnable stopLastShard = () -> {};
+  private final List<LocalLink.End> shards = new ArrayList<>();
   private int disks;
 
   ScratchCluster(Path folder, Supplier<RandomGenerator> randoms) {
@@ -111,8 +112,8 @@ final class ScratchCluster implements Closeable {
             randoms.get(),
             System::currentTimeMillis,
             _ -> {});
-    Reactor reactor = newReactor();
-    call(link(reactor, agent, self));
+    Reactor reactor = shards.getFirst().reactor();
+    LocalLink.connect(new LocalLink.End(reactor, agent, self), shards.getFirst());
     var listener =
         new DiameterListener(
             ANY_PORT,
@@ -128,7 +129,7 @@ final class ScratchCluster implements Closeable {
   }
 
   void loseSite() {
-    stopLastShard.run();
+    shards.getLast().reactor().close();
   }
 
   /** The lost site comes back with an empty disk. */
@@ -166,11 +167,12 @@ final class ScratchCluster implements Closeable {
             reactor,
             SEGMENT_BYTES);
     var settings = new ShardSettings(self, TOPOLOGY, Timings.DEFAULT, founding, TUNING);
-    Links links = link(reactor, new Shard(settings, store, random, _ -> {}), self);
+    var shard = new Shard(settings, store, random, _ -> {});
+    shards.add(new LocalLink.End(reactor, shard, self));
+    Links links = link(reactor, shard, self);
     addresses.remove(self);
     links.dial(Map.copyOf(addresses));
     addresses.put(self, links.listen(ANY_PORT));
-    stopLastShard = reactor::close;
   }
 
   private void call(Links links) {
@@ -212,7 +214,7 @@ final class ScratchCluster implements Closeable {
   }
 
   private Reactor newReactor() {
-    var reactor = new Reactor("warm-up", PACE, failure::complete);
+    var reactor = new Reactor("warm-up", Duration.ZERO, failure::complete);
     opened.push(reactor::close);
     return reactor;
   }
