@@ -195,7 +195,14 @@ class OverloadTest {
             Rig.REALM,
             List.of(
                 new PeerRule(
-                    "*." + Rig.REALM, Set.of(Role.MME), 3004, 3002, false, 1000, List.of()))));
+                    "*." + Rig.REALM,
+                    Set.of(Role.MME),
+                    3004,
+                    3002,
+                    false,
+                    1000,
+                    List.of(),
+                    false))));
     run(1000, () -> repeat(5, () -> mme(0).write(mme(0).air(imsi()))));
     assertThat(total("2001")).isBetween(1000, 1110);
   }

@@ -40,7 +40,8 @@ public record DiameterConfig(
             PeerRule.DEFAULT_FATE_UNKNOWN_CODE,
             false,
             0,
-            List.of());
+            List.of(),
+            false);
     var limits = new LimitsEntry(null, null, null, null, null, null);
     return new DiameterConfig(List.of(peer), List.of(), List.of(), List.of(), List.of(), limits);
   }
@@ -53,7 +54,8 @@ public record DiameterConfig(
       @Default("" + PeerRule.DEFAULT_FATE_UNKNOWN_CODE) int fateUnknownCode,
       @Default("false") boolean requireTls,
       @Default("0") int maxRequestsPerSecond,
-      @Default("[]") List<String> plmns)
+      @Default("[]") List<String> plmns,
+      @Default("false") boolean disconnectWhenCutOff)
       implements Entry<PeerRule> {
     @Override
     public PeerRule toSetting() {
@@ -64,7 +66,8 @@ public record DiameterConfig(
           fateUnknownCode,
           requireTls,
           maxRequestsPerSecond,
-          plmns);
+          plmns,
+          disconnectWhenCutOff);
     }
   }
 

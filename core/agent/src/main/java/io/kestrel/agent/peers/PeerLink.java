@@ -213,10 +213,12 @@ public final class PeerLink implements Peer.Handler {
   @Override
   public boolean admits(RemoteNode remote) {
     String objection = objectionTo(remote.host());
-    if (objection.isEmpty() && !peers.admit(this)) {
-      objection = "maxConnections is reached";
-      // With no CEA: after one with an error, freeDiameter waits five minutes or gives up for good.
-      peer.close(objection);
+    if (objection.isEmpty()) {
+      objection = peers.admit(this, remote.host());
+      if (!objection.isEmpty()) {
+        // No CEA: after one with an error, freeDiameter waits five minutes or gives up.
+        peer.close(objection);
+      }
     }
     if (!objection.isEmpty()) {
       peers.metrics().count(AgentMetrics.Event.PEER_REFUSED);
@@ -306,6 +308,9 @@ public final class PeerLink implements Peer.Handler {
   void poll() {
     recentRequests /= 2;
     peer.poll();
+    if (opened != null && peers.sendsAway(host())) {
+      peer.disconnect(CutOff.REASON);
+    }
     if (opened != null && wasHeldUp != peer.isHeldUp()) {
       wasHeldUp = !wasHeldUp;
       peers.log().add("Peer " + host() + (wasHeldUp ? " is held up" : " is prompt again"));

@@ -38,6 +38,7 @@ public final class Peers implements ConnectionLimit.Connections {
   private final SequencedSet<PeerLink> callers = new LinkedHashSet<>();
 
   private final Set<PeerLink> admitted = new HashSet<>();
+  private final CutOff cutOff = new CutOff();
   private final NodeClient client;
   private final AgentMetrics metrics;
   private final Traces traces;
@@ -101,6 +102,7 @@ public final class Peers implements ConnectionLimit.Connections {
   }
 
   public void poll() {
+    cutOff.observe(client.reachesAnOwner(), nowNanos());
     List.copyOf(links.values()).forEach(PeerLink::poll);
   }
 
@@ -178,10 +180,21 @@ public final class Peers implements ConnectionLimit.Connections {
     return link.peer();
   }
 
-  /** Gives a peer one of the maxConnections places, if one is free. */
-  boolean admit(PeerLink link) {
+  /** Gives a peer one of the maxConnections places, or says why it cannot have one now. */
+  String admit(PeerLink link, String host) {
     callers.remove(link);
-    return admitted.size() < settings.limits().maxConnections() && admitted.add(link);
+    if (sendsAway(host)) {
+      return CutOff.REASON;
+    }
+    if (admitted.size() >= settings.limits().maxConnections()) {
+      return "maxConnections is reached";
+    }
+    admitted.add(link);
+    return "";
+  }
+
+  boolean sendsAway(String host) {
+    return cutOff.keepsOut(settings, host);
   }
 
   private void awaitCer(PeerLink link) {
@@ -200,7 +213,9 @@ public final class Peers implements ConnectionLimit.Connections {
   }
 
   boolean wantsConnectionTo(String host) {
-    return !stopping && links.values().stream().noneMatch(link -> link.isWith(host));
+    return !stopping
+        && !sendsAway(host)
+        && links.values().stream().noneMatch(link -> link.isWith(host));
   }
 
   void onRequest(PeerLink link, Message request, long arrivedNanos) {

@@ -13,6 +13,9 @@ import java.util.Set;
  * @param maxRequestsPerSecond for each host on each connection; 0 sets no limit
  * @param plmns the networks, as MCC and MNC digits or {@link #ANY_PLMN}, for which it may have
  *     E-UTRAN vectors; with none, its names decide
+ * @param disconnectWhenCutOff whether a site that can register nobody sends the peer away, so that
+ *     it attaches its phones elsewhere. It is off by default, since a peer with no other way would
+ *     lose authentication too. Set it for one that reaches several sites (journal/lone-site.md).
  */
 public record PeerRule(
     String host,
@@ -21,7 +24,8 @@ public record PeerRule(
     int fateUnknownCode,
     boolean requireTls,
     int maxRequestsPerSecond,
-    List<String> plmns) {
+    List<String> plmns,
+    boolean disconnectWhenCutOff) {
   public static final String ANY_PLMN = "*";
   public static final int DEFAULT_BUSY_CODE = 3004;
   public static final int DEFAULT_FATE_UNKNOWN_CODE = 3002;
@@ -40,7 +44,14 @@ public record PeerRule(
 
   public static PeerRule of(String host, Role... roles) {
     return new PeerRule(
-        host, Set.of(roles), DEFAULT_BUSY_CODE, DEFAULT_FATE_UNKNOWN_CODE, false, 0, List.of());
+        host,
+        Set.of(roles),
+        DEFAULT_BUSY_CODE,
+        DEFAULT_FATE_UNKNOWN_CODE,
+        false,
+        0,
+        List.of(),
+        false);
   }
 
   public boolean has(Role role) {

@@ -83,7 +83,7 @@ public final class Peer implements Connection.Listener {
   private State state = State.WAIT_CER;
   private long deadlineNanos;
   private int hopByHopId;
-  private boolean leaving;
+  private String dprReason = "it sent a DPR";
   private @Nullable String closeReason;
 
   /**
@@ -185,7 +185,7 @@ public final class Peer implements Connection.Listener {
         case CLOSE -> reset("it was silent for three watchdog periods");
       }
     } else if (state == State.DRAINING && handler.isIdle()) {
-      close(leaving ? "we are stopping" : "it sent a DPR");
+      close(dprReason);
     } else if (state != State.CLOSED && nowNanos - deadlineNanos >= 0) {
       reset(whatIsOverdue());
     }
@@ -193,14 +193,19 @@ public final class Peer implements Connection.Listener {
 
   /** Sends a DPR, and closes when it is answered or after a short wait. */
   public void disconnect() {
+    disconnect("we are stopping");
+  }
+
+  /** The same, with another reason for the log. */
+  public void disconnect(String reason) {
     if (state == State.OPEN) {
       state = State.CLOSING;
-      leaving = true;
+      dprReason = reason;
       deadlineNanos = clock.getAsLong() + DISCONNECT_NANOS;
       beginRequest(Command.DISCONNECT_PEER).putInt32(Avp.DISCONNECT_CAUSE, REBOOTING);
       send();
     } else if (state == State.WAIT_CER || state == State.WAIT_CEA) {
-      close("we are stopping");
+      close(reason);
     }
   }
 
