@@ -245,6 +245,7 @@ class SuspensionTest {
       trio.run(1000 * MS);
     }
     trio.cutOff[C] = true;
+    trio.run(100 * MS);
     trio.cutOff[A] = false;
     trio.restart(B, 0, false);
     trio.run(5000 * MS);

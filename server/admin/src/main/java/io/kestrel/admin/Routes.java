@@ -15,6 +15,7 @@ import io.kestrel.admin.operate.CancelRoutes;
 import io.kestrel.admin.operate.CopiesRoutes;
 import io.kestrel.admin.operate.ForgetRoute;
 import io.kestrel.admin.operate.SiteRoutes;
+import io.kestrel.admin.operate.WaiveRoute;
 import io.kestrel.admin.provision.BulkRoute;
 import io.kestrel.admin.provision.CheckRoute;
 import io.kestrel.admin.provision.ListRoute;
@@ -117,7 +118,7 @@ final class Routes {
     var sites = new SiteRoutes(cluster);
     http.put("/v1/sites/{site}/drain", sites::drain);
     http.delete("/v1/sites/{site}/drain", sites::undrain);
-    http.post("/v1/sites/{site}/waive", sites::waive);
+    http.post("/v1/sites/{site}/waive", new WaiveRoute(cluster)::post);
     http.delete("/v1/peers/{host}/notices", new ForgetRoute(cluster)::delete);
     http.get("/v1/audit/{partition}", new AuditRoute(cluster)::get);
     http.post("/v1/backup", new BackupRoute(cluster, backupKey)::post);

@@ -30,8 +30,7 @@ final class Alarms {
     LINK_DOWN("Repair the network, or look for a refused certificate in the nodes' logs."),
     NO_OWNER("Restore a link between any two sites, or start a site that is down."),
     RECOVERING("Let this finish before any maintenance at another site."),
-    RECOVERY_BLOCKED(
-        "Start the node that is awaited, or restore its link. Waive only what is lost for good."),
+    RECOVERY_BLOCKED("The runbook says what a waiver would lose in each case."),
     REPLICATION_LAG("Check its disks, its CPU and the links' bandwidth, and slow any import."),
     NOTICE_BACKLOG(
         "Reconnect any MME that has no link. For one that is gone for good, run `hss forget`."),
@@ -114,7 +113,7 @@ final class Alarms {
         Kind.RECOVERY_BLOCKED,
         "",
         describe(survey, alone)
-            + ": start them or restore a link; no command helps while only one site answers");
+            + ": start them or restore a link, since one site alone cannot go on");
     for (int site = 0; site < sites.size(); site++) {
       int lost = site;
       String name = sites.get(site).name();

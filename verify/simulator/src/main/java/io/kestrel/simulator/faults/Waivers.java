@@ -9,10 +9,13 @@ import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.History;
 import io.kestrel.simulator.traffic.Operator;
+import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.Violation;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -22,6 +25,9 @@ import java.util.stream.IntStream;
 final class Waivers {
   private static final long WATCH_NANOS = 20 * MS;
   private static final long ORDER_NANOS = Timings.DEFAULT.callNanos() + 500 * MS;
+
+  private record Order(
+      int site, boolean secondLoss, long nanos, List<Reply> replies, Set<NodeHost> seen) {}
 
   private final World world;
   private final Cluster cluster;
@@ -142,28 +148,32 @@ final class Waivers {
     world.trace(() -> "site " + site + " is to be waived");
     ordering = true;
     cluster.nodes(site).forEach(NodeHost::expectWaiver);
-    operator.waive(site(), site, _ -> true);
-    watch(site, secondLoss, world.nowNanos() + ORDER_NANOS, new ArrayList<>());
+    var order =
+        new Order(
+            site,
+            secondLoss,
+            world.nowNanos(),
+            operator.waive(site(), site, _ -> true),
+            new HashSet<>());
+    watch(order, ORDER_NANOS);
   }
 
-  private void watch(int site, boolean secondLoss, long untilNanos, List<NodeHost> seen) {
-    if (secondLoss && agreed() > explained) {
+  /** An order's time runs from when its agent takes it, and that agent may be paused. */
+  private void watch(Order order, long leftNanos) {
+    if (!order.secondLoss) {
+      partitions()
+          .filter(partition -> knowers(order.site, partition) == SITES - 1)
+          .mapToObj(partition -> cluster.holder(order.site, partition))
+          .filter(node -> !node.wasWaivedSince(order.nanos) && order.seen.add(node))
+          .forEach(givenUp::add);
+    } else if (agreed() > explained) {
       world.trace(() -> "two sites have lost data");
       cluster.tally().add("fault: waiver as a second loss", 1);
       throw new Forfeit();
     }
-    if (!secondLoss) {
-      partitions()
-          .filter(partition -> knowers(site, partition) == SITES - 1)
-          .mapToObj(partition -> cluster.holder(site, partition))
-          .filter(node -> !seen.contains(node) && !node.wasWaivedSince(untilNanos - ORDER_NANOS))
-          .forEach(node -> {
-            seen.add(node);
-            givenUp.add(node);
-          });
-    }
-    if (world.nowNanos() < untilNanos) {
-      world.after(WATCH_NANOS, () -> watch(site, secondLoss, untilNanos, seen));
+    if (leftNanos > 0) {
+      long spentNanos = order.replies.stream().allMatch(Reply::hasEnded) ? WATCH_NANOS : 0;
+      world.after(WATCH_NANOS, () -> watch(order, leftNanos - spentNanos));
     } else {
       explained = agreed();
       ordering = false;

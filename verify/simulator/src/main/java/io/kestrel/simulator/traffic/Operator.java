@@ -105,13 +105,13 @@ public final class Operator {
   }
 
   /** Gives some shards one order to waive a site, through the agent at another or the same. */
-  public void waive(int through, int lostSite, Predicate<Endpoint> told) {
+  public List<Reply> waive(int through, int lostSite, Predicate<Endpoint> told) {
     var order = new Request.Waive(lostSite, ++lastOrderId);
-    for (Endpoint shard : cluster.topology().endpoints()) {
-      if (told.test(shard)) {
-        run(through, (client, done) -> client.callShard(shard, order, done), Operator::outcome);
-      }
-    }
+    return cluster.topology().endpoints().stream()
+        .filter(told)
+        .map(shard ->
+            run(through, (client, done) -> client.callShard(shard, order, done), Operator::outcome))
+        .toList();
   }
 
   /** Makes a call that the history does not record. */

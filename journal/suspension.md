@@ -1,0 +1,47 @@
+# Suspending a silent site
+
+## Problem
+
+A rebooted node cannot tell its disk from an old one, so it asked both other sites what it might have acknowledged. With one site dead, any reboot
+stopped that node's partitions until an operator waived the dead site. A burnt site is gone for weeks.
+
+b may recover from a alone only if b cannot have committed anything with c. So c must be out of the majority first, and both a and b must know it.
+
+## Choices
+
+**An entry, not a new membership.** Suspension only takes majorities away, so Raft's own safety needs no new argument. Suspend and Readmit are entries with no command and a negative
+proposal id, so no codec on the request path changed. That path gains one comparison for each entry stored, and one for each batch streamed or query confirmed.
+
+**Readmit at once, not after catching up.** The plan was to wait. But a readmitted site that lags is just a follower that lags, and a large rebuild takes minutes, in all of
+which the price below would be paid. All that it must have first is the present generations, or it would believe a replaced process. It gets those in a message and
+echoes them once flushed. Carrying them in the entry would have lost them in a snapshot.
+
+**No suspension at shutdown, and no command for it.** A stop during a ten-second split would make the price due in a case that 0.6.0 survives. A command would save under a minute.
+
+## The minute
+
+| A shorter wait | A longer wait |
+|---|---|
+| A reboot soon after a site's death needs no operator. | A split that moves from c to b, with no moment between, needs none. |
+
+Both bad cases end by themselves when the awaited node returns, and neither stops authentication at a node that has not rebooted. Routing faults and failovers tend to move within seconds, and
+a planned reboot can wait for the alarm, so a minute errs towards the split. We have no field data, so it is a setting. The price needs the second site to go within about three round trips of the first one's return, or before it.
+
+## What the tests corrected
+
+- **Silence is not absence.** The first version suspended a site that this replica had not heard for a minute. In a split that moved every 52 s, b was alone, then c was. b had then not heard c for
+  a minute, and suspended it 8 s into its split. The next move stopped the partition. Only an owner that has the third site with it now counts, and it tells that site, so that a handover does not
+  start the count again. A restart does.
+- **An empty disk beside a reboot.** The plan let only the peer's report excuse c, because one's own disk may be old. So when b lost its disk and a merely its power, b could recover from a, but a waited for c: empty b knew of no
+  suspension. But only one disk is lost at a time. If a is whole it has forgotten nothing, and if b is whole it holds any Readmit. So a's own knowledge counts when b holds no later change.
+- **A try that only the suspended site saw.** (Found by reasoning, then tested.) b asks, only c grants, and b loses its disk. It recovers from a under a lower generation, and c later calls it superseded. A recovery from one site now
+  steps 16 generations further, for one more round trip. Its first test passed without the step, because a report from c was still in flight. Planting the bug showed that.
+
+## What the simulator can see
+
+With long outages added at random, 600 seeds caught only 2 of 13 planted faults in suspension, both by a lack of progress. A loss needs three faults in order, each at the right moment: c returns, b leaves, they change places, and
+a loses its disk. An *ambush* now deals that order, timed by the nodes' own counters. Five faults in what counts and what excuses are then caught within 700 seeds, and are kept as planted bugs.
+Those that cost only progress while a site is away, or need a replaced process, are caught by the scripted tests.
+
+One case is known and left. A suspended site may stand once the log holds its Readmit, which it has uncommitted only after a waiver of another site. If it then dies as owner at once, is elected again by the returning
+waived site, and that site loses its disk once more, a vote can be forgotten. Forbidding it would leave the best log unable to stand.
