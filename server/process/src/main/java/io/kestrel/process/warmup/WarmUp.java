@@ -2,6 +2,7 @@ package io.kestrel.process.warmup;
 
 import io.kestrel.client.Provisioning;
 import io.kestrel.config.setup.FileTrees;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.transport.Reactor;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -42,12 +44,14 @@ public final class WarmUp {
   private final ScratchCluster cluster;
   private final RandomGenerator random;
   private final long endNanos;
+  private final BitSet unstored = new BitSet();
   private final AtomicInteger provisioned = new AtomicInteger();
   private final AtomicInteger attaches = new AtomicInteger();
 
   private WarmUp(ScratchCluster cluster, RandomGenerator random, Duration limit) {
     this.cluster = cluster;
     this.random = random;
+    unstored.set(0, SUBSCRIBERS);
     endNanos = System.nanoTime() + limit.toNanos();
   }
 
@@ -106,7 +110,7 @@ public final class WarmUp {
 
   private void provisionOnceServing() {
     if (cluster.operator.isReady() && cluster.operator.inFlight() == 0) {
-      for (int index = provisioned.get(); index < SUBSCRIBERS; index++) {
+      for (int index : unstored.stream().toArray()) {
         byte[] keys = new byte[Subscriber.KEYS_BYTES];
         random.nextBytes(keys);
         var subscriber =
@@ -120,8 +124,16 @@ public final class WarmUp {
                 false,
                 List.of());
         new Provisioning(cluster.operator)
-            .putLikelyNew(subscriber, _ -> provisioned.incrementAndGet());
+            .putLikelyNew(subscriber, answer -> onStored(index, answer));
       }
+    }
+  }
+
+  /** A cluster that has only just started may be busy, so what it refuses is sent again. */
+  private void onStored(int index, Answer answer) {
+    if (!(answer instanceof Answer.Refused)) {
+      unstored.clear(index);
+      provisioned.incrementAndGet();
     }
   }
 
