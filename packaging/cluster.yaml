@@ -3,21 +3,20 @@ realm: epc.mnc001.mcc001.3gppnetwork.org
 hssHost: hss.epc.mnc001.mcc001.3gppnetwork.org
 partitions: 256 # Fixed for the life of the cluster.
 roundTripMillis: 60 # The longest between two sites.
+# Every node holds an agent, unless its site lists 'agents' that are processes of their own.
 sites:
   - name: a
     nodes:
-      - {id: 1, host: 192.0.2.11, port: 7400, shards: 4}
-    agents:
-      - {id: 1, host: 192.0.2.11, diameter: '192.0.2.11:3868', admin: '127.0.0.1:8080', threads: 4}
+      - id: 1
+        host: 192.0.2.11
+        port: 7400
+        shards: 4 # One for each core. Fixed for the life of the node.
+        agent: {diameter: '192.0.2.11:3868', admin: '127.0.0.1:8080'}
   - name: b
     nodes:
       - {id: 1, host: 192.0.2.21}
-    agents:
-      - {id: 1, host: 192.0.2.21}
   - name: c
     nodes:
-      - {id: 1, host: 192.0.2.31}
-    agents:
       - {id: 1, host: 192.0.2.31}
 diameter:
   # Only these may connect. The first match counts.

@@ -10,7 +10,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterConfigTest {
-  private static final String EXAMPLE = YamlFile.textOf(Path.of("../../packaging/cluster.yaml"));
+  private static final String EXAMPLE =
+      YamlFile.textOf(Path.of("src/test/resources/separate-agents.yaml"));
 
   @Test
   void theExampleGivesATopologyWithDefaults() {

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DeploymentTest {
+  private static final Path EXAMPLE = Path.of("../../packaging/cluster.yaml");
+
   @TempDir Path dir;
   private Path clusterFile;
   private Path host;
@@ -32,7 +34,8 @@ class DeploymentTest {
 
   @BeforeEach
   void init() throws Exception {
-    clusterFile = Files.copy(Path.of("../../packaging/cluster.yaml"), dir.resolve("cluster.yaml"));
+    clusterFile =
+        Files.copy(Path.of("src/test/resources/separate-agents.yaml"), dir.resolve("cluster.yaml"));
     deployment = new Deployment(dir.resolve("out"));
     host = dir.resolve("out/hosts/192.0.2.11");
     assertThat(update()).hasSize(6);
@@ -50,6 +53,55 @@ class DeploymentTest {
     assertThat(host.resolve("ca-key.pem")).doesNotExist();
     assertThat(host.resolve("backup.key")).doesNotExist();
     assertThat(agent().process().backupKey()).content().contains("BEGIN PUBLIC KEY");
+  }
+
+  @Test
+  void theExampleHasAnAgentInsideEachNode() throws Exception {
+    deployment = new Deployment(dir.resolve("fresh"));
+    host = dir.resolve("fresh/hosts/192.0.2.11");
+    Files.writeString(clusterFile, Files.readString(EXAMPLE));
+    assertThat(update()).extracting(Member::name).containsExactly("a-node1", "b-node1", "c-node1");
+    assertThat(node().masterKeys()).hasSize(1);
+    assertThat(node().adminTokens()).hasSize(2);
+    assertThat(node().agent().threads()).isEqualTo(node().node().shards());
+    assertThat(node().cluster().agent(1, 1).diameterAddress())
+        .isEqualTo(new Address("192.0.2.21", 3868));
+    assertThat(certificate("a-node1.pem").getSubjectAlternativeNames())
+        .contains(List.of(2, node().cluster().hssHost()));
+  }
+
+  @Test
+  void aNodeThatTakesItsAgentInKeepsItsKeysAndGetsTheTokensInUse() throws Exception {
+    Files.move(host.resolve("admin.token"), host.resolve("second.token"));
+    edit("a-agent1.yaml", "admin.token", "second.token");
+    List<Configuration.Token> tokens = agent().adminTokens();
+    byte[] key = node().masterKeys().getFirst();
+    Files.writeString(clusterFile, Files.readString(EXAMPLE));
+    assertThat(update()).isEmpty();
+    assertThat(deployment.clearDeparted()).hasSize(3);
+    assertThat(node().adminTokens()).isEqualTo(tokens);
+    assertThat(node().masterKeys().getFirst()).isEqualTo(key);
+    assertThat(node().process().backupKey()).content().contains("BEGIN PUBLIC KEY");
+    assertThat(host.resolve("a-agent1-key.pem")).doesNotExist();
+  }
+
+  @Test
+  void twoAgentsShareNeitherAnIdNorAnAddress() throws Exception {
+    var editor = new ClusterEditor(clusterFile);
+    Files.writeString(
+        clusterFile,
+        Files.readString(clusterFile)
+            .replace("{id: 1, host: 192.0.2.11, diameter", "{id: 2, host: 192.0.2.11, diameter"));
+    assertThatThrownBy(() ->
+            editor.add(
+                0,
+                new ClusterConfig.Node(
+                    2, "192.0.2.12", 7400, 4, false, ClusterConfig.InnerAgent.USUAL)))
+        .hasMessageContaining("the agent inside node 2 has this id");
+    Files.writeString(clusterFile, Files.readString(EXAMPLE));
+    assertThatThrownBy(
+            () -> editor.add(0, new ClusterConfig.Node(2, "192.0.2.11", 7500, 4, false, null)))
+        .hasMessageContaining("a-node1 also uses port 3868");
   }
 
   @Test
