@@ -18,7 +18,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 public class StandIn implements Runnable {
   static final String REALM = "epc.mnc001.mcc001.3gppnetwork.org";
-  static final int MMES = 200;
+  static final int MMES = Integer.getInteger("mmes", 200);
   static final long DELAY = 60_000_000, PACE = 200_000;
   static final byte[] ORIGIN = new LocalNode("hss." + REALM, REALM, List.of(), 0).origin();
 

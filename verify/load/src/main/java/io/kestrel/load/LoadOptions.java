@@ -16,7 +16,7 @@ public final class LoadOptions {
 
   @Option(
       names = "--threads",
-      description = "Threads; allow one for 100,000 requests a second (default: by cores).")
+      description = "Threads; allow one for 150,000 requests a second (default: by cores).")
   public @Nullable Integer threads;
 
   public int defaultThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 32);
