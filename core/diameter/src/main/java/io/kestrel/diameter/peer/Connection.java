@@ -43,10 +43,6 @@ public interface Connection {
   /** Copies a whole message, to be written at the end of the turn. Does nothing once closed. */
   void send(MessageWriter message);
 
-  default void sendBy(MessageWriter message, long deadlineNanos) {
-    send(message);
-  }
-
   /** The position in the stream, after the messages of all earlier turns. */
   default long writtenBytes() {
     return 0;

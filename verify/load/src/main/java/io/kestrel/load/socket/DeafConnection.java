@@ -73,11 +73,6 @@ public final class DeafConnection implements Connection {
   }
 
   @Override
-  public void sendBy(MessageWriter message, long deadlineNanos) {
-    throw new UnsupportedOperationException("an MME sends nothing with a deadline");
-  }
-
-  @Override
   public boolean isWritable() {
     flush();
     return channel.isOpen() && !unsent.hasRemaining();

@@ -56,11 +56,6 @@ final class TcpConnection implements Connection {
   }
 
   @Override
-  public void sendBy(MessageWriter message, long deadlineNanos) {
-    throw new UnsupportedOperationException("an MME sends nothing with a deadline");
-  }
-
-  @Override
   public boolean isWritable() {
     return !closed && unsent.position() < LONG_QUEUE_BYTES;
   }

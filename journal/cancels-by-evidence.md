@@ -1,0 +1,66 @@
+# Cancels by evidence
+
+## Problem
+
+Release 0.6.0 kept [the order of ULA and CLR](cancel-order.md) with half-second deadlines, and [reset a connection](diameter-deadlines.md) that missed one.
+A reset cannot recall a CLR that is on the wire: on real machines whose network stalled, 8 of 3.8 million registered MMEs had last heard a CLR. The same
+half second made every returning phone wait, and cost any slow MME its connections. The table at the end has both releases under the same faults.
+
+## What ends a copy
+
+| Option | Verdict |
+|---|---|
+| Longer deadlines, with the same rules | The hold of a ULA is as long as the deadline, and a ULR has 1.5 s in all. |
+| Any replica may send; the ULA waits for evidence from all three | A dead site gives none, so every return would wait for the clock while one is away. |
+| **One live copy, authorised by an entry** | Chosen. Every replica knows from the log whether a copy may be on its way, and by which route. The usual ULR needs no further entry, since its own authorises the CLR. |
+
+The price is paid where evidence cannot be had. A copy that was on its way when its site or agent died blocks that one phone at that one MME for 12 s, where it
+was 0.5 s. We replaced three stories that demanded success within 1.5 s there. They now demand 3004 or success, and success within 12.5 s.
+
+## Keeping it flat
+
+Nearly every ULR owes a CLR. Release 0.6.0 kept a `Delivery`, a ticket, a timer slot and a quiet time for each, and looked its MME up in a catalogue.
+
+| Part | Now |
+|---|---|
+| A notice | A row of 48 bytes, and a reference to its host |
+| A live copy | Three words in a ring by id. Ids rise with the log, so the ring is also the timer. |
+| At the sender | Nothing. The copy's id goes to the agent and comes back, and evidence is true whoever logs it. |
+| Evidence in the log | 4 bytes, where it was 16 |
+| A notice that rests or is parked | One word in a queue, which is checked when it comes out and never searched |
+| Delivery on the socket | No system call while the peer answers anything, since an answer shows that all before its request has arrived |
+
+Entries of earlier formats name no serving site, so they authorise nothing. That one fact replays them as they were, with no branch of their own.
+
+## Three things that save a claim
+
+A claim costs a batch and a round trip, about 0.1 s.
+
+- **A route that has gone.** After an MME reconnects or a node restarts, every stored route is dead. The sender may then use any other: no ULA can ever take the dead one,
+  and the copy is final anyway once the last ULA is quiet.
+- **A site that does not serve.** The entry gives the copy to one of the other two, by any route. Otherwise a third of all cancels would need a claim after a site's loss.
+- **An idle partition.** A sender must know a recent moment before the entry existed, and only its own reads and changes give one. A query every half second costs less than
+  the heartbeats do. Without it, a quiet site would report nearly every copy as never written.
+
+## Wrong guesses
+
+| We thought | What showed otherwise | Now |
+|---|---|---|
+| The owner should claim, by any route. | With an MME 400 ms away and 5,000 cancels owed, 7 of 500 returning phones got 3004. Their cancel was live on another site's connection for over a second. | A claim names its route, and the site of the MME's last ULA goes first. A returning MME gets a second to open all its connections. |
+| After an unanswered copy that blocked a ULR, rest 12 s so that the phone gets in. | With a frozen agent, 8 of 800 phones' cancels had not come after 22 s. | The long rest begins with the second such copy. A deaf MME's phone then gets in by its fourth attempt. |
+| Doubling from one second is a good back-off. | Five throttled CLRs took 27 s, against a story's 16. | Each length is used twice. |
+| A repeat should try another route. | It then was not behind its ULA, and needed a further copy after 12 s. | It keeps the ULA's route until that is quiet. |
+| A return takes one round trip. | It took two where the phone had been its MME's last in the partition, since the entry's fingerprint was refused. | A fingerprint holds until its id is given away. |
+
+## Requests that are held up
+
+A ULR on a late connection counted as a retransmission, and so failed if the phone had moved in the last 70 s. One lost packet makes a far MME late, and one whose DWAs take
+0.6 s never stopped being so. But the agent knows better: the ULR was sent after the last answered request. The proposer turns that moment into an index, and only a later
+registration refuses it. Promptness is counted from the connection's fastest DWA. The fastest of the last two was rejected, since a standing queue would become the usual pace.
+
+## Not built
+
+A late answer can show that the order did break, but S6a has no message that undoes a CLR. So nothing is repaired there.
+
+## Measured
+
