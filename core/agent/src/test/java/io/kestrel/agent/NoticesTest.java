@@ -5,6 +5,8 @@ import static io.kestrel.agent.Rig.MS;
 import static io.kestrel.agent.TestPeer.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.agent.settings.PeerRule;
+import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.codec.Encoder;
 import io.kestrel.diameter.Avp;
@@ -135,6 +137,20 @@ class NoticesTest {
     assertThat(mme.read().command()).isEqualTo(Command.DEVICE_WATCHDOG);
     rig.advance(600 * MS);
     assertThat(countsAsRetransmitted()).isEqualTo(judged);
+  }
+
+  @Test
+  void aStrictPeerGetsNoDwrForSixSecondsAndItsUlrsAreOfUnknownAge() {
+    Rig strict =
+        new Rig(
+            new PeerRule(mme.host, Set.of(Role.MME), 3004, 3002, false, true, 0, List.of(), false));
+    TestPeer peer = strict.open("mme1");
+    strict.advance(5900 * MS);
+    assertThat(peer.inbox).isEmpty();
+    peer.write(peer.ulr(IMSI));
+    assertThat(strict.reply(Rig.registered())).isInstanceOf(Request.HeldUp.class);
+    strict.advance(200 * MS);
+    assertThat(peer.inbox.getLast().command()).isEqualTo(Command.DEVICE_WATCHDOG);
   }
 
   @Test

@@ -200,6 +200,7 @@ class OverloadTest {
                     3004,
                     3002,
                     false,
+                    false,
                     1000,
                     List.of(),
                     false))));

@@ -38,7 +38,8 @@ class RoutingTest {
           PeerRule.of(OLD_HSS, Role.HSS),
           PeerRule.of("smsc.epc.example", Role.SMS_CENTRE),
           PeerRule.of("dra.epc.example", Role.RELAY, Role.MME, Role.SMS_CENTRE),
-          new PeerRule("*.secure.example", Set.of(Role.MME), 3004, 3002, true, 0, List.of(), false),
+          new PeerRule(
+              "*.secure.example", Set.of(Role.MME), 3004, 3002, true, false, 0, List.of(), false),
           PeerRule.of("*.epc.example", Role.MME));
   private static final AgentSettings SETTINGS =
       Rig.settings(
@@ -249,8 +250,8 @@ class RoutingTest {
         .hasMessageContaining("one length");
     assertThatThrownBy(() -> Rig.settings(List.of(Rig.ANYONE), List.of(), SETTINGS.routes()))
         .hasMessageContaining("role hss");
-    assertThatThrownBy(
-            () -> new PeerRule("mme", Set.of(Role.MME), 5001, 3002, false, 0, List.of(), false))
+    assertThatThrownBy(() ->
+            new PeerRule("mme", Set.of(Role.MME), 5001, 3002, false, false, 0, List.of(), false))
         .hasMessageContaining("not 5001");
   }
 }

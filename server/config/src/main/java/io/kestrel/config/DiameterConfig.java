@@ -39,6 +39,7 @@ public record DiameterConfig(
             PeerRule.DEFAULT_BUSY_CODE,
             PeerRule.DEFAULT_FATE_UNKNOWN_CODE,
             false,
+            false,
             0,
             List.of(),
             false);
@@ -53,6 +54,7 @@ public record DiameterConfig(
       @Default("" + PeerRule.DEFAULT_BUSY_CODE) int busyCode,
       @Default("" + PeerRule.DEFAULT_FATE_UNKNOWN_CODE) int fateUnknownCode,
       @Default("false") boolean requireTls,
+      @Default("false") boolean strictWatchdog,
       @Default("0") int maxRequestsPerSecond,
       @Default("[]") List<String> plmns,
       @Default("false") boolean disconnectWhenCutOff)
@@ -65,6 +67,7 @@ public record DiameterConfig(
           busyCode,
           fateUnknownCode,
           requireTls,
+          strictWatchdog,
           maxRequestsPerSecond,
           plmns,
           disconnectWhenCutOff);

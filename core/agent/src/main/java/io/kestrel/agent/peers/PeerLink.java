@@ -377,6 +377,7 @@ public final class PeerLink implements Peer.Handler {
     boolean tls = !connection.certifiedNames().isEmpty();
     var description = new AgentMetrics.OpenPeer(remote.host(), remote.realm(), remote.relay(), tls);
     opened = new Opened(remote, origin, peers.metrics().forPeer(remote.host()), description);
+    peer.setStrictWatchdog(rule.strictWatchdog());
     lastOrigin = null;
     if (remote.relay() && rule.has(Role.RELAY)) {
       peers.client().reaches(id, ToNode.Reaches.ANY_HOST);

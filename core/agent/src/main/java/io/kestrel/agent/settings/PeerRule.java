@@ -10,6 +10,7 @@ import java.util.Set;
  * @param busyCode the result when nothing has happened and a retry is safe
  * @param fateUnknownCode the result when the change may have taken effect
  * @param requireTls whether plain connections are refused
+ * @param strictWatchdog whether DWRs must be 6 s apart (RFC 3539 3.4.1)
  * @param maxRequestsPerSecond for each host on each connection; 0 sets no limit
  * @param plmns the networks, as MCC and MNC digits or {@link #ANY_PLMN}, for which it may have
  *     E-UTRAN vectors; with none, its names decide
@@ -23,6 +24,7 @@ public record PeerRule(
     int busyCode,
     int fateUnknownCode,
     boolean requireTls,
+    boolean strictWatchdog,
     int maxRequestsPerSecond,
     List<String> plmns,
     boolean disconnectWhenCutOff) {
@@ -48,6 +50,7 @@ public record PeerRule(
         Set.of(roles),
         DEFAULT_BUSY_CODE,
         DEFAULT_FATE_UNKNOWN_CODE,
+        false,
         false,
         0,
         List.of(),

@@ -24,6 +24,9 @@ public final class Backlog {
   /** A peer that returns has this long to open its other connections. */
   private static final long RETURN_NANOS = 1_000_000_000L;
 
+  /** For this long after a success, the peer's own site counts as working through its backlog. */
+  private static final long HOME_NANOS = 4_000_000_000L;
+
   /** Longer than any rest, so that a lasting refusal is a lasting alarm. */
   private static final long MEMORY_NANOS = 300_000_000_000L;
 
@@ -37,10 +40,12 @@ public final class Backlog {
 
     long claimedNanos;
     long absentNanos;
+    long homeNanos;
 
     Queue(long hostKey, long nowNanos) {
       this.hostKey = hostKey;
       claimedNanos = nowNanos - PROBE_NANOS;
+      homeNanos = nowNanos - HOME_NANOS;
       absentNanos = nowNanos - RETURN_NANOS;
     }
   }
@@ -89,8 +94,15 @@ public final class Backlog {
     queues.values().forEach(queue -> queue.ready.remove(partition));
   }
 
-  void setFailing(long hostKey, Owed.Kind kind, boolean failing) {
-    queueFor(hostKey, kind).failing = failing;
+  void onFailed(long hostKey, Owed.Kind kind) {
+    queueFor(hostKey, kind).failing = true;
+  }
+
+  /** {@code fromHome} says whether the site of the peer's last ULA sent the copy. */
+  void onAnswered(long hostKey, Owed.Kind kind, boolean fromHome) {
+    Queue queue = queueFor(hostKey, kind);
+    queue.failing = false;
+    queue.homeNanos = fromHome ? context.nowNanos() : queue.homeNanos;
   }
 
   void onRefused() {
@@ -100,12 +112,13 @@ public final class Backlog {
 
   /** Partitions take turns, so that one without an owner holds up no other. */
   private void claim(Queue queue, int allowance) {
+    boolean homeIsAtWork = context.nanosSince(queue.homeNanos) < HOME_NANOS;
     int left = allowance;
     for (int looks = 0; looks < LOOKS_PER_TICK && left > 0 && !queue.ready.isEmpty(); ) {
       Map.Entry<Deliveries, LongArrayQueue> first = queue.ready.pollFirstEntry();
       LongArrayQueue notices = first.getValue();
       for (; looks < LOOKS_PER_TICK && left > 0 && !notices.isEmpty(); looks++) {
-        if (first.getKey().claim(notices.removeLong())) {
+        if (first.getKey().claim(notices.removeLong(), homeIsAtWork)) {
           queue.claimedNanos = context.nowNanos();
           left--;
         }

@@ -29,6 +29,8 @@ public final class Deliveries implements OwedNotices.Listener {
   /** The bit of a notice's name which says that it has had that rest. */
   private static final long DEFERRED = 1;
 
+  private static final int ATTEMPTS_PER_ROUTE = 4;
+
   private final int partition;
   private final Context context;
   private final Agents agents;
@@ -119,7 +121,7 @@ public final class Deliveries implements OwedNotices.Listener {
       table.setFailures(row, Math.min(failures + 1, Short.MAX_VALUE));
     }
     if (last == CopyOutcome.REFUSED || last == CopyOutcome.UNANSWERED) {
-      backlog.setFailing(table.target(row).key(), table.kind(row), true);
+      backlog.onFailed(table.target(row).key(), table.kind(row));
       context.count(last == CopyOutcome.REFUSED ? Stat.NOTICES_REFUSED : Stat.NOTICES_UNANSWERED);
     }
     if (last == CopyOutcome.REFUSED) {
@@ -129,11 +131,14 @@ public final class Deliveries implements OwedNotices.Listener {
   }
 
   @Override
-  public void onAnswered(int row, CopyOutcome outcome) {
+  public void onAnswered(int row, long carrier, CopyOutcome outcome) {
     if (log == null) {
       return;
     }
-    backlog.setFailing(table().target(row).key(), table().kind(row), false);
+    backlog.onAnswered(
+        table().target(row).key(),
+        table().kind(row),
+        Carrier.site(carrier) == Carrier.site(table().carrier(row)));
     if (outcome == CopyOutcome.REJECTED) {
       context.count(Stat.NOTICES_GIVEN_UP);
       backlog.onRefused();
@@ -163,13 +168,14 @@ public final class Deliveries implements OwedNotices.Listener {
   }
 
   /** Asks for a copy. Returns false if the notice no longer waits, or is left to another site. */
-  boolean claim(long notice) {
+  boolean claim(long notice, boolean homeIsAtWork) {
     if (!stillWaits(notice)) {
       return false;
     }
     int row = rowOf(notice);
     Agents.Route route = routeFor(row);
-    if (route == null || ((notice & DEFERRED) == 0 && !claimsFirst(row))) {
+    boolean defers = (notice & DEFERRED) == 0 || homeIsAtWork;
+    if (route == null || (defers && !claimsFirst(row))) {
       rests.add(notice | DEFERRED, DEFERRAL_LEVEL, context.nowNanos());
       return false;
     }
@@ -194,7 +200,7 @@ public final class Deliveries implements OwedNotices.Listener {
   /** Behind its ULA a copy is final. Once that is quiet, a route that fails gives way to others. */
   private Agents.@Nullable Route routeFor(int row) {
     NoticeTable table = table();
-    int attempt = table.failures(row) / 2;
+    int attempt = table.failures(row) / ATTEMPTS_PER_ROUTE;
     Agents.Route own = agents.route(Carrier.route(table.carrier(row)));
     return own != null
             && own.isUsable()

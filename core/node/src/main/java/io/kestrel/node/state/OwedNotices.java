@@ -46,7 +46,7 @@ public final class OwedNotices {
     void onWaiting(int row, CopyOutcome last, boolean awaited);
 
     /** A peer has accepted a copy that was claimed, or has rejected any copy. */
-    void onAnswered(int row, CopyOutcome outcome);
+    void onAnswered(int row, long carrier, CopyOutcome outcome);
 
     /** A ULR must wait for the end of a copy. */
     void onAwaited(long carrier);
@@ -326,10 +326,11 @@ public final class OwedNotices {
       return;
     }
     int flags = copies.flags(id);
+    long carrier = copies.carrier(id);
     copies.remove(id);
     if (outcome == CopyOutcome.REJECTED
         || (outcome == CopyOutcome.ACCEPTED && (flags & LiveCopies.CLAIMED) != 0)) {
-      listener.onAnswered(row, outcome);
+      listener.onAnswered(row, carrier, outcome);
     }
     boolean awaited = (flags & LiveCopies.AWAITED) != 0;
     boolean outdated = (flags & LiveCopies.OUTDATED) != 0;

@@ -20,7 +20,7 @@ final class NoticeEvents implements OwedNotices.Listener {
   }
 
   @Override
-  public void onAnswered(int row, CopyOutcome outcome) {}
+  public void onAnswered(int row, long carrier, CopyOutcome outcome) {}
 
   @Override
   public void onAwaited(long carrier) {}
