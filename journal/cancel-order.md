@@ -1,5 +1,7 @@
 # The order of ULA and CLR
 
+[Cancels by evidence](cancels-by-evidence.md) has since replaced the deadlines and holds of this entry.
+
 ## Problem
 
 An MME believes the last thing that it heard, and a CLR carries no version. A CLR that overtakes its MME's ULA leaves two

@@ -47,6 +47,7 @@ A claim costs a batch and a round trip, about 0.1 s.
 | We thought | What showed otherwise | Now |
 |---|---|---|
 | The owner should claim, by any route. | With an MME 400 ms away and 5,000 cancels owed, 7 of 500 returning phones got 3004. Their cancel was live on another site's connection for over a second. | A claim names its route, and the site of the MME's last ULA goes first. A returning MME gets a second to open all its connections. |
+| The other sites may join after 4 s. | The backlog took 8 s, and 2 of 500 still got 3004. | They stay out while the first site's copies are being answered. |
 | After an unanswered copy that blocked a ULR, rest 12 s so that the phone gets in. | With a frozen agent, 8 of 800 phones' cancels had not come after 22 s. | The long rest begins with the second such copy. A deaf MME's phone then gets in by its fourth attempt. |
 | Doubling from one second is a good back-off. | Five throttled CLRs took 27 s, against a story's 16. | Each length is used twice. |
 | A repeat should try another route. | It then was not behind its ULA, and needed a further copy after 12 s. | It keeps the ULA's route until that is quiet. |

@@ -1,5 +1,7 @@
 # Keeping a deadline on a Diameter socket
 
+[Cancels by evidence](cancels-by-evidence.md) has since replaced the half-second deadlines of this entry.
+
 ## Problem
 
 The [order of ULA and CLR](cancel-order.md) needs two things of a socket. A CLR or ULA must arrive by its deadline or never,

@@ -166,8 +166,8 @@ class Lab:
 
         async def check(phone: int) -> int:
             answer = await self.mmes[1].ask(B, d.SRR, phone, d.srr(msisdn_of(phone)))
-            assert answer and answer.result() == d.SUCCESS, answer and answer.result()
-            serving = answer.group(d.SERVING_NODE)[d.MME_NAME].decode()
+            assert answer and answer.result() in (d.SUCCESS, d.ABSENT), answer and answer.result()
+            serving = answer.group(d.SERVING_NODE).get(d.MME_NAME, b"").decode()
             return sum(mme.serves[phone] != (mme.host == serving) for mme in self.mmes if phone in mme.serves)
 
         return sum(await paced(group, 1000, check))
