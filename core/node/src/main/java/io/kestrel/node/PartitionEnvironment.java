@@ -6,6 +6,7 @@ import io.kestrel.node.lane.LaneDisk;
 import io.kestrel.raft.Envelope;
 import io.kestrel.raft.Environment;
 import io.kestrel.raft.Fitness;
+import io.kestrel.raft.Hearing;
 import java.util.random.RandomGenerator;
 
 /** Connects one partition's replica and lane to the shard's disk, links and clock. */
@@ -93,6 +94,11 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   @Override
   public boolean reaches(int site) {
     return shard.neighbours.reaches(site, partition.id());
+  }
+
+  @Override
+  public Hearing hearing(int site) {
+    return shard.neighbours.hearing(site, partition.id());
   }
 
   @Override

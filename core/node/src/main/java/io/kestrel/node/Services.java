@@ -52,9 +52,9 @@ final class Services {
     commons = new Commons(memory, new Epochs.Rules(tuning.windowSeqs(), tuning.ceilingEpochs()));
     applies = new Applies(commons.lookahead);
     centre = new AuthenticationCentre(random);
-    log = new GroupCommit(context, store);
     agents = new Agents(context);
     neighbours = new Neighbours(context, settings.topology().partitions());
+    log = new GroupCommit(context, store, neighbours::otherSitesFlushQuickly);
     backlog = new Backlog(context, agents);
     placement = new Placement(settings.self(), settings.topology(), neighbours);
   }

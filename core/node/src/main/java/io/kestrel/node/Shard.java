@@ -11,6 +11,7 @@ import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.Topology;
@@ -25,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One thread of a node. It owns a set of partitions outright, so nothing here takes a lock. */
 public final class Shard implements Core {
-  private static final long TICK_NANOS = 10_000_000;
-
   /** How long a stopping shard waits, at least and at most, for its work to move. */
   private static final long MIN_STOP_NANOS = 200_000_000;
 
@@ -45,6 +44,7 @@ public final class Shard implements Core {
   private boolean vouching;
 
   private long tickNanos;
+  private long pulseNanos;
   private long heartbeatNanos;
   private long stopNanos;
   private @Nullable Runnable onStopped;
@@ -151,7 +151,7 @@ public final class Shard implements Core {
   public void endTurn() {
     calls.serve();
     services.applies.run();
-    if (context.nanosSince(tickNanos) >= TICK_NANOS) {
+    if (context.nanosSince(tickNanos) >= Timings.TICK_NANOS) {
       tickNanos = context.nowNanos();
       tick();
     }
@@ -164,7 +164,8 @@ public final class Shard implements Core {
 
   private void start() {
     started = true;
-    tickNanos = context.nowNanos() - TICK_NANOS;
+    tickNanos = context.nowNanos() - Timings.TICK_NANOS;
+    pulseNanos = context.nowNanos() - context.timings.pulseNanos();
     heartbeatNanos = context.nowNanos() - context.timings.heartbeatNanos();
     services.log.start(opened.lastBatch());
     partitions.start(opened.vouched());
@@ -178,9 +179,12 @@ public final class Shard implements Core {
   }
 
   private void tick() {
+    if (context.nanosSince(pulseNanos) >= context.timings.pulseNanos()) {
+      pulseNanos = context.nowNanos();
+      services.neighbours.sendHeartbeats(services.log.flushesQuickly());
+    }
     if (context.nanosSince(heartbeatNanos) >= context.timings.heartbeatNanos()) {
       heartbeatNanos = context.nowNanos();
-      services.neighbours.sendHeartbeats();
       services.agents.sendHeartbeats();
       partitions.fetchMissing();
     }

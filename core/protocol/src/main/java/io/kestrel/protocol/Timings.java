@@ -1,24 +1,91 @@
 package io.kestrel.protocol;
 
+import static io.kestrel.codec.Invariant.check;
+
 import java.time.Duration;
 
 /**
- * Every protocol timer, derived from the longest round trip between two sites. All processes of a
- * cluster must use one value.
+ * Every protocol timer, derived from the longest round trip between two sites, and the relations
+ * that must hold among them. All processes of a cluster must use one value.
+ *
+ * <p>Those up to {@link #electionNanos} decide only how soon a fault is worked around. Promises
+ * rest on those after it, so none of them is derived from one before.
  */
-public record Timings(long roundTripNanos) {
+public final class Timings {
   private static final long MS = 1_000_000;
 
-  /** Sites that are 60 ms apart by round trip, or closer. */
-  public static final Timings DEFAULT = new Timings(60 * MS);
+  /** A longer gap between two turns of a thread was its own pause. */
+  public static final long LONGEST_TURN_NANOS = 20 * MS;
 
-  public static Timings forRoundTrip(Duration roundTrip) {
-    return new Timings(Math.max(roundTrip.toNanos(), DEFAULT.roundTripNanos));
+  /** How often a shard runs its timers. */
+  public static final long TICK_NANOS = 10 * MS;
+
+  /** A pause of a process, or jitter, of up to this much must not look like its death. */
+  private static final long PAUSE_NANOS = 50 * MS;
+
+  private static final long JITTER_NANOS = 20 * MS;
+  private static final long LEAST_ROUND_TRIP_NANOS = 60 * MS;
+
+  /** Sites that are 60 ms apart by round trip, or closer. */
+  public static final Timings DEFAULT = new Timings(LEAST_ROUND_TRIP_NANOS);
+
+  private final long roundTripNanos;
+
+  private Timings(long roundTripNanos) {
+    this.roundTripNanos = roundTripNanos;
+    check(
+        lostNanos() > pulseNanos() + TICK_NANOS + PAUSE_NANOS + JITTER_NANOS,
+        "a pause is not a loss");
+    check(fadingNanos() > pulseNanos() + TICK_NANOS + JITTER_NANOS, "an idle link does not fade");
+    check(suspectNanos() > 3 * heartbeatNanos(), "one late heartbeat avoids no link");
+    check(
+        electionNanos() > suspectNanos() + heartbeatNanos() + roundTripNanos,
+        "the way through the third site is tried before an election");
+    check(electionNanos() > lostNanos() + 2 * TICK_NANOS, "a takeover comes before an election");
+    check(
+        stragglerNanos() > lostNanos() + 3 * roundTripNanos + 2 * TICK_NANOS,
+        "a ULR that waits through a takeover is no straggler");
+    check(
+        callNanos() > Math.max(electionNanos(), stallNanos()) + 10 * roundTripNanos,
+        "a call outlasts an election, with its turns");
+    check(
+        answerNanos() > callNanos() + 2 * roundTripNanos,
+        "the answer of a call that its agent still awaits may be written");
+    check(quietNanos() > answerNanos() + deliveryNanos(), "quiet comes after the last delivery");
+    check(duplicateNanos() > retransmissionNanos(), "a retransmission is known as a duplicate");
   }
 
-  /** The gap between heartbeats, on links and in the ownership log. */
+  public static Timings forRoundTrip(Duration roundTrip) {
+    return new Timings(Math.max(roundTrip.toNanos(), LEAST_ROUND_TRIP_NANOS));
+  }
+
+  public long roundTripNanos() {
+    return roundTripNanos;
+  }
+
+  /** The gap between heartbeats on a link between two shards. */
+  public long pulseNanos() {
+    return 20 * MS;
+  }
+
+  /** The gap between heartbeats on an agent's links, and in the ownership log. */
   public long heartbeatNanos() {
     return 50 * MS;
+  }
+
+  /** A follower tells the other of this much silence, which it then knows by {@link #lostNanos}. */
+  public long fadingNanos() {
+    return lostNanos() - roundTripNanos / 2;
+  }
+
+  /** Two followers replace an owner whose links were silent for this long. TCP mends sooner. */
+  public long lostNanos() {
+    return 2 * roundTripNanos;
+  }
+
+  /** A link that came back from fading is lossy for this long, and gets a round trip more. */
+  public long lossyNanos() {
+    return 10_000 * MS;
   }
 
   /** A link that was silent for this long is avoided while there is another way. */
@@ -26,7 +93,17 @@ public record Timings(long roundTripNanos) {
     return 200 * MS;
   }
 
-  /** An owner that was silent for this long is replaced. */
+  /** A flush that takes this long marks its disk as stalled, and an owner then resigns. */
+  public long stallNanos() {
+    return 300 * MS;
+  }
+
+  /** So does a wait this long, for one flush or two, while both other sites flush quickly. */
+  public long loneStallNanos() {
+    return 250 * MS;
+  }
+
+  /** An owner that was silent for this long is replaced, whatever its links say. */
   public long electionNanos() {
     return 280 * MS + 2 * roundTripNanos;
   }
@@ -54,7 +131,7 @@ public record Timings(long roundTripNanos) {
 
   /** A node answers every call within this time of the request's arrival at the agent. */
   public long callNanos() {
-    return electionNanos() + stragglerNanos() + 10 * roundTripNanos;
+    return 280 * MS + stragglerNanos() + 12 * roundTripNanos;
   }
 
   /** A successful ULA or a notice is written within this time of its cause, or never. */

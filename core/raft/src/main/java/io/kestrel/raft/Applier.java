@@ -40,6 +40,10 @@ final class Applier<R> {
     return appliedIndex;
   }
 
+  long appliedTerm() {
+    return appliedTerm;
+  }
+
   Position position() {
     return new Position(appliedTerm, appliedIndex);
   }

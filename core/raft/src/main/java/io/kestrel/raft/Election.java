@@ -51,10 +51,12 @@ final class Election {
     dueNanos = env.nowNanos() + pace.electionNanos() + turn * 3L * pace.roundTripNanos();
   }
 
-  /** The owner has said that it is gone, so only the turns are waited for. */
+  /**
+   * The owner has said that it is gone, so only a {@link Takeover} and the turns are waited for.
+   */
   void hasten(int ownerSite) {
     postpone(ownerSite);
-    dueNanos -= pace.electionNanos();
+    dueNanos -= pace.electionNanos() - 3 * pace.roundTripNanos() / 2;
   }
 
   void tick() {
@@ -109,6 +111,11 @@ final class Election {
     return standingTerm == hardState.term()
         && hardState.votedFor() == peers.self
         && hardState.log.last().reaches(vote.last());
+  }
+
+  /** Whether this replica could both win a site's vote and give it one, with no more to check. */
+  boolean canPairWith(int site) {
+    return !hardState.hasRecoveryNote() && peers.counts(site) && mayStand();
   }
 
   private void sound() {

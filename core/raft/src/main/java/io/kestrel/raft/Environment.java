@@ -29,6 +29,8 @@ public interface Environment {
   /** Whether the direct link to a site's replica works both ways. */
   boolean reaches(int site);
 
+  Hearing hearing(int site);
+
   Fitness fitness();
 
   /** Whether flushes take so long that nothing should wait for one. */
@@ -69,11 +71,13 @@ public interface Environment {
   /** The rare paths. */
   enum Event {
     ELECTION_WON,
+    TAKEOVER,
     HANDOVER,
     RESIGNATION,
     QUORUM_LOST,
     ENTRIES_OVERWRITTEN,
     PROPOSAL_REPEATED,
+    PROPOSAL_CARRIED,
     FORWARD_REPEATED,
     STATE_SENT,
     STATE_INSTALLED,

@@ -51,15 +51,26 @@ final class Leader {
    * handover it is dropped instead: its proposer tries again when the next term opens.
    */
   boolean order(Entry entry, long bornNanos) {
-    long index = hardState.log.lastIndex() + 1;
-    if (index - hardState.commitIndex() > pace.windowEntries()
-        || env.nowNanos() - bornNanos > pace.expiryNanos()) {
+    if (!admits(bornNanos)) {
       return false;
     }
     if (successor == null) {
       entry.setTerm(hardState.term());
       entry.order(applier.machine, bornNanos);
-      hardState.append(index, entry);
+      hardState.append(hardState.log.lastIndex() + 1, entry);
+    }
+    return true;
+  }
+
+  /** Whether a proposal of an earlier term can be ordered: the log after an index lacks it. */
+  boolean canAdopt(long proposalId, long bornNanos, long afterIndex) {
+    if (afterIndex < hardState.log.baseIndex() || !admits(bornNanos)) {
+      return false;
+    }
+    for (long index = afterIndex + 1; index < openingIndex; index++) {
+      if (hardState.log.get(index).proposalId() == proposalId) {
+        return false;
+      }
     }
     return true;
   }
@@ -130,6 +141,11 @@ final class Leader {
   void close() {
     first.close();
     second.close();
+  }
+
+  private boolean admits(long bornNanos) {
+    return hardState.log.lastIndex() - hardState.commitIndex() < pace.windowEntries()
+        && env.nowNanos() - bornNanos <= pace.expiryNanos();
   }
 
   private boolean haveBothBeenFitFor(long nanos) {

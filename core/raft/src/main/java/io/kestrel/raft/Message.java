@@ -124,8 +124,8 @@ public sealed interface Message extends Encodable {
   }
 
   /**
-   * A yes to a {@link RequestVote}. An owner hands over by giving a binding vote unasked, for a log
-   * that reaches {@code last}.
+   * A yes to a {@link RequestVote}. A handover and a {@link Takeover} give a binding vote unasked,
+   * for a log that reaches {@code last}.
    */
   record Vote(boolean binding, Position last) implements Message {
 
@@ -250,6 +250,27 @@ public sealed interface Message extends Encodable {
     }
   }
 
+  /** A follower tells the other that it is losing the owner of this term, and would stand. */
+  record Orphaned(Position last, Fitness fitness, long nanos) implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(20).put(last).putEnum(fitness).putLong(nanos);
+    }
+  }
+
+  /**
+   * A {@link Forward} that follows a vote. An earlier term may have put it after this index. It is
+   * never declined, since that would not show that it takes no effect.
+   */
+  record Carried(long afterIndex, long bornNanos, Entry entry) implements Message {
+
+    @Override
+    public void encode(Encoder out) {
+      entry.encode(out.putByte(21).putLong(afterIndex).putLong(bornNanos));
+    }
+  }
+
   static Message decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
@@ -280,6 +301,8 @@ public sealed interface Message extends Encodable {
       case 17 -> new Waive(in.getLong(), in.getLong(), in.getBoolean());
       case 18 -> new Waived(in.getLong());
       case 19 -> new Missing();
+      case 20 -> new Orphaned(Position.decode(in), Fitness.decode(in), in.getLong());
+      case 21 -> new Carried(in.getLong(), in.getLong(), Entry.decode(in));
       default -> throw MalformedException.unknown("Message", tag);
     };
   }

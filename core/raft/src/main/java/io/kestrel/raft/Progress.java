@@ -56,6 +56,13 @@ final class Progress {
     fit = false;
   }
 
+  /** A vote has told where the follower's log ends, which spares a rejection. */
+  void startAt(Position last) {
+    if (last.index() > 0 && last.index() < sentIndex && hardState.log.contains(last)) {
+      resumeAfter(last.index());
+    }
+  }
+
   long matchIndex() {
     return matchIndex;
   }

@@ -13,7 +13,7 @@ public abstract class Proposal<R> {
   final long bornNanos;
   long id;
 
-  /** The only term in which it can be appended, once it has been sent. */
+  /** The only term in which it can still be appended, once it has been sent. */
   long term;
 
   long sentNanos;

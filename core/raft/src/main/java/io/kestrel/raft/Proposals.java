@@ -54,6 +54,20 @@ final class Proposals<R> {
     return proposal;
   }
 
+  /**
+   * Offers a new term what earlier ones have left undecided, without waiting to learn its fate. The
+   * new owner appends only what its log lacks, so no log can hold both copies.
+   */
+  void carryInto(long term, Predicate<Proposal<R>> offer) {
+    for (Proposal<R> proposal : sent) {
+      if (proposal.term < term && offer.test(proposal)) {
+        env.count(Environment.Event.PROPOSAL_CARRIED);
+        proposal.term = term;
+        proposal.sentNanos = env.nowNanos();
+      }
+    }
+  }
+
   void onApplied(long id, R result) {
     Proposal<R> proposal = id >= firstId && id < firstId + count ? remove(id, 0) : null;
     if (proposal != null) {

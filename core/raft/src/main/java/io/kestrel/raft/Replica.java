@@ -34,6 +34,9 @@ public final class Replica<R> {
   private @Nullable Leader leader;
   private @Nullable Follower follower;
 
+  /** It outlives the follower if the owner resigns. */
+  private @Nullable Takeover takeover;
+
   /** A replica with no history, which must recover unless its disk says otherwise. */
   public Replica(int partition, int site, Pace pace, Environment env, StateMachine<R> machine) {
     this.env = env;
@@ -203,11 +206,13 @@ public final class Replica<R> {
     } else {
       if (follower != null) {
         follower.tick();
-        if (owner() != NO_OWNER) {
+        // Until this term is committed, a carried proposal may have a copy in an earlier one.
+        if (owner() != NO_OWNER && applier.appliedTerm() == hardState.term()) {
           proposals.repeatOverdue(hardState.term(), follower::forward);
         }
       }
       if (!snapshotReceiver.isComplete()) {
+        tryTakeover();
         election.tick();
       }
     }
@@ -367,10 +372,11 @@ public final class Replica<R> {
       case Message.Vote vote -> onVote(site, vote);
       case Message.Missing _ -> silence.onMissed(peers.third(site));
       case Message.Generations generations -> onGenerations(site, generations);
-      case Message.Resigned _ -> {
-        if (follower != null && !snapshotReceiver.isComplete()) {
-          forgetOwner();
-          election.hasten(site);
+      case Message.Resigned _ -> onResigned(site);
+      case Message.Orphaned word -> {
+        if (takeover != null && takeover.otherSite == site) {
+          takeover.onOrphaned(word);
+          tryTakeover();
         }
       }
       default -> {
@@ -393,7 +399,51 @@ public final class Replica<R> {
           peers.send(site, new Message.Declined(id));
         }
       }
+      case Message.Carried(long afterIndex, long bornNanos, Entry entry) -> {
+        if (owner.canAdopt(entry.proposalId(), bornNanos, afterIndex)
+            && owner.feed(site).forwards.add(entry.proposalId())) {
+          owner.order(entry, bornNanos);
+        }
+      }
       default -> {}
+    }
+  }
+
+  private void onResigned(int site) {
+    Takeover next = takeover;
+    if (follower != null && next != null && !snapshotReceiver.isComplete()) {
+      forgetOwner();
+      election.hasten(site);
+      takeover = next;
+      next.onResigned();
+      tryTakeover();
+    }
+  }
+
+  /** Votes for the other follower if it is time to, and sends it all that waits. */
+  private void tryTakeover() {
+    Takeover current = takeover;
+    if (current == null
+        || snapshotReceiver.isComplete()
+        || !election.canPairWith(current.otherSite)
+        || !current.proceed()) {
+      return;
+    }
+    env.count(Environment.Event.TAKEOVER);
+    int site = current.otherSite;
+    hardState.vote(hardState.term() + 1, site);
+    leaveRole();
+    peers.send(site, new Message.Vote(true, hardState.log.last()));
+    proposals.carryInto(
+        hardState.term(),
+        proposal -> {
+          long bornNanos = current.otherClock.toPeer(proposal.bornNanos);
+          peers.send(
+              site, new Message.Carried(applier.appliedIndex(), bornNanos, proposal.entry()));
+          return true;
+        });
+    if (queries.needsProbe()) {
+      peers.send(site, queries.probe(0));
     }
   }
 
@@ -428,7 +478,14 @@ public final class Replica<R> {
     if (election.onVote(site, vote)) {
       env.count(Environment.Event.ELECTION_WON);
       leaveRole();
-      leader = new Leader(env, pace, hardState, peers, applier, silence);
+      var owner = new Leader(env, pace, hardState, peers, applier, silence);
+      leader = owner;
+      owner.feed(site).startAt(vote.last());
+      proposals.carryInto(
+          hardState.term(),
+          proposal ->
+              owner.canAdopt(proposal.id, proposal.bornNanos, applier.appliedIndex())
+                  && owner.order(proposal.entry(), proposal.bornNanos));
     } else if (hardState.term() > term) {
       forgetOwner();
     }
@@ -440,6 +497,9 @@ public final class Replica<R> {
     election.postpone(site);
     if (follower == null) {
       follower = new Follower(site, env, pace, hardState, peers, applier, snapshotReceiver);
+      takeover = new Takeover(site, env, pace, hardState, peers);
+    } else if (takeover != null) {
+      takeover.onOwnerHeard();
     }
     return follower;
   }
@@ -455,6 +515,7 @@ public final class Replica<R> {
 
   private void forgetOwner() {
     follower = null;
+    takeover = null;
     snapshotReceiver.abandon();
     queries.restart();
   }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -45,6 +46,9 @@ final class Trio {
   final boolean[] cutOff = new boolean[SITES];
   final Map<Environment.Event, Integer> events = new EnumMap<>(Environment.Event.class);
   double loss;
+
+  /** What the links say of a site. They notice nothing unless a test has them do so. */
+  IntFunction<Hearing> hearing = _ -> Hearing.HEARD;
 
   /** Chooses messages to lose. */
   Predicate<Envelope> lost = _ -> false;
@@ -275,6 +279,11 @@ final class Trio {
     @Override
     public boolean reaches(int to) {
       return !cutOff[site] && !cutOff[to] && !sites[to].stoppedAsWaived;
+    }
+
+    @Override
+    public Hearing hearing(int of) {
+      return hearing.apply(of);
     }
 
     @Override

@@ -1,7 +1,9 @@
 package io.kestrel.node.context;
 
 import io.kestrel.codec.Endpoint;
+import io.kestrel.protocol.Contact;
 import io.kestrel.protocol.Counter;
+import io.kestrel.protocol.ListeningClock;
 import io.kestrel.protocol.Timings;
 import io.kestrel.raft.Environment;
 import java.util.Arrays;
@@ -18,6 +20,7 @@ public final class Context {
   public final PeerKeys hostKeys = new PeerKeys();
   private final long[] stats = new long[Stat.values().length];
   private final long[] events = new long[Environment.Event.values().length];
+  private final ListeningClock listening = new ListeningClock();
   private long nowNanos;
 
   public Context(Endpoint self, Timings timings, RandomGenerator random) {
@@ -32,6 +35,11 @@ public final class Context {
 
   public void setTime(long nanos) {
     nowNanos = nanos;
+    listening.advance(nanos);
+  }
+
+  public Contact newContact() {
+    return new Contact(listening, timings);
   }
 
   public long nanosSince(long thenNanos) {

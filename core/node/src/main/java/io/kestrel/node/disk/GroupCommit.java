@@ -6,6 +6,7 @@ import io.kestrel.node.context.Stat;
 import io.kestrel.store.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Gathers the records of all of a shard's partitions, and flushes one batch at a time. */
 public final class GroupCommit {
@@ -15,9 +16,7 @@ public final class GroupCommit {
   private static final long WRITE_BEHIND_NANOS = 20_000_000;
   private static final int MAX_WRITE_BEHIND_BYTES = 32 << 20;
 
-  /** A flush that takes this long marks the disk as stalled, until a while after it ends. */
-  private static final long STALL_NANOS = 300_000_000;
-
+  /** A disk counts as stalled for this long after the flush that stalled has ended. */
   private static final long STALL_MEMORY_NANOS = 1_000_000_000;
 
   // Limits of the mean flush. They are far apart, so that like disks never pass ownership around.
@@ -38,22 +37,31 @@ public final class GroupCommit {
     final Encoder records = new Encoder();
     final List<Writer> writers = new ArrayList<>();
     final List<Runnable> callbacks = new ArrayList<>();
+
+    /** When its first writer began to wait. */
+    long awaitedNanos;
   }
 
   private final Context context;
   private final Store store;
+  private final BooleanSupplier othersFlushQuickly;
   private Batch open = new Batch();
   private Batch sealed = new Batch();
   private boolean flushing;
   private long sealedNumber;
   private long sealedNanos;
   private long stalledNanos;
+
+  /** When the last flush that has ended began. */
+  private long provenNanos;
+
   private long meanFlushNanos;
   private long totalBytes;
 
-  public GroupCommit(Context context, Store store) {
+  public GroupCommit(Context context, Store store, BooleanSupplier othersFlushQuickly) {
     this.context = context;
     this.store = store;
+    this.othersFlushQuickly = othersFlushQuickly;
   }
 
   /** Counts a batch that was read back from disk. */
@@ -65,6 +73,7 @@ public final class GroupCommit {
     sealedNumber = lastBatch;
     sealedNanos = context.nowNanos() - WRITE_BEHIND_NANOS;
     stalledNanos = context.nowNanos() - STALL_MEMORY_NANOS;
+    provenNanos = context.nowNanos() - SLOW_NANOS;
   }
 
   /**
@@ -82,6 +91,9 @@ public final class GroupCommit {
   public void requestFlush(Writer writer) {
     if (!writer.waiting) {
       writer.waiting = true;
+      if (open.writers.isEmpty()) {
+        open.awaitedNanos = context.nowNanos();
+      }
       open.writers.add(writer);
     }
   }
@@ -107,10 +119,16 @@ public final class GroupCommit {
   }
 
   public boolean isStalled() {
-    if (flushing && context.nanosSince(sealedNanos) > STALL_NANOS) {
+    if (flushing
+        && (context.nanosSince(sealedNanos) > context.timings.stallNanos() || lagsAlone())) {
       stalledNanos = context.nowNanos();
     }
     return context.nanosSince(stalledNanos) < STALL_MEMORY_NANOS;
+  }
+
+  /** Whether a flush has just shown this disk to be well. An idle one shows nothing. */
+  public boolean flushesQuickly() {
+    return !isSlow() && context.nanosSince(provenNanos) < SLOW_NANOS;
   }
 
   public boolean isSlow() {
@@ -152,11 +170,22 @@ public final class GroupCommit {
           context.count(Stat.LOG_BYTES, batch.records.size());
           // The cap keeps one hiccup from counting as slowness.
           meanFlushNanos +=
-              (Math.min(context.nanosSince(sealedNanos), STALL_NANOS) - meanFlushNanos) / 8;
+              (Math.min(context.nanosSince(sealedNanos), context.timings.stallNanos())
+                      - meanFlushNanos)
+                  / 8;
+          provenNanos = sealedNanos;
           flushing = false;
 
           finish(batch);
         });
+  }
+
+  /** Like disks must all go on serving, however slow. One that is alone in it need not. */
+  private boolean lagsAlone() {
+    Batch oldest = sealed.writers.isEmpty() ? open : sealed;
+    return !oldest.writers.isEmpty()
+        && context.nanosSince(oldest.awaitedNanos) > context.timings.loneStallNanos()
+        && othersFlushQuickly.getAsBoolean();
   }
 
   private static void finish(Batch batch) {

@@ -4,6 +4,7 @@ import io.kestrel.codec.Link;
 import io.kestrel.codec.PeerClock;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.state.Carrier;
+import io.kestrel.protocol.Contact;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.ToAgent;
@@ -23,19 +24,15 @@ public final class Agents {
     final Link link;
     final PeerClock clock = new PeerClock();
     final List<Route> routes = new ArrayList<>();
-    final long openedNanos = context.nowNanos();
+    final Contact contact = context.newContact();
     final long number = linksOpened++;
 
     Agent(Link link) {
       this.link = link;
     }
 
-    boolean isHeard() {
-      return clock.heardWithin(context.timings.suspectNanos(), context.nowNanos());
-    }
-
     boolean isUsable() {
-      return isHeard() && link.isWritable();
+      return contact.isHeard() && link.isWritable();
     }
   }
 
@@ -109,7 +106,9 @@ public final class Agents {
   }
 
   public void onHeartbeat(Link link, long peerNanos) {
-    agent(link).clock.observe(peerNanos, context.nowNanos());
+    Agent agent = agent(link);
+    agent.clock.observe(peerNanos, context.nowNanos());
+    agent.contact.onMessage(); // Calls do not count, which spares each a look-up.
   }
 
   public void onReaches(Link link, ToNode.Reaches reaches) {
@@ -144,8 +143,7 @@ public final class Agents {
 
   public void sendHeartbeats() {
     for (Agent agent : agents.values()) {
-      boolean justOpened = context.nanosSince(agent.openedNanos) < context.timings.suspectNanos();
-      agent.link.send(new ToAgent.Heartbeat(context.nowNanos(), justOpened || agent.isHeard()));
+      agent.link.send(new ToAgent.Heartbeat(context.nowNanos(), agent.contact.isHeard()));
     }
   }
 
@@ -173,7 +171,7 @@ public final class Agents {
   /** Whether an agent of a site is heard, and knows a way to the host. */
   public boolean reachesAt(int site, long hostKey) {
     for (Route route : byHost.getOrDefault(hostKey, List.of())) {
-      if (route.agent.link.peer().site() == site && route.agent.isHeard()) {
+      if (route.agent.link.peer().site() == site && route.agent.contact.isHeard()) {
         return true;
       }
     }

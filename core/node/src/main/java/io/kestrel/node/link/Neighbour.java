@@ -2,20 +2,21 @@ package io.kestrel.node.link;
 
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
+import io.kestrel.protocol.Contact;
 import org.jspecify.annotations.Nullable;
 
 /** Another shard at the far end of an open link, and what it has said that it hosts. */
 public final class Neighbour {
   final Link link;
   final ToShard.@Nullable Hosting[] hosted;
-  long heardNanos;
-  boolean hearsUs = true;
+  final Contact contact;
+  boolean flushesQuickly;
   boolean listed;
 
-  Neighbour(Link link, int partitions, long nowNanos) {
+  Neighbour(Link link, int partitions, Contact contact) {
     this.link = link;
     hosted = new ToShard.Hosting[partitions];
-    heardNanos = nowNanos;
+    this.contact = contact;
   }
 
   public Endpoint endpoint() {

@@ -8,6 +8,7 @@ import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.raft.Envelope;
+import io.kestrel.raft.Hearing;
 import io.kestrel.raft.Message;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +32,7 @@ public final class Neighbours {
   }
 
   public void onOpen(Link link) {
-    neighbours.put(link, new Neighbour(link, partitions, context.nowNanos()));
+    neighbours.put(link, new Neighbour(link, partitions, context.newContact()));
   }
 
   public void onClose(Link link) {
@@ -47,9 +48,12 @@ public final class Neighbours {
   /** Notes a message, and acts on it if it is about the links themselves. Returns its sender. */
   public Neighbour onMessage(Link link, ToShard message) {
     Neighbour from = Objects.requireNonNull(neighbours.get(link));
-    from.heardNanos = context.nowNanos();
+    from.contact.onMessage();
     switch (message) {
-      case ToShard.Heartbeat heartbeat -> from.hearsUs = heartbeat.hearsYou();
+      case ToShard.Heartbeat heartbeat -> {
+        from.contact.onHeartbeat(heartbeat.hearsYou());
+        from.flushesQuickly = heartbeat.flushesQuickly();
+      }
       case ToShard.Listed _ -> from.listed = true;
       case ToShard.Hosting hosting -> {
         from.hosted[hosting.partition()] = hosting;
@@ -64,11 +68,9 @@ public final class Neighbours {
     return from;
   }
 
-  public void sendHeartbeats() {
+  public void sendHeartbeats(boolean flushesQuickly) {
     for (Neighbour neighbour : neighbours.values()) {
-      neighbour.send(
-          new ToShard.Heartbeat(
-              context.nanosSince(neighbour.heardNanos) < context.timings.suspectNanos()));
+      neighbour.send(new ToShard.Heartbeat(neighbour.contact.isHeard(), flushesQuickly));
     }
   }
 
@@ -109,6 +111,19 @@ public final class Neighbours {
 
   public boolean reaches(int site, int partition) {
     return isGood(host(site, partition));
+  }
+
+  public Hearing hearing(int site, int partition) {
+    Neighbour host = host(site, partition);
+    if (host == null || host.contact.unexplainedNanos() >= context.timings.lostNanos()) {
+      return Hearing.LOST;
+    }
+    boolean fading = host.contact.unexplainedNanos() >= context.timings.fadingNanos();
+    return fading ? Hearing.FADING : Hearing.HEARD;
+  }
+
+  public boolean otherSitesFlushQuickly() {
+    return flushesQuickly(otherSite(1)) && flushesQuickly(otherSite(2));
   }
 
   public boolean anotherSiteServes(int partition) {
@@ -181,14 +196,17 @@ public final class Neighbours {
     return isGood(third) ? third : direct;
   }
 
+  private boolean flushesQuickly(int site) {
+    return neighbours.values().stream()
+        .anyMatch(one -> one.endpoint().site() == site && one.flushesQuickly && isGood(one));
+  }
+
   private int otherSite(int step) {
     return (context.site() + step) % SITES;
   }
 
   private boolean isGood(@Nullable Neighbour neighbour) {
-    return neighbour != null
-        && neighbour.hearsUs
-        && context.nanosSince(neighbour.heardNanos) < context.timings.suspectNanos();
+    return neighbour != null && neighbour.contact.isGood();
   }
 
   private void chooseHost(int site, int partition) {

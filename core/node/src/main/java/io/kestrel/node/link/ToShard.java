@@ -11,11 +11,11 @@ import io.kestrel.raft.Envelope;
 /** What shards say to each other. */
 public sealed interface ToShard extends Encodable {
 
-  record Heartbeat(boolean hearsYou) implements ToShard {
+  record Heartbeat(boolean hearsYou, boolean flushesQuickly) implements ToShard {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(1).putBoolean(hearsYou);
+      out.putByte(1).putBoolean(hearsYou).putBoolean(flushesQuickly);
     }
   }
 
@@ -82,7 +82,7 @@ public sealed interface ToShard extends Encodable {
   static ToShard decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
-      case 1 -> new Heartbeat(in.getBoolean());
+      case 1 -> new Heartbeat(in.getBoolean(), in.getBoolean());
       case 2 -> new Replication(in.getShort(), Envelope.decode(in));
       case 3 -> new Hosting(in.getShort(), in.getLong(), in.getEnum(Readiness.values()));
       case 4 -> new Dropped(in.getShort());

@@ -12,14 +12,21 @@ public final class Network {
 
   private final World world;
   private final long oneWayNanos;
-  private final long jitterNanos;
   private final boolean[][] cut = new boolean[Endpoint.SITES][Endpoint.SITES];
   private final List<Socket> sockets = new ArrayList<>();
+  private long jitterNanos;
+  private double loss;
 
   public Network(World world, long oneWayNanos, long jitterNanos) {
     this.world = world;
     this.oneWayNanos = oneWayNanos;
     this.jitterNanos = jitterNanos;
+  }
+
+  /** Sets the share of messages between sites that TCP must send again, and each way's jitter. */
+  public void degrade(double newLoss, long newJitterNanos) {
+    loss = newLoss;
+    jitterNanos = newJitterNanos;
   }
 
   /** Stops the traffic in one direction. It is held, as TCP holds it, and nobody is told. */
@@ -85,6 +92,23 @@ public final class Network {
   long delayNanos(SimProcess from, SimProcess to) {
     return from.site() == to.site()
         ? world.random().nextLong(LOCAL_NANOS)
-        : oneWayNanos + world.random().nextLong(jitterNanos + 1);
+        : repairNanos() + crossingNanos();
+  }
+
+  private long crossingNanos() {
+    return oneWayNanos + world.random().nextLong(jitterNanos + 1);
+  }
+
+  /**
+   * A loss shows when a later segment is acknowledged, and a quarter of a round trip has passed
+   * (RFC 8985 6.2). The copy can be lost too. Whatever is behind it waits.
+   */
+  private long repairNanos() {
+    long nanos = 0;
+    while (loss > 0 && world.chance(loss)) {
+      long nextSegmentNanos = world.random().nextLong(20 * World.MS);
+      nanos += nextSegmentNanos + crossingNanos() + crossingNanos() + oneWayNanos / 2;
+    }
+    return nanos;
   }
 }

@@ -46,12 +46,12 @@ final class Story {
   final Mme second;
   private final Simulation simulation;
 
-  private Story(long seed, int nodesPerSite, Tuning tuning) {
+  private Story(long seed, int nodesPerSite, Tuning tuning, int subscribers) {
     world = new World(seed, null);
     cluster =
         new Cluster(world, new Shape(1, nodesPerSite, 1, 1, 28 * MS, MS, tuning, 1 << 16, 1 << 20));
-    History history = new History(world, ALICE + 1, tuning);
-    clients = Clients.create(world, cluster, history, ALICE + 1, 3, false);
+    History history = new History(world, subscribers, tuning);
+    clients = Clients.create(world, cluster, history, subscribers, 3, false);
     simulation = new Simulation(world, cluster, history, clients);
     network = cluster.network();
     operator = clients.operator();
@@ -64,8 +64,12 @@ final class Story {
   }
 
   static void tell(int nodesPerSite, Tuning tuning, Consumer<Story> plot) {
+    tell(nodesPerSite, tuning, ALICE + 1, plot);
+  }
+
+  static void tell(int nodesPerSite, Tuning tuning, int subscribers, Consumer<Story> plot) {
     for (int seed = 1; seed <= TELLINGS; seed++) {
-      Story story = new Story(seed, nodesPerSite, tuning);
+      Story story = new Story(seed, nodesPerSite, tuning, subscribers);
       try {
         story.simulation.start(_ -> 0);
         story.simulation.require("site a owns", () -> story.replica(B).owner() == A);
