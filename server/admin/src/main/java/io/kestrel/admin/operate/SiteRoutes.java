@@ -36,10 +36,6 @@ public final class SiteRoutes {
     setDrained(http, false);
   }
 
-  public void waive(Context http) {
-    new WaiveRoute(cluster).post(http);
-  }
-
   private void setDrained(Context http, boolean drained) {
     int site = site(http);
     Refusals.expectEverywhere(
