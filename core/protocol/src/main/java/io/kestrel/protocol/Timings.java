@@ -43,8 +43,8 @@ public final class Timings {
         "the way through the third site is tried before an election");
     check(electionNanos() > lostNanos() + 2 * TICK_NANOS, "a takeover comes before an election");
     check(
-        stragglerNanos() > lostNanos() + 3 * roundTripNanos + 2 * TICK_NANOS,
-        "a ULR that waits through a takeover is no straggler");
+        stragglerNanos() > 2 * roundTripNanos + stallNanos(),
+        "a ULR that leaves a stalled site is no straggler");
     check(
         callNanos() > Math.max(electionNanos(), stallNanos()) + 10 * roundTripNanos,
         "a call outlasts an election, with its turns");
