@@ -61,6 +61,23 @@ At 760,000 a second, after step 3:
 
 ZGC stays. A pause of 11 ms would be the 99.9th percentile of every AIR.
 
+## What is not shown
+
+The aim of writing within 1 ms at p99 was not met. The best was 4 ms, at 475,000 a second, and at 950,000 it was 48 ms. Other work took
+the same cores at times, so these are upper bounds, but the budget above leaves turns of about 1 ms at best. A series of all steps side
+by side, three times over, was starved of CPU and gave nothing.
+
+## Release 0.6.0 on 4 cores a site
+
+With 40 million subscribers, 2 shards, 2 agent threads and a site dead, for 30 s, under the earlier generator and on the same busy machine:
+
+| Times the peak | Attaches on time | µs a request: nodes, agents, WAN, load | The load wrote late, p99 |
+|---|---|---|---|
+| 1 | 96.3% | 29, 24, 3, 28 | 3.7 ms |
+| 2 | 75.4% | 15, 12, 1, 16 | 11.7 ms |
+
+Neither reached 99%, so these do not give its highest rate. That needs a quiet machine, and `--launcher` to alternate the two releases.
+
 ## The WAN
 
 It was left as it is. Under an offered 285,000 requests a second it took 0.2 of a core, and 60% of that in system calls. It pays by the
