@@ -95,6 +95,7 @@ public final class Shard implements Core {
     counters.add(new Counter("disk_stalled", services.log.isStalled() ? 1 : 0));
     counters.add(
         new Counter("notices_refused_lately", services.backlog.wasRefusedLately() ? 1 : 0));
+    counters.add(new Counter("site_agent_links", services.agents.heardAtThisSite()));
     counters.addAll(processCounters.get());
     counters.add(
         new Counter(

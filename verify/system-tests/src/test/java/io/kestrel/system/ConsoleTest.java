@@ -243,6 +243,17 @@ class ConsoleTest {
   }
 
   @Test
+  @Order(LAST - 1)
+  void aSiteWhoseOnlyAgentIsDeadIsNotGreen() throws Exception {
+    lab.ok("lab kill c-agent1");
+    browser.await("#alarms", "NO_AGENT at site c");
+    browser.await("#sites .site2 .bad", "no agent");
+    Run status = lab.run("status");
+    assertThat(status.exitCode()).isOne();
+    assertThat(status.output()).contains("ALARM NO_AGENT at c", "start them");
+  }
+
+  @Test
   @Order(LAST)
   void showsASiteDie() throws Exception {
     lab.ok("lab kill c");

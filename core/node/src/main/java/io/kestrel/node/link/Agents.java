@@ -147,6 +147,12 @@ public final class Agents {
     }
   }
 
+  public long heardAtThisSite() {
+    return agents.values().stream()
+        .filter(agent -> agent.link.peer().site() == context.site() && agent.contact.isHeard())
+        .count();
+  }
+
   public void broadcast(ToAgent message) {
     agents.keySet().forEach(link -> link.send(message));
   }
