@@ -488,6 +488,8 @@ The median attach takes 90 to 105 ms here, so a few milliseconds move the share 
 
 No checker's verdict found a fault in these rounds. Reading what they had let pass did, three times in a row: [an AIR at the onset of a slow disk](ownership-log.md#the-airs-that-already-wait), and then a gap in each of two fixes.
 
+In a lab, the same release passed half an hour of chaos (seed 44, 163 faults) and `audit lab --seed 7` (20 faults). Neither checker bars a subscriber, or sends a PUR, NOR or RDR, so [a separate campaign](late-reports.md#the-last-campaign) did.
+
 Left as they are:
 
 - **A restart, a stalled disk and a split together.** A lane must flush its epoch before its first vector, which promise 1 needs. With flushes of 4 s, the site refuses AIRs for up to 4.6 s, and with 1 s it refuses none. The promise now says so.
