@@ -1,12 +1,13 @@
 package io.kestrel.client;
 
-import io.kestrel.client.ShardLink.Health;
 import io.kestrel.codec.Core;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Invariant;
 import io.kestrel.codec.Link;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Contact;
+import io.kestrel.protocol.ListeningClock;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
@@ -30,13 +31,11 @@ import org.jspecify.annotations.Nullable;
  * means that no attempt took effect.
  */
 public final class NodeClient implements Core {
-  /** A longer gap between two turns was our own pause, in which nobody could be heard. */
-  private static final long MAX_TURN_NANOS = 20_000_000;
-
   private final int site;
   private final Timings timings;
   private final ReplicaMap replicas;
   private final Dispatcher dispatcher;
+  private final ListeningClock listening = new ListeningClock();
   private final List<ShardLink> shards = new ArrayList<>();
   private final IdentityHashMap<Link, ShardLink> shardsByLink = new IdentityHashMap<>();
   private final Set<ToNode.Reaches> reached = new LinkedHashSet<>();
@@ -45,7 +44,6 @@ public final class NodeClient implements Core {
   private Topology topology;
   private long nowNanos;
   private long lastTurnNanos;
-  private long listenedNanos;
   private long sinceHeartbeatNanos;
 
   public NodeClient(
@@ -149,7 +147,7 @@ public final class NodeClient implements Core {
 
   @Override
   public void onOpen(Link link) {
-    ShardLink shard = new ShardLink(link);
+    ShardLink shard = new ShardLink(link, new Contact(listening, timings));
     shards.add(shard);
     shardsByLink.put(link, shard);
     link.send(new ToNode.Heartbeat(nowNanos));
@@ -162,22 +160,18 @@ public final class NodeClient implements Core {
     if (shard == null) {
       return;
     }
-    // Any message is a sign of life: a heartbeat may be queued behind many replies.
-    shard.heardNanos = listenedNanos;
-    if (shard.health == Health.SILENT) {
-      shard.health = Health.USABLE;
-    }
+    shard.contact.onMessage();
     switch (ToAgent.decode(message)) {
       case ToAgent.Reply reply -> dispatcher.onReply(shard, reply, nowNanos);
       case ToAgent.Deliver deliver -> notices.accept(link, deliver);
       case ToAgent.Hosting hosting -> onHosting(shard, hosting);
       case ToAgent.Heartbeat(long nanos, boolean hearsYou) -> {
         shard.clock.observe(nanos, nowNanos);
+        shard.connected = true;
         // At home a cut in one direction is unlikely, and a pause of ours would look like one.
-        if (hearsYou || link.peer().site() == site) {
-          shard.health = Health.USABLE;
-        } else {
-          avoid(shard, Health.DEAF);
+        shard.contact.onHeartbeat(hearsYou || link.peer().site() == site);
+        if (!shard.isUsable()) {
+          avoid(shard);
         }
       }
     }
@@ -188,7 +182,8 @@ public final class NodeClient implements Core {
     ShardLink shard = shardsByLink.remove(link);
     if (shard != null) {
       shards.remove(shard);
-      avoid(shard, Health.CLOSED);
+      shard.connected = false;
+      avoid(shard);
     }
   }
 
@@ -196,7 +191,7 @@ public final class NodeClient implements Core {
   public void endTurn() {
     long turnNanos = Math.clamp(nowNanos - lastTurnNanos, 0, timings.heartbeatNanos());
     lastTurnNanos = nowNanos;
-    listenedNanos += Math.min(turnNanos, MAX_TURN_NANOS);
+    listening.advance(nowNanos);
     sinceHeartbeatNanos += turnNanos;
     if (sinceHeartbeatNanos >= timings.heartbeatNanos()) {
       sinceHeartbeatNanos = 0;
@@ -204,9 +199,10 @@ public final class NodeClient implements Core {
     }
     for (int i = 0; i < shards.size(); i++) {
       ShardLink shard = shards.get(i);
-      if (shard.isUsable() && listenedNanos - shard.heardNanos > timings.suspectNanos()) {
-        avoid(shard, Health.SILENT);
+      if (shard.wasUsable && !shard.isUsable()) {
+        avoid(shard);
       }
+      shard.wasUsable = shard.isUsable();
       if (shard.demoted) {
         shard.demoted = false;
         dispatcher.abandon(shard, call -> isBetterElsewhere(call, shard), nowNanos);
@@ -232,8 +228,7 @@ public final class NodeClient implements Core {
     return best != null && best != shard;
   }
 
-  private void avoid(ShardLink shard, Health why) {
-    shard.health = why;
+  private void avoid(ShardLink shard) {
     dispatcher.abandon(shard, call -> route(call) != shard, nowNanos);
   }
 
