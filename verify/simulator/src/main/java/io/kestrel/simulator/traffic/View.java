@@ -56,7 +56,6 @@ final class View {
       StringBuilder text = new StringBuilder(apn.name());
       line.addresses().stream()
           .filter(fixed -> fixed.apn().equals(apn.name()))
-          .filter(apn::carries)
           .map(fixed -> InetAddress.ofLiteral(fixed.address()).getAddress())
           // PDN-Type 0 is IPv4 alone, and 1 is IPv6 alone.
           .filter(address -> apn.pdnType() != (address.length == 4 ? 1 : 0))
