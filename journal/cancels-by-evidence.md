@@ -15,7 +15,7 @@ half second made every returning phone wait, and cost any slow MME its connectio
 | **One live copy, authorised by an entry** | Chosen. Every replica knows from the log whether a copy may be on its way, and by which route. The usual ULR needs no further entry, since its own authorises the CLR. |
 
 The price is paid where evidence cannot be had. A copy that was on its way when its site or agent died blocks that one phone at that one MME for 12 s, where it
-was 0.5 s. We replaced three stories that demanded success within 1.5 s there. They now demand 3004 or success, and success within 12.5 s.
+was 0.5 s. We replaced three stories that demanded success at the first try there. They now demand 3004 or success, and success within 12.5 s.
 
 ## Keeping it flat
 
@@ -65,3 +65,34 @@ A late answer can show that the order did break, but S6a has no message that und
 
 ## Measured
 
+`experiments/cancel-order/measure.py` puts real TCP between scripted MMEs and a lab whose sites are 60 ms apart. Its MMEs never retransmit. The machine was a shared 32-core
+virtual one with a load average of 60 to 100, so waits are upper bounds. The new code had three runs, as it was mended, and 0.6.0 had one.
+
+| Case | 0.6.0 | Now |
+|---|---|---|
+| Three-way races at gaps of 0 to 400 ms, 2,100 ULRs | 68 got 3002; p99 605 ms | 0, 0 and 7 got 3002; p99 82, 125 and 386 ms |
+| A-B-A by the same connection | p99 593 ms | p99 87, 113 and 172 ms |
+| A-B-A through another site | p99 595 ms | p99 218, 252 and 606 ms. In the first run a return after 250 ms took at most 87. |
+| An MME reads nothing for 5 s, while 800 phones leave it and half return | 1 reset, 102 wrong beliefs | None; 237, 235 and 237 of 1,200 ULRs refused |
+| Its paths lose everything for 2 s; for 5 s | 2 resets each; 18 and 19 wrong beliefs | None; 170 to 184 and 348 to 362 refused |
+| Packets held on the wire for 5 s | 1 reset, 10 wrong beliefs, none refused | None; 99 to 131 refused |
+| The same with the agent frozen | 1 reset, 17 wrong beliefs, none refused | No reset; 8 cancels late in the first run, and no wrong belief after; 22 to 33 refused |
+| 400 ms away, 1% loss, 5,000 cancels owed | 2,324 still owed after 60 s | All came in 5 to 8 s, with no reset. Of 1,000 attaches 7, 2 and at last 0 failed. |
+| DWAs take 0.6 s, and phones moved 0.1 s before | p99 602 ms; 33 DWRs to the other, busy MME | p99 74 to 159 ms; 3 to 5 DWRs |
+| One CLR answered with 3001; with no result | 24 copies in 30 s; 26 copies and 26 resets | 8 copies each, no reset, and an alarm |
+| A site has been dead for a second, and its phones register elsewhere | Not comparable: the lab was starved | None fails; p50 70 to 90 ms |
+
+The third run shared 14 cores with sweeps, and its races did not meet the goal of no failure and 250 ms. We did not trace its seven 3002s. They fit a pause of over 0.5 s, after which ULRs count as held up.
+The refusals under stalls are the design at work: those phones return while their CLR is stuck, or their ULR's age is unknown. Release 0.6.0 accepted some of them, and then cancelled them.
+
+The state's work for one notice, from owing it to its evidence, took 150 to 190 ns in a loop over 128 partitions. It allocated 25 bytes, all for the batch. That leaves out the link and the agent.
+
+## Planted bugs
+
+Random runs catch nine planted bugs in these rules within 80 seeds. Three more escaped about two minutes of seeds each, so they are not in `planted-bugs`. Each fails a story of `EvidenceTrapsTest`:
+
+| Bug | Story |
+|---|---|
+| A returning MME's live copy is deleted with its debt | `aRetransmissionDoesNotOvertakeTheCancelThatItsOriginalWentBehind` |
+| A retransmission skips the wait | The same, and `aRetransmissionWaitsForAnUpdateOnAnotherRoute` |
+| A restarted sender reports "never written" | `aSenderThatRestartsNeitherRepeatsItsCopyNorDisownsIt`, once it restarted the owner. A follower knows from its disk what it has applied, and hid the bug. |

@@ -21,6 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ways to mistake something for evidence that a notice has arrived, or that it never will. */
 class EvidenceTrapsTest {
@@ -48,15 +49,17 @@ class EvidenceTrapsTest {
     });
   }
 
-  @Test
-  void aSenderThatRestartsNeitherRepeatsItsCopyNorDisownsIt() {
+  /** The owner applies an entry before its disk says that it is committed, and so may again. */
+  @ParameterizedTest
+  @ValueSource(ints = {A, B})
+  void aSenderThatRestartsNeitherRepeatsItsCopyNorDisownsIt(int site) {
     tell(s -> {
       List<String> heard = listen(s, s.first.port());
-      s.succeed(s.first.register(ALICE, B));
+      s.succeed(s.first.register(ALICE, site));
       s.run(300);
-      s.first.port().sockets(B).forEach(socket -> socket.peer().hold());
-      s.succeed(s.second.register(ALICE, B));
-      s.restart(B);
+      s.first.port().sockets(site).forEach(socket -> socket.peer().hold());
+      s.succeed(s.second.register(ALICE, site));
+      s.restart(site);
       s.run(1000);
       s.assertFails(s.first.register(ALICE, C));
       assertThat(heard).isEmpty();
