@@ -7,11 +7,12 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The other labs start quickly. This one has the collector and the warm-up that users get. */
+/** The other labs start quickly. These have the collector and the warm-up that users get. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ChaosTest {
   @TempDir Path dir;
@@ -21,9 +22,10 @@ class ChaosTest {
     new Lab(dir).destroy();
   }
 
-  @Test
-  void aShortChaosCampaignKeepsEveryPromise() throws Exception {
-    succeed("lab up --subscribers 5000 --shards 1 --agent-threads 1 --partitions 8");
+  @ParameterizedTest
+  @ValueSource(strings = {"--agents-per-site 0", "--agent-threads 1"})
+  void aShortChaosCampaignKeepsEveryPromise(String agents) throws Exception {
+    succeed("lab up --subscribers 5000 --shards 1 --partitions 8 " + agents);
     assertThat(succeed("lab chaos --seed 1 --duration 20s --mmes 30 --threads 1 --sweep 500"))
         .containsPattern("kept +no SQN is issued twice")
         .containsPattern("kept +a query returns the last acknowledged MME")

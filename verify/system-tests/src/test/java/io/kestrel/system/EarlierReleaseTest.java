@@ -63,7 +63,7 @@ class EarlierReleaseTest {
         ProcessConfig.read(nodeFile).masterKeys().getFirst(),
         Files.readAllBytes(files.resolve("master.key")));
 
-    try (var lab = new OperatedLab(folder.root(), 0)) {
+    try (var lab = OperatedLab.ofNodes(folder.root(), 0)) {
       try (AdminClient api = lab.api()) {
         assertThat(api.get(ATTACHED).state().mme()).startsWith(mme + ".");
         assertThat(api.get(ATTACHED).state().nextSeq()).isGreaterThan(highestSeqIssued);

@@ -31,7 +31,7 @@ class LabTest {
 
   @BeforeAll
   static void up() throws Exception {
-    succeed("lab up --subscribers 5000 --shards 1 --agent-threads 1 --partitions 8");
+    succeed("lab up --subscribers 5000 --shards 1 --partitions 8");
   }
 
   @AfterAll
@@ -102,7 +102,7 @@ class LabTest {
   @Test
   void aSiteGrowsAndShrinks() throws Exception {
     succeed("lab grow c");
-    String added = manifest().processes().reversed().get(1).name();
+    String added = manifest().processes().getLast().name();
     assertThat(new Lab(dir).status().orElseThrow().sites().get(2).shards())
         .hasSizeGreaterThan(1)
         .allMatch(shard -> shard.replicas() > 0);

@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -28,28 +27,29 @@ import picocli.CommandLine;
 
 /** A small lab of real processes, and the operator's commands against it. */
 final class OperatedLab implements AutoCloseable {
-  private static final String SHAPE = "--partitions 8 --shards 1 --agent-threads 1";
+  private static final String SHAPE = "--partitions 8 --shards 1";
 
   final Path dir;
 
   /** All that the commands have printed. */
   final StringBuilder printed = new StringBuilder();
 
+  /** Each site has a node and a separate agent. */
   OperatedLab(Path dir, int subscribers) throws IOException, InterruptedException {
-    this(dir, subscribers, Map.of());
+    this(dir, subscribers, SHAPE + " --agent-threads 1");
   }
 
-  OperatedLab(Path dir, int subscribers, Map<String, String> variables)
+  private OperatedLab(Path dir, int subscribers, String shape)
       throws IOException, InterruptedException {
     this.dir = dir;
     Run up =
-        Run.hssWith(
-            variables,
-            "lab up " + SHAPE + " --wan-delay 2ms --subscribers",
-            subscribers,
-            "--dir",
-            dir);
+        Run.hss("lab up " + shape + " --wan-delay 2ms --subscribers", subscribers, "--dir", dir);
     assertThat(up.exitCode()).as(up.output()).isZero();
+  }
+
+  /** Each site is one process: a node that holds its agent. */
+  static OperatedLab ofNodes(Path dir, int subscribers) throws IOException, InterruptedException {
+    return new OperatedLab(dir, subscribers, SHAPE);
   }
 
   /** Writes a lab's configuration, so that a test can give it data before it first starts. */
@@ -85,7 +85,7 @@ final class OperatedLab implements AutoCloseable {
   void closeForRestore() throws Exception {
     Deployment deployment = new Deployment(dir.resolve("deployment"));
     for (Member member : deployment.cluster().members()) {
-      if (!member.isNode()) {
+      if (member.hasAgent()) {
         Files.writeString(
             deployment.processFile(member), "restoring: true\n", StandardOpenOption.APPEND);
       }

@@ -267,7 +267,7 @@ class OperatorTest {
     long subscribers = api.status().subscribers();
     long passed = api.get(FIRST).sqn();
     for (int life = 1; life <= 2; life++) {
-      try (var empty = new OperatedLab(work.resolve("life" + life), 0);
+      try (var empty = OperatedLab.ofNodes(work.resolve("life" + life), 0);
           AdminClient restored = empty.api()) {
         assertThat(empty.run("restore --overwrite --key", backupKey, backup).output())
             .contains("hss init --restoring");

@@ -25,8 +25,14 @@ public final class Guest {
   public static final boolean INSIDE = Boolean.getBoolean("hss.guest");
 
   private static final Path IMAGE = Path.of("guest/image").toAbsolutePath();
-  private static final int LIMIT_MINUTES = 20;
+  private static final int LIMIT_MINUTES = 40;
   private static final int MOST_CORES = 8;
+
+  /**
+   * Emulation is some 25 times slower than this machine, too slow for the product's timers. A
+   * kernel that is told of a 30 GHz processor runs its clock about ten times slower too.
+   */
+  private static final String SLOW_CLOCK = "tsc_early_khz=30000000 tsc=reliable clocksource=tsc";
 
   private Guest() {}
 
@@ -77,7 +83,7 @@ public final class Guest {
     System.exit(all && summary.getTotalFailureCount() == 0 ? 0 : 1);
   }
 
-  /** It ends with a copy of the logs, for whoever has a failure to explain. */
+  /** It keeps a copy of the logs outside, for whoever has a failure to explain. */
   private static String script(Class<?> tests) {
     String arguments =
         Stream.of(
@@ -98,6 +104,7 @@ public final class Guest {
     -XX:+UnlockDiagnosticVMOptions -XX:-BytecodeVerificationRemote -XX:-AlwaysPreTouch \
     -Dhss.warmUpMillis=0 -Djava.io.tmpdir=/dev/shm"
     cd && ln -s %s src
+    while sleep 1; do cp -r target/interop/* /dev/work; done 2>/dev/null &
     %s $HSS_JAVA_OPTS %s
     status=$?
     [[ -d target ]] && cp -r target/interop/* /dev/work
@@ -124,7 +131,7 @@ public final class Guest {
                 "-initrd",
                 IMAGE.resolve("initrd").toString(),
                 "-append",
-                "console=ttyS0 quiet panic=-1 mitigations=off",
+                "console=ttyS0 quiet panic=-1 mitigations=off no_timer_check " + SLOW_CLOCK,
                 "-virtfs",
                 "local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap",
                 "-virtfs",

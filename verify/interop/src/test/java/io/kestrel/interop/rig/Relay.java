@@ -27,7 +27,8 @@ public final class Relay implements AutoCloseable {
   public static Relay overSctp(TestLab lab, String name, OtpPeer peer, int peerPort)
       throws Exception {
     String hss = link(TestLab.SCTP_HOSTS.getFirst(), lab.port("a"), "No_TLS; No_TCP;");
-    return new Relay(lab, name, "", hss, peer, peerPort);
+    // It does not start without an address beyond loopback, though that goes only into its CER.
+    return new Relay(lab, name, "ListenOn = \"192.0.2.1\";", hss, peer, peerPort);
   }
 
   private Relay(TestLab lab, String name, String options, String hss, OtpPeer peer, int peerPort)

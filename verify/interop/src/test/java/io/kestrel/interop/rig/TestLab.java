@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class TestLab {
   public static final String REALM = LabShape.REALM;
   public static final String HSS = "hss." + REALM;
-  public static final Duration PATIENCE = Duration.ofSeconds(Guest.INSIDE ? 300 : 30);
+  public static final Duration PATIENCE = Duration.ofSeconds(30);
 
   /** In the guest, site a also listens for SCTP on these hosts, at the port that it has for TCP. */
   public static final List<String> SCTP_HOSTS = List.of("127.0.0.2", "127.0.0.3");
@@ -197,9 +197,9 @@ public final class TestLab {
   }
 
   private static LabShape shapeAt(int basePort) {
-    // An emulated processor is slow, so the guest gets few processes and patient timers.
+    // An emulated processor is slow, so the guest gets few processes.
     return Guest.INSIDE
-        ? new LabShape(0, 1, 1, 0, 1, 1, 3, 200_000, basePort)
+        ? new LabShape(0, 1, 1, 0, 1, 1, 3, 2000, basePort)
         : new LabShape(0, 1, 1, 1, 1, 2, 8, 2000, basePort);
   }
 

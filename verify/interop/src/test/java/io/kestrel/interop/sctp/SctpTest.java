@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Timeout;
 
 /** Runs the other classes of this package in a guest, since many kernels lack SCTP. */
 @Needs({ERLANG, FREEDIAMETER, OPENSSL})
-@Timeout(value = 25, unit = TimeUnit.MINUTES)
+@Timeout(value = 45, unit = TimeUnit.MINUTES)
 class SctpTest {
   @BeforeAll
   static void requireGuest() {
