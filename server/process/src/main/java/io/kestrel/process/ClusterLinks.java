@@ -89,7 +89,8 @@ final class ClusterLinks {
    * Members' links stay; new ones use the new certificates. If this throws, nothing has changed.
    */
   void reload(Configuration next) throws IOException {
-    Restarts.refuseChange("roundTripMillis", configuration, next, each -> each.cluster().timings());
+    Restarts.refuseChange(
+        "roundTripMillis", configuration, next, each -> each.cluster().timings().roundTripNanos());
     Set<PublicKey> trusted = authoritiesOf(next);
     // Open links would stay, so the mistake would show only when they next broke.
     if (Collections.disjoint(authorities, trusted)) {
