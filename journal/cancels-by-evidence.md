@@ -83,6 +83,7 @@ virtual one with a load average of 60 to 100, so waits are upper bounds. The new
 | A site has been dead for a second, and its phones register elsewhere | Not comparable: the lab was starved | None fails; p50 70 to 90 ms |
 
 The third run shared 14 cores with sweeps, and its races did not meet the goal of no failure and 250 ms. We did not trace its seven 3002s. They fit a pause of over 0.5 s, after which ULRs count as held up.
+The same build then ran the races alone. None of 6,300 ULRs failed, and the p99 was 75 ms, or 212 for a return through another site. A return after 250 ms took at most 77.
 The refusals under stalls are the design at work: those phones return while their CLR is stuck, or their ULR's age is unknown. Release 0.6.0 accepted some of them, and then cancelled them.
 
 The state's work for one notice, from owing it to its evidence, took 150 to 190 ns in a loop over 128 partitions. It allocated 25 bytes, all for the batch. That leaves out the link and the agent.
