@@ -30,8 +30,9 @@ a planned reboot can wait for the alarm, so a minute errs towards the split. We 
 ## What the tests corrected
 
 - **Silence is not absence.** The first version suspended a site that this replica had not heard for a minute. In a split that moved every 52 s, b was alone, then c was. b had then not heard c for
-  a minute, and suspended it 8 s into its split. The next move stopped the partition. Only an owner that has the third site with it now counts, and it tells that site, so that a handover does not
-  start the count again. A restart does.
+  a minute, and suspended it 8 s into its split. The next move stopped the partition. The second version counted only while an owner had the third site with it.
+  That failed in a lab at the storm's rates, on 14 cores with a load average of 80: spells without an owner started the count again, 21 of 256 partitions were not suspended after 65 s,
+  and a reboot then blocked them until the dead site returned. The third is also the simplest: neither survivor has heard the site for a minute. Only a survivor's restart begins that again.
 - **An empty disk beside a reboot.** The plan let only the peer's report excuse c, because one's own disk may be old. So when b lost its disk and a merely its power, b could recover from a, but a waited for c: empty b knew of no
   suspension. But only one disk is lost at a time. If a is whole it has forgotten nothing, and if b is whole it holds any Readmit. So a's own knowledge counts when b holds no later change.
 - **A try that only the suspended site saw.** (Found by reasoning, then tested.) b asks, only c grants, and b loses its disk. It recovers from a under a lower generation, and c later calls it superseded. A recovery from one site now

@@ -27,20 +27,19 @@ final class Attendance {
     this.hardState = hardState;
     this.peers = peers;
     this.silence = silence;
-    toldNanos = env.nowNanos() - pace.electionNanos();
+    toldNanos = env.nowNanos() - pace.roundTripNanos();
   }
 
   void tick() {
     int suspended = hardState.suspension.latest();
     if (suspended == NOBODY) {
-      for (int site : peers.sites) {
-        if (!leader.feed(site).isInTouch() && leader.feed(peers.third(site)).isInTouch()) {
-          onMissed(site);
-        }
-      }
-    } else if (suspended == peers.self || peers.counts(suspended)) {
+      return;
+    }
+    if (suspended == peers.self || peers.counts(suspended)) {
       readmit(); // Its place is needed: the operator has waived one of the other two.
-    } else if (leader.feed(suspended).isInTouch() && mayTellAgain(pace.roundTripNanos())) {
+    } else if (leader.feed(suspended).isInTouch()
+        && env.nowNanos() - toldNanos >= pace.roundTripNanos()) {
+      toldNanos = env.nowNanos();
       peers.send(suspended, new Message.Generations(hardState.generations()));
     }
   }
@@ -57,20 +56,14 @@ final class Attendance {
     }
   }
 
-  private void onMissed(int site) {
-    silence.onMissed(site);
-    if (silence.hasBeenMissedFor(site, pace.suspendNanos()) && mayChange(site)) {
+  /** Our own silence proves nothing, since we may have been the one that was cut off. */
+  void onMissedByFollower(int site) {
+    if (hardState.suspension.latest() == NOBODY
+        && silence.hasLasted(site, pace.suspendNanos())
+        && mayChange(site)) {
       env.count(Environment.Event.SITE_SUSPENDED);
       append(Suspension.suspend(hardState.term(), site));
-    } else if (mayTellAgain(pace.electionNanos())) {
-      peers.send(peers.third(site), new Message.Missing());
     }
-  }
-
-  private boolean mayTellAgain(long gapNanos) {
-    boolean due = env.nowNanos() - toldNanos >= gapNanos;
-    toldNanos = due ? env.nowNanos() : toldNanos;
-    return due;
   }
 
   /** One change at a time, and only one that the third site can be expected to commit. */

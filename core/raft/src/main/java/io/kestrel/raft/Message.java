@@ -241,7 +241,7 @@ public sealed interface Message extends Encodable {
     }
   }
 
-  /** The owner does not hear the third site. Its successor need not start counting afresh. */
+  /** A follower has not heard the third site for long enough to suspend it. */
   record Missing() implements Message {
 
     @Override

@@ -206,6 +206,9 @@ public final class Replica<R> {
     } else {
       if (follower != null) {
         follower.tick();
+        if (hardState.suspension.latest() == HardState.NOBODY) {
+          silence.tellOwner(follower.ownerSite);
+        }
         // Until this term is committed, a carried proposal may have a copy in an earlier one.
         if (owner() != NO_OWNER && applier.appliedTerm() == hardState.term()) {
           proposals.repeatOverdue(hardState.term(), follower::forward);
@@ -370,7 +373,6 @@ public final class Replica<R> {
       }
       case Message.RequestVote canvass -> onCanvass(site, canvass);
       case Message.Vote vote -> onVote(site, vote);
-      case Message.Missing _ -> silence.onMissed(peers.third(site));
       case Message.Generations generations -> onGenerations(site, generations);
       case Message.Resigned _ -> onResigned(site);
       case Message.Orphaned word -> {
@@ -391,6 +393,7 @@ public final class Replica<R> {
     switch (message) {
       case Message.Accepted accepted -> owner.onAccepted(site, accepted);
       case Message.Rejected rejected -> owner.feed(site).onRejected(rejected);
+      case Message.Missing _ -> owner.attendance.onMissedByFollower(peers.third(site));
       case Message.ChunkStored stored -> owner.feed(site).onChunkStored(stored);
       case Message.Forward forward -> {
         long id = forward.entry().proposalId();

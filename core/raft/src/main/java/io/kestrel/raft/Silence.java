@@ -4,15 +4,13 @@ import static io.kestrel.codec.Endpoint.SITES;
 
 import java.util.Arrays;
 
-/** How long each peer has gone unheard, by this replica and by the partition's owners. */
+/** How long each peer has gone unheard, whoever owned the partition meanwhile. */
 final class Silence {
   private final Environment env;
   private final Pace pace;
   private final Peers peers;
   private final long[] heardNanos = new long[SITES];
-  private int missedSite = HardState.NOBODY;
-  private long firstMissedNanos;
-  private long lastMissedNanos;
+  private long toldNanos;
 
   Silence(Environment env, Pace pace, Peers peers) {
     this.pace = pace;
@@ -23,6 +21,7 @@ final class Silence {
   /** What came before this run is unknown, and does not count as silence. */
   void start() {
     Arrays.fill(heardNanos, env.nowNanos());
+    toldNanos = env.nowNanos();
   }
 
   void onHeard(int site) {
@@ -38,21 +37,13 @@ final class Silence {
     }
   }
 
-  /** An owner, this replica or its own, is in touch with one follower and not with this one. */
-  void onMissed(int site) {
-    // The gap leaves time for a change of owner.
-    if (site != missedSite || env.nowNanos() - lastMissedNanos > 5 * pace.electionNanos()) {
-      missedSite = site;
-      firstMissedNanos = env.nowNanos() - pace.electionNanos();
+  /** A follower tells its owner once the third site has been silent for long enough to suspend. */
+  void tellOwner(int ownerSite) {
+    if (hasLasted(peers.third(ownerSite), pace.suspendNanos())
+        && env.nowNanos() - toldNanos >= pace.roundTripNanos()) {
+      toldNanos = env.nowNanos();
+      peers.send(ownerSite, new Message.Missing());
     }
-    lastMissedNanos = env.nowNanos();
-  }
-
-  /** Our own silence proves nothing: we may have been the one that was cut off. */
-  boolean hasBeenMissedFor(int site, long nanos) {
-    return site == missedSite
-        && env.nowNanos() - firstMissedNanos >= nanos
-        && hasLasted(site, nanos);
   }
 
   boolean hasLasted(int site, long nanos) {

@@ -65,6 +65,17 @@ class SuspensionTest {
     assertThat(replica(B).suspendedSites()).isEqualTo(1 << C);
   }
 
+  @Test
+  void aSpellWithoutAnOwnerDoesNotStartTheMinuteAgain() {
+    trio.cutOff[C] = true;
+    trio.run(40_000 * MS);
+    trio.cutOff[B] = true;
+    trio.run(5000 * MS);
+    trio.cutOff[B] = false;
+    trio.run(16_000 * MS);
+    assertThat(replica(B).suspendedSites()).isEqualTo(1 << C);
+  }
+
   @ParameterizedTest
   @CsvSource({"0,INTACT", "0,OLD", "0,EMPTY", "1,INTACT", "1,OLD", "1,EMPTY"})
   void aSurvivorRecoversFromTheOtherAloneEvenAsThatLosesPower(int site, Disk disk) {
