@@ -2,30 +2,43 @@ package io.kestrel.raft;
 
 import static io.kestrel.codec.Invariant.check;
 
+import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.store.Shelf;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries that are still in memory. They are packed into pages, so that the millions which wait
- * for an absent site cost the collector nothing. A view of an entry lasts until the log next
- * changes.
+ * The entries that are still in memory, packed into pages. All but the newest pages are off the
+ * heap, so that the millions which wait for an absent site cost the collector nothing. A view of an
+ * entry lasts until the log next changes.
  */
 final class EntryLog {
   private static final int PAGE_SHIFT = 6;
   private static final int PAGE_ENTRIES = 1 << PAGE_SHIFT;
   private static final int USUAL_PAGE_BYTES = PAGE_ENTRIES * 112;
 
-  private static final class Page {
-    final Encoder bytes = new Encoder(USUAL_PAGE_BYTES);
-    final int[] starts = new int[PAGE_ENTRIES];
+  private static final int OPEN_PAGES = 8;
+
+  private sealed interface Place {}
+
+  private record Page(Encoder bytes, int[] starts) implements Place {
+    Page() {
+      this(new Encoder(USUAL_PAGE_BYTES), new int[PAGE_ENTRIES]);
+    }
   }
 
-  /** The first holds the entry after the base. */
-  private final List<Page> pages = new ArrayList<>();
+  private record Shelved(Shelf.Block block) implements Place {}
 
+  /** The first holds the entry after the base. */
+  private final List<Place> pages = new ArrayList<>();
+
+  private final Shelf shelf = new Shelf();
   private @Nullable Page spare;
+  private @Nullable Shelved lastRead;
+  private @Nullable Page lastReadPage;
+
   private long baseIndex;
   private long baseTerm;
   private long lastIndex;
@@ -89,14 +102,15 @@ final class EntryLog {
     check(index > baseIndex && index <= lastIndex + 1, "a log has no gap");
     int place = placeOf(index);
     if (place == pages.size()) {
-      pages.add(spare == null ? new Page() : spare);
+      addPage();
+    } else if (index <= lastIndex) {
+      Page cut = pageOf(index);
+      cut.bytes.truncate(cut.starts[slotOf(index)]);
+      drop(place, pages.size());
       spare = null;
+      pages.add(cut);
     }
-    Page page = pages.get(place);
-    if (index <= lastIndex) {
-      pages.subList(place + 1, pages.size()).clear();
-      page.bytes.truncate(page.starts[slotOf(index)]);
-    }
+    Page page = open(pages.getLast());
     page.starts[slotOf(index)] = page.bytes.size();
     entry.encode(page.bytes);
     if (index <= lastIndex || entry.term() != lastTerm) {
@@ -109,19 +123,13 @@ final class EntryLog {
   void trimTo(long index) {
     if (index > baseIndex) {
       baseTerm = termAt(index);
-      int dropped = placeOf(index + 1);
-      if (dropped > 0) {
-        Page first = pages.getFirst();
-        first.bytes.clear();
-        spare = first.bytes.array().length <= 2 * USUAL_PAGE_BYTES ? first : spare;
-        pages.subList(0, dropped).clear();
-      }
+      drop(0, placeOf(index + 1));
       baseIndex = index;
     }
   }
 
   void reset(Position base) {
-    pages.clear();
+    drop(0, pages.size());
     baseIndex = base.index();
     baseTerm = base.term();
     lastIndex = baseIndex;
@@ -129,7 +137,63 @@ final class EntryLog {
 
   private Page pageOf(long index) {
     check(index > baseIndex && index <= lastIndex, "an entry is read only while it is kept");
-    return pages.get(placeOf(index));
+    return open(pages.get(placeOf(index)));
+  }
+
+  private void addPage() {
+    int old = pages.size() - OPEN_PAGES;
+    // The first page may begin anywhere, so it stays.
+    if (old > 0 && pages.get(old) instanceof Page page && page.bytes.size() <= Shelf.MAX_BYTES) {
+      pages.set(old, new Shelved(shelf.put(page.bytes.array(), page.bytes.size())));
+      keepAsSpare(page);
+    }
+    Page fresh = spare == null ? new Page() : spare;
+    spare = null;
+    fresh.bytes.clear();
+    pages.add(fresh);
+  }
+
+  private void drop(int fromPlace, int toPlace) {
+    for (int place = fromPlace; place < toPlace; place++) {
+      switch (pages.get(place)) {
+        case Page page -> keepAsSpare(page);
+        case Shelved(Shelf.Block block) -> shelf.release(block);
+      }
+    }
+    if (toPlace > fromPlace) {
+      pages.subList(fromPlace, toPlace).clear();
+    }
+  }
+
+  private void keepAsSpare(Page page) {
+    if (page.bytes.array().length <= 2 * USUAL_PAGE_BYTES) {
+      spare = page;
+    }
+  }
+
+  private Page open(Place place) {
+    return switch (place) {
+      case Page page -> page;
+      case Shelved shelved -> {
+        if (lastReadPage == null || !shelved.equals(lastRead)) {
+          lastRead = shelved;
+          lastReadPage = read(shelved);
+        }
+        yield lastReadPage;
+      }
+    };
+  }
+
+  private Page read(Shelved shelved) {
+    byte[] bytes = shelf.read(shelved.block);
+    var page =
+        new Page(new Encoder(bytes.length).putRaw(bytes, 0, bytes.length), new int[PAGE_ENTRIES]);
+    var in = new Decoder(bytes);
+    for (int slot = 0; slot < PAGE_ENTRIES; slot++) {
+      page.starts[slot] = in.position();
+      Entry.skip(in);
+    }
+    return page;
   }
 
   private int placeOf(long index) {

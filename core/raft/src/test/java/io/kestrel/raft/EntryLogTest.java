@@ -5,17 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.codec.Encoder;
 import java.util.Random;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EntryLogTest {
-  @Test
-  void agreesWithAMapThroughOverwritesTrimsAndResets() {
+  /** With fewer cuts the log grows long, and its older pages leave the heap. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 10_000})
+  void agreesWithAMapThroughOverwritesTrimsAndResets(int actions) {
     var random = new Random(1);
     var log = new EntryLog();
     var model = new TreeMap<Long, Entry>();
-    for (int step = 0; step < 20_000; step++) {
+    for (int step = 0; step < 20 * actions; step++) {
       long anyKept = random.nextLong(log.baseIndex(), log.lastIndex() + 1);
-      int action = random.nextInt(1000);
+      int action = random.nextInt(actions);
       if (action == 0) {
         log.reset(new Position(step, log.lastIndex() + random.nextInt(200)));
         model.clear();
