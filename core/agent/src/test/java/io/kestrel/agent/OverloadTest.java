@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
+import io.kestrel.aka.Vector;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
@@ -29,7 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A model node on the rig's clock: one queue, 10 calls a millisecond, and 60 ms more for a ULR. */
 class OverloadTest {
   private static final int CAPACITY_PER_MS = 10;
-  private static final Answer VECTOR = new Answer.Vectors(Rig.vectors(1), new byte[0], false);
+  private static final Answer VECTOR =
+      new Answer.Vectors(Rig.vectors(1), 0, Vector.BYTES, 0, false);
   private static final Answer REGISTERED = Rig.registered();
 
   private final Rig rig = new Rig();
@@ -106,7 +108,7 @@ class OverloadTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void lateVectorsShowOverloadUnlessTheyWaitedForTheLog(boolean waited) {
-    var late = new Answer.Vectors(Rig.vectors(1), new byte[0], waited);
+    var late = new Answer.Vectors(Rig.vectors(1), 0, Vector.BYTES, 0, waited);
     for (int millis = 0; millis < 1500; millis++) {
       mme(0).write(mme(0).air(imsi()));
       rig.advance(MS);

@@ -10,6 +10,8 @@ import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.watch.Series;
 import io.kestrel.agent.watch.Traces;
+import io.kestrel.aka.Vector;
+import io.kestrel.codec.Encoder;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
@@ -49,7 +51,17 @@ class S6aTest {
             .endGroup()
             .beginGroup(Avp.REQUESTED_UTRAN_GERAN_AUTHENTICATION_INFO)
             .endGroup());
-    assertThat(rig.reply(new Answer.Vectors(Rig.vectors(5), Rig.vectors(1), false)))
+    assertThat(
+            rig.reply(
+                new Answer.Vectors(
+                    new Encoder()
+                        .putRaw(Rig.vectors(5), 0, 5 * Vector.BYTES)
+                        .putRaw(Rig.vectors(1), 0, Vector.BYTES)
+                        .toBytes(),
+                    0,
+                    5 * Vector.BYTES,
+                    Vector.BYTES,
+                    false)))
         .usingRecursiveComparison()
         .isEqualTo(
             new Request.Authenticate(
@@ -247,7 +259,7 @@ class S6aTest {
     rig.agent.trace(Digits.pack(IMSI), Digits.NONE, Duration.ofSeconds(1), traced::add);
     for (String imsi : List.of(IMSI, "001010000000002", IMSI)) {
       mme.write(mme.air(imsi));
-      rig.reply(new Answer.Vectors(Rig.vectors(1), new byte[0], false));
+      rig.reply(new Answer.Vectors(Rig.vectors(1), 0, Vector.BYTES, 0, false));
       rig.advance(600 * MS);
     }
     Avp[] kasme = {Avp.AUTHENTICATION_INFO, Avp.E_UTRAN_VECTOR, Avp.KASME};

@@ -62,7 +62,7 @@ final class Partition implements Checkpoints.Subject {
     lane = new Lane(context, shard.memory, env);
     procedures =
         new Procedures(
-            context, log, lane, new Authentication(context, log, lane, shard.centre), deliveries);
+            context, log, lane, new Authentication(context, log, lane, shard.vectors), deliveries);
     laneChore = new Chore(context, log);
     sweepChore = new Chore(context, log);
     move = new Move(id, shard, replica, log, lane, procedures);

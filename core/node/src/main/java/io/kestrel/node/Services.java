@@ -1,11 +1,11 @@
 package io.kestrel.node;
 
-import io.kestrel.aka.AuthenticationCentre;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.disk.GroupCommit;
 import io.kestrel.node.link.Agents;
 import io.kestrel.node.link.Neighbours;
 import io.kestrel.node.notice.Backlog;
+import io.kestrel.node.procedure.VectorMaker;
 import io.kestrel.node.state.Commons;
 import io.kestrel.node.state.Epochs;
 import io.kestrel.protocol.Timings;
@@ -25,7 +25,7 @@ final class Services {
   final Memory memory = new Memory();
   final Commons commons;
   final Applies applies;
-  final AuthenticationCentre centre;
+  final VectorMaker vectors;
   final GroupCommit log;
   final Agents agents;
   final Neighbours neighbours;
@@ -51,7 +51,7 @@ final class Services {
             tuning.retainedEntries());
     commons = new Commons(memory, new Epochs.Rules(tuning.windowSeqs(), tuning.ceilingEpochs()));
     applies = new Applies(commons.lookahead);
-    centre = new AuthenticationCentre(random);
+    vectors = new VectorMaker(random);
     agents = new Agents(context);
     neighbours = new Neighbours(context, settings.topology().partitions());
     log = new GroupCommit(context, store, neighbours::otherSitesFlushQuickly);

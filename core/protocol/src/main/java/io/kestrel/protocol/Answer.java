@@ -28,14 +28,30 @@ public sealed interface Answer extends Encodable {
   }
 
   /**
-   * In the order of issue, each as {@code io.kestrel.aka.Vector} lays it out.
+   * In the order of issue, each as {@code io.kestrel.aka.Vector} lays it out: those for E-UTRAN,
+   * then those for UTRAN. It is a view of bytes that last only as long as the call that it is given
+   * to.
    *
    * @param waited for the log or the disk, so that its delay says nothing about load
    */
-  record Vectors(byte[] eutran, byte[] utran, boolean waited) implements Answer {
+  record Vectors(byte[] bytes, int start, int eutranBytes, int utranBytes, boolean waited)
+      implements Answer {
     @Override
     public void encode(Encoder out) {
-      out.putByte(3).putBytes(eutran).putBytes(utran).putBoolean(waited);
+      out.putByte(3)
+          .putShort(eutranBytes)
+          .putShort(utranBytes)
+          .putBoolean(waited)
+          .putRaw(bytes, start, eutranBytes + utranBytes);
+    }
+
+    private static Vectors decode(Decoder in) {
+      int eutranBytes = in.getShort();
+      int utranBytes = in.getShort();
+      boolean waited = in.getBoolean();
+      int start = in.position();
+      in.skip(eutranBytes + utranBytes);
+      return new Vectors(in.array(), start, eutranBytes, utranBytes, waited);
     }
   }
 
@@ -158,7 +174,7 @@ public sealed interface Answer extends Encodable {
     return switch (tag) {
       case 1 -> new Refused(in.getEnum(Refusal.values()));
       case 2 -> new Done();
-      case 3 -> new Vectors(in.getBytes(), in.getBytes(), in.getBoolean());
+      case 3 -> Vectors.decode(in);
       case 4 -> new Registered(Subscription.decode(in));
       case 5 -> new SmsRoute(in.getLong(), ServingNode.decode(in), in.getByte());
       case 6 -> new Absent(in.getLong(), in.getByte(), in.getByte());

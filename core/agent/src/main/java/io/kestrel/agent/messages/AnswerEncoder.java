@@ -78,25 +78,26 @@ public final class AnswerEncoder {
 
   private static void putVectors(MessageWriter out, Answer.Vectors vectors) {
     out.beginGroup(Avp.AUTHENTICATION_INFO);
-    byte[] eutran = vectors.eutran();
-    for (int at = 0; at < eutran.length; at += Vector.BYTES) {
-      beginVector(out, Avp.E_UTRAN_VECTOR, eutran, at)
-          .putOctets(Avp.KASME, eutran, at + Vector.KEYS, 32)
+    byte[] bytes = vectors.bytes();
+    int at = vectors.start();
+    for (int item = 1; item <= vectors.eutranBytes() / Vector.BYTES; item++, at += Vector.BYTES) {
+      beginVector(out, Avp.E_UTRAN_VECTOR, item, bytes, at)
+          .putOctets(Avp.KASME, bytes, at + Vector.KEYS, 32)
           .endGroup();
     }
-    byte[] utran = vectors.utran();
-    for (int at = 0; at < utran.length; at += Vector.BYTES) {
-      beginVector(out, Avp.UTRAN_VECTOR, utran, at)
-          .putOctets(Avp.CONFIDENTIALITY_KEY, utran, at + Vector.KEYS, 16)
-          .putOctets(Avp.INTEGRITY_KEY, utran, at + Vector.KEYS + 16, 16)
+    for (int item = 1; item <= vectors.utranBytes() / Vector.BYTES; item++, at += Vector.BYTES) {
+      beginVector(out, Avp.UTRAN_VECTOR, item, bytes, at)
+          .putOctets(Avp.CONFIDENTIALITY_KEY, bytes, at + Vector.KEYS, 16)
+          .putOctets(Avp.INTEGRITY_KEY, bytes, at + Vector.KEYS + 16, 16)
           .endGroup();
     }
     out.endGroup();
   }
 
-  private static MessageWriter beginVector(MessageWriter out, Avp kind, byte[] vectors, int at) {
+  private static MessageWriter beginVector(
+      MessageWriter out, Avp kind, int item, byte[] vectors, int at) {
     return out.beginGroup(kind)
-        .putInt32(Avp.ITEM_NUMBER, 1 + at / Vector.BYTES)
+        .putInt32(Avp.ITEM_NUMBER, item)
         .putOctets(Avp.RAND, vectors, at, 16)
         .putOctets(Avp.XRES, vectors, at + Vector.XRES, 8)
         .putOctets(Avp.AUTN, vectors, at + Vector.AUTN, 16);

@@ -1,8 +1,6 @@
 package io.kestrel.node.procedure;
 
-import io.kestrel.aka.AuthenticationCentre;
 import io.kestrel.aka.Sqn;
-import io.kestrel.aka.Vector;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.lane.Lane;
@@ -13,7 +11,6 @@ import io.kestrel.node.state.SubscriberTable;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.Subscriber;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +21,6 @@ import org.agrona.collections.LongHashSet;
 /** Answers AIRs (TS 29.272 5.2.3.1.3). The usual one waits for no disk and no other site. */
 public final class Authentication {
   private static final int MAX_TRIES = 5;
-  private static final byte[] NO_VECTORS = {};
 
   /** Keeps the walk counter in the low bits of its SEQs, which makes each of them new. */
   private static final long WALK_STRIDE = 1 << 16;
@@ -42,18 +38,18 @@ public final class Authentication {
   private final Context context;
   private final PartitionLog log;
   private final Lane lane;
-  private final AuthenticationCentre centre;
-  private final byte[] keys = new byte[Subscriber.KEYS_BYTES];
+  private final VectorMaker maker;
+
   private final LongHashSet raising = new LongHashSet();
 
   /** The calls that wait for the log or the disk. One that is no longer here has been answered. */
   private final Set<Call> waiting = new LinkedHashSet<>();
 
-  public Authentication(Context context, PartitionLog log, Lane lane, AuthenticationCentre centre) {
+  public Authentication(Context context, PartitionLog log, Lane lane, VectorMaker maker) {
     this.context = context;
     this.log = log;
     this.lane = lane;
-    this.centre = centre;
+    this.maker = maker;
   }
 
   void serve(Request.Authenticate request, long arrivedNanos, Consumer<Answer> reply) {
@@ -145,11 +141,7 @@ public final class Authentication {
     } else if (room < 0) {
       await(call, () -> makeRoom(call, seq, seq == cardSeq + 1 ? leadAbove(seq) : 0));
     } else {
-      answer(
-          call,
-          row,
-          seq,
-          lane.issue(row, offset, state.epochs, seq, count, call.request.hostKey()));
+      answer(call, seq, lane.issue(row, offset, state.epochs, seq, count, call.request.hostKey()));
       long imsi = call.request.imsi();
       if (room < state.epochs.windowSeqs() / 2 && raising.add(imsi)) {
         raiseOffset(imsi, seq + count, context.nowNanos(), _ -> raising.remove(imsi));
@@ -162,7 +154,7 @@ public final class Authentication {
     if (call.request.resynchronisation().length == 0) {
       return -1;
     }
-    long sqn = centre.sqnOf(call.request.resynchronisation());
+    long sqn = maker.sqnOf(call.request.resynchronisation());
     if (call.tries == 1) {
       context.count(sqn < 0 ? Stat.BAD_AUTS : Stat.RESYNCHRONISATIONS);
     }
@@ -227,36 +219,18 @@ public final class Authentication {
           int row = log.state().subscribers.find(call.request.imsi());
           long base = (cardSeq + Sqn.DELTA / 2) / WALK_STRIDE * WALK_STRIDE;
           useKeysOf(row);
-          answer(
-              call,
-              row,
-              base + log.state().subscribers.walks(row) - call.vectors(),
-              Lane.SPARE_IND);
+          answer(call, base + log.state().subscribers.walks(row) - call.vectors(), Lane.SPARE_IND);
         });
   }
 
   private void useKeysOf(int row) {
-    log.state().subscribers.readKeys(row, keys);
-    centre.setKeys(keys);
+    maker.useKeysOf(log.state().subscribers, row);
   }
 
-  private void answer(Call call, int row, long firstSeq, int ind) {
-    int amf = log.state().subscribers.amf(row);
-    byte[] eutran = roomFor(call.request.eutranVectors());
-    byte[] utran = roomFor(call.request.utranVectors());
-    long seq = firstSeq;
-    for (int at = 0; at < eutran.length; at += Vector.BYTES) {
-      centre.eutranVector(Sqn.of(seq++, ind), amf, call.request.visitedPlmn(), eutran, at);
-    }
-    for (int at = 0; at < utran.length; at += Vector.BYTES) {
-      centre.utranVector(Sqn.of(seq++, ind), amf, utran, at);
-    }
+  private void answer(Call call, long firstSeq, int ind) {
     context.count(Stat.VECTORS, call.vectors());
-    call.reply.accept(new Answer.Vectors(eutran, utran, call.tries > 1 || ind == Lane.SPARE_IND));
-  }
-
-  private static byte[] roomFor(int vectors) {
-    return vectors == 0 ? NO_VECTORS : new byte[vectors * Vector.BYTES];
+    call.reply.accept(
+        maker.make(call.request, firstSeq, ind, call.tries > 1 || ind == Lane.SPARE_IND));
   }
 
   private void retry(Call call) {

@@ -1,0 +1,47 @@
+package io.kestrel.node.procedure;
+
+import io.kestrel.aka.AuthenticationCentre;
+import io.kestrel.aka.Sqn;
+import io.kestrel.aka.Vector;
+import io.kestrel.node.state.SubscriberTable;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import java.util.random.RandomGenerator;
+
+/** Makes the vectors of one AIR at a time, for all of a shard's partitions. */
+public final class VectorMaker {
+  private final AuthenticationCentre centre;
+  private final byte[] keys = new byte[Subscriber.KEYS_BYTES];
+  private final byte[] vectors = new byte[2 * Request.Authenticate.MAX_VECTORS * Vector.BYTES];
+  private int amf;
+
+  public VectorMaker(RandomGenerator random) {
+    centre = new AuthenticationCentre(random);
+  }
+
+  void useKeysOf(SubscriberTable subscribers, int row) {
+    subscribers.readKeys(row, keys);
+    centre.setKeys(keys);
+    amf = subscribers.amf(row);
+  }
+
+  /** SQN_MS, or -1 if MAC-S is wrong. */
+  long sqnOf(byte[] randThenAuts) {
+    return centre.sqnOf(randThenAuts);
+  }
+
+  /** The answer is valid until the next call. */
+  Answer make(Request.Authenticate request, long firstSeq, int ind, boolean waited) {
+    long seq = firstSeq;
+    int at = 0;
+    for (int i = 0; i < request.eutranVectors(); i++, at += Vector.BYTES) {
+      centre.eutranVector(Sqn.of(seq++, ind), amf, request.visitedPlmn(), vectors, at);
+    }
+    int eutranBytes = at;
+    for (int i = 0; i < request.utranVectors(); i++, at += Vector.BYTES) {
+      centre.utranVector(Sqn.of(seq++, ind), amf, vectors, at);
+    }
+    return new Answer.Vectors(vectors, 0, eutranBytes, at - eutranBytes, waited);
+  }
+}
