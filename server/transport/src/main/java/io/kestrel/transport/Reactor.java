@@ -2,19 +2,17 @@ package io.kestrel.transport;
 
 import io.kestrel.codec.Core;
 import io.kestrel.codec.Invariant;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.FastThreadLocalThread;
-import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
@@ -23,22 +21,43 @@ import org.slf4j.LoggerFactory;
  * and queued tasks; for each core its local links and then {@link Core#endTurn}; and last the flush
  * hooks.
  *
- * <p>It never sleeps with work in hand. Batches form by themselves, since a long turn leaves more
- * for the next.
+ * <p>A turn takes only a few sockets, so that each hop of a request waits little and its data stays
+ * in the cache. The thread never sleeps with work in hand. Batches form by themselves, since a long
+ * turn leaves more for the next.
  */
 public final class Reactor implements Executor, AutoCloseable {
-  /** The least time between the starts of two busy turns. A JVM property can change it. */
-  public static final Duration DEFAULT_PACE =
-      Duration.of(Long.getLong("hss.paceMicros", 0), ChronoUnit.MICROS);
+  private static final int SOCKETS_PER_TURN = Integer.getInteger("x.events", 4);
 
-  private static final int BUSY_PERCENT = 70;
+  /** Netty's own two descriptors, for its timer and for waking it, may take places in a poll. */
+  private static final int OWN_EVENTS = 2;
+
+  /**
+   * System calls are paid by the write, so a busy thread lets a connection's output gather for this
+   * many turns.
+   */
+  private static final int HELD_TURNS = Integer.getInteger("x.hold", 4);
+
+  /** A thread whose turns are shorter has time to spare, and holds nothing back. */
+  private static final long BUSY_TURN_NANOS = 100_000;
+
+  /** One long turn, such as after a pause, must not slow the next hundred. */
+  private static final long LONGEST_TURN_NANOS = 1_000_000;
+
+  private static final int SMOOTHING_TURNS = 16;
   private static final long CLOSE_SECONDS = 3;
   private static final long IDLE_WAIT_NANOS = 5_000_000;
 
   /** A turn that did something may have left a batch to close a moment later. */
   private static final long BUSY_WAIT_NANOS = 1_000_000;
 
-  private record Seat(Core core, List<LocalLink> links) {}
+  private record Seat(Core core, List<LocalLink> links, List<Runnable> flushHooks) {
+    void endTurn() {
+      core.endTurn();
+      for (int i = 0; i < flushHooks.size(); i++) {
+        flushHooks.get(i).run();
+      }
+    }
+  }
 
   static {
     // It records a stack trace for one buffer in 128.
@@ -46,35 +65,38 @@ public final class Reactor implements Executor, AutoCloseable {
   }
 
   private final ManualIoEventLoop loop;
-  private final Cadence cadence;
+
   private final Consumer<Throwable> onFailure;
   private final List<Runnable> flushHooks = new ArrayList<>();
   private final List<Seat> seats = new ArrayList<>();
   private final List<LocalLink> localLinks = new ArrayList<>();
   private boolean busy;
+  private boolean holding;
+
+  private long meanTurnNanos;
   private volatile boolean closing;
   private boolean inTurn;
   private long turnStartNanos;
   private long nowNanos = System.nanoTime();
-
-  public Reactor(String name) {
-    this(name, DEFAULT_PACE);
-  }
+  private long thisPollNanos = nowNanos;
+  private long lastPollNanos = nowNanos;
+  private long roundNanos = nowNanos;
 
   /** Starts the thread. A failure on it stops the process. */
-  public Reactor(String name, Duration pace) {
-    this(name, pace, Reactor::stopProcess);
+  public Reactor(String name) {
+    this(name, Reactor::stopProcess);
   }
 
-  public Reactor(String name, Duration pace, Consumer<Throwable> onFailure) {
-    this.cadence = new Cadence(pace, BUSY_PERCENT);
+  public Reactor(String name, Consumer<Throwable> onFailure) {
     this.onFailure = onFailure;
     Thread thread = new FastThreadLocalThread(this::run, name);
     this.loop =
-        new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
+        new ManualIoEventLoop(
+            thread,
+            EpollIoHandler.newFactory(SOCKETS_PER_TURN, DefaultSelectStrategyFactory.INSTANCE)) {
           @Override
           protected boolean canBlock() {
-            return !hasUnread();
+            return !holding && !hasUnread();
           }
         };
     thread.start();
@@ -97,6 +119,35 @@ public final class Reactor implements Executor, AutoCloseable {
    */
   public void drive(Core core) {
     onThread(() -> seat(core));
+  }
+
+  /** The same, with a hook that runs whenever this core has ended a turn. */
+  public void drive(Core core, Runnable flush) {
+    onThread(() -> seat(core).flushHooks.add(flush));
+  }
+
+  /**
+   * How long a flush hook may keep output back, for more to join it. The thread does not sleep
+   * meanwhile.
+   */
+  public long holdNanos() {
+    return holding ? HELD_TURNS * meanTurnNanos : 0;
+  }
+
+  /** A socket that its last turn left empty holds nothing that arrived before this. */
+  public long lastPollNanos() {
+    return lastPollNanos;
+  }
+
+  /**
+   * A socket has had its turn. Ready sockets take turns in order (epoll_wait(2)), so all that were
+   * ready at its previous one have now had theirs too.
+   *
+   * @return the argument for its next turn
+   */
+  public long onPolled(long previousPollNanos) {
+    roundNanos = previousPollNanos - roundNanos > 0 ? previousPollNanos : roundNanos;
+    return thisPollNanos;
   }
 
   void attach(Core core, LocalLink link) {
@@ -198,7 +249,13 @@ public final class Reactor implements Executor, AutoCloseable {
 
   private void turn() {
     inTurn = false;
-    busy = loop.run(busy ? BUSY_WAIT_NANOS : IDLE_WAIT_NANOS) > 0;
+    lastPollNanos = roundNanos;
+    thisPollNanos = System.nanoTime();
+    int events = loop.run(busy ? BUSY_WAIT_NANOS : IDLE_WAIT_NANOS);
+    busy = events > 0;
+    if (events + OWN_EVENTS < SOCKETS_PER_TURN) {
+      roundNanos = thisPollNanos;
+    }
     // A shard comes before its thread's agent, so that a call to it is answered in the same turn.
     for (int i = 0; i < seats.size(); i++) {
       Seat seat = seats.get(i);
@@ -208,16 +265,18 @@ public final class Reactor implements Executor, AutoCloseable {
         post();
       }
       tick();
-      seat.core.endTurn();
+      seat.endTurn();
     }
     tick();
     post();
+    holding = busy && !closing && meanTurnNanos > BUSY_TURN_NANOS;
     for (int i = 0; i < flushHooks.size(); i++) {
       flushHooks.get(i).run();
     }
     post();
     if (busy) {
-      LockSupport.parkNanos(cadence.napNanos(System.nanoTime() - turnStartNanos));
+      long turnNanos = Math.min(System.nanoTime() - turnStartNanos, LONGEST_TURN_NANOS);
+      meanTurnNanos += (turnNanos - meanTurnNanos) / SMOOTHING_TURNS;
     }
   }
 
@@ -242,7 +301,7 @@ public final class Reactor implements Executor, AutoCloseable {
         return seat;
       }
     }
-    seats.add(new Seat(core, new ArrayList<>()));
+    seats.add(new Seat(core, new ArrayList<>(), new ArrayList<>()));
     tick();
     return seats.getLast();
   }

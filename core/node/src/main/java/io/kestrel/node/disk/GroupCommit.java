@@ -13,6 +13,9 @@ public final class GroupCommit {
   /** A flush costs far more than a record, so a busy shard lets each batch grow for this long. */
   private static final long GAP_NANOS = 1_000_000;
 
+  /** After a batch this large the thread is short of time, and the gap is doubled. */
+  private static final int LARGE_BATCH_BYTES = 6 << 10;
+
   private static final long WRITE_BEHIND_NANOS = 20_000_000;
   private static final int MAX_WRITE_BEHIND_BYTES = 32 << 20;
 
@@ -50,6 +53,7 @@ public final class GroupCommit {
   private boolean flushing;
   private long sealedNumber;
   private long sealedNanos;
+  private long gapNanos = GAP_NANOS;
   private long stalledNanos;
 
   /** When the last flush that has ended began. */
@@ -143,7 +147,7 @@ public final class GroupCommit {
     boolean awaited = !open.writers.isEmpty() || !open.callbacks.isEmpty();
     if (flushing
         || (!awaited && isAtBoundary())
-        || context.nanosSince(sealedNanos) < (awaited ? GAP_NANOS : WRITE_BEHIND_NANOS)) {
+        || context.nanosSince(sealedNanos) < (awaited ? gapNanos : WRITE_BEHIND_NANOS)) {
       return;
     }
     for (Writer writer : open.writers) {
@@ -161,6 +165,7 @@ public final class GroupCommit {
     sealedNumber++;
     sealedNanos = context.nowNanos();
     totalBytes += batch.records.size();
+    gapNanos = batch.records.size() > LARGE_BATCH_BYTES ? 2 * GAP_NANOS : GAP_NANOS;
     store.append(
         batch.records.array(),
         batch.records.size(),

@@ -32,7 +32,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -214,7 +213,7 @@ final class ScratchCluster implements Closeable {
   }
 
   private Reactor newReactor() {
-    var reactor = new Reactor("warm-up", Duration.ZERO, failure::complete);
+    var reactor = new Reactor("warm-up", failure::complete);
     opened.push(reactor::close);
     return reactor;
   }

@@ -52,7 +52,7 @@ public final class DiameterListener implements AutoCloseable {
               @Override
               public void channelRead(ChannelHandlerContext context, Object accepted) {
                 next = (next + 1) % loops.size();
-                handOver((Channel) accepted, loops.get(next), first.lastPollNanos());
+                handOver((Channel) accepted, loops.get(next), first.reactor().lastPollNanos());
               }
 
               // Out of descriptors, most likely. Trying again at once would take the whole thread.

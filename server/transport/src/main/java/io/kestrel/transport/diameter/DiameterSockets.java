@@ -24,8 +24,6 @@ public final class DiameterSockets {
   private final Reactor reactor;
   private final List<SocketConnection> connections = new ArrayList<>();
   private final byte[] reads = new byte[SocketConnection.READ_BYTES];
-  private long thisPollNanos = System.nanoTime();
-  private long lastPollNanos = thisPollNanos;
 
   public DiameterSockets(Reactor reactor) {
     this.reactor = reactor;
@@ -83,11 +81,6 @@ public final class DiameterSockets {
     return reactor;
   }
 
-  /** A socket that the last turn left empty holds nothing that arrived before this. */
-  long lastPollNanos() {
-    return lastPollNanos;
-  }
-
   StreamFramer newFramer(Consumer<Message> receiver) {
     return new StreamFramer(reads, receiver);
   }
@@ -98,7 +91,5 @@ public final class DiameterSockets {
         connections.remove(i);
       }
     }
-    lastPollNanos = thisPollNanos;
-    thisPollNanos = System.nanoTime();
   }
 }

@@ -23,8 +23,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One TCP or TLS connection. A turn's messages leave in one write. The socket lingers for no time,
- * so that even a killed process leaves nothing behind to arrive late.
+ * One TCP or TLS connection. The messages of a turn, or of a few, leave in one write. The socket
+ * lingers for no time, so that even a killed process leaves nothing behind to arrive late.
  */
 final class SocketConnection implements Connection {
   static final int READ_BYTES = 32 << 10;
@@ -115,6 +115,7 @@ final class SocketConnection implements Connection {
 
   @Override
   public long writtenBytes() {
+    flush();
     return writtenBytes;
   }
 
@@ -168,18 +169,28 @@ final class SocketConnection implements Connection {
 
   /** Writes what was gathered. False once the connection has gone. */
   boolean endTurn() {
-    if (gathered != null) {
-      gatherBytes = Math.clamp(2L * gathered.readableBytes(), LEAST_GATHER_BYTES, READ_BYTES);
-      flush(gathered);
-      gathered = null;
+    if (gathered != null
+        && (closing
+            || reactor.nowNanos() - gatheredNanos >= reactor.holdNanos()
+            || gathered.readableBytes() > READ_BYTES / 2)) {
+      flush();
     }
     if (closing && channel.isOpen()) {
       finishClose();
     }
+    if (!channel.isOpen()) {
+      flush();
+    }
     return channel.isOpen();
   }
 
-  private void flush(ByteBuf bytes) {
+  private void flush() {
+    ByteBuf bytes = gathered;
+    if (bytes == null) {
+      return;
+    }
+    gathered = null;
+    gatherBytes = Math.clamp(2L * bytes.readableBytes(), LEAST_GATHER_BYTES, READ_BYTES);
     // A fresh clock: the process may have been paused since these messages were judged.
     boolean late = System.nanoTime() - gatheredNanos > limitNanos;
     if (late || channel.bytesBeforeWritable() > MAX_QUEUED_BYTES) {
@@ -215,6 +226,7 @@ final class SocketConnection implements Connection {
   /** Sits next to the socket, below TLS: counts what is written and times what is read. */
   private final class Meter extends ChannelDuplexHandler {
     private boolean filled;
+    private long polledNanos = reactor.lastPollNanos();
 
     @Override
     public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
@@ -227,12 +239,13 @@ final class SocketConnection implements Connection {
       reactor.tick();
       heard = true;
       filled = ((ByteBuf) bytes).readableBytes() == READ_BYTES;
-      arrivals.onRead(filled, sockets.lastPollNanos(), reactor.nowNanos());
+      arrivals.onRead(filled, reactor.lastPollNanos(), reactor.nowNanos());
       context.fireChannelRead(bytes);
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+      polledNanos = reactor.onPolled(polledNanos);
       if (filled) {
         arrivals.onBacklog(System.nanoTime());
       }
@@ -258,7 +271,7 @@ final class SocketConnection implements Connection {
         if (channel.isWritable()) {
           arrivals.onBacklog(nowNanos);
         } else {
-          arrivals.onRead(false, sockets.lastPollNanos(), nowNanos);
+          arrivals.onRead(false, reactor.lastPollNanos(), nowNanos);
         }
         channel.config().setAutoRead(channel.isWritable());
       }

@@ -47,8 +47,7 @@ public final class Links {
   /** Has the reactor drive the core, with no links as yet. */
   public static Links start(Reactor reactor, Core core, Endpoint self, LinkSettings settings) {
     Links links = new Links(reactor, core, self, settings);
-    reactor.drive(core);
-    reactor.beforeSleep(links::endTurn);
+    reactor.drive(core, links::endTurn);
     return links;
   }
 

@@ -28,7 +28,7 @@ import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +48,7 @@ class DiameterSocketsTest {
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
   private static final long MS = 1_000_000;
 
-  private final Reactor reactor = new Reactor("test", Duration.ZERO, Throwable::printStackTrace);
+  private final Reactor reactor = new Reactor("test", Throwable::printStackTrace);
   private final DiameterSockets sockets = new DiameterSockets(reactor);
   private final BlockingQueue<Echo> accepted = new LinkedBlockingQueue<>();
   private final List<DiameterListener.Loop> loops =
@@ -202,6 +202,34 @@ class DiameterSocketsTest {
           read(early);
         } while (first.arrivals.take() - stallNanos < 0);
       }
+    }
+  }
+
+  @Test
+  void aSocketThatWaitsForItsTurnIsNotTakenForFresh() throws Exception {
+    List<Socket> peers = new ArrayList<>();
+    List<Echo> servers = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      peers.add(connect(listener.address()));
+      servers.add(accepted.take());
+    }
+    Semaphore stalled = new Semaphore(0);
+    Semaphore resume = new Semaphore(0);
+    reactor.execute(() -> {
+      stalled.release();
+      resume.acquireUninterruptibly();
+    });
+    stalled.acquire();
+    long stallNanos = System.nanoTime();
+    for (Socket peer : peers) {
+      peer.getOutputStream().write(message(1, 0));
+    }
+    resume.release();
+    for (Echo server : servers) {
+      assertThat(server.arrivals.take() - stallNanos).isNegative();
+    }
+    for (Socket peer : peers) {
+      peer.close();
     }
   }
 

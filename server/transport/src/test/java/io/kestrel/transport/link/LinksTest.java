@@ -296,7 +296,7 @@ class LinksTest {
     final BlockingQueue<String> events = new LinkedBlockingQueue<>();
     final BlockingQueue<String> complaints = new LinkedBlockingQueue<>();
     final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
-    final Reactor reactor = new Reactor("peer", Reactor.DEFAULT_PACE, failures::add);
+    final Reactor reactor = new Reactor("peer", failures::add);
     final Links links;
     InetSocketAddress address;
     volatile Link link;
