@@ -1,0 +1,28 @@
+# The time that the tests take
+
+## Problem
+
+`mvn verify` took about 18 minutes, mostly in labs that started one after another. The goal was 5 minutes on 32 cores and 12 on two.
+
+## What was tried
+
+These times are from 18 shared cores at a load average of 30 to 70, so only large differences mean anything.
+
+| Change | Effect |
+|---|---|
+| Modules in parallel, and nothing else | 16.7 minutes. A module waits for the tests of those that it needs, and the process tests were one long chain. |
+| An extension that starts a module once those before it are packaged | Our registry did not have it. So the slow tests must be in modules that nothing needs, or be quick. |
+| `LoadTest` no longer waits a minute for cancels that a planted bug never sends | From 74 s to 16 s, on the chain to every process test |
+| Test classes in several JVMs; labs with the quick compiler, a small heap and no warm-up | With the row above, 6.1 minutes, though six tests failed early in that run |
+| Old data folders go into a lab that has never run, so 6 starts in place of 12 | `EarlierReleaseTest` from 299 s to 127 s, with the quick labs |
+| `hss` reads only the subcommand that is named | `CommandLineTest` from 145 s to 64 s and 71 s. Users gain this too. |
+| The chaos campaign on a lab of its own | The longest class from 226 s to 157 s, and the whole to 5.6 minutes |
+| A class-data archive | 1.2 s of CPU for `hss --version` against 1.5 s. Not worth a file to keep fresh. |
+
+Old folders are not opened in-process. That would be quicker still, but the test also serves traffic from them and audits them.
+
+## What it found
+
+- Labs chose ports at random, and a lab that is starting or down holds none. They now take ranges in turn, through one locked file.
+- Under a load average of 90 the warm-up made no attach at all. Its scratch cluster had refused all 4,000 subscribers as busy, and
+  each refusal was counted as stored. A node on a busy host could have started cold in the same way.
