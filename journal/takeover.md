@@ -97,3 +97,10 @@ partitions they should always have something to flush; that was not measured.
 Three classes each judged a link by its heartbeats, and only one allowed for its own pauses. They now share `Contact`. `Timings` asserts its relations when it is made.
 The first version asserted that a ULR which waits through a takeover is no straggler. That is true only for round trips under 120 ms, and stopped any process
 with a longer one. A test now makes the table for every round trip that a cluster file allows.
+
+## On a lab
+
+A kill and a silent cut were run at a fifth of the peak, with 100,000 subscribers, on a machine with a load of about 90 for 32 cores. ULRs had a p99 of 170 to 180 ms before any fault,
+so those runs do not time the takeover. No promise was broken, and no AIR or SRR failed for good at a healthy site. After the cut, the longest ULR at a healthy site took 461 ms.
+
+The sweep does not notice a carried change that is appended twice, in 1,200 seeds. `raft`'s `TakeoverTest` is what guards that.
