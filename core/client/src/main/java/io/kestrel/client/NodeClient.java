@@ -46,12 +46,6 @@ public final class NodeClient implements Core {
   private long lastTurnNanos;
   private long sinceHeartbeatNanos;
 
-  public NodeClient(
-      int site, Topology topology, Timings timings, Consumer<ToAgent.Deliver> notices) {
-    this(site, topology, timings);
-    deliverTo((_, copy) -> notices.accept(copy));
-  }
-
   public NodeClient(int site, Topology topology, Timings timings) {
     this.site = site;
     this.topology = topology;

@@ -47,7 +47,7 @@ class AdminServerTest {
   private static final String IMSI = "001010000000001";
 
   private final ScheduledExecutorService reactor = Executors.newSingleThreadScheduledExecutor();
-  private final NodeClient client = new NodeClient(0, TOPOLOGY, Timings.DEFAULT, _ -> {});
+  private final NodeClient client = new NodeClient(0, TOPOLOGY, Timings.DEFAULT);
   @TempDir Path folder;
   private AdminServer server;
   private Future<?> ticks;

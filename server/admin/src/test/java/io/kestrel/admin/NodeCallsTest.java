@@ -40,7 +40,7 @@ class NodeCallsTest {
   private static final String IMSI = "001010000000001";
 
   private final ScheduledExecutorService reactor = Executors.newSingleThreadScheduledExecutor();
-  private final NodeClient client = new NodeClient(0, TOPOLOGY, Timings.DEFAULT, _ -> {});
+  private final NodeClient client = new NodeClient(0, TOPOLOGY, Timings.DEFAULT);
   private final PlayedNode node = new PlayedNode(client);
   private AdminServer server;
   private AdminClient api;

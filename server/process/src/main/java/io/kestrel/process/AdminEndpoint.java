@@ -34,7 +34,7 @@ final class AdminEndpoint implements Closeable {
     ClusterConfig cluster = configuration.cluster();
     int site = configuration.self().site();
     // It announces no Diameter connection, so no notice comes to it.
-    client = new NodeClient(site, cluster.topology(), cluster.timings(), _ -> {});
+    client = new NodeClient(site, cluster.topology(), cluster.timings());
     links.start(
         reactor, client, configuration.self().agentEndpoint(configuration.agent().threads()));
     var settings =

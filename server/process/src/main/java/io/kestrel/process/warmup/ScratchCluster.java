@@ -77,7 +77,7 @@ final class ScratchCluster implements Closeable {
   /** Completes if any of the threads fails. */
   final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
-  final NodeClient operator = new NodeClient(0, TOPOLOGY, Timings.DEFAULT, _ -> {});
+  final NodeClient operator = new NodeClient(0, TOPOLOGY, Timings.DEFAULT);
 
   private final Path folder;
   private final Supplier<RandomGenerator> randoms;

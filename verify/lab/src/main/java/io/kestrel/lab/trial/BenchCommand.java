@@ -6,7 +6,9 @@ import io.kestrel.load.report.LoadReport;
 import io.kestrel.load.workload.Rates;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,6 +24,8 @@ public final class BenchCommand implements Callable<Integer> {
   /** After a kill, so much time is reported apart. */
   private static final Duration HANDOVER = Duration.ofSeconds(3);
 
+  private static final Duration RISE = Duration.ofSeconds(2);
+
   @Mixin RateOptions load = new RateOptions();
 
   @Option(names = "--duration", paramLabel = "TIME", description = "Measured (default: 60s).")
@@ -36,6 +40,14 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--return", description = "Then start site a again, under the same load.")
   boolean returns;
 
+  @Option(
+      names = "--then",
+      split = ",",
+      paramLabel = "X",
+      description =
+          "Further scales, each measured for the same time, until attaches fall far behind.")
+  List<BigDecimal> furtherScales = List.of();
+
   @Mixin Outage outage = new Outage();
   @Mixin TrialOptions options = new TrialOptions(1_000_000);
   @Mixin LoadOptions traffic = LoadOptions.withRacingPhones();
@@ -45,6 +57,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     Rates rates = load.rates();
+    furtherScales.forEach(scale -> load.rates(scale.doubleValue())); // A bad one is refused now.
     Duration least = killAfter == null ? Duration.ZERO : killAfter.plus(HANDOVER);
     if (duration.compareTo(least) <= 0) {
       throw new LabException("--duration must be over " + least.toSeconds() + "s");
@@ -70,6 +83,15 @@ public final class BenchCommand implements Callable<Integer> {
       outage.begin(trial, "handover");
       trial.watch(HANDOVER);
       summary.measure(trial, "dead", duration.minus(killAfter).minus(HANDOVER));
+    }
+    for (BigDecimal scale : furtherScales) {
+      if (trial.isFarBehind()) {
+        break;
+      }
+      trial.phase("rise-x" + scale);
+      trial.load().ramp(load.rates(scale.doubleValue()), RISE);
+      trial.watch(RISE.multipliedBy(2));
+      summary.measure(trial, "x" + scale, duration);
     }
     if (returns) {
       outage.end(trial);

@@ -22,6 +22,10 @@ final class RateOptions {
   Duration warmUp = Duration.ofSeconds(30);
 
   Rates rates() {
-    return new Rates(air, ulr, srr).times(scale);
+    return rates(scale);
+  }
+
+  Rates rates(double factor) {
+    return new Rates(air, ulr, srr).times(factor);
   }
 }

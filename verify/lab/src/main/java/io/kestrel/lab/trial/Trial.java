@@ -163,6 +163,14 @@ public final class Trial {
     }
   }
 
+  /** Whether most attaches were late in each of the last few seconds. */
+  boolean isFarBehind() {
+    return load.seconds().reversed().stream()
+        .limit(5)
+        .map(second -> second.ended().get(Kind.ATTACH))
+        .allMatch(attaches -> attaches != null && attaches.onTimeShare() < 0.5);
+  }
+
   public String progress() {
     long violations = load.violations();
     return load.progress() + (violations > 0 ? "  VIOLATIONS " + violations : "");

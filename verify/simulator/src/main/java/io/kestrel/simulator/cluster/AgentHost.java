@@ -93,7 +93,7 @@ public final class AgentHost extends Host {
     if (id() == 1) {
       Loop adminLoop = process().newLoop();
       Endpoint adminSelf = new Endpoint(Endpoint.Role.AGENT, site(), id(), 1);
-      NodeClient client = new NodeClient(site(), topology(), Timings.DEFAULT, _ -> {});
+      NodeClient client = new NodeClient(site(), topology(), Timings.DEFAULT);
       admin = new Admin(client, adminLoop, new Station(mesh, adminSelf, adminLoop, client));
       admin.station.dial(topology().endpoints());
     }
