@@ -38,6 +38,18 @@ a planned reboot can wait for the alarm, so a minute errs towards the split. We 
 - **A try that only the suspended site saw.** (Found by reasoning, then tested.) b asks, only c grants, and b loses its disk. It recovers from a under a lower generation, and c later calls it superseded. A recovery from one site now
   steps 16 generations further, for one more round trip. Its first test passed without the step, because a report from c was still in flight. Planting the bug showed that.
 
+## In the lab
+
+`hss lab chaos --faults DEAD_SITE` (and `DEAD_NODE`), with two nodes a site, 5,000 subscribers and about 5,000 requests a second, on a busy machine. Seconds from the
+start until both other sites served, one run each, with the second way of counting the minute:
+
+| Beside a dead | Reboot | Old disk | Both reboot | Empty disk and a reboot |
+|---|---|---|---|---|
+| site | 0.3 | 1.2 | 2.0 | 1.8 |
+| node | 1.5 | 2.2 | 2.0 | 2.6 |
+
+The audit's `reboots_beside_dead_site` passed with the third. The run at the storm's rates was not repeated.
+
 ## What the simulator can see
 
 With long outages added at random, 600 seeds caught only 2 of 13 planted faults in suspension, both by a lack of progress. A loss needs three faults in order, each at the right moment: c returns, b leaves, they change places, and
