@@ -33,6 +33,7 @@ final class Partition implements Checkpoints.Subject {
   final Lane lane;
   final Move move;
   final Deliveries deliveries;
+  final Seal seal;
   boolean superseded;
   boolean appliesSoon;
   private final int id;
@@ -65,6 +66,7 @@ final class Partition implements Checkpoints.Subject {
             context, log, lane, new Authentication(context, log, lane, shard.vectors), deliveries);
     laneChore = new Chore(context, log);
     sweepChore = new Chore(context, log);
+    seal = new Seal(this, shard, env);
     move = new Move(id, shard, replica, log, lane, procedures);
     announced = new ToShard.Hosting(id, 0, Readiness.RECOVERING);
   }
@@ -74,6 +76,7 @@ final class Partition implements Checkpoints.Subject {
     deliveries.start(log);
     move.start();
     recovering = replica.isRecovering();
+    seal.start();
     ownedNanos = context.nowNanos() - context.timings.callNanos();
     inTouchNanos = ownedNanos;
     announce(new ToShard.Hosting(id, replica.generation(), readiness()));
@@ -92,8 +95,12 @@ final class Partition implements Checkpoints.Subject {
   }
 
   void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
-    if (recovering || superseded || announced.readiness() == Readiness.GONE) {
+    if (!hasLane() || superseded || announced.readiness() == Readiness.GONE) {
       reply.accept(Refusal.NOT_HERE.answer());
+    } else if (isApart() && isBetterServedElsewhere(request)) {
+      reply.accept(Refusal.NOT_HERE.answer());
+    } else if (isApart() && request instanceof Request.Change) {
+      reply.accept(Refusal.BUSY.answer());
     } else {
       procedures.serve(request, arrivedNanos, reply);
     }
@@ -106,13 +113,15 @@ final class Partition implements Checkpoints.Subject {
     procedures.tick();
     deliveries.tick();
     doChores();
+    seal.tick();
     move.tick(recovering);
     // Its own generation may be above any that a peer reports, if it once asked in vain.
     superseded |=
         recovering && !shard.placement.isHere(id) && shard.neighbours.servesAt(context.site(), id);
     Readiness readiness = readiness();
-    if (readiness != announced.readiness() || replica.generation() != announced.generation()) {
-      announce(new ToShard.Hosting(id, replica.generation(), readiness));
+    long generation = seal.generationOr(replica.generation());
+    if (readiness != announced.readiness() || generation != announced.generation()) {
+      announce(new ToShard.Hosting(id, generation, readiness));
     }
   }
 
@@ -122,6 +131,11 @@ final class Partition implements Checkpoints.Subject {
 
   boolean isRecovering() {
     return recovering;
+  }
+
+  /** Whether it acts as if cut off from the other sites, so that its log stands still. */
+  boolean isApart() {
+    return seal.freezes() || shard.log.isFull();
   }
 
   boolean isFit() {
@@ -144,7 +158,7 @@ final class Partition implements Checkpoints.Subject {
     PartitionState state = log.state();
     return new ReplicaStatus(
         id,
-        announced.readiness(),
+        recovering && seal.hasOpenedLane() ? Readiness.RECOVERING : announced.readiness(),
         replica.owner(),
         replica.term(),
         replica.appliedIndex(),
@@ -217,13 +231,14 @@ final class Partition implements Checkpoints.Subject {
     if (shard.neighbours.reachesAnotherSite(id)) {
       inTouchNanos = context.nowNanos();
     }
-    log.setRefusing(!owned && isCutOff());
+    log.setRefusing(!owned && (isCutOff() || isApart()));
     log.setBetterElsewhere(isLagging() && shard.neighbours.anotherSiteServes(id));
   }
 
   /** A change of owner takes several flushes in a row, which a slow disk makes too long. */
   private boolean isLagging() {
     return replica.isBehind()
+        || isApart()
         || shard.log.isStalled()
         || (shard.log.isTooSlowToOwn() && replica.owner() == Replica.NO_OWNER);
   }
@@ -233,11 +248,21 @@ final class Partition implements Checkpoints.Subject {
         > context.timings.electionNanos() - context.timings.suspectNanos();
   }
 
+  /** Even an AIR is, since the keys may have changed. */
+  private boolean isBetterServedElsewhere(Request request) {
+    return (request instanceof Request.Change || request instanceof Request.Authenticate)
+        && shard.neighbours.anotherSiteServes(id);
+  }
+
+  private boolean hasLane() {
+    return recovering ? seal.hasOpenedLane() && lane.isOpen() : !seal.delaysService();
+  }
+
   private Readiness readiness() {
     if (shard.stopping || move.isLeaving()) {
       return Readiness.GONE;
     }
-    if (recovering) {
+    if (!hasLane()) {
       return Readiness.RECOVERING;
     }
     boolean ownerless = context.nanosSince(ownedNanos) >= context.timings.callNanos();
@@ -247,7 +272,7 @@ final class Partition implements Checkpoints.Subject {
   private void doChores() {
     PartitionState state = log.state();
     lane.coverRows(state.subscribers.size());
-    if (recovering && lane.isOpen()) {
+    if (recovering && lane.isOpen() && !seal.hasOpenedLane()) {
       recovering = false;
       context.count(Stat.RECOVERIES_FINISHED);
     }

@@ -38,6 +38,10 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   @Override
   public void write(Encodable record, Runnable durable) {
     append(RecordKind.LANE, record);
+    afterFlush(durable);
+  }
+
+  void afterFlush(Runnable durable) {
     shard.log.afterFlush(() -> {
       if (!partition.isClosed()) {
         durable.run();
@@ -83,7 +87,9 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
 
   @Override
   public void send(Envelope envelope) {
-    shard.neighbours.send(partition.id(), envelope);
+    if (!partition.isApart()) {
+      shard.neighbours.send(partition.id(), envelope);
+    }
   }
 
   @Override
@@ -93,7 +99,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
 
   @Override
   public boolean reaches(int site) {
-    return shard.neighbours.reaches(site, partition.id());
+    return !partition.isApart() && shard.neighbours.reaches(site, partition.id());
   }
 
   @Override
@@ -175,7 +181,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
     shard.context.count(event);
   }
 
-  private void append(RecordKind kind, Encodable record) {
+  void append(RecordKind kind, Encodable record) {
     if (!partition.isClosed()) {
       kind.write(partition.id(), record, shard.log);
     }

@@ -17,7 +17,8 @@ final class PartitionImage implements StateMachine.Source {
     Encoder out = new Encoder();
     partition.replica.save(out);
     laneRows = partition.lane.save(out);
-    head = out.putInt(laneRows.chunks()).toBytes();
+    partition.seal.save(out.putInt(laneRows.chunks()));
+    head = out.toBytes();
     state = partition.machine.snapshot();
   }
 
@@ -26,7 +27,11 @@ final class PartitionImage implements StateMachine.Source {
     Decoder in = chunks.next();
     partition.replica.load(in);
     partition.lane.load(in);
-    for (int left = in.getInt(); left > 0; left--) {
+    int laneChunks = in.getInt();
+    if (in.remaining() > 0) { // Since format 5.
+      partition.seal.load(in);
+    }
+    for (int left = laneChunks; left > 0; left--) {
       partition.lane.loadRows(bytesOf(chunks.next()));
     }
     StateMachine.Sink sink = partition.machine.restore();

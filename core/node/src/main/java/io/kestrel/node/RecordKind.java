@@ -13,7 +13,8 @@ enum RecordKind {
   REPLICA,
   LANE,
   /** Has no effect. */
-  FILLER;
+  FILLER,
+  SEAL;
 
   private static final RecordKind[] ALL = values();
 

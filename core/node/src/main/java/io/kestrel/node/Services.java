@@ -31,6 +31,7 @@ final class Services {
   final Neighbours neighbours;
   final Backlog backlog;
   final Placement placement;
+  final Safe safe = new Safe();
   boolean stopping;
   private int transfers;
 

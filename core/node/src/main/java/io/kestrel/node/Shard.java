@@ -7,6 +7,7 @@ import io.kestrel.codec.Link;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.link.Neighbour;
+import io.kestrel.node.link.SealMessage;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Counter;
@@ -96,6 +97,16 @@ public final class Shard implements Core {
     counters.add(
         new Counter("notices_refused_lately", services.backlog.wasRefusedLately() ? 1 : 0));
     counters.add(new Counter("site_agent_links", services.agents.heardAtThisSite()));
+    counters.add(new Counter("disk_full", services.log.isFull() ? 1 : 0));
+    counters.add(new Counter("lanes_open_by_seal", openBySeal().size()));
+    counters.add(
+        new Counter(
+            "seal_awaits_node",
+            partitions.all().stream()
+                .flatMap(p -> p.seal.awaitedHolder().stream())
+                .mapToInt(Endpoint::process)
+                .max()
+                .orElse(0)));
     counters.addAll(processCounters.get());
     counters.add(
         new Counter(
@@ -107,6 +118,14 @@ public final class Shard implements Core {
         partitions.all().stream().map(Partition::status).toList(),
         counters,
         services.neighbours.reachable());
+  }
+
+  /** The partitions that authenticate by a seal, and have yet to recover. */
+  public List<Integer> openBySeal() {
+    return partitions.all().stream()
+        .filter(p -> p.seal.hasOpenedLane())
+        .map(Partition::id)
+        .toList();
   }
 
   @Override
@@ -244,6 +263,8 @@ public final class Shard implements Core {
     Neighbour sender = services.neighbours.onMessage(link, message);
     switch (message) {
       case ToShard.Replication replication -> receive(sender, replication);
+      case ToShard.Sealing sealing -> onSealing(sender, sealing.partition(), sealing.message());
+      case ToShard.Hosting hosting -> services.safe.onHosting(sender.endpoint(), hosting);
       case ToShard.Release release -> partitions.onRelease(release);
       case ToShard.Want want -> {
         Partition partition = partitions.get(want.partition());
@@ -255,11 +276,27 @@ public final class Shard implements Core {
     }
   }
 
+  private void onSealing(Neighbour sender, int id, SealMessage message) {
+    Safe safe = services.safe;
+    switch (message) {
+      case SealMessage.Put put -> safe.put(sender.endpoint(), id, put);
+      case SealMessage.Flushed flushed -> safe.onFlushed(sender.endpoint(), id, flushed);
+      case SealMessage.Take take ->
+          sender.send(new ToShard.Sealing(id, safe.take(sender.endpoint(), id, take)));
+      case SealMessage.Taken taken -> {
+        Partition partition = partitions.get(id);
+        if (partition != null) {
+          partition.seal.onTaken(sender, taken);
+        }
+      }
+    }
+  }
+
   private void receive(Neighbour sender, ToShard.Replication message) {
     Partition partition = partitions.get(message.partition());
     if (message.envelope().to() != context.site()) {
       services.neighbours.relay(message);
-    } else if (partition != null && !partition.superseded) {
+    } else if (partition != null && !partition.superseded && !partition.isApart()) {
       partition.replica.receive(
           message.envelope(),
           answer -> sender.send(new ToShard.Replication(message.partition(), answer)));

@@ -33,6 +33,9 @@ public interface Folder {
   /** Makes every creation, renaming and deletion durable. */
   void syncNames() throws IOException;
 
+  /** Whether only a reserve is left, so that little more may be written. It does not block. */
+  boolean isFull();
+
   /** A file that is being written. */
   interface Output extends Closeable {
     /** Appends the first {@code length} bytes. */

@@ -108,6 +108,11 @@ public final class Store {
     return lastBegun;
   }
 
+  /** Whether only a reserve is left, so that little more may be written. */
+  public boolean isFull() {
+    return folder.isFull();
+  }
+
   public void deleteSnapshot(int partition) {
     snapshots.delete(partition);
   }

@@ -4,11 +4,13 @@ import io.kestrel.config.ConfigException;
 import io.kestrel.config.Member;
 import io.kestrel.store.file.DiskFolder;
 import io.kestrel.store.file.MappedWitness;
+import io.kestrel.store.file.Reserve;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's data folder and witness folder, locked against other processes.
@@ -25,6 +27,7 @@ final class DataFolder implements Closeable {
   private final List<String> names;
   private final DiskFolder dataLock;
   private final DiskFolder witnessLock;
+  private final Reserve reserve;
 
   DataFolder(Path data, Path witnesses, Member self, int shards, int partitions)
       throws IOException {
@@ -42,10 +45,15 @@ final class DataFolder implements Closeable {
       }
     }
     witnessLock = new DiskFolder(witnesses);
+    reserve = Reserve.in(data, LoggerFactory.getLogger(Reserve.class)::warn);
   }
 
   DiskFolder folder(int shard) throws IOException {
-    return new DiskFolder(data.resolve(names.get(shard)));
+    return new DiskFolder(data.resolve(names.get(shard)), reserve);
+  }
+
+  void refillReserve() throws IOException {
+    reserve.refill();
   }
 
   MappedWitness witness(int shard) throws IOException {

@@ -159,6 +159,7 @@ final class NodeProcess implements Service {
 
   private void measure() {
     try {
+      data.refillReserve();
       vitals.measure(currentKey, certificateExpiry);
     } catch (IOException e) {
       LOG.warn("Cannot measure the data folder: {}", e.toString());

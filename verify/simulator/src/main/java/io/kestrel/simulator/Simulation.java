@@ -40,7 +40,7 @@ public record Simulation(
             .toList();
     loads.forEach(load -> requireSuccess("loading a subscriber", load));
     world.run(100 * MS);
-    cluster.onNodeEnd(history::onNodeEnd);
+    history.watch(cluster);
   }
 
   /** Gives each customer a plain line, once these profiles are stored. */

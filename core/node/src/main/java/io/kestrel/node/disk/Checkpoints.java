@@ -91,6 +91,10 @@ public final class Checkpoints {
   }
 
   public void tick() {
+    if (log.isFull()) {
+      // Records that are written behind are being dropped, and only a checkpoint makes up for them.
+      rewriteBeforeBatch = log.sealedNumber();
+    }
     if (job == null) {
       Subject oldest = oldest();
       boolean isDue =
@@ -103,6 +107,9 @@ public final class Checkpoints {
 
   /** Call it right after the log's own end of turn, when no record is outside a closed batch. */
   public void endTurn() {
+    if (log.isFull()) {
+      return;
+    }
     if (job != null) {
       proceed(job);
     } else if (due != null && !due.isClosed() && log.isAtBoundary()) {

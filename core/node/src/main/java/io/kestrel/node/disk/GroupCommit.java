@@ -87,9 +87,14 @@ public final class GroupCommit {
     return open.records;
   }
 
-  /** False while a stalled disk has let so much gather that what can be lost should be. */
+  /** False while the disk is full or long stalled, so that what can be lost should be. */
   public boolean hasRoom() {
-    return open.records.size() < MAX_WRITE_BEHIND_BYTES;
+    return open.records.size() < MAX_WRITE_BEHIND_BYTES && !isFull();
+  }
+
+  /** Whether only a reserve is left, which is for the lanes' epochs. */
+  public boolean isFull() {
+    return store.isFull();
   }
 
   public void requestFlush(Writer writer) {
@@ -110,6 +115,11 @@ public final class GroupCommit {
   /** The last batch that was closed. Every later record goes into a batch with a higher number. */
   public long sealedNumber() {
     return sealedNumber;
+  }
+
+  /** The last batch that is on disk. */
+  public long flushedNumber() {
+    return flushing ? sealedNumber - 1 : sealedNumber;
   }
 
   /** Whether every record so far is in a closed batch, so that a checkpoint may be taken. */

@@ -24,9 +24,15 @@ public final class DiskFolder implements Folder, Closeable {
 
   private final Path directory;
   private final FileChannel lock;
+  private final Room room;
+
+  public DiskFolder(Path directory) throws IOException {
+    this(directory, Room.UNGUARDED);
+  }
 
   /** Creates the directory if it is missing. */
-  public DiskFolder(Path directory) throws IOException {
+  public DiskFolder(Path directory, Room room) throws IOException {
+    this.room = room;
     this.directory = directory.toAbsolutePath();
     createDurably(this.directory);
     lock = FileChannel.open(directory.resolve(LOCK), CREATE, WRITE);
@@ -46,7 +52,10 @@ public final class DiskFolder implements Folder, Closeable {
   @Override
   public Output create(String name, int reserveBytes) throws IOException {
     return new DiskOutput(
-        FileChannel.open(directory.resolve(name), CREATE, TRUNCATE_EXISTING, WRITE), reserveBytes);
+        room.write(
+            () -> FileChannel.open(directory.resolve(name), CREATE, TRUNCATE_EXISTING, WRITE)),
+        reserveBytes,
+        room);
   }
 
   @Override
@@ -61,7 +70,7 @@ public final class DiskFolder implements Folder, Closeable {
 
   @Override
   public void rename(String from, String to) throws IOException {
-    Files.move(directory.resolve(from), directory.resolve(to), ATOMIC_MOVE);
+    room.write(() -> Files.move(directory.resolve(from), directory.resolve(to), ATOMIC_MOVE));
   }
 
   @Override
@@ -72,6 +81,11 @@ public final class DiskFolder implements Folder, Closeable {
   @Override
   public void syncNames() throws IOException {
     force(directory);
+  }
+
+  @Override
+  public boolean isFull() {
+    return room.isFull();
   }
 
   @Override

@@ -12,11 +12,13 @@ import java.nio.channels.FileChannel;
 class DiskOutput implements Folder.Output {
   private final FileChannel channel;
   private final ByteBuffer zeros;
+  private final Room room;
   private long dataEnd;
   private long syncedEnd;
   private long fileEnd;
 
-  DiskOutput(FileChannel channel, int reserveBytes) {
+  DiskOutput(FileChannel channel, int reserveBytes, Room room) {
+    this.room = room;
     this.channel = channel;
     zeros = ByteBuffer.allocate(reserveBytes);
   }
@@ -55,7 +57,8 @@ class DiskOutput implements Folder.Output {
   private long write(ByteBuffer bytes, long position) throws IOException {
     long end = position;
     while (bytes.hasRemaining()) {
-      end += channel.write(bytes, end);
+      long at = end;
+      end += room.write(() -> channel.write(bytes, at));
     }
     return end;
   }

@@ -18,7 +18,7 @@ class DiskOutputTest {
   void whatAFailedSyncCoveredCannotBeReadBack(@TempDir Path folder) throws IOException {
     Path file = folder.resolve("log");
     try (var output =
-        new DiskOutput(FileChannel.open(file, CREATE, WRITE), 64) {
+        new DiskOutput(FileChannel.open(file, CREATE, WRITE), 64, Room.UNGUARDED) {
           @Override
           void force() throws IOException {
             if (failing) {

@@ -39,8 +39,8 @@ public final class NodeHost extends Host {
   private boolean mayBeWaived;
   private boolean stoppedAsWaived;
   private long waivedNanos = -1;
-  private boolean full;
-  private boolean wasFull;
+  private boolean failing;
+  private boolean hasFailed;
 
   NodeHost(
       Mesh mesh, int site, int id, Topology topology, boolean founding, Consumer<NodeHost> onEnd) {
@@ -103,9 +103,19 @@ public final class NodeHost extends Host {
     return waivedNanos >= nanos;
   }
 
+  public void setFailing(boolean failing) {
+    this.failing = failing;
+    hasFailed |= failing;
+    trace(failing ? "has a failing disk" : "has a sound disk again");
+    disks.forEach(disk -> disk.setFailing(failing));
+  }
+
+  /** The partitions that its latest process has opened by their seals. */
+  public List<Integer> openBySeal() {
+    return shards.stream().flatMap(running -> running.shard.openBySeal().stream()).toList();
+  }
+
   public void setFull(boolean full) {
-    this.full = full;
-    wasFull |= full;
     trace(full ? "has a full disk" : "has room again");
     disks.forEach(disk -> disk.setFull(full));
   }
@@ -143,7 +153,7 @@ public final class NodeHost extends Host {
   void boot() {
     shards.clear();
     stoppedAsWaived = false;
-    wasFull = full;
+    hasFailed = failing;
     process().onEnd(_ -> onEnd.accept(this));
     for (Disk disk : disks) {
       Endpoint self = new Endpoint(Endpoint.Role.NODE, site(), id(), shards.size());
@@ -195,14 +205,15 @@ public final class NodeHost extends Host {
     }
     return failure instanceof SupersededException
         ? replaced
-        : wasFull && failure instanceof UncheckedIOException;
+        : hasFailed && failure instanceof UncheckedIOException;
   }
 
   void markReplaced() {
     replaced = true;
   }
 
-  List<Answer.Status> lastStatus() {
+  /** The status of its latest process, even if that has ended. */
+  public List<Answer.Status> lastStatus() {
     return shards.stream().map(running -> running.shard.status()).toList();
   }
 

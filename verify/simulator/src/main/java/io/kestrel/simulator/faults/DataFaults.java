@@ -45,6 +45,10 @@ final class DataFaults {
     spoil(false, backup -> backup.node.restoreDisks(backup.copies));
   }
 
+  void restoreDisks(NodeHost node, List<Disk.Copy> copies, long downNanos) {
+    spoil(new Backup(node, copies), false, downNanos, _ -> node.restoreDisks(copies));
+  }
+
   void damageFile() {
     spoil(
         false,

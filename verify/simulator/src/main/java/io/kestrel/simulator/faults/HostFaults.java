@@ -9,6 +9,7 @@ import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.ClockJumps;
+import io.kestrel.simulator.traffic.LostSlots;
 import io.kestrel.simulator.traffic.Operator;
 import io.kestrel.simulator.world.World;
 import java.util.List;
@@ -70,7 +71,10 @@ final class HostFaults {
   }
 
   void pause() {
-    Host host = host();
+    pause(host());
+  }
+
+  void pause(Host host) {
     outages.disturb(host.site(), outages.drawNanos(), host::resume);
     host.pause();
   }
@@ -89,17 +93,30 @@ final class HostFaults {
     outages.repairAfter(outages.drawNanos(), () -> node.setSlow(0));
   }
 
-  void fillDisk() {
+  /** It disturbs nothing: the site must go on authenticating, in a split too. */
+  void fillDisk(LostSlots slots) {
+    NodeHost node = node();
+    Runnable end = slots.beginDropping(node.site());
+    node.setFull(true);
+    outages.repairAfter(
+        outages.drawNanos(),
+        () -> {
+          node.setFull(false);
+          end.run();
+        });
+  }
+
+  void failDisk() {
     NodeHost node = node();
     outages.disturb(
         node.site(),
         outages.drawNanos(),
         () -> {
-          node.setFull(false);
+          node.setFailing(false);
           node.kill(); // It may have met the fault and not yet stopped.
           bringUp(node);
         });
-    node.setFull(true);
+    node.setFailing(true);
   }
 
   void rotateKey() {
@@ -144,10 +161,12 @@ final class HostFaults {
   }
 
   void takeDown(List<Host> hosts, long nanos, Consumer<Host> how) {
-    for (Host host : hosts) {
-      outages.disturb(host.site(), nanos, () -> bringUp(host));
-      how.accept(host);
-    }
+    hosts.forEach(host -> takeDown(host, nanos, how));
+  }
+
+  void takeDown(Host host, long nanos, Consumer<Host> how) {
+    outages.disturb(host.site(), nanos, () -> bringUp(host));
+    how.accept(host);
   }
 
   private void undrain(int partition, int site) {

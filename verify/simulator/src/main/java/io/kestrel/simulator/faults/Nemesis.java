@@ -23,6 +23,7 @@ public final class Nemesis {
   private final List<Kind> mix = new ArrayList<>();
   private final double share;
   private final long meanGapNanos;
+  private final boolean aimsAtSeals;
   private boolean stopped;
 
   public Nemesis(World world, Cluster cluster, Clients clients, History history) {
@@ -34,6 +35,7 @@ public final class Nemesis {
     data = new DataFaults(world, cluster, outages, hosts);
     waivers = new Waivers(world, cluster, clients.operator(), history, outages, hosts, data);
     ambush = new Ambush(world, cluster, hosts, data);
+    var lone = new LoneSite(world, cluster, outages, network, hosts, data);
     share = world.pick(List.of(0.15, 0.3, 0.7));
     meanGapNanos = world.roughly(150 * MS, 1500 * MS);
     while (mix.isEmpty()) {
@@ -54,7 +56,9 @@ public final class Nemesis {
       include(1, "graceful stop", hosts::stopGracefully);
       include(3, "pause", hosts::pause);
       include(3, "slow disk", hosts::slowDisk);
-      include(1, "full disk", hosts::fillDisk);
+      include(1, "failing disk", hosts::failDisk);
+      include(2, "full disk", () -> hosts.fillDisk(history.slots()));
+      include(4, "lone site", lone::begin);
       include(1, "new master key", hosts::rotateKey);
       include(2, "drain", hosts::drainSite);
       include(2, "empty disk", data::wipeNode);
@@ -67,10 +71,20 @@ public final class Nemesis {
       include(3, "waiver at one site", waivers::waiveAtOneSite);
       include(2, "node added or removed", data::addOrRemoveNode);
     }
+    aimsAtSeals = cluster.shape().nodesPerSite() > 1 && world.chance(0.3);
+    if (aimsAtSeals) {
+      int weight = mix.size() * world.between(1, 20);
+      mix.addAll(Collections.nCopies(weight, new Kind("lone site", lone::begin)));
+    }
     if (history.jumps().areExpected()) {
       mix.addAll(Collections.nCopies(1 + mix.size() / 4, new Kind("clock jump", hosts::jumpClock)));
     }
     next();
+  }
+
+  /** Whether most faults are long splits, so that the run should be long too. */
+  public boolean aimsAtSeals() {
+    return aimsAtSeals;
   }
 
   /** Ends the faults and repairs all that are in force. */

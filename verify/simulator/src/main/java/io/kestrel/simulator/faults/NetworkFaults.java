@@ -35,12 +35,18 @@ final class NetworkFaults {
   }
 
   void isolateSite() {
-    int site = world.between(0, SITES - 1);
-    if (beginSplit("site " + site + " is cut off")) {
+    isolateSite(world.between(0, SITES - 1), outages.drawNanos());
+  }
+
+  /** Returns false if another split is in force. */
+  boolean isolateSite(int site, long nanos) {
+    boolean begun = beginSplit("site " + site + " is cut off", nanos);
+    if (begun) {
       cluster.network().isolate(site);
       // What the other sites sent before the cut has been stopped by it too.
       history.mark(Fault.ISOLATED, site);
     }
+    return begun;
   }
 
   void cutLink() {
@@ -138,6 +144,10 @@ final class NetworkFaults {
   }
 
   private boolean beginSplit(String what) {
+    return beginSplit(what, outages.drawNanos());
+  }
+
+  private boolean beginSplit(String what, long nanos) {
     if (split) {
       return false;
     }
@@ -146,7 +156,7 @@ final class NetworkFaults {
     history.mark(Fault.SPLIT, 0);
     Network network = cluster.network();
     outages.repairAfter(
-        outages.drawNanos(),
+        nanos,
         () -> {
           split = false;
           history.mark(Fault.HEALED, 0);

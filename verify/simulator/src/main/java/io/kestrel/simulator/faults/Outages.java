@@ -30,6 +30,7 @@ final class Outages {
   private final long[] calmSinceNanos = new long[SITES];
   private final boolean[] serving = {true, true, true};
   private boolean dataAtRisk;
+  private boolean healed;
 
   Outages(World world, Cluster cluster, History history) {
     this.world = world;
@@ -92,7 +93,19 @@ final class Outages {
         });
   }
 
+  /** Injects a fault later, unless everything has been healed by then. */
+  void injectAfter(long nanos, Runnable fault) {
+    world.after(
+        nanos,
+        () -> {
+          if (!healed) {
+            fault.run();
+          }
+        });
+  }
+
   void repairAll() {
+    healed = true;
     while (!repairs.isEmpty()) {
       repairs.removeFirst().run();
     }

@@ -58,6 +58,20 @@ public final class LostSlots implements SlotLosses {
     return () -> breaks.set(place, new Break(site, NEVER, world.nowNanos(), table, true, waived));
   }
 
+  /** Until the result is run, a full disk drops what is written behind. */
+  public Runnable beginDropping(int site) {
+    int place = breaks.size();
+    long keptNanos = world.nowNanos();
+    breaks.add(new Break(site, keptNanos, NEVER, Table.KEPT, false, false));
+    return () ->
+        breaks.set(place, new Break(site, keptNanos, world.nowNanos(), Table.KEPT, false, false));
+  }
+
+  /** A lane that opens on its last run's half is where two restarts would have left it. */
+  void onHalfKept(int site) {
+    breaks.add(new Break(site, NEVER, world.nowNanos(), Table.KEPT, true, false));
+  }
+
   @Override
   public Loss since(int subscriber, int site, long askedNanos, long seqsSince) {
     long givenByNanos = answeredNanos.getOrDefault(new Fetch(subscriber, askedNanos), NEVER - 1);

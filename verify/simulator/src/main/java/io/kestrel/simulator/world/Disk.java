@@ -47,6 +47,7 @@ public final class Disk implements Folder, Witness {
   private final List<Consumer<Map<String, File>>> unsyncedNames = new ArrayList<>();
   private long stepsLeft = Long.MAX_VALUE;
   private long slowNanos;
+  private boolean failing;
   private boolean full;
 
   public Disk(World world) {
@@ -128,6 +129,17 @@ public final class Disk implements Folder, Witness {
     this.full = full;
   }
 
+  /** Every write then ends in an error. */
+  public void setFailing(boolean failing) {
+    this.failing = failing;
+  }
+
+  /** Writes still succeed, since they have the reserve. */
+  @Override
+  public boolean isFull() {
+    return full;
+  }
+
   @Override
   public List<String> list() {
     return List.copyOf(files.keySet());
@@ -140,15 +152,15 @@ public final class Disk implements Folder, Witness {
     return new Output() {
       @Override
       public void append(byte[] bytes, int length) throws IOException {
-        int written = full || stepsLeft == 0 ? world.between(0, length) : length;
+        int written = failing || stepsLeft == 0 ? world.between(0, length) : length;
         if (file.length + written > file.bytes.length) {
           file.bytes = Arrays.copyOf(file.bytes, 2 * (file.length + written));
         }
         System.arraycopy(bytes, 0, file.bytes, file.length, written);
         file.length += written;
         step();
-        if (full) {
-          throw new IOException("No space left on device");
+        if (failing) {
+          throw new IOException("Input/output error");
         }
       }
 

@@ -1,0 +1,28 @@
+package io.kestrel.store.file;
+
+import java.io.IOException;
+
+/** What becomes of a write that finds its disk full. */
+public interface Room {
+  /** It fails. */
+  Room UNGUARDED = new Room() {};
+
+  /**
+   * A change that can be repeated after it has failed. A sync is none: it may have dropped the
+   * data.
+   *
+   * @param <T> its result
+   */
+  interface Write<T> {
+    T run() throws IOException;
+  }
+
+  default <T> T write(Write<T> write) throws IOException {
+    return write.run();
+  }
+
+  /** Whether only a reserve is left. Any thread may ask, and none waits. */
+  default boolean isFull() {
+    return false;
+  }
+}

@@ -1,0 +1,62 @@
+# A reboot at a site that is alone
+
+## Problem
+
+On release 0.6.0, a node that rebooted inside a site that was cut off gave no vectors until the heal. Its witness was gone, so its disk might have been an old one, and only
+the other sites could say which SEQs were free. Promise 4 says that the site goes on authenticating. Promise 1 and the rule that an old disk never answers come first.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A second machine witnesses every flush | Before the flush counts, it slows every ULR. Beside the flush, it runs ahead in a power cut and rejects an intact disk. |
+| A note left at shutdown | It misses power cuts. |
+| Reserve one epoch, and leave the right to it with a second machine | We tried this on paper, since it leaves the INDs alone. A restart that cannot reach the holder must skip that epoch and go on above it. The lane that later gets the right cannot know how far the other went, so it can take no epoch after that: one reboot a split. |
+| **Reserve the idle half of the INDs, and leave the right to it with a second machine** | Chosen. The half stays unused at every later epoch, so the right can be handed on from reboot to reboot. |
+
+Safety rests on three things. A seal is put once, and a take destroys it. A lane keeps off the half until a take is answered. And a lane that a seal opened stays in
+one epoch, which its next seal names.
+
+## Never with an old disk
+
+A matching seal rules out a repeated SQN, but not older keys. So a seal is laid only once the site is alone, and the replica applies nothing until it has the seal back. We did that by
+dropping its messages to and from the other sites. To the log this is a longer split, so no rule of Raft changed, and a full disk uses the same switch.
+
+That still let a copy taken earlier in the same split answer, lacking only IND slots. So the holder is also told the last flushed batch every 50 ms, after the flush. The first version never sent it
+when the monotonic clock was negative, which the fifth telling of its test found.
+
+What can still answer: a copy that lacks only what was written while the holder was silent, or in the last 50 ms. It has every entry, and its half is unused. And if a disk from before the seal recovers
+while the holder hears nothing of it, the sealed disk would match again in a later split. It repeats no SQN, and agents that saw the newer generation ignore it.
+
+## The price
+
+If the holder dies during the split, its neighbour cannot tell that from a pause, and stays frozen after the heal. That site then has two nodes out where 0.6.0 had one.
+
+| Way out | Verdict |
+|---|---|
+| Go on after a timeout | A paused holder then revives the old disk. It is the one thing that we were to rule out. |
+| Let seals expire | The lease must outlast a reboot, so the freeze is still many minutes, and it rests on two clocks. |
+| Store and acknowledge entries, but do not apply them | It keeps the majority, but the log grows in memory without bound. |
+| **Wait, send callers to the other sites, and raise an alarm** | Chosen. Any start of the holder ends it, and so does taking it out of the cluster file. |
+
+A node that is already silent when the split begins is not chosen as a holder, so it freezes nobody.
+
+## Two machines with one name
+
+A copied disk may open by the seal on a spare machine while the original is only hidden. The holder therefore keeps a trace of that take, and the original stops when it meets it. If the holder has restarted
+too, the original cannot tell this from the holder's own reboot, which must let it seal again. That case can repeat an SQN, so the docs forbid it, as they do a restored snapshot of memory.
+
+## What the simulator found
+
+Faults drawn one by one met a seal too seldom: 33 lanes opened by one in 500 seeds. Runs that aim at a lone site raised that to 561 in 2,000. With every run aimed so, 3,000 seeds opened 8,257 and refused 3,839.
+
+One of those failed, with a spoiled held vector. The recovery after the heal changed halves a second time, so a single old disk afterwards landed on the half that the seal had opened. That recovery now keeps its half: no crash
+lies between, so its table is whole.
+
+Planted bugs that random runs catch: any disk matches, the epoch stays, the replica is not frozen, and a seal ends the recovery. Three more are caught by `SealTrapsTest`: the half is not kept, the batch is not compared, and
+the lane takes a further epoch.
+
+On the code as merged, 4,000 ordinary seeds and 600 aimed ones passed, with 2,075 lanes opened by a seal and 1,119 refused.
+
+On a lab with two nodes a site, site a was cut off under 600 AIRs a second. Its first node rebooted, then the second, then the first again, and the first node had its 16 lanes open within 3 s of
+each start. A copy of its disk from a second before the last reboot opened none. The load found no repeat among 107,024 vectors.

@@ -1,0 +1,65 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.check.Outcome;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A node that has only its reserve left. */
+class FullDiskTest {
+  @Test
+  void itTakesNoEntryAndEveryRequestSucceedsThroughTheOtherSites() {
+    tell(s -> {
+      s.node(A).setFull(true);
+      s.succeed(s.first.register(ALICE, A));
+      s.run(500);
+      long bytes = bytesOnDisk(s);
+      for (int round = 0; round < 5; round++) {
+        s.succeed(s.first.authenticate(ALICE, A, 1));
+        s.succeed(s.first.register(ALICE, A));
+        s.succeed(s.query(A));
+        s.run(200);
+      }
+      s.succeed(s.operator.delete(ALICE, A));
+      assertThat(s.await(s.first.fetch(ALICE, A, 1)).outcome()).isEqualTo(Outcome.USER_UNKNOWN);
+      assertThat(bytesOnDisk(s)).isEqualTo(bytes);
+      s.node(A).setFull(false);
+    });
+  }
+
+  @Test
+  void aloneItAuthenticatesEvenAfterARestart() {
+    tell(s -> {
+      s.node(A).setFull(true);
+      s.network.isolate(A);
+      s.run(700);
+      long before = s.seqFrom(A);
+      s.restart(A);
+      assertThat(s.seqFrom(A)).isGreaterThan(before);
+      s.node(A).setFull(false);
+    });
+  }
+
+  @Test
+  void withEveryDiskFullChangesAreRefusedAndVectorsGiven() {
+    tell(s -> {
+      s.cluster.nodes().forEach(node -> node.setFull(true));
+      s.run(100);
+      assertThat(s.await(s.first.register(ALICE, B)).outcome()).isEqualTo(Outcome.REFUSED);
+      List.of(A, B, C).forEach(s::seqFrom);
+      s.cluster.nodes().forEach(node -> node.setFull(false));
+    });
+  }
+
+  private static long bytesOnDisk(Story s) {
+    return s.node(A).copyDisks().getFirst().files().values().stream()
+        .mapToLong(file -> file.length)
+        .sum();
+  }
+}
