@@ -2,7 +2,6 @@ package io.kestrel.transport;
 
 import io.kestrel.codec.Core;
 import io.kestrel.codec.Invariant;
-import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -21,29 +20,11 @@ import org.slf4j.LoggerFactory;
  * and queued tasks; for each core its local links and then {@link Core#endTurn}; and last the flush
  * hooks.
  *
- * <p>A turn takes only a few sockets, so that each hop of a request waits little and its data stays
- * in the cache. The thread never sleeps with work in hand. Batches form by themselves, since a long
- * turn leaves more for the next.
+ * <p>It never sleeps with work in hand. Batches form by themselves, since a long turn leaves more
+ * for the next.
  */
 public final class Reactor implements Executor, AutoCloseable {
-  private static final int SOCKETS_PER_TURN = Integer.getInteger("x.events", 4);
 
-  /** Netty's own two descriptors, for its timer and for waking it, may take places in a poll. */
-  private static final int OWN_EVENTS = 2;
-
-  /**
-   * System calls are paid by the write, so a busy thread lets a connection's output gather for this
-   * many turns.
-   */
-  private static final int HELD_TURNS = Integer.getInteger("x.hold", 4);
-
-  /** A thread whose turns are shorter has time to spare, and holds nothing back. */
-  private static final long BUSY_TURN_NANOS = 100_000;
-
-  /** One long turn, such as after a pause, must not slow the next hundred. */
-  private static final long LONGEST_TURN_NANOS = 1_000_000;
-
-  private static final int SMOOTHING_TURNS = 16;
   private static final long CLOSE_SECONDS = 3;
   private static final long IDLE_WAIT_NANOS = 5_000_000;
 
@@ -71,16 +52,12 @@ public final class Reactor implements Executor, AutoCloseable {
   private final List<Seat> seats = new ArrayList<>();
   private final List<LocalLink> localLinks = new ArrayList<>();
   private boolean busy;
-  private boolean holding;
 
-  private long meanTurnNanos;
   private volatile boolean closing;
-  private boolean inTurn;
-  private long turnStartNanos;
+
   private long nowNanos = System.nanoTime();
   private long thisPollNanos = nowNanos;
   private long lastPollNanos = nowNanos;
-  private long roundNanos = nowNanos;
 
   /** Starts the thread. A failure on it stops the process. */
   public Reactor(String name) {
@@ -91,12 +68,10 @@ public final class Reactor implements Executor, AutoCloseable {
     this.onFailure = onFailure;
     Thread thread = new FastThreadLocalThread(this::run, name);
     this.loop =
-        new ManualIoEventLoop(
-            thread,
-            EpollIoHandler.newFactory(SOCKETS_PER_TURN, DefaultSelectStrategyFactory.INSTANCE)) {
+        new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
           @Override
           protected boolean canBlock() {
-            return !holding && !hasUnread();
+            return !hasUnread();
           }
         };
     thread.start();
@@ -126,28 +101,9 @@ public final class Reactor implements Executor, AutoCloseable {
     onThread(() -> seat(core).flushHooks.add(flush));
   }
 
-  /**
-   * How long a flush hook may keep output back, for more to join it. The thread does not sleep
-   * meanwhile.
-   */
-  public long holdNanos() {
-    return holding ? HELD_TURNS * meanTurnNanos : 0;
-  }
-
-  /** A socket that its last turn left empty holds nothing that arrived before this. */
+  /** A socket that the last turn left empty holds nothing that arrived before this. */
   public long lastPollNanos() {
     return lastPollNanos;
-  }
-
-  /**
-   * A socket has had its turn. Ready sockets take turns in order (epoll_wait(2)), so all that were
-   * ready at its previous one have now had theirs too.
-   *
-   * @return the argument for its next turn
-   */
-  public long onPolled(long previousPollNanos) {
-    roundNanos = previousPollNanos - roundNanos > 0 ? previousPollNanos : roundNanos;
-    return thisPollNanos;
   }
 
   void attach(Core core, LocalLink link) {
@@ -171,10 +127,7 @@ public final class Reactor implements Executor, AutoCloseable {
   /** Reads the clock and tells the core. Call it after each socket read, before its messages. */
   public void tick() {
     nowNanos = System.nanoTime();
-    if (!inTurn) {
-      inTurn = true;
-      turnStartNanos = nowNanos;
-    }
+
     for (int i = 0; i < seats.size(); i++) {
       seats.get(i).core.setTime(nowNanos);
     }
@@ -248,14 +201,10 @@ public final class Reactor implements Executor, AutoCloseable {
   }
 
   private void turn() {
-    inTurn = false;
-    lastPollNanos = roundNanos;
+
+    lastPollNanos = thisPollNanos;
     thisPollNanos = System.nanoTime();
-    int events = loop.run(busy ? BUSY_WAIT_NANOS : IDLE_WAIT_NANOS);
-    busy = events > 0;
-    if (events + OWN_EVENTS < SOCKETS_PER_TURN) {
-      roundNanos = thisPollNanos;
-    }
+    busy = loop.run(busy ? BUSY_WAIT_NANOS : IDLE_WAIT_NANOS) > 0;
     // A shard comes before its thread's agent, so that a call to it is answered in the same turn.
     for (int i = 0; i < seats.size(); i++) {
       Seat seat = seats.get(i);
@@ -269,15 +218,11 @@ public final class Reactor implements Executor, AutoCloseable {
     }
     tick();
     post();
-    holding = busy && !closing && meanTurnNanos > BUSY_TURN_NANOS;
+
     for (int i = 0; i < flushHooks.size(); i++) {
       flushHooks.get(i).run();
     }
     post();
-    if (busy) {
-      long turnNanos = Math.min(System.nanoTime() - turnStartNanos, LONGEST_TURN_NANOS);
-      meanTurnNanos += (turnNanos - meanTurnNanos) / SMOOTHING_TURNS;
-    }
   }
 
   private void post() {

@@ -23,8 +23,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One TCP or TLS connection. The messages of a turn, or of a few, leave in one write. The socket
- * lingers for no time, so that even a killed process leaves nothing behind to arrive late.
+ * One TCP or TLS connection. A turn's messages leave in one write. The socket lingers for no time,
+ * so that even a killed process leaves nothing behind to arrive late.
  */
 final class SocketConnection implements Connection {
   static final int READ_BYTES = 32 << 10;
@@ -115,7 +115,6 @@ final class SocketConnection implements Connection {
 
   @Override
   public long writtenBytes() {
-    flush();
     return writtenBytes;
   }
 
@@ -169,18 +168,11 @@ final class SocketConnection implements Connection {
 
   /** Writes what was gathered. False once the connection has gone. */
   boolean endTurn() {
-    if (gathered != null
-        && (closing
-            || reactor.nowNanos() - gatheredNanos >= reactor.holdNanos()
-            || gathered.readableBytes() > READ_BYTES / 2)) {
-      flush();
-    }
+    flush();
     if (closing && channel.isOpen()) {
       finishClose();
     }
-    if (!channel.isOpen()) {
-      flush();
-    }
+
     return channel.isOpen();
   }
 
@@ -226,7 +218,6 @@ final class SocketConnection implements Connection {
   /** Sits next to the socket, below TLS: counts what is written and times what is read. */
   private final class Meter extends ChannelDuplexHandler {
     private boolean filled;
-    private long polledNanos = reactor.lastPollNanos();
 
     @Override
     public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
@@ -245,7 +236,7 @@ final class SocketConnection implements Connection {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-      polledNanos = reactor.onPolled(polledNanos);
+
       if (filled) {
         arrivals.onBacklog(System.nanoTime());
       }

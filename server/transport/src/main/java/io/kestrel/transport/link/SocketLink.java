@@ -40,14 +40,13 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   private boolean greeted;
   private boolean closed;
   private int silentSweeps;
-  private long polledNanos;
 
   /** Takes over a connected channel. {@code wanted} is null if the peer dialled. */
   SocketLink(Links links, Channel channel, @Nullable Endpoint wanted) {
     this.links = links;
     this.channel = channel;
     this.peer = wanted;
-    this.polledNanos = links.reactor().lastPollNanos();
+
     this.dialled = wanted != null;
     this.tls = links.settings().tls().get().newHandler(channel.alloc(), dialled);
     channel
@@ -150,11 +149,6 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     } finally {
       bytes.release();
     }
-  }
-
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    polledNanos = links.reactor().onPolled(polledNanos);
   }
 
   @Override
