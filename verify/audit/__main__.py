@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from . import record
-from .campaign import HSS, KINDS
+from .campaign import HSS, KINDS, NEED_SEPARATE_AGENTS
 from .checks import load
 from .checks.judge import judge
 from .history import History
@@ -19,6 +19,7 @@ from .run import run
 LOAD_SUBSCRIBERS = 160_000
 # A run times resumption only while it has new subscribers, and each 1,000 of these last it 12 s.
 AUDIT_SUBSCRIBERS = {"record": 40_000, "lab": 100_000}
+SHAPES = {"inside": "--shards 2", "separate": "--shards 1 --agents-per-site 2 --agent-threads 1"}
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -47,7 +48,8 @@ def _parser() -> argparse.ArgumentParser:
 
     lab = commands.add_parser("lab", parents=[traffic], help="start a lab, record a schedule of faults, and check")
     lab.add_argument("--dir", type=Path, required=True, help="holds the lab and its records; may be used again")
-    lab.add_argument("--faults", default=",".join(KINDS), help="default: %(default)s")
+    lab.add_argument("--agents", choices=SHAPES, default="inside", help="of a new lab: in the nodes, or on their own")
+    lab.add_argument("--faults", help=f"default: all that the lab can have, of {','.join(KINDS)}")
     lab.add_argument("--load", type=int, default=30_000, help="requests a second from `hss load` beside the audit")
     lab.add_argument("--base-port", default="15000")
     return parser
@@ -91,11 +93,13 @@ def _record(options: argparse.Namespace) -> None:
 
 
 def _audit_a_lab(options: argparse.Namespace) -> int:
-    if unknown := set(options.faults.split(",")) - set(KINDS):
-        raise RuntimeError(f"no such fault: {', '.join(unknown)}")
+    kinds = [kind for kind in KINDS if options.agents == "separate" or kind not in NEED_SEPARATE_AGENTS]
+    options.faults = options.faults or ",".join(kinds)
+    if unknown := set(options.faults.split(",")) - set(kinds):
+        raise RuntimeError(f"no such fault with --agents {options.agents}: {', '.join(unknown)}")
     lab, options.records = options.dir.resolve() / "lab", options.dir / "records"
     shape = f"--subscribers {options.first + options.count} --seed {options.key_seed} --base-port {options.base_port}"
-    shape += " --nodes-per-site 2 --agents-per-site 2 --shards 1 --agent-threads 1 --partitions 64"
+    shape += f" --nodes-per-site 2 --partitions 64 {SHAPES[options.agents]}"
     subprocess.run([HSS, "lab", "up", "--dir", lab, *shape.split()], check=True)
     described = json.loads((lab / "lab.json").read_text())
     options.site = [",".join(site["diameter"]) for site in described["sites"]]

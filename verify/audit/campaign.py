@@ -1,4 +1,4 @@
-"""A seeded schedule of faults on a lab, through `hss lab` alone."""
+"""A seeded schedule of faults on a lab, through `hss lab` and the operator's commands."""
 
 import asyncio
 import json
@@ -6,7 +6,9 @@ import random
 import shutil
 from dataclasses import asdict
 from pathlib import Path
+from typing import Any
 
+from .clients import Peer
 from .record import SITES, Fault, Recorder
 
 HSS = Path(__file__).resolve().parents[2] / "bin" / "hss"
@@ -28,14 +30,40 @@ KINDS = [
     "wipe_and_crash",
     "resize",
     "reboots_beside_dead_site",
+    "deaf_mme",
+    "mistaken_waivers",
+    "waiver",
+    "reboot_in_split",
 ]
+NEED_SEPARATE_AGENTS = {"kill_agent", "pause_agent"}
+CALM_SECONDS = 20
 SUSPENSION_SECONDS = 62
 RECOVERY_SECONDS = 5
 
 
 class Campaign:
-    def __init__(self, recorder: Recorder, lab: Path, seed: int) -> None:
-        self._recorder, self._lab, self._rng = recorder, lab, random.Random(seed)
+    def __init__(self, recorder: Recorder, lab: Path, mmes: list[Peer], seed: int) -> None:
+        self._recorder, self._lab, self._mmes, self._rng = recorder, lab, mmes, random.Random(seed)
+
+    def _described(self) -> dict[str, Any]:
+        return json.loads((self._lab / "lab.json").read_text())
+
+    async def _operate(self, site: str, command: str, mistaken: bool = False) -> None:
+        """Types an operator's command at one site's agent, and records what it says."""
+        admin = self._described()["sites"][SITES.index(site)]["admin"]
+        token = self._lab / "deployment" / "authority" / "admin.token"
+        words = *command.split(), "--admin", admin, "--token-file", token
+        process = await asyncio.create_subprocess_exec(
+            HSS, *words, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.STDOUT
+        )
+        said, _ = await process.communicate()
+        self._recorder.note("command", site, command, mistaken, process.returncode, said.decode().strip())
+
+    async def _waive_by_mistake(self, through: str, sites: str) -> None:
+        await asyncio.gather(*(self._operate(through, f"site waive {s} --confirm {s}", True) for s in sites))
+
+    async def compare_sites(self) -> None:
+        await self._operate(SITES[0], "audit")
 
     async def _hss(self, *words: str) -> None:
         process = await asyncio.create_subprocess_exec(
@@ -58,6 +86,7 @@ class Campaign:
         await self._hss("up")
 
     async def play(self, kinds: list[str]) -> None:
+        await asyncio.sleep(CALM_SECONDS)
         for kind in self._rng.sample(kinds, len(kinds)):
             await asyncio.sleep(2)
             await self._play(kind)
@@ -70,8 +99,9 @@ class Campaign:
 
     async def _play(self, kind: str) -> None:
         site, second, third = self._rng.sample(SITES, 3)
-        processes = [p for p in json.loads((self._lab / "lab.json").read_text())["processes"] if p["site"] == site]
-        node, agent = (self._rng.choice([p for p in processes if p["role"] == role]) for role in ("node", "agent"))
+        processes = [p for p in self._described()["processes"] if p["site"] == site]
+        node = self._rng.choice([p for p in processes if p["role"] == "node"])
+        agent = self._rng.choice([p for p in processes if p["role"] == "agent"] or [node])
         name, seconds = node["name"], self._rng.uniform(2, 4.5)
         isolate = f"split {site} {second},{third}"
 
@@ -104,6 +134,10 @@ class Campaign:
             case "restart_in_split":
                 await inject(isolate, f"kill {name}", f"start {name}", alone=site, restarted=site)
                 await inject(isolate, split=True, alone=site)
+            case "reboot_in_split":  # The first step gives the node time to leave its seals with the other one.
+                await inject(isolate, split=True, alone=site)
+                await inject(f"reboot {name}", f"start {name}", alone=site, restarted=site)
+                await inject(isolate, split=True, alone=site)
             case "wipe_and_crash":  # What is acknowledged must now come from the other two sites' disks.
                 crash = (f"kill {second}", f"kill {third}", f"start {second}", f"start {third}")
                 await inject(f"wipe {site}", *crash, stopped=SITES, restarted=second + third, rebuilt=site)
@@ -126,6 +160,25 @@ class Campaign:
                     await asyncio.sleep(RECOVERY_SECONDS)
                     await inject(f"kill {site}", stopped=site)  # Times registration at the other two.
                     await asyncio.sleep(2)
+            case "deaf_mme":
+                mme = self._rng.choice(self._mmes)
+                with mme.deaf():
+                    await inject(deaf=mme.host)
+            case "mistaken_waivers":  # Of sites that are well, and then of the only ones that have the data.
+                await self._waive_by_mistake(site, SITES)
+                for harm, state in (("wipe", "rebuilt"), ("reboot", "restarted")):
+                    harmed = f"{harm} {site}", f"start {site}"
+                    await inject(isolate, *harmed, alone=site, stopped=site, **{state: site})
+                    await self._waive_by_mistake(site, second + third)
+                    await self._waive_by_mistake(second, third)
+                    await self.repair()
+                    await asyncio.sleep(2)
+            case "waiver":  # A site is lost for good, and a second reboots before that one is suspended.
+                lost = f"wipe {site}", f"reboot {second}", f"start {second}"
+                await inject(*lost, stopped=site + second, restarted=second, rebuilt=site)
+                await self._operate(third, f"site waive {site} --confirm {site}")
+                await asyncio.sleep(RECOVERY_SECONDS)
+                await inject(f"kill {site}", stopped=site)  # Times registration at the other two.
             case "resize":
                 await inject(f"grow {site}", restarted=site)
                 await inject(f"shrink {site}", restarted=site)

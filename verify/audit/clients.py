@@ -1,6 +1,7 @@
 """Diameter peers and an HTTP client that record every byte and judge nothing."""
 
 import asyncio
+import contextlib
 import http.client
 import itertools
 import json
@@ -9,6 +10,7 @@ import ssl
 import time
 import urllib.error
 import urllib.request
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from . import diameter as d
@@ -107,6 +109,18 @@ class Peer:
 
     def connections(self, site: int) -> list[Connection]:
         return [c for c in self._connections.values() if c.site == site and c.ready]
+
+    @contextlib.contextmanager
+    def deaf(self) -> Iterator[None]:
+        """Reads nothing meanwhile, and goes on sending."""
+        transports = [connection.transport for connection in self._connections.values()]
+        for transport in transports:
+            transport.pause_reading()
+        try:
+            yield
+        finally:
+            for transport in transports:
+                transport.resume_reading()
 
     async def ask(self, site: int, command: int, body: bytes, end: int = 0, copy: bool = False) -> d.Message | None:
         """One transmission, through any of the site's agents."""

@@ -57,6 +57,24 @@ class Http(NamedTuple):
     error: str
 
 
+class Command(NamedTuple):
+    """What an operator typed at a site, and what came of it."""
+
+    time: float
+    site: str
+    words: str
+    mistaken: bool
+    status: int
+    said: str
+
+
+class Close(NamedTuple):
+    time: float
+    host: str
+    site: int
+    error: str
+
+
 class Heard(NamedTuple):
     """A successful ULA or a CLR, in the order that its MME read them."""
 
@@ -77,6 +95,8 @@ class History:
         self.lost: dict[tuple[str, int], float] = {}
         self.card_events: list[Event] = []
         self.faults: list[Fault] = []
+        self.commands: list[Command] = []
+        self.closes: list[Close] = []
         self.misaimed: list[str] = []
         self.sweeps: list[float] = []
         self.stalls: list[float] = []
@@ -114,6 +134,10 @@ class History:
                 self.plan, self.unix_offset = Plan(**plan), unix_time - time
             case ["open", _, connection, host, site]:
                 self._peers[connection] = host, site
+            case ["close", time, connection, error]:
+                self.closes.append(Close(time, *self._peers[connection], error))
+            case ["command", *fields]:
+                self.commands.append(Command(*fields))
             case ["lost", time, host, end_to_end, _]:
                 self.lost[host, end_to_end] = time
             case ["fault", _, fault]:

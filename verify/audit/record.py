@@ -52,6 +52,8 @@ class Fault:
     stopped: str = ""
     restarted: str = ""
     rebuilt: str = ""
+    deaf: str = ""
+    """The host of an MME that read nothing meanwhile."""
 
 
 @dataclass

@@ -61,7 +61,7 @@ async def run(options: Namespace, lab: Path | None) -> None:
         await asyncio.sleep(1)
         if not any(centre.connections(site) for site in range(3)):
             raise RuntimeError("no site took a connection; check the addresses and the allow list")
-        campaign = Campaign(recorder, lab, options.seed) if lab else None
+        campaign = Campaign(recorder, lab, mmes, options.seed) if lab else None
         async with asyncio.TaskGroup() as group:
             group.create_task(traffic.play(options.scale))
             if campaign:
@@ -74,6 +74,7 @@ async def run(options: Namespace, lab: Path | None) -> None:
         if campaign:
             await campaign.repair()
             await traffic.sweep()
+            await campaign.compare_sites()
         await asyncio.sleep(options.quiet)
     finally:
         for task in background:

@@ -39,6 +39,7 @@ class Story:
         self.registrations()
         self.numbers()
         self.split()
+        self.commands()
         self.note("sweep")
         for site in range(1 if flaw == "one copy" else 3):
             self.query(site, MOVER, B)
@@ -101,6 +102,10 @@ class Story:
         self.use(B, self.fetch(B, 0, 200 + (sim.DELTA if self.flaw == "beyond delta" else 0), 3))
 
     def registrations(self) -> None:
+        if self.flaw == "refused in the calm":
+            self.update(A, 0, MOVER, d.BUSY)
+        self.note("fault", asdict(Fault("kill_agent", self.time, self.time, self.time, stopped="c")))
+        self.note("close", self.connections[A, 1 if self.flaw == "reset" else 2], "")
         first = self.update(A, 0, MOVER)
         self.update(B, 1, MOVER)
         self.query(2, MOVER, A if self.flaw == "stale read" else B)
@@ -142,6 +147,11 @@ class Story:
         self.update(A, 1, LEDGER)
         self.note("fault", asdict(Fault("isolate", start, self.time, start, split=True, alone="a")))
 
+    def commands(self) -> None:
+        said = "the cluster is busy" if self.flaw == "vague refusal" else "nothing was waived"
+        self.note("command", "a", "site waive b", True, int(self.flaw != "mistake obeyed"), said)
+        self.note("command", "a", "audit", False, int(self.flaw == "sites differ"), "")
+
 
 FLAWS = {
     "repeated SQN": {"unique_sqn"},
@@ -166,6 +176,11 @@ FLAWS = {
     "refused in a split": {"split"},
     "guessed": {"alone"},
     "slow handover": {"resumes"},
+    "refused in the calm": {"calm"},
+    "reset": {"connections"},
+    "mistake obeyed": {"commands"},
+    "vague refusal": {"commands"},
+    "sites differ": {"commands"},
 }
 
 # The IND that each kind is served on, and its wait. "slow" is just over the limit, and "quick" just under.

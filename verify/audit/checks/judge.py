@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from ..history import History
-from . import provisioning, registration, service
+from . import commands, failures, provisioning, registration, service
 from .vectors import Vectors
 from .verdicts import Verdicts
 
@@ -16,4 +16,6 @@ def judge(runs: Iterable[tuple[str, History]]) -> Verdicts:
         registration.check(history, verdicts)
         provisioning.check(history, verdicts)
         service.check(history, verdicts)
+        failures.check(history, verdicts)
+        commands.check(history, verdicts)
     return verdicts

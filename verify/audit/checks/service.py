@@ -75,6 +75,7 @@ def _registration_waits(history: History) -> list[tuple[Call, float]]:
 def _check_resumption(verdicts: Verdicts, fault: Fault, waits: list[tuple[Call, float]]) -> None:
     out = set(fault.stopped + fault.alone)
     during = [(c, wait) for c, wait in waits if fault.start <= c.sent <= fault.until and SITES[c.site] not in out]
+    during = [(c, wait) for c, wait in during if c.host != fault.deaf]
     if len(out) <= 1 and during:
         call, wait = max(during, key=lambda each: each[1])
         verdicts.notes.append(

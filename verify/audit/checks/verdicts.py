@@ -19,6 +19,9 @@ PROMISES = {
     "split": "every site authenticates in a split",
     "alone": "a site that is alone registers and routes nothing",
     "resumes": "registration resumes within 1 s",
+    "calm": "no first transmission fails before the first fault",
+    "connections": "a site that is left running closes no connection",
+    "commands": "a right command works, and a mistaken one is refused and says so",
     "load": "the lab's background load finds no violation",
 }
 
