@@ -63,7 +63,7 @@ final class Applier<R> {
   }
 
   void applyCommitted() {
-    while (appliedIndex < Math.min(hardState.commitIndex(), hardState.durableIndex())) {
+    while (hasWork()) {
       Entry entry = hardState.log.get(appliedIndex + 1);
       if (entry.durableCommit() && appliedIndex >= hardState.durableCommitIndex()) {
         env.requestFlush();

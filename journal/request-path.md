@@ -1,0 +1,86 @@
+# The request path, rebuilt
+
+## Problem
+
+On 4 cores a site with a site dead, release 0.6.0 kept 99% of attaches on time up to 1.5 times the peak. The goal is ten times: 950,000 requests a second on 8 cores, or 8.4 µs each with
+no slack. A request crossed a socket and TLS between agent and node, waited for three paced turns, and was decoded and encoded at each hop.
+
+## The machine decides what is expensive
+
+A pointer chase on the 32-core virtual machine (AMD EPYC, huge pages), three times in the day, the last with nothing else running:
+
+| Working set | 512 KiB | 2 MiB | 8 MiB | 32 MiB | 512 MiB |
+|---|---|---|---|---|---|
+| ns a load | 5 to 7 | 15 to 163 | 129 to 167 | 165 to 173 | 187 to 198 |
+
+The 32 MiB of third-level cache is other tenants'. Whatever has left the 1 MiB second level costs 170 ns, so 8.4 µs is fifty misses. We had expected the subscribers' rows to be the misses. Most are
+our own small objects: a turn of 2 ms streams over 1 MiB of garbage and socket buffers, so each partition's and each connection's objects are missed about once a turn.
+The first touch of a fresh page ran at 17 GB/s twice, and at 300 MB/s once. That mattered for the collector, below.
+
+**Nearly every figure here is one run, beside other work that kept the load average between 15 and 90.** Several runs were thrown away. They show large effects, and cannot rank small ones.
+
+## What was built
+
+| Step | Why | Gain by itself |
+|---|---|---|
+| The agent on its node's threads, joined by rings of batches; no naps | No socket, TLS or paced turn inside a machine | Not measured apart: the generator was still the limit |
+| KASME from two hashes, with no `Mac` | Each key is used once, and setting it up was half the cost | 449 to 243 ns a vector, and 144 bytes of garbage to none (`experiments/vectors`) |
+| Hosts decoded once; one numbering of the MMEs for a shard | 64 partitions each had two hash tables of 200 MMEs: 1 MiB a thread | Those look-ups were 3.4% of the profile, and are 1 to 1.4% |
+| Entries as bytes from page to link to disk | They were decoded and encoded at each | `Entry.decode` and the record's lambda, 3.0%, are gone |
+| Calls and committed entries in batches, their rows fetched together | Misses overlap | Index and row were 4.6%, and are about 4.5% with the fetch itself: **no gain that we can show** |
+| Diameter framed in place, and numbers without strings | A buffer for each message, and a string for each IMSI | About 2% |
+| One reused record for a request in the agent, in one ring | Six objects, a list and a table of slots | 17% of the garbage. The misses stayed: a record is cold after a round trip, pooled or not |
+| Entries for an absent site off the heap | 400 MB survived every collection in the half minute after a site died | Pauses in that time from 200 to 400 ms to 45 to 145, both while overloaded |
+| Reading only a file's header to check its key | 256 KiB of each file were read every 2 s | 30 MB of garbage a second |
+
+The rings pass whole batches, which the reader decodes where they lie. Passing the message objects instead would have saved the codec inside a process and nothing between processes, so there would have been two paths.
+The first version kept each link's encoder and decoders for life. `isWritable` then took 1% of the profile, which we put down to two threads' objects sharing a line after a collection. They are now new for each batch.
+
+## The collector
+
+Sites of 4 cores, 4 million subscribers, one site dead. Pairs ran side by side on separate cores.
+
+| Collector | 3 times the peak | 5 times | 6 times |
+|---|---|---|---|
+| ZGC | 95.6% on time | 4.3%, overloaded | 0.1%, AIR p50 76 ms |
+| Generational Shenandoah, huge pages | | | 14%, AIR p50 22 ms |
+| Parallel, huge pages | 99.2% | 31% just after a step up, and 82.5% | 96.7%, AIR p50 2.6 ms |
+
+ZGC's heap is shared memory, which gets no huge pages by default, and it has no compressed references. We did not separate those from its barriers. G1's one run was spoiled.
+
+We chose the parallel collector, and got two things wrong on the way.
+
+- Its pauses were 100 to 400 ms. They grew with the young generation, so something was surviving: the entries kept for the dead site.
+- They were still 60 to 150 ms whenever the old generation grew, because a pause then touches fresh pages. So the generations keep their size. A bulk load or an overload still promotes enough to grow it.
+
+A pause is now 10 to 15 ms, every 2 s in the storm and every 0.8 s at 8 times. It hardly depends on the load, and we have not found out why. It is the AIR's whole tail, and **worse there than ZGC at low load**.
+
+We also dropped `-XX:PerMethodTrapLimit=0`, under which lambdas were allocated through a slow call. The price is recompilation when the load changes its kind: compilers took 10% of the cores in one overloaded run.
+
+## What lost
+
+| Option | Result |
+|---|---|
+| Four sockets a turn, with each connection's writes held for four turns (`experiments/short-turns`) | One run said 97% on time against 30%, and we landed it. The 30% had been the heap growing. Side by side at 3, 5, 6 and 7 times the peak it gave 96, 83, 89 and 54% against 95, 90, 84 and 74%. Taken out again. |
+| AES from OpenSSL through the foreign function API (`experiments/vectors`) | The key schedule falls from 365 to 101 ns, and 536 bytes of garbage to none. That is about 2% of the CPU, for a library that every host would need. |
+| A shorter scheduler slice for the log threads | One run, 64% on time against 11% for its neighbour, with ZGC and near saturation. Worth trying again on a quiet machine. |
+
+Not built: letting the reading thread serve an AIR from another thread's rows.
+
+## What limits it now
+
+At saturation a request costs about 11 µs of the two sites' cores. The profile at 7 times the peak, overloaded, with OpenSSL's AES:
+
+| Share | |
+|---|---|
+| 15% | `send` and `recv` on 100 Diameter connections. A call takes 5 to 6 µs |
+| 12% | Links between sites, the log's writes and flushes, and the poll |
+| 13% | Applying entries, which both sites do for every ULR |
+| 12% | Calls at the shard, of which vectors are 5% |
+| 11% and 12% | Reading requests, and writing answers |
+| 8% | Collector, compilers and snapshots |
+
+No method of ours is above 3%, and the top ones are first touches of cold objects. Garbage was 2.2 KB a request before the last three steps, and is about 1.6 KB by the collector's log: 452 MB every 2 s at each site in the storm.
+JCE's AES key is the largest part, then the records of messages. The next step is to take those out, which should shorten the pauses and keep the partitions in the cache. Fewer partitions for each thread would do that too, and was not tried.
+
+Beyond capacity the path collapses rather than levels off: more calls in flight make longer pauses, and those leave more in flight.
