@@ -53,7 +53,7 @@ We chose the parallel collector, and got two things wrong on the way.
 - Its pauses were 100 to 400 ms. They grew with the young generation, so something was surviving: the entries kept for the dead site.
 - They were still 60 to 150 ms whenever the old generation grew, because a pause then touches fresh pages. So the generations keep their size. A bulk load or an overload still promotes enough to grow it.
 
-A pause is now 10 to 15 ms, every 2 s in the storm and every 0.8 s at 8 times. It hardly depends on the load, and we have not found out why. It is the AIR's whole tail, and **worse there than ZGC at low load**.
+A pause is now 10 to 15 ms, every 2 s in the storm and every 0.8 s at 8 times. It hardly depends on the load, and we have not found out why. It is the AIR's whole tail in the storm.
 
 We also dropped `-XX:PerMethodTrapLimit=0`, under which lambdas were allocated through a slow call. The price is recompilation when the load changes its kind: compilers took 10% of the cores in one overloaded run.
 

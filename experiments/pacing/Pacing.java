@@ -13,6 +13,7 @@ import org.HdrHistogram.Recorder;
 // What a reactor's pace costs and saves. Four callers send 100-byte messages to four echoes over
 // real links, at random moments. Run it in a host folder that `hss init` made for a-node1:
 //   java -cp 'LIB/*' Pacing.java PACE_MICROS CALLS_PER_SECOND
+// LIB is release 0.6.0's: later reactors have no pace.
 
 static final int THREADS = 4;
 static final long SECOND_NANOS = 1_000_000_000;

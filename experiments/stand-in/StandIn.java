@@ -132,7 +132,7 @@ public class StandIn implements Runnable {
   }
 
   void answer(Link link) {
-    var envelope = new Envelope(message);
+    var envelope = new Envelope().open(message);
     AvpReader avps = message.avps();
     avps.next();
     envelope.keep(avps);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -183,6 +184,18 @@ public record ClusterConfig(
       if (peerHost != null) {
         requireHost("peerHost", peerHost);
       }
+    }
+
+    /** The same, with each address of one host on another. */
+    public InnerAgent moved(String from, String to) {
+      UnaryOperator<Address> move =
+          address -> address.host().equals(from) ? new Address(to, address.port()) : address;
+      return new InnerAgent(
+          diameter == null ? null : move.apply(diameter),
+          diameterTls == null ? null : move.apply(diameterTls),
+          diameterSctp == null ? null : diameterSctp.stream().map(move).toList(),
+          move.apply(admin),
+          peerHost);
     }
   }
 

@@ -51,9 +51,21 @@ public final class ClusterEditor {
     set(node, "leaving", true);
   }
 
-  /** The node keeps its id, and so its partitions. */
+  /**
+   * The node keeps its id, and so its partitions. Its agent's addresses on the old host move with
+   * it.
+   */
   public void move(Member node, String host) throws IOException {
-    set(node, "host", host);
+    int index = indexOf(node);
+    ClusterConfig.InnerAgent agent = ClusterConfig.read(file).node(node.site(), node.id()).agent();
+    edit(
+        node.site(),
+        (document, nodes) -> {
+          document.set(nodes.get(index), "host", host);
+          if (agent != null) {
+            document.set(nodes.get(index), "agent", document.plain(agent.moved(node.host(), host)));
+          }
+        });
   }
 
   public void remove(Member node) throws IOException {

@@ -86,6 +86,16 @@ class DeploymentTest {
   }
 
   @Test
+  void aReplacedNodeTakesItsAgentsAddressesAlong() throws Exception {
+    Files.writeString(clusterFile, Files.readString(EXAMPLE));
+    var editor = new ClusterEditor(clusterFile);
+    editor.move(editor.node("a-node1"), "192.0.2.13");
+    ClusterConfig.Agent moved = ClusterConfig.read(clusterFile).agent(0, 1);
+    assertThat(moved.diameterAddress()).isEqualTo(new Address("192.0.2.13", 3868));
+    assertThat(moved.admin()).isEqualTo(new Address("127.0.0.1", 8080));
+  }
+
+  @Test
   void twoAgentsShareNeitherAnIdNorAnAddress() throws Exception {
     var editor = new ClusterEditor(clusterFile);
     Files.writeString(
