@@ -286,6 +286,8 @@ final class Partition implements Checkpoints.Subject {
     Command report = lane.report(state.epochs);
     if (report != null) {
       laneChore.submit(report);
+    } else {
+      seal.clearance().ifPresent(laneChore::submit);
     }
     if (state.isSweeping() && replica.owner() == context.site()) {
       sweepChore.submit(new Command.Sweep());

@@ -12,9 +12,11 @@ import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.SealMessage;
 import io.kestrel.node.link.SealMessage.Found;
 import io.kestrel.node.link.ToShard;
+import io.kestrel.node.state.Command;
+import io.kestrel.node.state.Epochs;
 import io.kestrel.raft.Replica;
-import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * its INDs, and leaves that in the memory of another node of its site. Until it has taken the seal
  * back, it applies no entry and keeps off that half. So a rebooted replica that gets back the seal
  * on its disk has all that it ever applied, and a half on which no later SEQ was issued.
+ *
+ * <p>A seal that does not come back may have opened a copy of this disk, which can go up to the
+ * ceiling. Its half is neither used nor sealed again until the lane's epoch is above that.
  *
  * <p>The seal gives no vote. When another site is reached, the lane closes and the replica
  * recovers.
@@ -39,6 +44,9 @@ final class Seal {
 
   /** The seal that the holder may have. */
   private @Nullable SealRecord out;
+
+  /** The last seal, if it did not come back. */
+  private @Nullable SealRecord lost;
 
   /** The link on which this run has put it. */
   private @Nullable Neighbour putOn;
@@ -70,11 +78,13 @@ final class Seal {
 
   /** Writes what {@link #load} reads, for a checkpoint or as a record of the log. */
   void save(Encoder to) {
-    to.putAll(out == null ? List.of() : List.of(out), to::put);
+    to.putAll(Stream.ofNullable(out == null ? lost : out).toList(), to::put);
   }
 
   void load(Decoder in) {
-    out = in.getAll(SealRecord::decode).stream().findFirst().orElse(null);
+    Optional<SealRecord> last = in.getAll(SealRecord::decode).stream().findFirst();
+    out = last.filter(seal -> !seal.isLost()).orElse(null);
+    lost = last.filter(SealRecord::isLost).orElse(null);
   }
 
   void start() {
@@ -84,8 +94,19 @@ final class Seal {
     toldNanos = startNanos;
     if (out != null && !partition.isRecovering()) {
       restarted = true;
-      partition.lane.keepOff(out.restarts());
+      partition.lane.keepOff(out.restarts(), Long.MAX_VALUE);
+    } else if (lost != null) {
+      partition.lane.keepOff(lost.restarts(), lost.epoch());
     }
+  }
+
+  /** The command that takes the log's epoch past a lost seal, while that bars a half. */
+  Optional<Command> clearance() {
+    Epochs epochs = partition.log.state().epochs;
+    int site = context.site();
+    return lost != null && partition.lane.keepsItsHalf(epochs)
+        ? Optional.of(new Command.ReportEpoch(site, lost.epoch() + 1, epochs.restarts(site)))
+        : Optional.empty();
   }
 
   /** Whether the replica must hear nothing from the other sites. */
@@ -141,7 +162,11 @@ final class Seal {
       throw SupersededException.byProcess(partition.id());
     }
     contested = opener != null && taken.found() == Found.OTHER;
-    erase();
+    if (taken.found() == Found.SAME) {
+      erase();
+    } else {
+      giveUp(seal);
+    }
     if (partition.isRecovering() && opener == null && isAlone()) {
       open(seal, taken);
     }
@@ -153,7 +178,7 @@ final class Seal {
         "nothing is applied while a seal is out");
     Neighbour holder = shard.neighbours.listed(seal.holder());
     if (!shard.placement.isSibling(seal.holder())) {
-      erase(); // The operator stops a node before taking it out of the cluster file.
+      giveUp(seal); // The operator stops a node before taking it out of the cluster file.
     } else if (holder == null || holder.equals(askedOn)) {
       return;
     } else if (holder.equals(putOn) && isAlone()) {
@@ -204,7 +229,7 @@ final class Seal {
 
   private void lay() {
     Neighbour holder = chooseHolder();
-    if (holder == null) {
+    if (holder == null || partition.lane.keepsItsHalf(partition.log.state().epochs)) {
       return;
     }
     if (!partition.lane.isOpen()) {
@@ -230,6 +255,7 @@ final class Seal {
             lane.highestEpoch(partition.log.state().epochs),
             opener == null ? lane.restarts() + 1 : lane.restarts());
     out = seal;
+    lost = null;
     env.append(RecordKind.SEAL, this::save);
     env.afterFlush(() -> put(holder, seal));
   }
@@ -243,6 +269,14 @@ final class Seal {
     } else {
       erase();
     }
+  }
+
+  /** The state has been frozen, so this ceiling is also that of any disk that the seal opened. */
+  private void giveUp(SealRecord seal) {
+    long ceiling = partition.log.state().epochs.ceiling();
+    lost = seal.lost(ceiling);
+    erase();
+    partition.lane.keepOff(seal.restarts(), ceiling);
   }
 
   /** Whatever the replica does next reaches the disk behind this record. */

@@ -15,6 +15,16 @@ import io.kestrel.codec.Endpoint;
 record SealRecord(
     long id, Endpoint holder, long generation, long appliedIndex, long epoch, int restarts)
     implements Encodable {
+  private static final long LOST = 0;
+
+  /** What is left of a seal that did not come back. Its taker may have gone up to the ceiling. */
+  SealRecord lost(long ceiling) {
+    return new SealRecord(LOST, holder, generation, appliedIndex, ceiling, restarts);
+  }
+
+  boolean isLost() {
+    return id == LOST;
+  }
 
   static SealRecord decode(Decoder in) {
     return new SealRecord(

@@ -16,7 +16,6 @@ import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +57,10 @@ public final class Lane {
   private int formerRestarts = -1;
 
   /** While a seal names the other half, the count of restarts to open with. */
-  private OptionalInt keptRestarts = OptionalInt.empty();
+  private int keptRestarts;
+
+  /** The last epoch in which the other half may be somebody else's, or -1. */
+  private long keptThroughEpoch = -1;
 
   /** A lane that a seal has opened takes no other epoch until it has recovered. */
   private boolean sealed;
@@ -87,17 +89,24 @@ public final class Lane {
   /** Opens a lane whose disk is vouched for. Returns false if the ceiling leaves it no epoch. */
   public boolean open(Epochs epochs, Runnable then) {
     int restarts = Math.max(written.restarts(), epochs.restarts(context.site())) + 1;
-    context.count(Stat.HALVES_KEPT, keptRestarts.isPresent() && written.equals(durable) ? 1 : 0);
-    return take(epoch(epochs) + 1, keptRestarts.orElse(restarts), epochs.ceiling(), then);
+    boolean kept = keepsItsHalf(epochs);
+    context.count(Stat.HALVES_KEPT, kept && written.equals(durable) ? 1 : 0);
+    return take(epoch(epochs) + 1, kept ? keptRestarts : restarts, epochs.ceiling(), then);
   }
 
-  /** Makes {@link #open} avoid the half that this count of restarts selects. */
-  public void keepOff(int restarts) {
-    keptRestarts = OptionalInt.of(restarts - 1);
+  /** Makes {@link #open} avoid the half that this count of restarts selects, up to an epoch. */
+  public void keepOff(int restarts, long throughEpoch) {
+    keptRestarts = restarts - 1;
+    keptThroughEpoch = throughEpoch;
+  }
+
+  /** Whether the half that it was told to {@link #keepOff} is still barred. */
+  public boolean keepsItsHalf(Epochs epochs) {
+    return epoch(epochs) <= keptThroughEpoch;
   }
 
   public void allowBothHalves() {
-    keptRestarts = OptionalInt.empty();
+    keptThroughEpoch = -1;
   }
 
   /** Opens on a half that nobody has used above this epoch, unless the ceiling leaves no other. */

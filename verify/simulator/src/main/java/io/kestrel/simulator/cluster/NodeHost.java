@@ -135,6 +135,11 @@ public final class NodeHost extends Host {
     shards.forEach(running -> running.loop.execute(running.shard::rewriteFiles));
   }
 
+  /** Its running process is reached again at the address that a replacement had taken. */
+  public void reclaimAddress() {
+    shards.forEach(running -> mesh.listeners().put(running.self, running.station));
+  }
+
   /** Begins a start, and kills it after some changes to the first disk. */
   public void startAndDie(int diskSteps) {
     if (!isUp()) {

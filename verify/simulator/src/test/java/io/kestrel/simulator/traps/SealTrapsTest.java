@@ -22,12 +22,11 @@ class SealTrapsTest {
       new Tuning(32, 16, 16_384, 4096, 1 << 20, 1 << 20, 3 * SECOND, 60 * SECOND);
 
   @Test
-  void bothMachinesOfALoneSiteRebootInTurn() {
+  void aNodeOfALoneSiteRebootsAgainAndAgain() {
     tellAlone(s -> {
       long seq = s.seqFrom(A);
-      for (NodeHost node : List.of(s.node(A), holder(s), s.node(A), s.node(A))) {
-        node.losePower();
-        node.start();
+      for (int reboots = 0; reboots < 4; reboots++) {
+        s.reboot(A);
         s.run(3500);
         long next = s.seqFrom(A);
         assertThat(next).isGreaterThan(seq);
@@ -36,6 +35,74 @@ class SealTrapsTest {
       s.assertFails(s.first.register(ALICE, A));
       s.heal();
       assertThat(s.seqFrom(A)).isGreaterThan(seq);
+    });
+  }
+
+  @Test
+  void anOriginalThatReturnsKeepsOffTheHalfThatItsCopyUsed() {
+    tellAlone(s -> {
+      int half = indFrom(s) / 5;
+      NodeHost original = s.node(A);
+      s.run(100);
+      original.kill();
+      runCopyOf(s, original);
+      holder(s).restart();
+      for (int restarts = 0; restarts < 3; restarts++) {
+        original.restart();
+        s.run(3500);
+        assertThat(indFrom(s) / 5).isEqualTo(half);
+      }
+      original.kill();
+    });
+  }
+
+  @Test
+  void anOriginalThatReturnsDoesNotSealTheHalfThatItsCopyUsed() {
+    tellAlone(SealTrapsTest::assertNoSealAfterACopyHasRun);
+  }
+
+  @Test
+  void norDoesAnOriginalThatASealHadOpened() {
+    tellAlone(s -> {
+      s.reboot(A);
+      s.run(3500);
+      assertNoSealAfterACopyHasRun(s);
+    });
+  }
+
+  @Test
+  void aSealThatLeftWithItsHolderBarsItsHalf() {
+    tellAlone(s -> {
+      int half = indFrom(s) / 5;
+      NodeHost gone = holder(s);
+      gone.losePower();
+      s.cluster.remove(gone);
+      s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+      s.run(200);
+      s.restart(A);
+      assertThat(indFrom(s) / 5).isEqualTo(half);
+    });
+  }
+
+  @Test
+  void aLostSealBarsItsHalfUntilTheLogHasPassedTheCeiling() {
+    tellAlone(s -> {
+      long ceiling = s.replica(A).ceiling();
+      holder(s).losePower();
+      holder(s).start();
+      s.run(3500);
+      int half = indFrom(s) / 5;
+      assertThat(s.cluster.total("seals_left_total")).isEqualTo(1);
+      s.heal();
+      s.run(500);
+      assertThat(s.replica(A).epoch()).isEqualTo(ceiling + 1);
+      s.restart(A);
+      s.heal();
+      assertThat(indFrom(s) / 5).isNotEqualTo(half);
+      isolate(s);
+      s.reboot(A);
+      s.run(3500);
+      s.seqFrom(A);
     });
   }
 
@@ -258,6 +325,32 @@ class SealTrapsTest {
     s.restore(A, disks);
     s.run(3500);
     s.assertFails(s.first.fetch(ALICE, A, 1));
+  }
+
+  /** A spare machine opens by the seal on a copy of the disks, issues a vector, and is lost. */
+  private static void runCopyOf(Story s, NodeHost original) {
+    List<Disk.Copy> copies = original.copyDisks();
+    NodeHost spare = s.cluster.replace(original);
+    s.restore(A, copies);
+    s.run(3500);
+    s.seqFrom(A);
+    spare.kill();
+  }
+
+  private static void assertNoSealAfterACopyHasRun(Story s) {
+    NodeHost original = s.node(A);
+    s.run(100);
+    original.pause();
+    runCopyOf(s, original);
+    holder(s).restart();
+    original.reclaimAddress();
+    original.resume();
+    s.run(3500);
+    original.losePower();
+    original.start();
+    s.run(3500);
+    s.assertFails(s.first.fetch(ALICE, A, 1));
+    original.kill();
   }
 
   private static int indFrom(Story s) {
