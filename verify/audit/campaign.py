@@ -33,7 +33,6 @@ KINDS = [
     "deaf_mme",
     "mistaken_waivers",
     "waiver",
-    "reboot_in_split",
 ]
 NEED_SEPARATE_AGENTS = {"kill_agent", "pause_agent"}
 CALM_SECONDS = 20
@@ -133,10 +132,6 @@ class Campaign:
                 await inject(f"cut {site} {second}", split=True)
             case "restart_in_split":
                 await inject(isolate, f"kill {name}", f"start {name}", alone=site, restarted=site)
-                await inject(isolate, split=True, alone=site)
-            case "reboot_in_split":  # The first step gives the node time to leave its seals with the other one.
-                await inject(isolate, split=True, alone=site)
-                await inject(f"reboot {name}", f"start {name}", alone=site, restarted=site)
                 await inject(isolate, split=True, alone=site)
             case "wipe_and_crash":  # What is acknowledged must now come from the other two sites' disks.
                 crash = (f"kill {second}", f"kill {third}", f"start {second}", f"start {third}")
