@@ -14,7 +14,7 @@ the other sites could say which SEQs were free. Promise 4 says that the site goe
 | Reserve one epoch, and leave the right to it with a second machine | We tried this on paper, since it leaves the INDs alone. A restart that cannot reach the holder must skip that epoch and go on above it. The lane that later gets the right cannot know how far the other went, so it can take no epoch after that: one reboot a split. |
 | **Reserve the idle half of the INDs, and leave the right to it with a second machine** | Chosen. The half stays unused at every later epoch, so the right can be handed on from reboot to reboot. |
 
-Safety rests on three things. A seal is put once, and a take destroys it. A lane keeps off the half until a take is answered. And a lane that a seal opened stays in
+Safety rests on three things. A seal is put once, and a take destroys it. A lane keeps off the half until a take returns that very seal. And a lane that a seal opened stays in
 one epoch, which its next seal names.
 
 ## Never with an old disk
@@ -43,8 +43,26 @@ A node that is already silent when the split begins is not chosen as a holder, s
 
 ## Two machines with one name
 
-A copied disk may open by the seal on a spare machine while the original is only hidden. The holder therefore keeps a trace of that take, and the original stops when it meets it. If the holder has restarted
-too, the original cannot tell this from the holder's own reboot, which must let it seal again. That case can repeat an SQN, so the docs forbid it, as they do a restored snapshot of memory.
+A copied disk may open by the seal on a spare machine while the original is only hidden. The holder keeps a trace of that take, and the original stops when it meets it. If the holder has restarted
+too, the original cannot tell this from the holder's own reboot. The first version took "no seal here" for harmless, and the docs forbade the case. That was wrong: 0.6.0 repeats no SQN there.
+
+Three scripts each made it repeat one. The original restarts onto the sealed half. Or it seals that half again, and reboots. Or it was itself opened by a seal, and does the same.
+Taking the holder out of the cluster file freed the half too.
+
+| Option | Verdict |
+|---|---|
+| The holder writes its trace to disk | That disk can be put back or lost too. |
+| The original skips an epoch | The copy takes one more with each reboot, up to the ceiling. |
+| Remove the seal | Safe, but no reboot in a split authenticates. |
+| **Only the very seal frees its half** | Chosen. After any other end, the disk records the ceiling, and the lane neither uses nor seals that half until its epoch is above it. |
+
+The copy is frozen at the seal's entry, so it has the same ceiling and cannot pass it. Once there is an owner, the lane reports the epoch above that ceiling, which needs no new kind of entry.
+
+The price: a holder that restarts leaves its neighbour without a seal for the rest of the split, so of two machines that reboot in turn only the first authenticates. The neighbour's restarts then keep their half,
+which can spoil a held vector. A lost seal also costs idle cards as much as a reboot.
+
+With this rule, 1,200 ordinary seeds and 600 aimed at a lone site passed. Random runs start no second machine under one name, so only the scripts cover that. Two of them passed at first without the fix:
+the simulated address had stayed with the spare machine, so the original never met its holder.
 
 ## What the simulator found
 
@@ -56,7 +74,7 @@ lies between, so its table is whole.
 Planted bugs that random runs catch: any disk matches, the epoch stays, the replica is not frozen, and a seal ends the recovery. Three more are caught by `SealTrapsTest`: the half is not kept, the batch is not compared, and
 the lane takes a further epoch.
 
-On the code as merged, 4,000 ordinary seeds and 600 aimed ones passed, with 2,075 lanes opened by a seal and 1,119 refused.
+Before the rule for lost seals, 4,000 ordinary seeds and 600 aimed ones passed, with 2,075 lanes opened by a seal and 1,119 refused.
 
-On a lab with two nodes a site, site a was cut off under 600 AIRs a second. Its first node rebooted, then the second, then the first again, and the first node had its 16 lanes open within 3 s of
+Also before that rule, which gives up reboots in turn, on a lab with two nodes a site, site a was cut off under 600 AIRs a second. Its first node rebooted, then the second, then the first again, and the first node had its 16 lanes open within 3 s of
 each start. A copy of its disk from a second before the last reboot opened none. The load found no repeat among 107,024 vectors.
