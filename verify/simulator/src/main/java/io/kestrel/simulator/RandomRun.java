@@ -46,8 +46,6 @@ public record RandomRun(
     Optional<RuntimeException> failure = Optional.empty();
     try {
       play(new Simulation(world, cluster, history, clients));
-    } catch (Forfeit _) {
-      // All that came before it was checked.
     } catch (RuntimeException e) {
       failure = Optional.of(e);
     }
@@ -73,6 +71,18 @@ public record RandomRun(
     }
     traffic.add(new Workload(world, clients, simulation.cluster().topology().partitions()));
     var nemesis = new Nemesis(world, simulation.cluster(), clients, simulation.history());
+    try {
+      endure(simulation, nemesis, traffic);
+    } catch (Forfeit forfeit) {
+      traffic.forEach(Mix::stop);
+      nemesis.heal();
+      new Salvage(world, simulation.cluster(), forfeit.site()).run();
+    }
+    simulation.cluster().nodes().forEach(Host::kill); // Its counters are added up as it ends.
+  }
+
+  private static void endure(Simulation simulation, Nemesis nemesis, List<Mix> traffic) {
+    World world = simulation.world();
     // A few runs outlast the protocol's longest memory, that of retransmissions.
     world.run(world.chance(0.02) ? 85 * SECOND : world.roughly(2 * SECOND, 12 * SECOND));
     if (nemesis.aimsAtSeals()) {
@@ -88,7 +98,6 @@ public record RandomRun(
     traffic.forEach(Mix::stop);
     simulation.require("every site has its data back", nemesis::isOver);
     simulation.finish();
-    simulation.cluster().nodes().forEach(Host::kill); // Its counters are added up as it ends.
   }
 
   private static Shape shape(World world) {

@@ -41,6 +41,7 @@ final class Waivers {
   private final List<NodeHost> givenUp = new ArrayList<>();
 
   private boolean ordering;
+  private boolean forfeited;
   private long explained;
 
   Waivers(
@@ -169,7 +170,8 @@ final class Waivers {
     } else if (agreed() > explained) {
       world.trace(() -> "two sites have lost data");
       cluster.tally().add("fault: waiver as a second loss", 1);
-      throw new Forfeit();
+      forfeited = true;
+      throw new Forfeit(order.site);
     }
     if (leftNanos > 0) {
       long spentNanos = order.replies.stream().allMatch(Reply::hasEnded) ? WATCH_NANOS : 0;
@@ -181,6 +183,9 @@ final class Waivers {
   }
 
   private void emptyStoppedNodes() {
+    if (forfeited) {
+      return; // Their disks may be the only copy.
+    }
     for (NodeHost node : cluster.nodes()) {
       if (node.hasStoppedAsWaived()) {
         givenUp.remove(node);

@@ -97,7 +97,7 @@ public final class Belief {
 
   /** A ULR that may yet take effect can leave its MME registered and cancelled. */
   void onUpdateInDoubt(long nowNanos) {
-    doubtEndsNanos = nowNanos + Timings.DEFAULT.answerNanos();
+    doubtEndsNanos = nowNanos + Timings.DEFAULT.stragglerNanos();
     doubted = true;
   }
 
