@@ -1,5 +1,7 @@
 # A reboot at a site that is alone
 
+**The seal is not in the product.** It was built, landed and taken out within the hour, and is in `experiments/seal/seal.patch`. The last section says why. The rest is as it was written while it was in.
+
 ## Problem
 
 On release 0.6.0, a node that rebooted inside a site that was cut off gave no vectors until the heal. Its witness was gone, so its disk might have been an old one, and only
@@ -78,3 +80,19 @@ Before the rule for lost seals, 4,000 ordinary seeds and 600 aimed ones passed, 
 
 Also before that rule, which gives up reboots in turn, on a lab with two nodes a site, site a was cut off under 600 AIRs a second. Its first node rebooted, then the second, then the first again, and the first node had its 16 lanes open within 3 s of
 each start. A copy of its disk from a second before the last reboot opened none. The load found no repeat among 107,024 vectors.
+
+## Why it was taken out
+
+Each way of answering after a reboot made some other fault worse than on 0.6.0.
+
+| Found by | Fault | Could it be mended? |
+|---|---|---|
+| Its author | A copied disk could repeat an SQN | Yes, above. But then only the first of two machines that reboot in turn is covered, and lanes keep their half more often. |
+| The independent audit, on a lab | A lone site of two nodes was killed and started once. Each node's holder was itself still starting, so the lanes came back on the same half, and 4 held vectors were spoiled. One restart must spoil none. | Only by waiting for the holder. Then a plain restart beside a dead sibling gives no vectors in a split, which it does today. |
+| Its author | A holder that dies in the split freezes its neighbour after the heal | Not without a clock |
+| Its author | A copy that lacks the last 50 ms of slots still answers | Not without a witness for every flush |
+
+The simulator had missed the second, because it excused a kept half on the product's own counter. An excuse must not rest on what the product says of itself.
+
+A reboot inside a split is rarer than a restart, and costs time and not a promise. So we kept the rule that an old disk never answers, and a node that reboots at a lone site waits for the heal.
+A way worth trying is to give the seal INDs of its own, outside both halves. Restarts would then alternate as they do now, whatever the holder does. Only two INDs are spare, so the slices would have to shrink.

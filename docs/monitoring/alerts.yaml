@@ -3,12 +3,12 @@ groups:
   - name: kestrel-hss
     rules:
       - alert: HssAlarm
-        expr: max by (alarm) (hss_alarms{alarm=~"SITE_UNREACHABLE|NO_OWNER|RECOVERY_BLOCKED|EPOCHS_LOW|DISK_STALLED|DISK_FULL|SEAL_HELD"}) > 0
+        expr: max by (alarm) (hss_alarms{alarm=~"SITE_UNREACHABLE|NO_OWNER|RECOVERY_BLOCKED|EPOCHS_LOW|DISK_STALLED|DISK_FULL"}) > 0
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.alarm }}: run 'hss status'"}
       - alert: HssAlarm
-        expr: max by (alarm) (hss_alarms{alarm!~"SITE_UNREACHABLE|NO_OWNER|RECOVERY_BLOCKED|EPOCHS_LOW|DISK_STALLED|DISK_FULL|SEAL_HELD"}) > 0
+        expr: max by (alarm) (hss_alarms{alarm!~"SITE_UNREACHABLE|NO_OWNER|RECOVERY_BLOCKED|EPOCHS_LOW|DISK_STALLED|DISK_FULL"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.alarm }}: run 'hss status'"}

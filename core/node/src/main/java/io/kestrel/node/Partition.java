@@ -33,7 +33,7 @@ final class Partition implements Checkpoints.Subject {
   final Lane lane;
   final Move move;
   final Deliveries deliveries;
-  final Seal seal;
+
   boolean superseded;
   boolean appliesSoon;
   private final int id;
@@ -66,7 +66,7 @@ final class Partition implements Checkpoints.Subject {
             context, log, lane, new Authentication(context, log, lane, shard.vectors), deliveries);
     laneChore = new Chore(context, log);
     sweepChore = new Chore(context, log);
-    seal = new Seal(this, shard, env);
+
     move = new Move(id, shard, replica, log, lane, procedures);
     announced = new ToShard.Hosting(id, 0, Readiness.RECOVERING);
   }
@@ -76,7 +76,7 @@ final class Partition implements Checkpoints.Subject {
     deliveries.start(log);
     move.start();
     recovering = replica.isRecovering();
-    seal.start();
+
     ownedNanos = context.nowNanos() - context.timings.callNanos();
     inTouchNanos = ownedNanos;
     announce(new ToShard.Hosting(id, replica.generation(), readiness()));
@@ -95,7 +95,7 @@ final class Partition implements Checkpoints.Subject {
   }
 
   void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
-    if (!hasLane() || superseded || announced.readiness() == Readiness.GONE) {
+    if (recovering || superseded || announced.readiness() == Readiness.GONE) {
       reply.accept(Refusal.NOT_HERE.answer());
     } else if (isApart() && isBetterServedElsewhere(request)) {
       reply.accept(Refusal.NOT_HERE.answer());
@@ -113,13 +113,13 @@ final class Partition implements Checkpoints.Subject {
     procedures.tick();
     deliveries.tick();
     doChores();
-    seal.tick();
+
     move.tick(recovering);
     // Its own generation may be above any that a peer reports, if it once asked in vain.
     superseded |=
         recovering && !shard.placement.isHere(id) && shard.neighbours.servesAt(context.site(), id);
     Readiness readiness = readiness();
-    long generation = seal.generationOr(replica.generation());
+    long generation = replica.generation();
     if (readiness != announced.readiness() || generation != announced.generation()) {
       announce(new ToShard.Hosting(id, generation, readiness));
     }
@@ -135,7 +135,7 @@ final class Partition implements Checkpoints.Subject {
 
   /** Whether it acts as if cut off from the other sites, so that its log stands still. */
   boolean isApart() {
-    return seal.freezes() || shard.log.isFull();
+    return shard.log.isFull();
   }
 
   boolean isFit() {
@@ -158,7 +158,7 @@ final class Partition implements Checkpoints.Subject {
     PartitionState state = log.state();
     return new ReplicaStatus(
         id,
-        recovering && seal.hasOpenedLane() ? Readiness.RECOVERING : announced.readiness(),
+        announced.readiness(),
         replica.owner(),
         replica.term(),
         replica.appliedIndex(),
@@ -254,15 +254,11 @@ final class Partition implements Checkpoints.Subject {
         && shard.neighbours.anotherSiteServes(id);
   }
 
-  private boolean hasLane() {
-    return recovering ? seal.hasOpenedLane() && lane.isOpen() : !seal.delaysService();
-  }
-
   private Readiness readiness() {
     if (shard.stopping || move.isLeaving()) {
       return Readiness.GONE;
     }
-    if (!hasLane()) {
+    if (recovering) {
       return Readiness.RECOVERING;
     }
     boolean ownerless = context.nanosSince(ownedNanos) >= context.timings.callNanos();
@@ -272,7 +268,7 @@ final class Partition implements Checkpoints.Subject {
   private void doChores() {
     PartitionState state = log.state();
     lane.coverRows(state.subscribers.size());
-    if (recovering && lane.isOpen() && !seal.hasOpenedLane()) {
+    if (recovering && lane.isOpen()) {
       recovering = false;
       context.count(Stat.RECOVERIES_FINISHED);
     }
@@ -286,8 +282,6 @@ final class Partition implements Checkpoints.Subject {
     Command report = lane.report(state.epochs);
     if (report != null) {
       laneChore.submit(report);
-    } else {
-      seal.clearance().ifPresent(laneChore::submit);
     }
     if (state.isSweeping() && replica.owner() == context.site()) {
       sweepChore.submit(new Command.Sweep());

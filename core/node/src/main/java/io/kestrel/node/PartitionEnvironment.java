@@ -38,10 +38,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   @Override
   public void write(Encodable record, Runnable durable) {
     append(RecordKind.LANE, record);
-    afterFlush(durable);
-  }
 
-  void afterFlush(Runnable durable) {
     shard.log.afterFlush(() -> {
       if (!partition.isClosed()) {
         durable.run();
@@ -181,7 +178,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
     shard.context.count(event);
   }
 
-  void append(RecordKind kind, Encodable record) {
+  private void append(RecordKind kind, Encodable record) {
     if (!partition.isClosed()) {
       kind.write(partition.id(), record, shard.log);
     }

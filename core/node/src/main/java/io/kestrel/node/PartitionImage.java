@@ -17,8 +17,7 @@ final class PartitionImage implements StateMachine.Source {
     Encoder out = new Encoder();
     partition.replica.save(out);
     laneRows = partition.lane.save(out);
-    partition.seal.save(out.putInt(laneRows.chunks()));
-    head = out.toBytes();
+    head = out.putInt(laneRows.chunks()).toBytes();
     state = partition.machine.snapshot();
   }
 
@@ -27,11 +26,7 @@ final class PartitionImage implements StateMachine.Source {
     Decoder in = chunks.next();
     partition.replica.load(in);
     partition.lane.load(in);
-    int laneChunks = in.getInt();
-    if (in.remaining() > 0) { // Since format 5.
-      partition.seal.load(in);
-    }
-    for (int left = laneChunks; left > 0; left--) {
+    for (int left = in.getInt(); left > 0; left--) {
       partition.lane.loadRows(bytesOf(chunks.next()));
     }
     StateMachine.Sink sink = partition.machine.restore();

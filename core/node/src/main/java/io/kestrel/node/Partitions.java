@@ -141,10 +141,6 @@ final class Partitions implements Replay {
             case CREATE, DROP -> false;
             case FILLER -> true;
             case REPLICA -> partition.replica.replay(record);
-            case SEAL -> {
-              partition.seal.load(record);
-              yield true;
-            }
             case LANE -> {
               partition.lane.replay(record);
               yield true;

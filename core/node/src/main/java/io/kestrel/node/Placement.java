@@ -36,11 +36,6 @@ final class Placement {
     return shardOf(partition).equals(self);
   }
 
-  /** Whether the cluster file names this other shard of our site. */
-  boolean isSibling(Endpoint shard) {
-    return siblings.contains(shard);
-  }
-
   /** Another shard of this site that has the partition. */
   @Nullable Neighbour siblingWith(int partition) {
     return neighbours.host(self.site(), partition);

@@ -13,8 +13,7 @@ enum RecordKind {
   REPLICA,
   LANE,
   /** Has no effect. */
-  FILLER,
-  SEAL;
+  FILLER;
 
   private static final RecordKind[] ALL = values();
 

@@ -31,7 +31,6 @@ final class Services {
   final Neighbours neighbours;
   final Backlog backlog;
   final Placement placement;
-  final Safe safe = new Safe();
   boolean stopping;
   private int transfers;
 

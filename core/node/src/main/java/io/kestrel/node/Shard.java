@@ -7,7 +7,6 @@ import io.kestrel.codec.Link;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.link.Neighbour;
-import io.kestrel.node.link.SealMessage;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Counter;
@@ -98,15 +97,7 @@ public final class Shard implements Core {
         new Counter("notices_refused_lately", services.backlog.wasRefusedLately() ? 1 : 0));
     counters.add(new Counter("site_agent_links", services.agents.heardAtThisSite()));
     counters.add(new Counter("disk_full", services.log.isFull() ? 1 : 0));
-    counters.add(new Counter("lanes_open_by_seal", openBySeal().size()));
-    counters.add(
-        new Counter(
-            "seal_awaits_node",
-            partitions.all().stream()
-                .flatMap(p -> p.seal.awaitedHolder().stream())
-                .mapToInt(Endpoint::process)
-                .max()
-                .orElse(0)));
+
     counters.addAll(processCounters.get());
     counters.add(
         new Counter(
@@ -118,14 +109,6 @@ public final class Shard implements Core {
         partitions.all().stream().map(Partition::status).toList(),
         counters,
         services.neighbours.reachable());
-  }
-
-  /** The partitions that authenticate by a seal, and have yet to recover. */
-  public List<Integer> openBySeal() {
-    return partitions.all().stream()
-        .filter(p -> p.seal.hasOpenedLane())
-        .map(Partition::id)
-        .toList();
   }
 
   @Override
@@ -263,8 +246,7 @@ public final class Shard implements Core {
     Neighbour sender = services.neighbours.onMessage(link, message);
     switch (message) {
       case ToShard.Replication replication -> receive(sender, replication);
-      case ToShard.Sealing sealing -> onSealing(sender, sealing.partition(), sealing.message());
-      case ToShard.Hosting hosting -> services.safe.onHosting(sender.endpoint(), hosting);
+
       case ToShard.Release release -> partitions.onRelease(release);
       case ToShard.Want want -> {
         Partition partition = partitions.get(want.partition());
@@ -273,22 +255,6 @@ public final class Shard implements Core {
         }
       }
       default -> {}
-    }
-  }
-
-  private void onSealing(Neighbour sender, int id, SealMessage message) {
-    Safe safe = services.safe;
-    switch (message) {
-      case SealMessage.Put put -> safe.put(sender.endpoint(), id, put);
-      case SealMessage.Flushed flushed -> safe.onFlushed(sender.endpoint(), id, flushed);
-      case SealMessage.Take take ->
-          sender.send(new ToShard.Sealing(id, safe.take(sender.endpoint(), id, take)));
-      case SealMessage.Taken taken -> {
-        Partition partition = partitions.get(id);
-        if (partition != null) {
-          partition.seal.onTaken(sender, taken);
-        }
-      }
     }
   }
 

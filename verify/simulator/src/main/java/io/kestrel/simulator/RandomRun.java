@@ -85,9 +85,7 @@ public record RandomRun(
     World world = simulation.world();
     // A few runs outlast the protocol's longest memory, that of retransmissions.
     world.run(world.chance(0.02) ? 85 * SECOND : world.roughly(2 * SECOND, 12 * SECOND));
-    if (nemesis.aimsAtSeals()) {
-      world.run(15 * SECOND);
-    }
+
     // Traffic that stops first leaves its cancels to be settled through the faults.
     if (world.chance(0.5)) {
       traffic.forEach(Mix::stop);

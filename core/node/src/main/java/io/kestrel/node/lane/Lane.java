@@ -56,15 +56,6 @@ public final class Lane {
    */
   private int formerRestarts = -1;
 
-  /** While a seal names the other half, the count of restarts to open with. */
-  private int keptRestarts;
-
-  /** The last epoch in which the other half may be somebody else's, or -1. */
-  private long keptThroughEpoch = -1;
-
-  /** A lane that a seal has opened takes no other epoch until it has recovered. */
-  private boolean sealed;
-
   public Lane(Context context, Memory memory, LaneDisk disk) {
     this.context = context;
     this.disk = disk;
@@ -89,47 +80,7 @@ public final class Lane {
   /** Opens a lane whose disk is vouched for. Returns false if the ceiling leaves it no epoch. */
   public boolean open(Epochs epochs, Runnable then) {
     int restarts = Math.max(written.restarts(), epochs.restarts(context.site())) + 1;
-    boolean kept = keepsItsHalf(epochs);
-    context.count(Stat.HALVES_KEPT, kept && written.equals(durable) ? 1 : 0);
-    return take(epoch(epochs) + 1, kept ? keptRestarts : restarts, epochs.ceiling(), then);
-  }
-
-  /** Makes {@link #open} avoid the half that this count of restarts selects, up to an epoch. */
-  public void keepOff(int restarts, long throughEpoch) {
-    keptRestarts = restarts - 1;
-    keptThroughEpoch = throughEpoch;
-  }
-
-  /** Whether the half that it was told to {@link #keepOff} is still barred. */
-  public boolean keepsItsHalf(Epochs epochs) {
-    return epoch(epochs) <= keptThroughEpoch;
-  }
-
-  public void allowBothHalves() {
-    keptThroughEpoch = -1;
-  }
-
-  /** Opens on a half that nobody has used above this epoch, unless the ceiling leaves no other. */
-  public boolean openSealed(long epoch, int restarts, Epochs epochs) {
-    boolean sameHalf = restarts == written.restarts();
-    sealed = take(Math.max(epoch, epoch(epochs)) + 1, restarts, epochs.ceiling(), () -> {});
-    context.count(Stat.HALVES_KEPT, sealed && sameHalf ? 1 : 0);
-    return sealed;
-  }
-
-  /** Undoes {@link #openSealed}. Returns false while that is still under way. */
-  public boolean closeSealed() {
-    open = false;
-    return written.equals(durable);
-  }
-
-  /** No SEQ of this run lies above this epoch, so far. */
-  public long highestEpoch(Epochs epochs) {
-    return Math.max(written.epoch(), epochs.epoch());
-  }
-
-  public int restarts() {
-    return written.restarts();
+    return take(epoch(epochs) + 1, restarts, epochs.ceiling(), then);
   }
 
   /** Begins to {@link #open}, unless that is under way. */
@@ -157,10 +108,7 @@ public final class Lane {
     // A command that was applied twice would bring back the half whose tail the crash lost.
     boolean sameHalf = (restarts - formerRestarts) % 2 == 0;
     boolean tableLost = written.restarts() == 0 && formerRestarts > 0;
-    // A lane that a seal opened has changed its half for this start already.
-    boolean wrongHalf = sealed ? (restarts - written.restarts()) % 2 != 0 : sameHalf;
-    sealed = false;
-    restarts += (wrongHalf ? 1 : 0) + (tableLost ? EMPTY_DISK_RESTARTS : 0);
+    restarts += (sameHalf ? 1 : 0) + (tableLost ? EMPTY_DISK_RESTARTS : 0);
     write(new LaneRecord.Epoch(epochs.epoch(), restarts));
   }
 
@@ -289,7 +237,7 @@ public final class Lane {
 
   private boolean take(long epoch, int restarts, long limit, Runnable then) {
     boolean writing = !written.equals(durable);
-    if (sealed || waiting.size() == MAX_WAITING || (!writing && epoch > limit)) {
+    if (waiting.size() == MAX_WAITING || (!writing && epoch > limit)) {
       return false;
     }
     waiting.add(then);

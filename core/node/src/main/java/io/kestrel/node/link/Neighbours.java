@@ -155,16 +155,6 @@ public final class Neighbours {
         .containsAll(shards);
   }
 
-  /** The link to a shard, once that shard is known to have dropped any earlier one. */
-  public @Nullable Neighbour listed(Endpoint shard) {
-    for (Neighbour one : neighbours.values()) {
-      if (one.listed && one.endpoint().equals(shard)) {
-        return one;
-      }
-    }
-    return null;
-  }
-
   public List<Endpoint> reachable() {
     return neighbours.values().stream().filter(this::isGood).map(Neighbour::endpoint).toList();
   }

@@ -79,13 +79,6 @@ public sealed interface ToShard extends Encodable {
     }
   }
 
-  record Sealing(int partition, SealMessage message) implements ToShard {
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(20).putShort(partition).put(message);
-    }
-  }
-
   static ToShard decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
@@ -96,7 +89,6 @@ public sealed interface ToShard extends Encodable {
       case 5 -> new Listed();
       case 6 -> new Want(in.getShort());
       case 7 -> new Release(in.getShort(), in.getRaw(in.remaining()));
-      case 20 -> new Sealing(in.getShort(), SealMessage.decode(in));
       default -> throw MalformedException.unknown("ToShard", tag);
     };
   }

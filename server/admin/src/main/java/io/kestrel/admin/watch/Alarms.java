@@ -39,7 +39,7 @@ final class Alarms {
     DISK_STALLED("Check the devices, and run `hss site drain SITE` for a repair."),
     DISK_FILLING("Make room or enlarge them. Delete nothing in a node's data folder."),
     DISK_FULL("Make room or enlarge them. Delete nothing in a node's data folder."),
-    SEAL_HELD("Start those nodes, with any disk. Stop and remove one that is gone for good."),
+
     SITE_DRAINED("After the maintenance, run `hss site undrain SITE`."),
     RESTORING("After `hss restore`, run `hss cluster open --out FOLDER`.");
 
@@ -161,17 +161,7 @@ final class Alarms {
         Kind.DISK_FULL,
         name,
         "nodes " + full + " have a full disk, and take no changes");
-    List<Long> holders =
-        site.shards().stream()
-            .map(shard -> shard.counter("seal_awaits_node"))
-            .filter(id -> id > 0)
-            .distinct()
-            .toList();
-    raiseIf(
-        !holders.isEmpty(),
-        Kind.SEAL_HELD,
-        name,
-        "its other nodes take no changes until nodes " + holders + " give their seals back");
+
     List<Integer> stalled = nodesWhere(site, shard -> shard.counter("disk_stalled") > 0);
     raiseIf(
         !stalled.isEmpty(),

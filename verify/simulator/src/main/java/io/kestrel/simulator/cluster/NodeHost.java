@@ -110,11 +110,6 @@ public final class NodeHost extends Host {
     disks.forEach(disk -> disk.setFailing(failing));
   }
 
-  /** The partitions that its latest process has opened by their seals. */
-  public List<Integer> openBySeal() {
-    return shards.stream().flatMap(running -> running.shard.openBySeal().stream()).toList();
-  }
-
   public void setFull(boolean full) {
     trace(full ? "has a full disk" : "has room again");
     disks.forEach(disk -> disk.setFull(full));
@@ -133,11 +128,6 @@ public final class NodeHost extends Host {
     keyring.replace(key, keys);
     keys.add(key);
     shards.forEach(running -> running.loop.execute(running.shard::rewriteFiles));
-  }
-
-  /** Its running process is reached again at the address that a replacement had taken. */
-  public void reclaimAddress() {
-    shards.forEach(running -> mesh.listeners().put(running.self, running.station));
   }
 
   /** Begins a start, and kills it after some changes to the first disk. */

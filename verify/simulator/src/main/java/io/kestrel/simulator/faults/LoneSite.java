@@ -14,7 +14,7 @@ import java.util.List;
 
 /**
  * Long splits in which the lone site's nodes reboot, restart, pause and get their disks put back.
- * Faults that are drawn one by one seldom meet a seal.
+ * Faults that are drawn one by one seldom meet in one split.
  */
 final class LoneSite {
   private record Backup(NodeHost node, List<Disk.Copy> copies) {}
@@ -48,7 +48,7 @@ final class LoneSite {
   void begin() {
     long nanos = world.roughly(SECOND, 12 * SECOND);
     if (cluster.nodes(site).size() > 1 && network.isolateSite(site, nanos)) {
-      // Some come after the heal, while the seals are being taken back.
+      // Some come after the heal.
       for (long at = 600 * MS; at < nanos + 200 * MS; at += world.roughly(100 * MS, 3 * SECOND)) {
         outages.injectAfter(at, this::strike);
       }

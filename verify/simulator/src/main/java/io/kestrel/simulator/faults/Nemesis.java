@@ -23,7 +23,7 @@ public final class Nemesis {
   private final List<Kind> mix = new ArrayList<>();
   private final double share;
   private final long meanGapNanos;
-  private final boolean aimsAtSeals;
+
   private boolean stopped;
 
   public Nemesis(World world, Cluster cluster, Clients clients, History history) {
@@ -71,20 +71,11 @@ public final class Nemesis {
       include(3, "waiver at one site", waivers::waiveAtOneSite);
       include(2, "node added or removed", data::addOrRemoveNode);
     }
-    aimsAtSeals = cluster.shape().nodesPerSite() > 1 && world.chance(0.3);
-    if (aimsAtSeals) {
-      int weight = mix.size() * world.between(1, 20);
-      mix.addAll(Collections.nCopies(weight, new Kind("lone site", lone::begin)));
-    }
+
     if (history.jumps().areExpected()) {
       mix.addAll(Collections.nCopies(1 + mix.size() / 4, new Kind("clock jump", hosts::jumpClock)));
     }
     next();
-  }
-
-  /** Whether most faults are long splits, so that the run should be long too. */
-  public boolean aimsAtSeals() {
-    return aimsAtSeals;
   }
 
   /** Ends the faults and repairs all that are in force. */

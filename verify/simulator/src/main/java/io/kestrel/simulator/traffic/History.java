@@ -1,6 +1,5 @@
 package io.kestrel.simulator.traffic;
 
-import io.kestrel.aka.Sqn;
 import io.kestrel.check.Checker;
 import io.kestrel.check.Conditions;
 import io.kestrel.check.Event;
@@ -30,18 +29,16 @@ public final class History {
   private static final Set<Promise> NEED_STEADY_CLOCKS =
       Set.of(Promise.REPLACED_IS_CANCELLED, Promise.REGISTERED_IS_NOT_CANCELLED);
 
-  private static final int INDS_OF_A_SITE = 10;
-
   private final World world;
   private final int subscribers;
   private final Checker checker;
   private final LostSlots slots;
-  private final SealWatch seals;
+
   private final ClockJumps jumps;
   private final SplitLimits limits;
   private final Map<Long, Event.Sent> open = new HashMap<>();
   private final BitSet disturbedSites = new BitSet();
-  private Supplier<List<NodeHost>> nodes = List::of;
+
   private long lastCall;
   private long violations;
 
@@ -49,7 +46,7 @@ public final class History {
     this.world = world;
     this.subscribers = subscribers;
     slots = new LostSlots(world);
-    seals = new SealWatch(slots);
+
     limits = new SplitLimits(subscribers, tuning);
     long stragglerNanos = Timings.DEFAULT.stragglerNanos() + World.MS;
     checker = new Checker(Conditions.strict(new Range(0, subscribers), stragglerNanos), slots);
@@ -75,12 +72,12 @@ public final class History {
 
   /** Follows the cluster's nodes from now on. */
   public void watch(Cluster cluster) {
-    nodes = cluster::nodes;
+
     cluster.onNodeEnd(this::onNodeEnd);
   }
 
   private void onNodeEnd(NodeHost node) {
-    seals.onNodeEnd(node);
+
     slots.onNodeEnd(node);
     limits.onRestart(node.site());
     mark(Fault.NODE_STOPPED, node.site());
@@ -144,8 +141,7 @@ public final class History {
 
   void vectors(long call, long[] sqns) {
     trace(call, () -> "gets " + Arrays.stream(sqns).mapToObj(Phones::name).toList());
-    int site = Sqn.ind(sqns[0]) / INDS_OF_A_SITE;
-    nodes.get().stream().filter(node -> node.site() == site && node.isUp()).forEach(seals::look);
+
     slots.onVectors(close(call));
     check(new Event.Vectors(world.nowNanos(), call, sqns));
   }

@@ -67,11 +67,6 @@ public final class LostSlots implements SlotLosses {
         breaks.set(place, new Break(site, keptNanos, world.nowNanos(), Table.KEPT, false, false));
   }
 
-  /** A lane that opens on its last run's half is where two restarts would have left it. */
-  void onHalfKept(int site) {
-    breaks.add(new Break(site, NEVER, world.nowNanos(), Table.KEPT, true, false));
-  }
-
   @Override
   public Loss since(int subscriber, int site, long askedNanos, long seqsSince) {
     long givenByNanos = answeredNanos.getOrDefault(new Fetch(subscriber, askedNanos), NEVER - 1);
