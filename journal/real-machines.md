@@ -496,3 +496,69 @@ Left as they are:
 - **The destroyed site's few hundred AIRs** fail at the load's own failover. In the last round one agent also shed 9,596 requests then. Single requests were not traced.
 - **One import into a new cluster** was slow, and called 8,073 rows "already there". A lab later showed how: with the agent's own node killed or paused, 3,179 and 3,328 of 300,000 rows were counted so, exactly as many as had lost their answers, and every row was stored rightly. Counting them as added would hide a subscriber that really was there, whose fields the file did not set. So the count stays, and the manual explains it.
 - One connection stalled for 30 s with its window just under the segment size, as in the sixth run.
+
+## Agents inside the nodes, with 40 million subscribers
+
+Commit `c327deb`, which had the [seal](seal.md), run by a tester that wrote none of it. Each site had two 8-core virtual machines (AMD EPYC), each with a node of 4 shards.
+The sites were 60 ms apart by round trip. Four more machines ran `hss load` at the storm's rates, with 3% of racing phones. Twelve imports at a time loaded 40 million
+subscribers in 150 s. The storm and the faults each ran once. Processors and the network differ between such machines, and between runs.
+
+### The network by itself
+
+It runs in software on the machines' cores, and pays by the packet. A bare TCP echo of 400-byte messages ran on the four servers of two sites, with 332,000 messages a second
+from the load machines, 35,000 from each server to its neighbour, and 15,000 to the other site (30,000 in the second row, from one site). Round trips are p50 / p99 in ms, over the machines.
+
+| Echo | Load to server | Inside a site | Between sites |
+|---|---|---|---|
+| Idle | 3.4 / 7 | 4.0 / 9 | 60 / 62 |
+| 192 connections, written every 0.25 ms, as by the load's defaults | 32 to 43 / 451 to 1,118 | 48 to 472 / 295 to 1,881 | 155 to 368 / over 730 |
+| 48 connections, written every 1 ms | 3.5 to 4.6 / 28 to 40 | 4 to 13 / 12 to 121 | 63 to 66 / 108 to 121 |
+| A light probe during the storm, on cores shared with the HSS | 5.7 / 62 | 7 to 11 / 32 to 90 | 66 to 67 / 100 to 228 |
+
+The load's defaults would have measured only the network. So the runs had `--mmes 48 --pace-us 4000 --threads 2`, chosen from six settings of the echo before any storm.
+**The network is still a limit:** at about the storm's packet rate, its own p99 between sites is over the 100 ms that a whole attach may take. We found no layout of two machines a site that avoids this.
+
+### The storm
+
+Site c was cut off silently from the other sites and the MMEs, 10 s before the ten measured minutes. **No answer was wrong,** among 231 million SQNs, 19 million queries and
+28 million cancels. **31.1% of attaches finished within 100 ms, against a goal of 99%.** A trial of 15 s with three sites had 39 to 45%.
+
+| In the ten minutes | A second | p50, ms | p99 | p99.9 | Refused or in doubt, and sent again | Failed |
+|---|---|---|---|---|---|---|
+| AIR | 179,993 | 15 to 17 | 119 to 136 | 268 to 320 | 69,974 | 0 |
+| ULR | 74,989 | 94 to 96 | 258 to 264 | 475 to 490 | 34,925 | 0 |
+| SRR | 29,989 | 100 to 101 | 297 to 326 | 528 to 733 | 3,953 | 0 |
+| Racing ULR | 2,254 | 95 to 97 | 268 to 283 | 510 to 537 | About 1,400 | **159** |
+| Attach | 74,989 | 111 to 115 | 332 to 344 | 578 to 619 | | 0 |
+
+The ranges cover the load machines. The racing ULRs failed in three bursts, and were not traced. The largest came as site a logged peers as held up.
+
+- **The handover** held ULRs for over 200 ms only if they were due in a span of 0.2 s. Site c's MMEs moved after their timeout of 3 s, and in that second **27,488 AIRs failed.**
+  By reading, the load gives up when both of its other connections have 1 MiB queued, and each of 48 MMEs carries four times the usual backlog. Single requests were not traced.
+  2,953 ULRs and 1,579 racing ones failed too, the last 14 s after the cut. The tail fits the 12 s for which a notice in doubt blocks its MME.
+- **The shards were 40 to 54% busy,** while the network's one thread took 84 to 87% of a core. A node had 6.6 GiB resident and at most 7.0 GiB on disk.
+- **Half of a node's packets went to its neighbour:** 21,700 segments a second, of 425 bytes on average. That share is ours, and fuller segments would lighten such a network. It was not tried.
+- **Young collections took 75 to 93 ms on average up to the storm,** nearly all during the import, by when site a had counted about 1,000 takeovers. In the storm they took 7 to 11 ms, and there was no takeover after the handover.
+
+### Reboots while a site is away
+
+A second load of 740 s followed on the same data, with c away for 12 minutes and suspended. A reboot was a power loss that dropped unflushed writes, then the loss of the witness and the page cache, and a start
+2 to 3 s later. No operator acted. Status was read once a second. **No answer was wrong,** among 256 million SQNs, 22 million queries, 30 million cancels and 60,384 checks of take-backs.
+
+| Fault | Serves all, after the fault | After its data was read | Failed AIRs | ULRs, with racing ones | SRRs |
+|---|---|---|---|---|---|
+| A node of b reboots | 13 s | 3 s | 45,148 | 398,235 | 157,277 |
+| All six lose power, and a and b reboot | 22 s | 3 to 4 s | 3,613,618 | 51,918 | 605,258 |
+| Site c returns with its old disks | 50 s | Readmitted in 2 s; serves all in 32 s | 85 | 292 | 0 |
+| Site a is cut off from b and c, but not from its MMEs | | | 0 | 4,280 | 0 |
+| 10 s later, a node of a reboots | Authenticates after 27 s, 18 s before the heal | 1 to 2 s | 765,155 | 160 | 0 |
+| The heal, after 55 s | **Never** | | 5,245 | 6,320 | 0 |
+
+The first row's AIRs failed in its first 3 s. Its other failures are those of half the partitions, which had one copy left. The fifth row rests on the seal.
+
+**A node filled its disk with its own log, and stayed full.** The disks had 7.8 GiB, where the manual's sizing asks for 10 GB. After the heal, site a caught up slowly, and served 205 of 256 partitions after 37 s.
+The node that had not rebooted then had 4.4 GiB of log, against the usual 3.4, and no room. For the remaining five minutes it served nothing, and the other sites took its callers; 20% of attaches were on time.
+A restart after the load freed room for under a second. By reading, only a finished checkpoint shortens the log, and checkpoints stop while the disk is full. Why the log outgrew its limit was not traced.
+
+Untested: an old or empty disk at a survivor, splits that flap, the audit, resynchronisation and provisioning under faults, and more than two nodes a site. Faults were not marked, so the load's check of splits
+did not run, and only 1,083 held vectors were checked. The second load would not notice an SQN that repeated one of the first.
