@@ -125,3 +125,27 @@ test, gave intervals of 12 and 13 points for AIRs, and of 50 in a third set, pro
 
 "Normal again" was first the last 50 ms with late attaches. At half its capacity a site of one thread has such moments
 anyway, so that gave the whole phase. It is now the first undisturbed second.
+
+## An independent audit of both shapes
+
+`audit lab --seed 1` ran on commit daf69b8, once with `--agents inside` and once with `--agents separate`, each beside 30,000 requests a second.
+Both shared 18 cores with other work, at a load average of 70 to 107, so restarts took 20 to 35 s and the waits mean little.
+
+| | Inside | Separate |
+|---|---|---|
+| Marked faults | 31 | 33 |
+| Diameter requests of the audit | 1,229,320 | 1,220,458 |
+| First transmissions that failed, nearly all at sites that were down, alone or without a majority | 173,473 | 156,765 |
+| Repeated SQNs, wrong queries, wrong beliefs, lost changes | 0 | 0 |
+| Longest registration of a new phone at a healthy site | 0.51 s | 0.45 s |
+| Mistaken waivers, all refused | 9 | 9 |
+
+| Finding | Cause |
+|---|---|
+| The load found 4 spoiled held vectors, inside. | A lone site restarted once, and its [seals](seal.md) kept it on the same half of its INDs. The seal was then taken out. |
+| The audit found 1 more, inside. | Its own mark put a crash at the split before it, 3 s early. By the recorded fetches, the limit for an empty disk covers the vector. The split now has a mark of its own. |
+| 5 of 18,021 first transmissions failed with no fault, separate. | All were racing ULRs that got 3002 in the first 0.8 s of traffic, and took up to 0.5 s. Probably the agents took them for held up. Not traced further. |
+| With one site out, up to 50 ULRs a fault got 3004 at healthy sites, often 15 s into it. A resize cost 5 to 13. | Probably the 12 s for which an unanswered cancel [blocks its MME](cancels-by-evidence.md). Resumption times only new phones, and misses this. |
+
+Two bugs were planted in the limits that the 12 s rest on: an agent that never limits delivery, and one that ignores a notice's deadline. Random
+runs caught neither in 100 s on a busy machine.

@@ -162,8 +162,8 @@ class Campaign:
             case "mistaken_waivers":  # Of sites that are well, and then of the only ones that have the data.
                 await self._waive_by_mistake(site, SITES)
                 for harm, state in (("wipe", "rebuilt"), ("reboot", "restarted")):
-                    harmed = f"{harm} {site}", f"start {site}"
-                    await inject(isolate, *harmed, alone=site, stopped=site, **{state: site})
+                    await inject(isolate, split=True, alone=site)  # Apart, so that the next mark times the crash.
+                    await inject(f"{harm} {site}", f"start {site}", alone=site, stopped=site, **{state: site})
                     await self._waive_by_mistake(site, second + third)
                     await self._waive_by_mistake(second, third)
                     await self.repair()
