@@ -149,3 +149,8 @@ Both shared 18 cores with other work, at a load average of 70 to 107, so restart
 
 Two bugs were planted in the limits that the 12 s rest on: an agent that never limits delivery, and one that ignores a notice's deadline. Random
 runs caught neither in 100 s on a busy machine.
+
+On 8ac1ec7, without the seal, both shapes ran again with `--faults wipe_and_crash,restart_in_split,mistaken_waivers,kill_site`. The load found nothing, and
+no SQN, query, belief or change was wrong in 391,354 and 396,102 requests. Both runs still exited 1. Each had one refused held vector under the same
+wrong mark; judged again with the crash's true time, each falls under "two lost disks". And before any fault, 4 of 8,318 and 3 of 9,726 first transmissions got 3004,
+six of them ULRs after 0.6 to 0.9 s. That was on starved cores, and was not traced. The corrected mark has yet to run on a lab.
