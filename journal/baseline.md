@@ -37,7 +37,7 @@ the host, the most of the six. The storm and the other goals were not run on the
 
 ## At 40 million
 
-[Performance](../docs/performance.md#against-the-baseline) has the later comparison, at the storm's rates and at ten times the peak.
+The later comparison, at the storm's rates and at ten times the peak, is in `docs/performance.md` of release 0.6.0.
 [Tuning](tuning.md#three-shards-were-too-few) has the search for why our waits were the longer ones there.
 
 ## Release 0.6.0
