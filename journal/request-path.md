@@ -69,7 +69,10 @@ Not built: letting the reading thread serve an AIR from another thread's rows.
 
 ## What limits it now
 
-At saturation a request costs about 11 µs of the two sites' cores. The profile at 7 times the peak, overloaded, with OpenSSL's AES:
+On a quiet machine, alternately with 0.6.0, the highest rate with 99% on time went from 1.5 or 2 times the peak to 6 in two runs, and to 3 in one whose host was busy. Ten times was served with no failure, 81 and 89% on time.
+So a request costs under 8.4 µs there. We had read 11 µs off the busy machine, and had given up on ten times too early: what is missing is the tail, not the throughput. The dips at 4 and 7 times in one run are, we guess, recompilation.
+
+On the busy machine, a request cost about 11 µs at saturation. The profile at 7 times the peak, overloaded, with OpenSSL's AES:
 
 | Share | |
 |---|---|
