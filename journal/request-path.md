@@ -87,3 +87,7 @@ No method of ours is above 3%, and the top ones are first touches of cold object
 JCE's AES key is the largest part, then the records of messages. The next step is to take those out, which should shorten the pauses and keep the partitions in the cache. Fewer partitions for each thread would do that too, and was not tried.
 
 Beyond capacity the path collapses rather than levels off: more calls in flight make longer pauses, and those leave more in flight.
+
+With 40 million subscribers the storm had 98.7% on time on the shared machine, against 99.7 to 99.99% with 10 million on another host. We do not know how much is the size, the racing phones, the length of the run or the host.
+
+The relay was not rebuilt. Offered 200,000 transactions a second, it collapses to a tenth of that, as 0.6.0 does.
