@@ -22,6 +22,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.MissingFeatures;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -109,7 +110,7 @@ class FeaturesTest {
             .putText(Avp.SERVICE_SELECTION, "ims")
             .putInt32(Avp.EMERGENCY_SERVICES, emergency);
     mme.write(gateway ? nor.beginGroup(Avp.MIP6_AGENT_INFO).endGroup() : nor);
-    var asked = (Request.Notify) rig.reply(Refusal.APN_NOT_SUBSCRIBED.answer());
+    var asked = (PeerReport.Notify) rig.reply(Refusal.APN_NOT_SUBSCRIBED.answer());
     assertThat(asked.gatewayApn()).isEqualTo(apn);
     assertThat(mme.result()).isEqualTo(Result.UNABLE_TO_COMPLY);
   }

@@ -21,6 +21,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -155,7 +156,7 @@ class S6aTest {
         mme.request(Command.NOTIFY, IMSI)
             .putInt32(Avp.NOR_FLAGS, flags)
             .putInt32(Avp.ALERT_REASON, 1));
-    var nor = (Request.Notify) rig.reply(Answer.DONE);
+    var nor = (PeerReport.Notify) rig.reply(Answer.DONE);
     assertThat(List.of(nor.readyForSm(), nor.memoryAvailable())).containsOnly(ready);
   }
 
@@ -248,7 +249,7 @@ class S6aTest {
             .putInt32(Avp.ALERT_REASON, 1));
     assertThat(rig.reply(Answer.DONE))
         .isEqualTo(
-            new Request.Notify(
+            new PeerReport.Notify(
                 Digits.pack(IMSI), Hashes.hostKey(mme.host), true, true, false, "", 0));
     assertThat(mme.result()).isEqualTo(Result.SUCCESS);
   }

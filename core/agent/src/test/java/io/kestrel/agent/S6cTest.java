@@ -16,6 +16,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.MwdStatus;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
@@ -118,11 +119,11 @@ class S6cTest {
     rig.reply(CLAIM);
     assertThat(rig.reply(Answer.DONE))
         .isEqualTo(
-            new Request.ReportDelivery(
+            new PeerReport.ReportDelivery(
                 Digits.pack(IMSI),
                 Digits.pack(MSISDN),
                 centre,
-                Request.DeliveryCause.MEMORY_FULL,
+                PeerReport.DeliveryCause.MEMORY_FULL,
                 false,
                 1));
     assertThat(smsc.result()).isEqualTo(Result.SUCCESS);

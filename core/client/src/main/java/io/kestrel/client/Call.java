@@ -4,6 +4,9 @@ import static io.kestrel.codec.Invariant.check;
 
 import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import java.util.function.Consumer;
@@ -14,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * may extend it with all that it keeps of the request, and use it again.
  */
 public abstract class Call {
-  private static final Request NONE = new Request.GetStatus();
+  private static final Request NONE = new Maintenance.GetStatus();
 
   Request request = NONE;
   long arrivedNanos;
@@ -93,8 +96,8 @@ public abstract class Call {
     return switch (request) {
       case Request.Authenticate _ -> false;
       case Request.FindNumber find -> find.fresh();
-      case Request.Get get -> get.fresh();
-      case Request.Scan scan -> scan.fresh();
+      case Provision.Get get -> get.fresh();
+      case Provision.Scan scan -> scan.fresh();
       default -> true;
     };
   }
@@ -120,13 +123,13 @@ public abstract class Call {
   /** Whether an attempt was abandoned, and nodes cannot tell that it is a copy of this one. */
   boolean mayHappenTwice() {
     return abandoned
-        && (request instanceof Request.Purge
+        && (request instanceof PeerReport.Purge
             || request instanceof Request.Retransmitted
-            || request instanceof Request.Notify
-            || request instanceof Request.ReportDelivery
-            || request instanceof Request.PutProfile
-            || request instanceof Request.DeleteProfile
-            || request instanceof Request.Drain);
+            || request instanceof PeerReport.Notify
+            || request instanceof PeerReport.ReportDelivery
+            || request instanceof Provision.PutProfile
+            || request instanceof Provision.DeleteProfile
+            || request instanceof Maintenance.Drain);
   }
 
   private boolean writes() {
@@ -134,10 +137,10 @@ public abstract class Call {
       case Request.RouteSms route -> !route.waitingCentre().isEmpty();
       case Request.Authenticate _,
           Request.FindNumber _,
-          Request.Get _,
-          Request.GetProfiles _,
-          Request.Scan _,
-          Request.GetStatus _ ->
+          Provision.Get _,
+          Provision.GetProfiles _,
+          Provision.Scan _,
+          Maintenance.GetStatus _ ->
           false;
       default -> true;
     };

@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
@@ -48,7 +49,7 @@ public final class Provisioning {
       @Override
       void writeOn(int version, boolean exists) {
         if (exists) {
-          commit(new Request.Delete(imsi, version));
+          commit(new Provision.Delete(imsi, version));
         } else {
           done.accept(Refusal.USER_UNKNOWN.answer());
         }
@@ -73,7 +74,7 @@ public final class Provisioning {
 
     final void begin() {
       call(
-          new Request.Get(imsi, true),
+          new Provision.Get(imsi, true),
           answer -> {
             switch (answer) {
               case Answer.Found found -> onVersion(found.state().version(), true);
@@ -132,7 +133,7 @@ public final class Provisioning {
     @Override
     void writeOn(int version, boolean exists) {
       if (subscriber.msisdn() == Digits.NONE) {
-        commit(new Request.Put(subscriber, version));
+        commit(new Provision.Put(subscriber, version));
       } else {
         claim(UNCLAIMED, version);
       }
@@ -140,12 +141,12 @@ public final class Provisioning {
 
     private void claim(int takeOverVersion, int version) {
       call(
-          new Request.ClaimNumber(subscriber.msisdn(), subscriber.imsi(), takeOverVersion),
+          new Provision.ClaimNumber(subscriber.msisdn(), subscriber.imsi(), takeOverVersion),
           answer -> {
             if (!(answer instanceof Answer.Claim claim)) {
               giveUp(answer);
             } else if (claim.imsi() == subscriber.imsi()) {
-              commit(new Request.Put(subscriber, version));
+              commit(new Provision.Put(subscriber, version));
             } else {
               afterRace(() -> takeOver(claim, version));
             }
@@ -154,7 +155,7 @@ public final class Provisioning {
 
     private void takeOver(Answer.Claim rival, int version) {
       call(
-          new Request.Disown(rival.imsi(), subscriber.msisdn()),
+          new Provision.Disown(rival.imsi(), subscriber.msisdn()),
           answer -> {
             if (answer instanceof Answer.Done) {
               claim(rival.version(), version);

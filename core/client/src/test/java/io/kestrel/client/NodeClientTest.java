@@ -16,7 +16,10 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
@@ -27,8 +30,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class NodeClientTest {
-  private static final Request WRITE = new Request.Disown(11, 7);
-  private static final Request LOCAL_READ = new Request.Get(11, false);
+  private static final Request WRITE = new Provision.Disown(11, 7);
+  private static final Request LOCAL_READ = new Provision.Get(11, false);
 
   private final Rig rig = new Rig();
   private final Rig.Shard home = rig.serving(0);
@@ -56,7 +59,7 @@ class NodeClientTest {
 
   @Test
   void aRepeatedPurgeIsAcknowledgedOnlyOnceItsFirstCopyHasExpired() {
-    call(new Request.Purge(11, 7));
+    call(new PeerReport.Purge(11, 7));
     home.close();
     away.answer(Answer.DONE);
     rig.run(Timings.DEFAULT.callNanos() / 1_000_000);
@@ -107,7 +110,7 @@ class NodeClientTest {
   @Test
   void afterAnAbandonedAttemptOnlyAReadCanBeCalledBusy() {
     call(WRITE);
-    call(new Request.Delete(11, 1));
+    call(new Provision.Delete(11, 1));
     call(LOCAL_READ);
     call(WRITE);
     home.close();
@@ -226,7 +229,7 @@ class NodeClientTest {
   @Test
   void aCallForOneSiteOrShardGoesNowhereElse() {
     rig.client.callSite(1, LOCAL_READ, answers::add);
-    rig.client.callShard(away.peer(), new Request.GetStatus(), answers::add);
+    rig.client.callShard(away.peer(), new Maintenance.GetStatus(), answers::add);
     assertThat(away.calls).hasSize(2);
     away.close();
     rig.run(250);

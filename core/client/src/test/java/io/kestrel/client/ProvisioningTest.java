@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
@@ -154,27 +155,27 @@ class ProvisioningTest {
       Subscriber held = records.get(key);
       int version = versions.getOrDefault(key, 0);
       return switch (request) {
-        case Request.Get _ when held == null -> new Answer.Missing(version);
-        case Request.Get _ ->
+        case Provision.Get _ when held == null -> new Answer.Missing(version);
+        case Provision.Get _ ->
             new Answer.Found(
                 new SubscriberState(held, version, List.of(), false, 0, List.of(), List.of()));
-        case Request.ClaimNumber wish -> {
+        case Provision.ClaimNumber wish -> {
           Answer.Claim standing = claim(key);
           if (standing.version() == wish.takeOverVersion() || standing.imsi() == wish.imsi()) {
             claims.put(key, new Answer.Claim(wish.imsi(), standing.version() + 1));
           }
           yield claim(key);
         }
-        case Request.Disown disown when held == null || held.msisdn() != disown.msisdn() -> {
+        case Provision.Disown disown when held == null || held.msisdn() != disown.msisdn() -> {
           versions.put(key, disownRaises ? version + 1 : version);
           yield Answer.DONE;
         }
-        case Request.Put put when put.expectedVersion() == version -> {
+        case Provision.Put put when put.expectedVersion() == version -> {
           records.put(key, put.subscriber());
           versions.put(key, version + 1);
           yield new Answer.Stored(version + 1, held == null);
         }
-        case Request.Delete delete when delete.expectedVersion() == version -> {
+        case Provision.Delete delete when delete.expectedVersion() == version -> {
           records.remove(key);
           versions.put(key, version + 1);
           yield Answer.DONE;

@@ -124,6 +124,26 @@ public final class Decoder {
     return reused.wrap(bytes, take(length), length);
   }
 
+  /**
+   * Finds what {@link Encoder#putAdded} wrote, once all other fields have been read. The position
+   * stays, so each part of a message can look for its own.
+   */
+  public long getAdded(int field, long absent) {
+    int tail = position;
+    long value = seekAdded(field) < 0 ? absent : getVarLong();
+    position = tail;
+    return value;
+  }
+
+  /** The same for text. */
+  public String getAdded(int field, String absent) {
+    int tail = position;
+    int length = seekAdded(field);
+    String value = length < 0 ? absent : new String(bytes, take(length), length, UTF_8);
+    position = tail;
+    return value;
+  }
+
   public void skip(int length) {
     take(length);
   }
@@ -149,6 +169,20 @@ public final class Decoder {
 
   public int remaining() {
     return end - position;
+  }
+
+  /** Goes to the field's value and returns its length, or -1. */
+  private int seekAdded(int field) {
+    while (position < end) {
+      int found = getByte();
+      int length = (int) getVarLong();
+      int value = take(length);
+      if (found == field) {
+        position = value;
+        return length;
+      }
+    }
+    return -1;
   }
 
   private int take(int length) {

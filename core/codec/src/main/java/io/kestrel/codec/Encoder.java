@@ -116,6 +116,30 @@ public final class Encoder {
     return endSized(at);
   }
 
+  /**
+   * Writes a field that older readers do not know, unless it has the value that a reader takes for
+   * an absent one. Such fields follow all others of a message, each behind its number and length.
+   *
+   * @param field from 1 to 255, and used by no other part of the same message
+   */
+  public Encoder putAdded(int field, long value, long absent) {
+    if (value != absent) {
+      int lengthAt = putByte(field).claim(1);
+      putVarLong(value);
+      bytes[lengthAt] = (byte) (size - lengthAt - 1);
+    }
+    return this;
+  }
+
+  /** The same for text. */
+  public Encoder putAdded(int field, String value, String absent) {
+    if (!value.equals(absent)) {
+      byte[] text = value.getBytes(UTF_8);
+      putByte(field).putVarLong(text.length).putRaw(text, 0, text.length);
+    }
+    return this;
+  }
+
   public int size() {
     return size;
   }

@@ -10,6 +10,7 @@ import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Counter;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
@@ -87,7 +88,7 @@ public final class Shard implements Core {
     onStopped = stopped;
   }
 
-  /** The replicas and counters, as {@link Request.GetStatus} gives them. */
+  /** The replicas and counters, as {@link Maintenance.GetStatus} gives them. */
   public Answer.Status status() {
     List<Counter> counters = new ArrayList<>(context.counters());
     counters.add(
@@ -231,8 +232,8 @@ public final class Shard implements Core {
       case Request.Keyed keyed ->
           calls.add(link, call, services.settings.topology().partitionOf(keyed.key()));
       case Request.Partitioned partitioned -> calls.add(link, call, partitioned.partition());
-      case Request.GetStatus _ -> link.send(new ToAgent.Reply(call.id(), status()));
-      case Request.Waive waive -> {
+      case Maintenance.GetStatus _ -> link.send(new ToAgent.Reply(call.id(), status()));
+      case Maintenance.Waive waive -> {
         partitions
             .all()
             .forEach(partition ->

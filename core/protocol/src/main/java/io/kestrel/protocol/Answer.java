@@ -137,7 +137,7 @@ public sealed interface Answer extends Encodable {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(12).putAll(subscribers, out::put).putAll(deleted, out::put).putInt(nextRow);
+      out.putByte(12).putAll(subscribers, out::putSized).putAll(deleted, out::put).putInt(nextRow);
     }
   }
 
@@ -148,7 +148,7 @@ public sealed interface Answer extends Encodable {
     @Override
     public void encode(Encoder out) {
       out.putByte(13)
-          .putAll(replicas, out::put)
+          .putAll(replicas, out::putSized)
           .putAll(counters, out::put)
           .putAll(reachable, out::put);
     }
@@ -184,10 +184,13 @@ public sealed interface Answer extends Encodable {
       case 10 -> new Stored(in.getInt(), in.getBoolean());
       case 11 -> new Profiles(in.getAll(Profile::decode));
       case 12 ->
-          new Page(in.getAll(SubscriberState::decode), in.getAll(Subscriber::decode), in.getInt());
+          new Page(
+              in.getAll(each -> SubscriberState.decode(each.getSized())),
+              in.getAll(Subscriber::decode),
+              in.getInt());
       case 13 ->
           new Status(
-              in.getAll(ReplicaStatus::decode),
+              in.getAll(each -> ReplicaStatus.decode(each.getSized())),
               in.getAll(Counter::decode),
               in.getAll(Endpoint::decode));
       case 14 -> new Forgotten(in.getInt());

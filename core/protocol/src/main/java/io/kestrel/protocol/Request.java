@@ -9,37 +9,63 @@ import java.util.List;
 /**
  * What a node can be asked. Each may also be answered with {@link Answer.Refused}. IMSIs and
  * MSISDNs are {@link Digits}, and host keys come from {@link Hashes}.
+ *
+ * <p>The requests of an attach and of a text are here. The others are a {@link PeerReport}, {@link
+ * Provision} or {@link Maintenance}.
  */
-public sealed interface Request extends Encodable {
+public sealed interface Request extends Encodable
+    permits Request.Keyed, Request.Partitioned, Request.Change, Provision, Maintenance {
   /** A request for the partition of an IMSI or MSISDN. */
-  sealed interface Keyed extends Request {
+  sealed interface Keyed extends Request
+      permits Authenticate,
+          UpdateLocation,
+          HeldUp,
+          EnforceBar,
+          RouteSms,
+          FindNumber,
+          Retransmitted,
+          PeerReport,
+          Provision.ClaimNumber,
+          Provision.Disown,
+          Provision.Get,
+          Provision.Put,
+          Provision.Delete,
+          Maintenance.Cancel {
     long key();
   }
 
   /** A request that names its partition. */
-  sealed interface Partitioned extends Request {
+  sealed interface Partitioned extends Request
+      permits Provision.PutProfile,
+          Provision.DeleteProfile,
+          Provision.GetProfiles,
+          Provision.Scan,
+          Maintenance.Drain,
+          Maintenance.Forget,
+          Maintenance.Suspect,
+          Maintenance.EndSuspicion,
+          Maintenance.GetMmes {
     int partition();
   }
 
   /** A request that a replica can apply. No other may enter the log. */
-  sealed interface Change extends Request {
-    static Change decode(Decoder in) {
-      if (Request.decode(in) instanceof Change change) {
-        return change;
-      }
-      throw new MalformedException("a request that changes nothing");
-    }
-  }
-
-  /** A peer's news of a phone, which a later registration may have outdated. */
-  sealed interface Report extends Keyed, Change {}
-
-  /** SM-Delivery-Cause (TS 29.338 5.3.3.19), in the order of its values. */
-  enum DeliveryCause {
-    MEMORY_FULL,
-    ABSENT,
-    DELIVERED
-  }
+  sealed interface Change extends Request
+      permits UpdateLocation,
+          EnforceBar,
+          RouteSms,
+          Retransmitted,
+          PeerReport,
+          Provision.ClaimNumber,
+          Provision.Disown,
+          Provision.Put,
+          Provision.Delete,
+          Provision.PutProfile,
+          Provision.DeleteProfile,
+          Maintenance.Drain,
+          Maintenance.Forget,
+          Maintenance.Cancel,
+          Maintenance.Suspect,
+          Maintenance.EndSuspicion {}
 
   /**
    * AIR. Answered with {@link Answer.Vectors}.
@@ -158,19 +184,6 @@ public sealed interface Request extends Encodable {
     }
   }
 
-  /** PUR. Answered with {@link Answer.Done}, or refused as not from the serving node. */
-  record Purge(long imsi, long hostKey) implements Report {
-    @Override
-    public long key() {
-      return imsi;
-    }
-
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(3).putLong(imsi).putLong(hostKey);
-    }
-  }
-
   /**
    * Cancels a barred subscriber at an MME that would go on serving it (TS 29.272 7.3.10). Answered
    * with {@link Answer.Done}, or refused as a conflict if the subscriber is not barred.
@@ -184,39 +197,6 @@ public sealed interface Request extends Encodable {
     @Override
     public void encode(Encoder out) {
       out.putByte(22).putLong(imsi).putLong(hostKey);
-    }
-  }
-
-  /**
-   * NOR. Answered with {@link Answer.Done}.
-   *
-   * @param gatewayApn the APN for which it reports a PDN gateway, or empty
-   * @param gatewayContext the same by Context-Identifier, or 0
-   */
-  record Notify(
-      long imsi,
-      long hostKey,
-      boolean readyForSm,
-      boolean memoryAvailable,
-      boolean removeSmsRegistration,
-      String gatewayApn,
-      int gatewayContext)
-      implements Report {
-    @Override
-    public long key() {
-      return imsi;
-    }
-
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(50)
-          .putLong(imsi)
-          .putLong(hostKey)
-          .putBoolean(readyForSm)
-          .putBoolean(memoryAvailable)
-          .putBoolean(removeSmsRegistration)
-          .putString(gatewayApn)
-          .putInt(gatewayContext);
     }
   }
 
@@ -244,36 +224,6 @@ public sealed interface Request extends Encodable {
   }
 
   /**
-   * RDR. Answered with {@link Answer.Done}. The MSISDN is checked as in {@link RouteSms}.
-   *
-   * @param absence the {@link Absence} that it gives
-   */
-  record ReportDelivery(
-      long imsi,
-      long msisdn,
-      ServiceCentre centre,
-      DeliveryCause cause,
-      boolean singleAttempt,
-      int absence)
-      implements Report {
-    @Override
-    public long key() {
-      return imsi;
-    }
-
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(51)
-          .putLong(imsi)
-          .putLong(msisdn)
-          .put(centre)
-          .putEnum(cause)
-          .putBoolean(singleAttempt)
-          .putByte(absence);
-    }
-  }
-
-  /**
    * Reads the directory. Answered with {@link Answer.Claim}.
    *
    * @param fresh through the owner; otherwise the local copy gives a hint at once
@@ -290,146 +240,8 @@ public sealed interface Request extends Encodable {
     }
   }
 
-  /**
-   * Claims a number if it is free, is already this subscriber's, or its claim has the given
-   * version. Answered with the {@link Answer.Claim} that then stands. Each success raises its
-   * version.
-   */
-  record ClaimNumber(long msisdn, long imsi, int takeOverVersion) implements Keyed, Change {
-    @Override
-    public long key() {
-      return msisdn;
-    }
-
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(8).putLong(msisdn).putLong(imsi).putInt(takeOverVersion);
-    }
-  }
-
-  /**
-   * Raises a record's version to show that it lacks the number. Answered with {@link Answer.Done},
-   * or refused as a conflict if it has the number.
-   */
-  record Disown(long imsi, long msisdn) implements Keyed, Change {
-    @Override
-    public long key() {
-      return imsi;
-    }
-
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(9).putLong(imsi).putLong(msisdn);
-    }
-  }
-
-  /** Answered with {@link Answer.Found}, which has the keys, or {@link Answer.Missing}. */
-  record Get(long imsi, boolean fresh) implements Keyed {
-    @Override
-    public long key() {
-      return imsi;
-    }
-
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(10).putLong(imsi).putBoolean(fresh);
-    }
-  }
-
-  /**
-   * Writes a record whose version is as expected; 0 is that of an IMSI never seen. The number must
-   * have been claimed since that version was read. Answered with {@link Answer.Stored}.
-   */
-  record Put(Subscriber subscriber, int expectedVersion) implements Keyed, Change {
-    @Override
-    public long key() {
-      return subscriber.imsi();
-    }
-
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(11).put(subscriber).putInt(expectedVersion);
-    }
-  }
-
-  /** Answered with {@link Answer.Done}. */
-  record Delete(long imsi, int expectedVersion) implements Keyed, Change {
-    @Override
-    public long key() {
-      return imsi;
-    }
-
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(12).putLong(imsi).putInt(expectedVersion);
-    }
-  }
-
-  /** Answered with {@link Answer.Done}. Attached subscribers are then told, at a measured pace. */
-  record PutProfile(int partition, Profile profile) implements Partitioned, Change {
-
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(13).putShort(partition).put(profile);
-    }
-  }
-
-  /** Answered with {@link Answer.Done}, or refused as a conflict while subscribers have it. */
-  record DeleteProfile(int partition, String name) implements Partitioned, Change {
-
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(14).putShort(partition).putString(name);
-    }
-  }
-
-  /** Answered with {@link Answer.Profiles}. */
-  record GetProfiles(int partition) implements Partitioned {
-
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(15).putShort(partition);
-    }
-  }
-
-  /**
-   * Reads up to 1,000 rows. A subscriber keeps one row for ever, the same at every site. Answered
-   * with {@link Answer.Page}.
-   */
-  record Scan(int partition, int fromRow, int rows, boolean fresh, boolean withKeys)
-      implements Partitioned {
-    public static final int MAX_ROWS = 1000;
-
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(16)
-          .putShort(partition)
-          .putInt(fromRow)
-          .putInt(rows)
-          .putBoolean(fresh)
-          .putBoolean(withKeys);
-    }
-  }
-
-  /** Moves ownership away from a site, or lets it return. Answered with {@link Answer.Done}. */
-  record Drain(int partition, int site, boolean drained) implements Partitioned, Change {
-
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(17).putShort(partition).putByte(site).putBoolean(drained);
-    }
-  }
-
-  /** Asks the shard that receives it. Answered with {@link Answer.Status}. */
-  record GetStatus() implements Request {
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(18);
-    }
-  }
-
   /** A retransmitted or held-up PUR, NOR or RDR, which must not undo a later registration. */
-  record Retransmitted(Report original) implements Keyed, Change {
+  record Retransmitted(PeerReport original) implements Keyed, Change {
     @Override
     public long key() {
       return original.key();
@@ -438,69 +250,6 @@ public sealed interface Request extends Encodable {
     @Override
     public void encode(Encoder out) {
       out.putByte(20).put(original);
-    }
-  }
-
-  /** Drops every notice that is owed to a retired peer. Answered with {@link Answer.Forgotten}. */
-  record Forget(int partition, long hostKey) implements Partitioned, Change {
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(21).putShort(partition).putLong(hostKey);
-    }
-  }
-
-  /**
-   * Lets the receiving shard's replicas give up a silent site that they wait for. Nothing happens
-   * unless the third site gets the same order within {@link Timings#callNanos}. Answered with
-   * {@link Answer.Done} at once; {@link ReplicaStatus#waivedSites} shows the outcome.
-   */
-  record Waive(int site, long orderId) implements Request {
-
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(19).putByte(site).putLong(orderId);
-    }
-  }
-
-  /**
-   * Ends a subscriber's registration. Answered with the {@link Answer.Mmes} that are being told.
-   */
-  record Cancel(long imsi) implements Keyed, Change {
-    @Override
-    public long key() {
-      return imsi;
-    }
-
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(40).putLong(imsi);
-    }
-  }
-
-  /**
-   * Adds MMEs that may serve subscribers who have never registered here, as after a restore.
-   * Answered with {@link Answer.Done}, or refused as a conflict if they are too many.
-   */
-  record Suspect(int partition, List<Host> mmes) implements Partitioned, Change {
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(41).putShort(partition).putAll(mmes, out::put);
-    }
-  }
-
-  /** Undoes every {@link Suspect}. Answered with {@link Answer.Done}. */
-  record EndSuspicion(int partition) implements Partitioned, Change {
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(42).putShort(partition);
-    }
-  }
-
-  /** Answered with the {@link Answer.Mmes} that serve a subscriber, or may. */
-  record GetMmes(int partition) implements Partitioned {
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(43).putShort(partition);
     }
   }
 
@@ -519,49 +268,11 @@ public sealed interface Request extends Encodable {
               in.getBoolean(),
               in.getInt(),
               in.getByte());
-      case 3 -> new Purge(in.getLong(), in.getLong());
-      // Logs before format 5 have tags 4 and 6, without the last fields.
-      case 4, 50 ->
-          new Notify(
-              in.getLong(),
-              in.getLong(),
-              in.getBoolean(),
-              in.getBoolean(),
-              in.getBoolean(),
-              tag == 4 ? "" : in.getString(),
-              tag == 4 ? 0 : in.getInt());
       case 5 ->
           new RouteSms(
               in.getLong(), in.getLong(), in.getAll(ServiceCentre::decode), in.getBoolean());
-      case 6, 51 ->
-          new ReportDelivery(
-              in.getLong(),
-              in.getLong(),
-              ServiceCentre.decode(in),
-              in.getEnum(DeliveryCause.values()),
-              in.getBoolean(),
-              tag == 6 ? Absence.UNEXPLAINED : in.getByte());
       case 7 -> new FindNumber(in.getLong(), in.getBoolean());
-      case 8 -> new ClaimNumber(in.getLong(), in.getLong(), in.getInt());
-      case 9 -> new Disown(in.getLong(), in.getLong());
-      case 10 -> new Get(in.getLong(), in.getBoolean());
-      case 11 -> new Put(Subscriber.decode(in), in.getInt());
-      case 12 -> new Delete(in.getLong(), in.getInt());
-      case 13 -> new PutProfile(in.getShort(), Profile.decode(in));
-      case 14 -> new DeleteProfile(in.getShort(), in.getString());
-      case 15 -> new GetProfiles(in.getShort());
-      case 16 ->
-          new Scan(in.getShort(), in.getInt(), in.getInt(), in.getBoolean(), in.getBoolean());
-      case 17 -> new Drain(in.getShort(), in.getByte(), in.getBoolean());
-      case 18 -> new GetStatus();
-      case 19 -> new Waive(in.getByte(), in.getLong());
-      case 20 -> {
-        if (decode(in) instanceof Report original) {
-          yield new Retransmitted(original);
-        }
-        throw new MalformedException("only a PUR, NOR or RDR is marked as retransmitted");
-      }
-      case 21 -> new Forget(in.getShort(), in.getLong());
+      case 20 -> new Retransmitted(PeerReport.decode(in.getByte(), in));
       case 22 -> new EnforceBar(in.getLong(), in.getLong());
       case 23 -> {
         long ageNanos = in.getLong();
@@ -570,10 +281,9 @@ public sealed interface Request extends Encodable {
         }
         throw new MalformedException("only a ULR is marked as held up");
       }
-      case 40 -> new Cancel(in.getLong());
-      case 41 -> new Suspect(in.getShort(), in.getAll(Host::decode));
-      case 42 -> new EndSuspicion(in.getShort());
-      case 43 -> new GetMmes(in.getShort());
+      case 3, 4, 6 -> PeerReport.decode(tag, in);
+      case 8, 9, 10, 11, 12, 13, 14, 15, 16 -> Provision.decode(tag, in);
+      case 17, 18, 19, 21, 40, 41, 42, 43 -> Maintenance.decode(tag, in);
       default -> throw MalformedException.unknown("Request", tag);
     };
   }

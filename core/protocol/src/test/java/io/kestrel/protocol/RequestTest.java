@@ -9,7 +9,7 @@ import io.kestrel.codec.MalformedException;
 import org.junit.jupiter.api.Test;
 
 class RequestTest {
-  private static final Request.Purge PURGE = new Request.Purge(1, 2);
+  private static final PeerReport.Purge PURGE = new PeerReport.Purge(1, 2);
 
   @Test
   void aRetransmittedReportIsRead() {
@@ -19,7 +19,7 @@ class RequestTest {
 
   @Test
   void aReadCannotReachTheLogAsARetransmission() {
-    assertThatThrownBy(() -> Request.decode(markedAsRetransmitted(new Request.Get(1, true))))
+    assertThatThrownBy(() -> Request.decode(markedAsRetransmitted(new Provision.Get(1, true))))
         .isInstanceOf(MalformedException.class);
   }
 

@@ -10,8 +10,8 @@ import io.kestrel.api.Existing;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.client.NodeClient;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
 import java.io.IOException;
@@ -75,7 +75,7 @@ class NodeCallsTest {
     api.get(IMSI);
     node.served.clear();
     api.get(IMSI);
-    assertThat(node.served).singleElement().isInstanceOf(Request.Get.class);
+    assertThat(node.served).singleElement().isInstanceOf(Provision.Get.class);
   }
 
   @Test
@@ -86,7 +86,7 @@ class NodeCallsTest {
     int calls = node.served.size();
     api.call("PATCH", AdminClient.subscriberPath(IMSI), Map.of("sqn", shown), JsonNode.class);
     assertThat(node.served).hasSize(2 * calls);
-    assertThat(((Request.Put) node.served.getLast()).subscriber().seq()).isZero();
+    assertThat(((Provision.Put) node.served.getLast()).subscriber().seq()).isZero();
   }
 
   @Test
@@ -94,7 +94,7 @@ class NodeCallsTest {
     long heldNanos =
         reactor
             .submit(() -> {
-              node.serve(new Request.ClaimNumber(2, 77, 0));
+              node.serve(new Provision.ClaimNumber(2, 77, 0));
               return client.nowNanos();
             })
             .get();
@@ -108,7 +108,7 @@ class NodeCallsTest {
   void anAgentThatPausesAfterItsCheckWritesNothing() {
     node.afterAnswer =
         request -> {
-          if (request instanceof Request.GetProfiles) {
+          if (request instanceof Provision.GetProfiles) {
             client.setTime(client.nowNanos() + Duration.ofSeconds(15).toNanos());
           }
         };

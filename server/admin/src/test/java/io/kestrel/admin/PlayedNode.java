@@ -8,7 +8,9 @@ import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
@@ -59,10 +61,11 @@ final class PlayedNode implements Link {
 
   Answer serve(Request request) {
     return switch (request) {
-      case Request.Get _, Request.Put _, Request.Forget _, Request.Drain _ when !script.isEmpty() ->
+      case Provision.Get _, Provision.Put _, Maintenance.Forget _, Maintenance.Drain _
+          when !script.isEmpty() ->
           script.remove();
       case Request.FindNumber find -> claim(find.msisdn());
-      case Request.ClaimNumber(long key, long claimant, int takeOverVersion) -> {
+      case Provision.ClaimNumber(long key, long claimant, int takeOverVersion) -> {
         Answer.Claim held = claim(key);
         if (held.imsi() == Digits.NONE
             || held.imsi() == claimant
@@ -71,14 +74,14 @@ final class PlayedNode implements Link {
         }
         yield claim(key);
       }
-      case Request.Get get -> {
+      case Provision.Get get -> {
         var stored = new Subscriber(get.imsi(), 0, new byte[0], 0, 1, "default", false, List.of());
         yield new Answer.Found(
             new SubscriberState(stored, 1, List.of(), false, 0, List.of(), List.of()));
       }
-      case Request.Put _ -> new Answer.Stored(2, false);
-      case Request.GetProfiles _ -> new Answer.Profiles(List.of(profile));
-      case Request.PutProfile put -> {
+      case Provision.Put _ -> new Answer.Stored(2, false);
+      case Provision.GetProfiles _ -> new Answer.Profiles(List.of(profile));
+      case Provision.PutProfile put -> {
         profile = put.profile();
         yield Answer.DONE;
       }

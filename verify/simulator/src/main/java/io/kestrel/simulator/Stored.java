@@ -6,6 +6,7 @@ import io.kestrel.check.TestSubscribers;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.simulator.model.Attachment;
@@ -36,7 +37,7 @@ final class Stored {
       throw new Violation("AGREEMENT the sites differ: " + sites);
     }
     for (int partition = 0; partition < partitions(); partition++) {
-      profiles.add(ask(0, new Request.GetProfiles(partition), Answer.Profiles.class).profiles());
+      profiles.add(ask(0, new Provision.GetProfiles(partition), Answer.Profiles.class).profiles());
     }
   }
 
@@ -72,7 +73,7 @@ final class Stored {
     List<String> lines = new ArrayList<>();
     Set<Long> numbers = new HashSet<>();
     for (int partition = 0; partition < partitions(); partition++) {
-      var scan = new Request.Scan(partition, 0, Request.Scan.MAX_ROWS, false, false);
+      var scan = new Provision.Scan(partition, 0, Provision.Scan.MAX_ROWS, false, false);
       for (SubscriberState state : ask(site, scan, Answer.Page.class).subscribers()) {
         Line line = Line.of(state.subscriber());
         if (line.msisdn() != Digits.NONE && !numbers.add(line.msisdn())) {

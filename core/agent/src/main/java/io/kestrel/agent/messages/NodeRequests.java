@@ -7,6 +7,7 @@ import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
@@ -107,7 +108,7 @@ public final class NodeRequests {
   /** A combined node's purge of its SGSN side alone is sent as from nobody, and changes nothing. */
   public static Request purge(RequestFields fields, long hostKey) {
     boolean sgsnOnly = (fields.flags & 3) == 2;
-    return new Request.Purge(fields.imsi(), sgsnOnly ? Hashes.hostKey("") : hostKey);
+    return new PeerReport.Purge(fields.imsi(), sgsnOnly ? Hashes.hostKey("") : hostKey);
   }
 
   public static Request notification(RequestFields fields, long hostKey) {
@@ -117,7 +118,7 @@ public final class NodeRequests {
             || (fields.has(Avp.ALERT_REASON) && (fields.flags & NOR_READY_FOR_SM_AT_SGSN) == 0);
     boolean gateway =
         fields.has(Avp.MIP6_AGENT_INFO) && (fields.emergencyServices & EMERGENCY) == 0;
-    return new Request.Notify(
+    return new PeerReport.Notify(
         fields.imsi(),
         hostKey,
         ready,
@@ -130,10 +131,10 @@ public final class NodeRequests {
   /** A repeated "ready for SM" can at worst alert an SMS centre once more. */
   public static Request retransmitted(Request request) {
     return switch (request) {
-      case Request.Purge purge -> new Request.Retransmitted(purge);
-      case Request.Notify notify when notify.removeSmsRegistration() ->
+      case PeerReport.Purge purge -> new Request.Retransmitted(purge);
+      case PeerReport.Notify notify when notify.removeSmsRegistration() ->
           new Request.Retransmitted(notify);
-      case Request.ReportDelivery report -> new Request.Retransmitted(report);
+      case PeerReport.ReportDelivery report -> new Request.Retransmitted(report);
       default -> request;
     };
   }
@@ -155,10 +156,11 @@ public final class NodeRequests {
   public static LongFunction<Request> reportDelivery(RequestFields fields, Host host) {
     ServiceCentre centre = new ServiceCentre(host, fields.centreAddress);
     long msisdn = fields.msisdn();
-    Request.DeliveryCause cause = fields.deliveryCause;
+    PeerReport.DeliveryCause cause = fields.deliveryCause;
     boolean singleAttempt = (fields.flags & RDR_SINGLE_ATTEMPT) != 0;
     int absence = fields.absence;
-    return imsi -> new Request.ReportDelivery(imsi, msisdn, centre, cause, singleAttempt, absence);
+    return imsi ->
+        new PeerReport.ReportDelivery(imsi, msisdn, centre, cause, singleAttempt, absence);
   }
 
   /**

@@ -9,6 +9,7 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Request;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -52,7 +53,7 @@ public final class RequestFields {
   int absence;
   long centreAddress;
   int deliveryNotIntended;
-  Request.DeliveryCause deliveryCause = Request.DeliveryCause.ABSENT;
+  PeerReport.DeliveryCause deliveryCause = PeerReport.DeliveryCause.ABSENT;
 
   /**
    * Reads a request. A fault in a single AVP is held back for {@link #requireValid}, since a
@@ -240,7 +241,7 @@ public final class RequestFields {
       if (nodes.avp() == Avp.MME_SM_DELIVERY_OUTCOME
           || nodes.avp() == Avp.MSC_SM_DELIVERY_OUTCOME) {
         AvpReader cause = nodes.group().require(Avp.SM_DELIVERY_CAUSE);
-        Request.DeliveryCause[] causes = Request.DeliveryCause.values();
+        PeerReport.DeliveryCause[] causes = PeerReport.DeliveryCause.values();
         if (cause.int32() < 0 || cause.int32() >= causes.length) {
           throw cause.failure(Result.INVALID_AVP_VALUE);
         }

@@ -66,16 +66,12 @@ public sealed interface ToShard extends Encodable {
     }
   }
 
-  /**
-   * The receiver may now take the partition over.
-   *
-   * @param laneRecords the rest of the message
-   */
+  /** The receiver may now take the partition over. */
   record Release(int partition, byte[] laneRecords) implements ToShard {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(7).putShort(partition).putRaw(laneRecords, 0, laneRecords.length);
+      out.putByte(7).putShort(partition).putBytes(laneRecords);
     }
   }
 
@@ -88,7 +84,7 @@ public sealed interface ToShard extends Encodable {
       case 4 -> new Dropped(in.getShort());
       case 5 -> new Listed();
       case 6 -> new Want(in.getShort());
-      case 7 -> new Release(in.getShort(), in.getRaw(in.remaining()));
+      case 7 -> new Release(in.getShort(), in.getBytes());
       default -> throw MalformedException.unknown("ToShard", tag);
     };
   }

@@ -7,6 +7,9 @@ import io.kestrel.node.state.Command;
 import io.kestrel.node.state.MessageWaiting;
 import io.kestrel.node.state.PartitionLog;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import java.util.ArrayList;
@@ -49,23 +52,24 @@ public final class Procedures {
       case Request.UpdateLocation ulr -> register(ulr, 0, arrivedNanos, reply);
       case Request.HeldUp(long ageNanos, Request.UpdateLocation ulr) ->
           register(ulr, log.indexAt(arrivedNanos - ageNanos), arrivedNanos, reply);
-      case Request.Purge pur -> purge(pur, arrivedNanos, reply);
+      case PeerReport.Purge pur -> purge(pur, arrivedNanos, reply);
       case Request.RouteSms srr -> routeSms(srr, arrivedNanos, reply);
       case Request.FindNumber find ->
           read(find.fresh(), arrivedNanos, reply, () -> log.state().numbers.find(find.msisdn()));
-      case Request.Get get ->
+      case Provision.Get get ->
           read(
               get.fresh(), arrivedNanos, reply, () -> log.state().records.get(get.imsi(), nextSeq));
-      case Request.Scan scan ->
+      case Provision.Scan scan ->
           read(scan.fresh(), arrivedNanos, reply, () -> log.state().records.scan(scan, nextSeq));
-      case Request.GetMmes _ -> read(true, arrivedNanos, reply, () -> log.state().records.mmes());
-      case Request.GetProfiles _ ->
+      case Maintenance.GetMmes _ ->
+          read(true, arrivedNanos, reply, () -> log.state().records.mmes());
+      case Provision.GetProfiles _ ->
           read(
               true, arrivedNanos, reply, () -> new Answer.Profiles(log.state().records.profiles()));
-      case Request.Put put -> provision(put, arrivedNanos, reply);
-      case Request.Delete delete -> provision(delete, arrivedNanos, reply);
+      case Provision.Put put -> provision(put, arrivedNanos, reply);
+      case Provision.Delete delete -> provision(delete, arrivedNanos, reply);
       case Request.Change change -> change(change, arrivedNanos, reply);
-      case Request.GetStatus _, Request.Waive _ -> reply.accept(Refusal.NOT_HERE.answer());
+      case Maintenance.GetStatus _, Maintenance.Waive _ -> reply.accept(Refusal.NOT_HERE.answer());
     }
   }
 
@@ -112,7 +116,7 @@ public final class Procedures {
   }
 
   /** A PUR yields to any registration since its arrival, so that must be known closely. */
-  private void purge(Request.Purge request, long arrivedNanos, Consumer<Answer> reply) {
+  private void purge(PeerReport.Purge request, long arrivedNanos, Consumer<Answer> reply) {
     if (context.nanosSince(arrivedNanos) < context.timings.heartbeatNanos()) {
       log.submitFresh(new Command.Call(context.site(), request), arrivedNanos, reply);
     } else {

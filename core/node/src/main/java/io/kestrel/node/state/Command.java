@@ -5,6 +5,7 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import java.util.List;
@@ -20,12 +21,12 @@ public sealed interface Command extends Encodable {
   record Call(int site, Request.Change request) implements Command {
     @Override
     public boolean needsDurableCommit() {
-      return request instanceof Request.Put || request instanceof Request.Delete;
+      return request instanceof Provision.Put || request instanceof Provision.Delete;
     }
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(1).putByte(site).put(request);
+      LoggedChanges.write(request, out.putByte(1).putByte(site));
     }
   }
 
@@ -195,7 +196,7 @@ public sealed interface Command extends Encodable {
   static Command decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
-      case 1 -> new Call(in.getByte(), Request.Change.decode(in));
+      case 1 -> new Call(in.getByte(), LoggedChanges.read(in));
 
       case 3 -> new RaiseOffset(in.getLong(), in.getLong());
       case 4 -> new Walk(in.getLong(), in.getByte());

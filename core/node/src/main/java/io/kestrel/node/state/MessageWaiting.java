@@ -5,6 +5,7 @@ import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.MwdStatus;
+import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
@@ -74,13 +75,13 @@ public final class MessageWaiting {
     return route(request);
   }
 
-  Answer reportDelivery(long index, Horizons horizons, int site, Request.ReportDelivery report) {
+  Answer reportDelivery(long index, Horizons horizons, int site, PeerReport.ReportDelivery report) {
     SubscriberTable table = state.subscribers;
     int row = find(report.imsi(), report.msisdn());
     if (row == SubscriberTable.NO_ROW) {
       return Refusal.USER_UNKNOWN.answer();
     }
-    if (report.cause() == Request.DeliveryCause.DELIVERED) {
+    if (report.cause() == PeerReport.DeliveryCause.DELIVERED) {
       int place = placeOf(row, report.centre());
       // The centre may be waiting anew, for a later text whose request overtook this report. So it
       // is alerted with the others. Earlier releases did that only for a late report, or never.
@@ -96,7 +97,7 @@ public final class MessageWaiting {
         return Refusal.WAITING_LIST_FULL.answer();
       }
       table.setAbsence(row, report.absence());
-      boolean full = report.cause() == Request.DeliveryCause.MEMORY_FULL;
+      boolean full = report.cause() == PeerReport.DeliveryCause.MEMORY_FULL;
       table.set(row, Flag.NOT_REACHABLE, !full);
       table.set(row, Flag.MEMORY_FULL, full || table.has(row, Flag.MEMORY_FULL));
     }

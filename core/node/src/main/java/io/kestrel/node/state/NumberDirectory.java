@@ -2,7 +2,7 @@ package io.kestrel.node.state;
 
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Provision;
 import io.kestrel.store.KeyIndex;
 import io.kestrel.store.Lookahead;
 import io.kestrel.store.Memory;
@@ -36,7 +36,7 @@ public final class NumberDirectory {
     lookahead.add(index, msisdn, null);
   }
 
-  Answer.Claim claim(Request.ClaimNumber request) {
+  Answer.Claim claim(Provision.ClaimNumber request) {
     int row = index.find(request.msisdn());
     if (row < 0) {
       row = index.add(request.msisdn());

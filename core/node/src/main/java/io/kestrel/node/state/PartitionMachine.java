@@ -5,6 +5,9 @@ import io.kestrel.codec.MalformedException;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.raft.StateMachine;
@@ -140,28 +143,28 @@ public final class PartitionMachine implements StateMachine<Answer> {
     return switch (request) {
       case Request.UpdateLocation update ->
           state.registrations.updateLocation(index, horizons, site, update);
-      case Request.Purge purge -> state.registrations.purge(index, horizons, purge);
+      case PeerReport.Purge purge -> state.registrations.purge(index, horizons, purge);
       case Request.EnforceBar bar -> state.registrations.enforceBar(index, horizons, bar);
-      case Request.Notify notify -> state.registrations.notify(index, horizons, site, notify);
+      case PeerReport.Notify notify -> state.registrations.notify(index, horizons, site, notify);
       case Request.RouteSms route -> state.messageWaiting.routeOrStore(route);
-      case Request.ReportDelivery report ->
+      case PeerReport.ReportDelivery report ->
           state.messageWaiting.reportDelivery(index, horizons, site, report);
       case Request.Retransmitted copy ->
           apply(index, horizons.ofRetransmission(), site, copy.original());
-      case Request.Forget forget -> {
+      case Maintenance.Forget forget -> {
         state.unlocated.forget(forget.hostKey());
         yield new Answer.Forgotten(state.notices.forget(forget.hostKey()));
       }
-      case Request.Cancel cancel -> state.provisioner.cancel(index, horizons, cancel);
-      case Request.Suspect suspect -> state.unlocated.suspect(suspect.mmes());
-      case Request.EndSuspicion _ -> state.unlocated.end();
-      case Request.ClaimNumber claim -> state.numbers.claim(claim);
-      case Request.Disown disown -> state.provisioner.disown(disown);
-      case Request.Put put -> state.provisioner.put(index, horizons, put);
-      case Request.Delete delete -> state.provisioner.delete(index, horizons, delete);
-      case Request.PutProfile put -> state.provisioner.putProfile(horizons, put.profile());
-      case Request.DeleteProfile delete -> state.profiles.delete(delete.name());
-      case Request.Drain drain -> {
+      case Maintenance.Cancel cancel -> state.provisioner.cancel(index, horizons, cancel);
+      case Maintenance.Suspect suspect -> state.unlocated.suspect(suspect.mmes());
+      case Maintenance.EndSuspicion _ -> state.unlocated.end();
+      case Provision.ClaimNumber claim -> state.numbers.claim(claim);
+      case Provision.Disown disown -> state.provisioner.disown(disown);
+      case Provision.Put put -> state.provisioner.put(index, horizons, put);
+      case Provision.Delete delete -> state.provisioner.delete(index, horizons, delete);
+      case Provision.PutProfile put -> state.provisioner.putProfile(horizons, put.profile());
+      case Provision.DeleteProfile delete -> state.profiles.delete(delete.name());
+      case Maintenance.Drain drain -> {
         state.drainedSites =
             state.drainedSites & ~(1 << drain.site()) | (drain.drained() ? 1 << drain.site() : 0);
         yield Answer.DONE;

@@ -3,9 +3,10 @@ package io.kestrel.node.state;
 import io.kestrel.node.state.SubscriberTable.Flag;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import java.util.Arrays;
 import java.util.List;
@@ -23,7 +24,7 @@ final class Provisioner {
     this.state = state;
   }
 
-  Answer put(long index, Horizons horizons, Request.Put request) {
+  Answer put(long index, Horizons horizons, Provision.Put request) {
     SubscriberTable table = state.subscribers;
     Subscriber wanted = request.subscriber();
     int profile = state.profiles.find(wanted.profile());
@@ -53,7 +54,7 @@ final class Provisioner {
     return new Answer.Stored(table.version(row), created);
   }
 
-  Answer delete(long index, Horizons horizons, Request.Delete request) {
+  Answer delete(long index, Horizons horizons, Provision.Delete request) {
     SubscriberTable table = state.subscribers;
     int row = table.find(request.imsi());
     if (row == SubscriberTable.NO_ROW) {
@@ -92,7 +93,7 @@ final class Provisioner {
     return Answer.DONE;
   }
 
-  Answer cancel(long index, Horizons horizons, Request.Cancel request) {
+  Answer cancel(long index, Horizons horizons, Maintenance.Cancel request) {
     int row = state.subscribers.find(request.imsi());
     if (row == SubscriberTable.NO_ROW) {
       return Refusal.USER_UNKNOWN.answer();
@@ -111,7 +112,7 @@ final class Provisioner {
     return state.profiles.put(profile);
   }
 
-  Answer disown(Request.Disown request) {
+  Answer disown(Provision.Disown request) {
     int row = state.subscribers.findOrAdd(request.imsi());
     if (state.subscribers.msisdn(row) == request.msisdn()) {
       return Refusal.CONFLICT.answer();

@@ -7,7 +7,7 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.MissingFeatures;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Profile;
-import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
@@ -69,10 +69,10 @@ public final class Records {
         : new Answer.Found(describe(row, true, nextSeq));
   }
 
-  public Answer.Page scan(Request.Scan scan, IntToLongFunction nextSeq) {
+  public Answer.Page scan(Provision.Scan scan, IntToLongFunction nextSeq) {
     SubscriberTable table = state.subscribers;
     int from = Math.clamp(scan.fromRow(), 0, table.size());
-    int end = Math.min(table.size(), from + Math.clamp(scan.rows(), 1, Request.Scan.MAX_ROWS));
+    int end = Math.min(table.size(), from + Math.clamp(scan.rows(), 1, Provision.Scan.MAX_ROWS));
     List<SubscriberState> found = new ArrayList<>();
     List<Subscriber> deleted = new ArrayList<>();
     for (int row = from; row < end; row++) {

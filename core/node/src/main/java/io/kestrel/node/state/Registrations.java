@@ -4,6 +4,7 @@ import io.kestrel.node.state.SubscriberTable.Flag;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -101,7 +102,7 @@ public final class Registrations {
     return Answer.DONE;
   }
 
-  Answer purge(long index, Horizons horizons, Request.Purge request) {
+  Answer purge(long index, Horizons horizons, PeerReport.Purge request) {
     SubscriberTable table = state.subscribers;
     int row = table.find(request.imsi());
     Refusal refusal = refusalUnlessServing(row, request.hostKey(), horizons);
@@ -130,7 +131,7 @@ public final class Registrations {
     return Answer.DONE;
   }
 
-  Answer notify(long index, Horizons horizons, int site, Request.Notify request) {
+  Answer notify(long index, Horizons horizons, int site, PeerReport.Notify request) {
     int row = state.subscribers.find(request.imsi());
     Refusal refusal = refusalUnlessServing(row, request.hostKey(), horizons);
     if (refusal != null) {

@@ -3,7 +3,6 @@ package io.kestrel.node.lane;
 import static io.kestrel.codec.Endpoint.Role.NODE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
@@ -58,13 +57,5 @@ class LaneTest implements LaneDisk {
 
     lane.coverRows(500_001);
     assertThat(lane.handOver()).isEmpty();
-  }
-
-  @Test
-  void aReleaseFromAnOlderNodeBringsNoTable() {
-    var release = (ToShard.Release) ToShard.decode(new Decoder(new byte[] {7, 3, 0}));
-    lane.takeOver(release.laneRecords());
-    assertThat(release.partition()).isEqualTo(3);
-    assertThat(disk.size()).isZero();
   }
 }

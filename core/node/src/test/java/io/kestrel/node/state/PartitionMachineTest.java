@@ -13,7 +13,10 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
@@ -58,13 +61,13 @@ class PartitionMachineTest {
     provision(ALICE);
     provision(BOB);
     var steady = new ServiceCentre(host(1), ALICE);
-    report(BOB, steady, Request.DeliveryCause.ABSENT);
+    report(BOB, steady, PeerReport.DeliveryCause.ABSENT);
     copyState();
     for (int number = 0; number < 70_000; number++) {
       var centre = new ServiceCentre(host(2), ALICE + number);
-      assertThat(report(ALICE, centre, Request.DeliveryCause.ABSENT)).isEqualTo(Answer.DONE);
-      report(ALICE, centre, Request.DeliveryCause.DELIVERED);
-      call(new Request.Forget(0, centre.host().key()));
+      assertThat(report(ALICE, centre, PeerReport.DeliveryCause.ABSENT)).isEqualTo(Answer.DONE);
+      report(ALICE, centre, PeerReport.DeliveryCause.DELIVERED);
+      call(new Maintenance.Forget(0, centre.host().key()));
     }
     assertThat(machine.state().messageWaiting.waiting(row(BOB))).containsExactly(steady);
   }
@@ -74,10 +77,11 @@ class PartitionMachineTest {
     for (int number = 0; number < PartitionState.MAX_MMES; number++) {
       provision(ALICE + number);
       assertThat(register(ALICE + number, mme(number))).isEqualTo(Answer.DONE);
-      report(ALICE + number, new ServiceCentre(host(number), ALICE), Request.DeliveryCause.ABSENT);
+      report(
+          ALICE + number, new ServiceCentre(host(number), ALICE), PeerReport.DeliveryCause.ABSENT);
     }
     int profiles = 0;
-    while (call(new Request.PutProfile(0, profile("p" + profiles))).equals(Answer.DONE)) {
+    while (call(new Provision.PutProfile(0, profile("p" + profiles))).equals(Answer.DONE)) {
       profiles++;
     }
     assertThat(profiles).isBetween(2000, 3000);
@@ -85,9 +89,9 @@ class PartitionMachineTest {
 
     assertThat(register(ALICE, mme(-1))).isEqualTo(BUSY);
     assertThat(servingNode(ALICE)).isEqualTo(mme(0));
-    assertThat(report(ALICE, new ServiceCentre(host(-1), BOB), Request.DeliveryCause.ABSENT))
+    assertThat(report(ALICE, new ServiceCentre(host(-1), BOB), PeerReport.DeliveryCause.ABSENT))
         .isEqualTo(Refusal.WAITING_LIST_FULL.answer());
-    assertThat(call(new Request.PutProfile(0, profile("p0")))).isEqualTo(Answer.DONE);
+    assertThat(call(new Provision.PutProfile(0, profile("p0")))).isEqualTo(Answer.DONE);
 
     assertThat(register(BOB, mme(2))).isEqualTo(Answer.DONE);
     assertThat(register(ALICE, mme(-1))).isEqualTo(Answer.DONE);
@@ -102,8 +106,8 @@ class PartitionMachineTest {
             ALICE, new ServingNode(host(1), BOB), Hashes.mix(1), 1, false, 0, 0);
     var centre = new ServiceCentre(host(2), BOB);
     call(update);
-    report(ALICE, centre, Request.DeliveryCause.ABSENT);
-    call(new Request.Notify(ALICE, host(1).key(), false, false, true, "", 0));
+    report(ALICE, centre, PeerReport.DeliveryCause.ABSENT);
+    call(new PeerReport.Notify(ALICE, host(1).key(), false, false, true, "", 0));
     assertThat(call(update)).isEqualTo(Answer.DONE);
     assertThat(servingNode(ALICE)).isEqualTo(mme(1));
     assertThat(machine.state().messageWaiting.waiting(row(ALICE))).containsExactly(centre);
@@ -115,13 +119,13 @@ class PartitionMachineTest {
       boolean stale, boolean guardsReports, int alerts) {
     provision(ALICE);
     var centre = new ServiceCentre(host(1), BOB);
-    report(ALICE, centre, Request.DeliveryCause.ABSENT);
+    report(ALICE, centre, PeerReport.DeliveryCause.ABSENT);
     call(
-        new Request.ReportDelivery(
+        new PeerReport.ReportDelivery(
             ALICE,
             Digits.NONE,
             centre,
-            Request.DeliveryCause.DELIVERED,
+            PeerReport.DeliveryCause.DELIVERED,
             false,
             Absence.UNEXPLAINED),
         new Horizons(index, stale, index, index, guardsReports));
@@ -134,7 +138,7 @@ class PartitionMachineTest {
     provision(ALICE);
     register(ALICE, mme(1));
     var earlier = new Horizons(index, true, index, index, false);
-    call(new Request.Notify(ALICE, host(1).key(), true, false, false, "", 0), earlier);
+    call(new PeerReport.Notify(ALICE, host(1).key(), true, false, false, "", 0), earlier);
     call(new Request.UpdateLocation(ALICE, mme(2), Hashes.mix(-1), 1, true, 0, 0), earlier);
     assertThat(servingNode(ALICE)).isEqualTo(mme(2));
   }
@@ -144,7 +148,7 @@ class PartitionMachineTest {
     provision(ALICE);
     register(ALICE, mme(1));
     var barred = new Subscriber(ALICE, Digits.NONE, new byte[0], 0, 0, "default", true, List.of());
-    call(new Request.Put(barred, machine.state().records.version(ALICE)));
+    call(new Provision.Put(barred, machine.state().records.version(ALICE)));
     int flags = Request.UpdateLocation.IGNORES_BARS;
     assertThat(call(new Request.UpdateLocation(ALICE, mme(2), Hashes.mix(-7), 1, false, 0, flags)))
         .isEqualTo(Refusal.BARRED.answer());
@@ -255,7 +259,7 @@ class PartitionMachineTest {
   private void provision(long imsi) {
     byte[] keys = new byte[Subscriber.KEYS_BYTES];
     call(
-        new Request.Put(
+        new Provision.Put(
             new Subscriber(imsi, Digits.NONE, keys, 0, 0, "default", false, List.of()), 0));
   }
 
@@ -263,9 +267,10 @@ class PartitionMachineTest {
     return call(new Request.UpdateLocation(imsi, mme, Hashes.mix(index), 1, false, 0, 0));
   }
 
-  private Answer report(long imsi, ServiceCentre centre, Request.DeliveryCause cause) {
+  private Answer report(long imsi, ServiceCentre centre, PeerReport.DeliveryCause cause) {
     return call(
-        new Request.ReportDelivery(imsi, Digits.NONE, centre, cause, false, Absence.UNEXPLAINED));
+        new PeerReport.ReportDelivery(
+            imsi, Digits.NONE, centre, cause, false, Absence.UNEXPLAINED));
   }
 
   private Answer call(Request.Change request) {

@@ -14,10 +14,12 @@ import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.MissingFeatures;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.Request.DeliveryCause;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
@@ -55,7 +57,7 @@ class SmsRegistrationsTest {
     assertThat(isRouted()).isFalse();
 
     register(MME, NUMBER, 0);
-    call(new Request.Purge(ALICE, MME.key()));
+    call(new PeerReport.Purge(ALICE, MME.key()));
     register(MME, Digits.NONE, KEEPS_SMS);
     assertThat(isRouted()).isFalse();
   }
@@ -108,7 +110,8 @@ class SmsRegistrationsTest {
   @ValueSource(ints = {0, 1, Absence.UNEXPLAINED})
   void aRegisteredPhoneIsAbsentForTheReasonThatWasReported(int absence) {
     register(MME, NUMBER, 0);
-    call(new Request.ReportDelivery(ALICE, NUMBER, CENTRE, DeliveryCause.ABSENT, false, absence));
+    call(
+        new PeerReport.ReportDelivery(ALICE, NUMBER, CENTRE, DeliveryCause.ABSENT, false, absence));
     int status = MNRF | SC_ADDRESS_NOT_INCLUDED;
     assertThat(route(false)).isEqualTo(new Answer.Absent(ALICE, absence, status));
     assertThat(route(true))
@@ -119,7 +122,7 @@ class SmsRegistrationsTest {
   void aDeliveryThatWasOvertakenByItsCentresNextReportStillAlertsIt() {
     register(MME, NUMBER, 0);
     for (DeliveryCause cause : List.of(DeliveryCause.ABSENT, DeliveryCause.DELIVERED)) {
-      call(new Request.ReportDelivery(ALICE, NUMBER, CENTRE, cause, false, 0));
+      call(new PeerReport.ReportDelivery(ALICE, NUMBER, CENTRE, cause, false, 0));
     }
     assertThat(machine.state().notices.of(ALICE))
         .extracting(Owed::kind)
@@ -130,7 +133,7 @@ class SmsRegistrationsTest {
   @CsvSource({"INTERNET, 0, true", "ims, 1, false", "'', 1, true", "'', 2, false"})
   void aGatewayNeedsASubscribedApn(String apn, int context, boolean accepted) {
     register(MME, NUMBER, 0);
-    assertThat(call(new Request.Notify(ALICE, MME.key(), false, false, false, apn, context)))
+    assertThat(call(new PeerReport.Notify(ALICE, MME.key(), false, false, false, apn, context)))
         .isEqualTo(accepted ? Answer.DONE : Refusal.APN_NOT_SUBSCRIBED.answer());
   }
 
@@ -138,13 +141,13 @@ class SmsRegistrationsTest {
   void anEarlierReleasesReportsAreStillRead() {
     Encoder nor = new Encoder().putByte(4).putLong(ALICE).putLong(7);
     nor.putBoolean(true).putBoolean(false).putBoolean(true);
-    assertThat(Request.decode(new Decoder(nor.toBytes())))
-        .isEqualTo(new Request.Notify(ALICE, 7, true, false, true, "", 0));
+    assertThat(LoggedChanges.read(new Decoder(nor.toBytes())))
+        .isEqualTo(new PeerReport.Notify(ALICE, 7, true, false, true, "", 0));
     Encoder rdr = new Encoder().putByte(6).putLong(ALICE).putLong(NUMBER).put(CENTRE);
     rdr.putEnum(DeliveryCause.ABSENT).putBoolean(true);
-    assertThat(Request.decode(new Decoder(rdr.toBytes())))
+    assertThat(LoggedChanges.read(new Decoder(rdr.toBytes())))
         .isEqualTo(
-            new Request.ReportDelivery(
+            new PeerReport.ReportDelivery(
                 ALICE, NUMBER, CENTRE, DeliveryCause.ABSENT, true, Absence.UNEXPLAINED));
   }
 
@@ -160,14 +163,14 @@ class SmsRegistrationsTest {
 
   private void putProfile(String name, boolean sms) {
     call(
-        new Request.PutProfile(
+        new Provision.PutProfile(
             0, new Profile(name, 1, 1, 0, true, sms, 0, Profile.DEFAULT.apns())));
   }
 
   private void put(String profile, long msisdn) {
     byte[] keys = new byte[Subscriber.KEYS_BYTES];
     var subscriber = new Subscriber(ALICE, msisdn, keys, 0, 0, profile, false, List.of());
-    call(new Request.Put(subscriber, machine.state().records.version(ALICE)));
+    call(new Provision.Put(subscriber, machine.state().records.version(ALICE)));
   }
 
   private void register(Host host, long number, int flags) {

@@ -6,6 +6,7 @@ import io.kestrel.client.Provisioning;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
@@ -178,7 +179,7 @@ public final class Cluster {
 
   /** Every partition's copy of every profile. */
   public List<Profile> profileCopies() {
-    return askEveryPartition(Request.GetProfiles::new).stream()
+    return askEveryPartition(Provision.GetProfiles::new).stream()
         .flatMap(answer -> Refusals.expect(answer, Answer.Profiles.class).profiles().stream())
         .toList();
   }

@@ -5,6 +5,7 @@ import io.kestrel.api.SubscriberView;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
@@ -29,7 +30,7 @@ public record SqnMark(long bits) {
     long drawn = cluster.ask(new Request.FindNumber(KEY, false), Answer.Claim.class).imsi();
     if (drawn == Digits.NONE) {
       long offer = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-      drawn = cluster.ask(new Request.ClaimNumber(KEY, offer, 0), Answer.Claim.class).imsi();
+      drawn = cluster.ask(new Provision.ClaimNumber(KEY, offer, 0), Answer.Claim.class).imsi();
     }
     return new SqnMark(drawn % SEQS);
   }

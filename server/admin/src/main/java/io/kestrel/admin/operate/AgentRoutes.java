@@ -11,7 +11,7 @@ import io.kestrel.api.Trace;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
-import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Provision;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -65,7 +65,7 @@ public final class AgentRoutes {
     Duration duration = Duration.ofSeconds(Queries.number(http, "seconds", 60, Trace.MAX_SECONDS));
     // An unknown IMSI is worth tracing too.
     long msisdn =
-        cluster.run(cluster.call(new Request.Get(imsi, false))) instanceof Answer.Found found
+        cluster.run(cluster.call(new Provision.Get(imsi, false))) instanceof Answer.Found found
             ? found.state().subscriber().msisdn()
             : Digits.NONE;
     acquire(traces, "this agent already runs " + MAX_TRACES + " traces");

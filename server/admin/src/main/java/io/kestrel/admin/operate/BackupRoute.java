@@ -9,7 +9,7 @@ import io.kestrel.backup.BackupKeys;
 import io.kestrel.backup.BackupWriter;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Profile;
-import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.SubscriberState;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -78,11 +78,11 @@ public final class BackupRoute {
   }
 
   private void copySubscribers(BackupWriter backup, SqnMark mark) throws IOException {
-    Deque<Request.Scan> due = new ArrayDeque<>();
+    Deque<Provision.Scan> due = new ArrayDeque<>();
     IntStream.range(0, cluster.topology().partitions())
         .forEach(partition -> due.add(scan(partition, 0)));
     while (!due.isEmpty()) {
-      List<Request.Scan> scans =
+      List<Provision.Scan> scans =
           Stream.generate(due::removeFirst)
               .limit(Math.min(PARTITIONS_AT_ONCE, due.size()))
               .toList();
@@ -99,7 +99,7 @@ public final class BackupRoute {
     }
   }
 
-  private static Request.Scan scan(int partition, int row) {
-    return new Request.Scan(partition, row, Request.Scan.MAX_ROWS, true, true);
+  private static Provision.Scan scan(int partition, int row) {
+    return new Provision.Scan(partition, row, Provision.Scan.MAX_ROWS, true, true);
   }
 }

@@ -9,6 +9,7 @@ import io.kestrel.api.Fields;
 import io.kestrel.api.MmeList;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import java.util.List;
@@ -25,7 +26,7 @@ public final class CancelRoutes {
   }
 
   public void cancel(Context http) {
-    var cancel = new Request.Cancel(Fields.imsi(http.pathParam("imsi")));
+    var cancel = new Maintenance.Cancel(Fields.imsi(http.pathParam("imsi")));
     Answer answer = cluster.run(cluster.call(cancel));
     http.json(MmeList.of(Refusals.expect(answer, Answer.Mmes.class).hosts()));
   }
@@ -37,18 +38,18 @@ public final class CancelRoutes {
   }
 
   public void endSuspicion(Context http) {
-    changeEveryPartition(Request.EndSuspicion::new);
+    changeEveryPartition(Maintenance.EndSuspicion::new);
     http.json(MmeList.of(List.of()));
   }
 
   void suspect(List<Host> mmes) {
-    changeEveryPartition(partition -> new Request.Suspect(partition, mmes));
+    changeEveryPartition(partition -> new Maintenance.Suspect(partition, mmes));
   }
 
   /** Every MME that serves a subscriber, or may. */
   List<Host> knownMmes() {
     Map<Long, Host> mmes = new TreeMap<>();
-    for (Answer answer : cluster.askEveryPartition(Request.GetMmes::new)) {
+    for (Answer answer : cluster.askEveryPartition(Maintenance.GetMmes::new)) {
       Refusals.expect(answer, Answer.Mmes.class).hosts().forEach(mme -> mmes.put(mme.key(), mme));
     }
     return List.copyOf(mmes.values());

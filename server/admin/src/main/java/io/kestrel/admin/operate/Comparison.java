@@ -4,6 +4,7 @@ import io.kestrel.api.AuditResult;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
@@ -128,7 +129,7 @@ final class Comparison {
   private Map<String, List<Facts>> profiles(int partition) {
     return Map.of(
         "profiles",
-        askEverySite.apply(new Request.GetProfiles(partition)).stream()
+        askEverySite.apply(new Provision.GetProfiles(partition)).stream()
             .map(answer ->
                 new Facts(
                     ((Answer.Profiles) answer)
@@ -139,7 +140,7 @@ final class Comparison {
 
   private List<Answer.Page> scan(int partition, int row, boolean fresh) {
     return askEverySite
-        .apply(new Request.Scan(partition, row, Request.Scan.MAX_ROWS, fresh, true))
+        .apply(new Provision.Scan(partition, row, Provision.Scan.MAX_ROWS, fresh, true))
         .stream()
         .map(Answer.Page.class::cast)
         .toList();

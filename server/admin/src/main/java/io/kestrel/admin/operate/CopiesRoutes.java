@@ -10,6 +10,7 @@ import io.kestrel.api.Fields;
 import io.kestrel.api.SubscriberAtSites;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,7 @@ public final class CopiesRoutes {
   }
 
   private List<Answer> copiesOf(long imsi) {
-    return cluster.askEverySite(new Request.Get(imsi, false));
+    return cluster.askEverySite(new Provision.Get(imsi, false));
   }
 
   private SubscriberAtSites describe(long imsi, List<Answer> answers) {

@@ -6,8 +6,8 @@ import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.Request;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -53,7 +53,7 @@ public final class ForgetRoute {
   private Cluster.Operation forget(int partition, String host, AtomicBoolean exact) {
     return done ->
         cluster
-            .call(new Request.Forget(partition, Hashes.hostKey(host)))
+            .call(new Maintenance.Forget(partition, Hashes.hostKey(host)))
             .start(answer -> {
               if (Refusal.FATE_UNKNOWN.matches(answer)) {
                 exact.set(false);

@@ -7,7 +7,7 @@ import io.kestrel.admin.watch.Survey;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ClusterStatus;
 import io.kestrel.codec.Endpoint;
-import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Maintenance;
 import java.util.Map;
 import java.util.stream.IntStream;
 
@@ -39,7 +39,7 @@ public final class SiteRoutes {
   private void setDrained(Context http, boolean drained) {
     int site = site(http);
     Refusals.expectEverywhere(
-        cluster.askEveryPartition(partition -> new Request.Drain(partition, site, drained)));
+        cluster.askEveryPartition(partition -> new Maintenance.Drain(partition, site, drained)));
     http.json(Map.of("drained", drained));
   }
 

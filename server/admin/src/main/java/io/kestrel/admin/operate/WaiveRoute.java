@@ -5,7 +5,7 @@ import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.watch.Blockage;
 import io.kestrel.admin.watch.Survey;
 import io.kestrel.api.ApiException;
-import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Maintenance;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
@@ -32,7 +32,7 @@ public final class WaiveRoute {
           "waiving a site gives up changes that only it has: repeat its name as ?confirm=");
     }
     List<Integer> partitions = waivable(Survey.take(cluster), site);
-    var order = new Request.Waive(site, ThreadLocalRandom.current().nextLong());
+    var order = new Maintenance.Waive(site, ThreadLocalRandom.current().nextLong());
     long lapsedNanos = cluster.nowNanos() + 2 * cluster.timings().callNanos();
     cluster.runAll(
         cluster.topology().endpoints().stream()

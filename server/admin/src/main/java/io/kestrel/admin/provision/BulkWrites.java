@@ -12,8 +12,8 @@ import io.kestrel.client.Provisioning;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import java.security.MessageDigest;
@@ -124,7 +124,7 @@ final class BulkWrites {
     }
 
     private void read(Consumer<Answer> done) {
-      cluster.call(new Request.Get(fresh.imsi(), true)).start(done);
+      cluster.call(new Provision.Get(fresh.imsi(), true)).start(done);
     }
 
     private void put(

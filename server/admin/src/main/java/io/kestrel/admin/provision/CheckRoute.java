@@ -11,6 +11,7 @@ import io.kestrel.api.Standing;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import java.io.IOException;
@@ -45,10 +46,10 @@ public final class CheckRoute {
             .map(answer -> Refusals.expect(answer, Answer.Claim.class).imsi())
             .filter(imsi -> imsi != Digits.NONE)
             .toList();
-    List<Request.Get> gets =
+    List<Provision.Get> gets =
         Stream.concat(rows.stream().map(Subscriber::imsi), claimants.stream())
             .distinct()
-            .map(imsi -> new Request.Get(imsi, true))
+            .map(imsi -> new Provision.Get(imsi, true))
             .toList();
     Map<Long, Subscriber> byImsi = new HashMap<>();
     // A claim outlives its use, so the records have the last word.

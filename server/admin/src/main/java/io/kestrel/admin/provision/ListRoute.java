@@ -11,7 +11,7 @@ import io.kestrel.api.ApiException;
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Provision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -27,8 +27,8 @@ public final class ListRoute {
   private static final Pattern CURSOR = Pattern.compile("([0-9]{1,4})-([0-9]{1,9})");
 
   private record Place(int partition, int row) {
-    Request.Scan scan(int rows, boolean fresh) {
-      return new Request.Scan(partition, row, rows, fresh, false);
+    Provision.Scan scan(int rows, boolean fresh) {
+      return new Provision.Scan(partition, row, rows, fresh, false);
     }
 
     Place after(Answer.Page page) {
@@ -62,10 +62,10 @@ public final class ListRoute {
     SqnMark mark = cluster.sqnMark();
     List<SubscriberView> found = new ArrayList<>();
     while (at.partition < endPartition && found.size() < limit) {
-      List<Request.Scan> scans = plan(at, endPartition, limit - found.size());
+      List<Provision.Scan> scans = plan(at, endPartition, limit - found.size());
       List<Answer> answers = cluster.askAll(scans);
       for (int i = 0; i < scans.size(); i++) {
-        Request.Scan scan = scans.get(i);
+        Provision.Scan scan = scans.get(i);
         if (!scan.equals(at.scan(scan.rows(), true)) || scan.rows() > limit - found.size()) {
           break; // Subscribers came since the plan was made.
         }
@@ -89,11 +89,11 @@ public final class ListRoute {
     return new Place(partition, Integer.parseInt(cursor.group(2)));
   }
 
-  private List<Request.Scan> plan(Place from, int endPartition, int wanted) {
-    List<Request.Scan> scans = new ArrayList<>();
+  private List<Provision.Scan> plan(Place from, int endPartition, int wanted) {
+    List<Provision.Scan> scans = new ArrayList<>();
     Place at = from;
     for (int left = wanted; left > 0 && at.partition < endPartition; ) {
-      int rows = Math.min(left, Request.Scan.MAX_ROWS);
+      int rows = Math.min(left, Provision.Scan.MAX_ROWS);
       scans.add(at.scan(rows, true));
       Answer.Page page = cluster.ask(at.scan(rows, false), Answer.Page.class);
       left -= page.subscribers().size();

@@ -4,6 +4,7 @@ import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.api.ApiException;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -50,7 +51,7 @@ final class ProfileLease implements AutoCloseable {
         nowNanos = cluster.nowNanos()) {
       int takeOver = nowNanos - seenNanos > TAKEOVER_CALLS * callNanos ? seenVersion : NO_TAKEOVER;
       Answer.Claim claim =
-          cluster.ask(new Request.ClaimNumber(KEY, self, takeOver), Answer.Claim.class);
+          cluster.ask(new Provision.ClaimNumber(KEY, self, takeOver), Answer.Claim.class);
       if (claim.imsi() == self) {
         return new ProfileLease(cluster, claim.version(), nowNanos + TERM_CALLS * callNanos);
       }
@@ -73,6 +74,6 @@ final class ProfileLease implements AutoCloseable {
   /** If this fails, the next writer waits for the takeover. */
   @Override
   public void close() {
-    cluster.askAll(List.of(new Request.ClaimNumber(KEY, Digits.NONE, version)));
+    cluster.askAll(List.of(new Provision.ClaimNumber(KEY, Digits.NONE, version)));
   }
 }

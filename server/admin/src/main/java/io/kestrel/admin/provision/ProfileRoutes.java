@@ -11,8 +11,8 @@ import io.kestrel.api.ProfileSpec;
 import io.kestrel.api.ServiceRules;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.Request;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -38,7 +38,7 @@ public final class ProfileRoutes {
 
   /** The copies in a subscriber's partition. */
   static Map<String, Profile> byName(Cluster cluster, long imsi) {
-    var request = new Request.GetProfiles(cluster.topology().partitionOf(imsi));
+    var request = new Provision.GetProfiles(cluster.topology().partitionOf(imsi));
     return cluster.ask(request, Answer.Profiles.class).profiles().stream()
         .collect(Collectors.toMap(Profile::name, profile -> profile));
   }
@@ -99,7 +99,7 @@ public final class ProfileRoutes {
     }
     List<Answer> answers =
         lease.write(
-            partitions().mapToObj(at -> new Request.DeleteProfile(at, profile.name())).toList());
+            partitions().mapToObj(at -> new Provision.DeleteProfile(at, profile.name())).toList());
     boolean inUse = answers.stream().anyMatch(Refusal.CONFLICT::matches);
     if (!inUse) {
       Refusals.expectEverywhere(answers);
@@ -144,7 +144,7 @@ public final class ProfileRoutes {
   private Optional<Profile> converge(ProfileLease lease, String name) {
     for (int round = 0; round < MAX_ROUNDS; round++) {
       List<Optional<Profile>> copies =
-          cluster.askEveryPartition(Request.GetProfiles::new).stream()
+          cluster.askEveryPartition(Provision.GetProfiles::new).stream()
               .map(answer -> find(profilesAfterChange(answer), name))
               .toList();
       Optional<Profile> first = copies.stream().flatMap(Optional::stream).findFirst();
@@ -174,7 +174,7 @@ public final class ProfileRoutes {
 
   private static void write(ProfileLease lease, Profile profile, IntStream partitions) {
     List<Answer> answers =
-        lease.write(partitions.mapToObj(at -> new Request.PutProfile(at, profile)).toList());
+        lease.write(partitions.mapToObj(at -> new Provision.PutProfile(at, profile)).toList());
     if (answers.stream().anyMatch(Refusal.CONFLICT::matches)) {
       throw new ApiException(
           ApiException.CONFLICT, "the profiles would take too much room: delete unused ones");

@@ -14,6 +14,7 @@ import io.kestrel.api.Written;
 import io.kestrel.client.Provisioning;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
@@ -56,7 +57,8 @@ public final class SubscriberRoutes {
     Subscriber subscriber = body.toSubscriber(imsi(http));
     Subscriber before = null;
     if (SqnMark.mayBeOn(body.sqn())) {
-      Answer stored = cluster.askAll(List.of(new Request.Get(subscriber.imsi(), true))).getFirst();
+      Answer stored =
+          cluster.askAll(List.of(new Provision.Get(subscriber.imsi(), true))).getFirst();
       if (!(stored instanceof Answer.Missing)) {
         SubscriberState state = Refusals.expect(stored, Answer.Found.class).state();
         before = state.subscriber();
@@ -121,7 +123,7 @@ public final class SubscriberRoutes {
   }
 
   private SubscriberState read(long imsi) {
-    return cluster.ask(new Request.Get(imsi, true), Answer.Found.class).state();
+    return cluster.ask(new Provision.Get(imsi, true), Answer.Found.class).state();
   }
 
   private OptionalInt ifMatch(Context http) {

@@ -5,9 +5,9 @@ import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.ClusterStatus.State;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ReplicaStatus;
-import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,7 +49,7 @@ public final class Survey {
     List<Answer> answers =
         cluster.runAll(
             shards.stream()
-                .map(shard -> cluster.callShard(shard, new Request.GetStatus()))
+                .map(shard -> cluster.callShard(shard, new Maintenance.GetStatus()))
                 .toList());
     Map<Endpoint, Answer.Status> reports = new LinkedHashMap<>();
     for (int i = 0; i < shards.size(); i++) {

@@ -6,7 +6,7 @@ import io.kestrel.api.AuditResult;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
-import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import java.time.Duration;
@@ -28,7 +28,7 @@ class ComparisonTest {
     return new Comparison(
             List.of("a", "b", "c"),
             request ->
-                request instanceof Request.Scan
+                request instanceof Provision.Scan
                     ? List.of(page(1, 0), page(1, 0), siteC.apply(readings++))
                     : List.of(profiles, profiles, profiles),
             Duration.ZERO)

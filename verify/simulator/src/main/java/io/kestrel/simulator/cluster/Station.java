@@ -99,6 +99,9 @@ final class Station {
   }
 
   private final class SocketLink implements Link {
+    /** Two sites get every message as a later release might write it. */
+    private static final int UNKNOWN_FIELD = 255;
+
     private final Socket socket;
     private final Endpoint peer;
     private long unwrittenBytes;
@@ -118,7 +121,7 @@ final class Station {
     @Override
     public void send(Encodable message) {
       if (!closed) {
-        byte[] bytes = Encoder.bytesOf(message);
+        byte[] bytes = new Encoder().put(message).putAdded(UNKNOWN_FIELD, peer.site(), 0).toBytes();
         Invariant.check(bytes.length <= MAX_MESSAGE_BYTES, "a message fits a link");
         mesh.world().traceMessage(() -> socket + " " + message);
         unwrittenBytes += bytes.length;

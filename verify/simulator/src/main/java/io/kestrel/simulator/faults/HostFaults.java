@@ -4,7 +4,7 @@ import static io.kestrel.codec.Endpoint.SITES;
 import static io.kestrel.simulator.world.World.MS;
 import static io.kestrel.simulator.world.World.SECOND;
 
-import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
@@ -130,7 +130,7 @@ final class HostFaults {
     for (int each = 0; each < cluster.topology().partitions(); each++) {
       int partition = each;
       operator
-          .call(site(), new Request.Drain(partition, site, true))
+          .call(site(), new Maintenance.Drain(partition, site, true))
           .then(_ -> world.after(nanos, () -> undrain(partition, site)));
     }
   }
@@ -171,7 +171,7 @@ final class HostFaults {
 
   private void undrain(int partition, int site) {
     operator
-        .call(site(), new Request.Drain(partition, site, false))
+        .call(site(), new Maintenance.Drain(partition, site, false))
         .then(reply -> {
           if (!reply.succeeded()) {
             world.after(100 * MS, () -> undrain(partition, site));

@@ -1,8 +1,8 @@
 package io.kestrel.simulator.model;
 
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.protocol.Profile;
-import io.kestrel.protocol.Request.DeliveryCause;
 import java.util.List;
 
 /** A request, as one change to an {@link Account}. */

@@ -4,8 +4,8 @@ import static io.kestrel.simulator.world.World.MS;
 
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.protocol.Profile;
-import io.kestrel.protocol.Request.DeliveryCause;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.simulator.model.Line;
 import io.kestrel.simulator.model.Step;

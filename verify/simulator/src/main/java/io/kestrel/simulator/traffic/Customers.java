@@ -4,7 +4,7 @@ import io.kestrel.check.Outcome;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
-import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.model.Account;
@@ -171,7 +171,7 @@ public final class Customers {
   }
 
   Reply putProfile(int partition, Profile profile, int site) {
-    Reply reply = clients.operator().call(site, new Request.PutProfile(partition, profile));
+    Reply reply = clients.operator().call(site, new Provision.PutProfile(partition, profile));
     in(partition).forEach(customer -> follow(customer, new Step.PutProfile(profile), reply));
     return reply;
   }

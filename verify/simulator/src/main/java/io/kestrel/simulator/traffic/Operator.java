@@ -8,7 +8,9 @@ import io.kestrel.client.Provisioning;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
@@ -101,12 +103,12 @@ public final class Operator {
             old.sms(),
             old.periodicUpdateSeconds(),
             old.apns());
-    return call(site, new Request.PutProfile(partition, profile));
+    return call(site, new Provision.PutProfile(partition, profile));
   }
 
   /** Gives some shards one order to waive a site, through the agent at another or the same. */
   public List<Reply> waive(int through, int lostSite, Predicate<Endpoint> told) {
-    var order = new Request.Waive(lostSite, ++lastOrderId);
+    var order = new Maintenance.Waive(lostSite, ++lastOrderId);
     return cluster.topology().endpoints().stream()
         .filter(told)
         .map(shard ->

@@ -12,7 +12,7 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.Request.DeliveryCause;
+import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.simulator.model.Step;
 import java.util.Collections;
 import java.util.HashMap;

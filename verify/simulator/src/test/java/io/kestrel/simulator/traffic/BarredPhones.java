@@ -9,7 +9,7 @@ import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
-import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.simulator.cluster.Cluster;
@@ -104,7 +104,7 @@ public final class BarredPhones {
 
   public SubscriberState read(int phone) {
     List<Answer> answers = new ArrayList<>();
-    var get = new Request.Get(TestSubscribers.packedImsi(phone), true);
+    var get = new Provision.Get(TestSubscribers.packedImsi(phone), true);
     cluster
         .firstAgent(0)
         .administer((client, done) -> client.call(get, client.nowNanos(), done), answers::add);

@@ -6,7 +6,7 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
-import io.kestrel.protocol.Request.DeliveryCause;
+import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.simulator.cluster.AgentHost;
 import io.kestrel.simulator.model.Step;
 import io.kestrel.simulator.world.World;

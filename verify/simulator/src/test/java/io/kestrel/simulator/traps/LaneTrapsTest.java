@@ -19,6 +19,7 @@ import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
@@ -106,19 +107,19 @@ class LaneTrapsTest {
             imsi, Digits.NONE, keys, 0, Sqn.MAX_SEQ + Sqn.DELTA, "default", false, List.of());
     var air = new Request.Authenticate(imsi, 1, TestSubscribers.PLMN, 1, 0, auts);
     tell(s -> {
-      s.succeed(s.operator.call(A, new Request.Put(spent, 0)));
+      s.succeed(s.operator.call(A, new Provision.Put(spent, 0)));
       List<Answer> answers = new ArrayList<>();
       s.agent(A)
           .administer((client, done) -> client.call(air, client.nowNanos(), done), answers::add);
       s.run(500);
       assertThat(answers).containsExactly(Refusal.VECTORS_UNAVAILABLE.answer());
-      s.succeed(s.operator.call(A, new Request.Delete(imsi, 1)));
+      s.succeed(s.operator.call(A, new Provision.Delete(imsi, 1)));
     });
   }
 
   @Test
   void aRestartedSiteShowsTheSeqThatItWillIssue() {
-    var get = new Request.Get(TestSubscribers.packedImsi(ALICE), false);
+    var get = new Provision.Get(TestSubscribers.packedImsi(ALICE), false);
     tell(s -> {
       s.seqFrom(B);
       s.restart(B);

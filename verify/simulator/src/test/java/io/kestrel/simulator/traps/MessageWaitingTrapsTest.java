@@ -1,6 +1,6 @@
 package io.kestrel.simulator.traps;
 
-import static io.kestrel.protocol.Request.DeliveryCause.DELIVERED;
+import static io.kestrel.protocol.PeerReport.DeliveryCause.DELIVERED;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.B;
@@ -9,7 +9,7 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.diameter.MessageWriter;
-import io.kestrel.protocol.Request.DeliveryCause;
+import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.simulator.traffic.SmsCentre;
 import io.kestrel.simulator.traffic.Unchecked;
 import java.util.List;

@@ -10,7 +10,7 @@ import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.Outcome;
-import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.Reply;
@@ -179,7 +179,7 @@ class ServiceTest {
     tellWithTwoSlowDisks(s -> {
       long term = 0;
       for (int round = 0; round < 600; round++) {
-        s.operator.call(C, new Request.Forget(0, 1));
+        s.operator.call(C, new Maintenance.Forget(0, 1));
         s.run(20);
         term = round == 300 ? s.replica(C).term() : term;
       }

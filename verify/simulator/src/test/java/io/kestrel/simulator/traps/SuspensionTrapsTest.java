@@ -9,7 +9,7 @@ import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.node.Tuning;
-import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
 import java.util.List;
@@ -69,7 +69,7 @@ class SuspensionTrapsTest {
     tell(s -> {
       killUntilSuspended(s, C);
       for (boolean drained : List.of(true, false)) {
-        s.operator.call(B, new Request.Drain(0, A, drained));
+        s.operator.call(B, new Maintenance.Drain(0, A, drained));
         for (int i = 0; i < 10; i++) {
           s.succeed(s.first.register(ALICE, i % 2));
           s.succeed(s.query(i % 2));

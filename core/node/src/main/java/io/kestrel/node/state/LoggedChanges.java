@@ -1,0 +1,144 @@
+package io.kestrel.node.state;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.Absence;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.Subscriber;
+
+/**
+ * The bytes of a caller's change in the log. They are apart from those on a link, which may change
+ * with a release. These never do: a new layout takes a new tag, and the old one is still read.
+ */
+final class LoggedChanges {
+  private LoggedChanges() {}
+
+  static Encoder write(Request.Change change, Encoder out) {
+    return switch (change) {
+      case Request.UpdateLocation ulr ->
+          out.putByte(2)
+              .putLong(ulr.imsi())
+              .put(ulr.mme())
+              .putLong(ulr.requestKey())
+              .putLong(ulr.connection())
+              .putBoolean(ulr.retransmitted())
+              .putInt(ulr.ratRestriction())
+              .putByte(ulr.flags());
+      case PeerReport.Purge pur -> out.putByte(3).putLong(pur.imsi()).putLong(pur.hostKey());
+      case Request.RouteSms srr ->
+          out.putByte(5)
+              .putLong(srr.imsi())
+              .putLong(srr.msisdn())
+              .putAll(srr.waitingCentre(), out::put)
+              .putBoolean(srr.priority());
+      case Provision.ClaimNumber claim ->
+          out.putByte(8)
+              .putLong(claim.msisdn())
+              .putLong(claim.imsi())
+              .putInt(claim.takeOverVersion());
+      case Provision.Disown disown ->
+          out.putByte(9).putLong(disown.imsi()).putLong(disown.msisdn());
+      case Provision.Put put -> out.putByte(11).put(put.subscriber()).putInt(put.expectedVersion());
+      case Provision.Delete delete ->
+          out.putByte(12).putLong(delete.imsi()).putInt(delete.expectedVersion());
+      case Provision.PutProfile put -> out.putByte(13).putShort(put.partition()).put(put.profile());
+      case Provision.DeleteProfile delete ->
+          out.putByte(14).putShort(delete.partition()).putString(delete.name());
+      case Maintenance.Drain drain ->
+          out.putByte(17)
+              .putShort(drain.partition())
+              .putByte(drain.site())
+              .putBoolean(drain.drained());
+      case Request.Retransmitted copy -> write(copy.original(), out.putByte(20));
+      case Maintenance.Forget forget ->
+          out.putByte(21).putShort(forget.partition()).putLong(forget.hostKey());
+      case Request.EnforceBar bar -> out.putByte(22).putLong(bar.imsi()).putLong(bar.hostKey());
+      case Maintenance.Cancel cancel -> out.putByte(40).putLong(cancel.imsi());
+      case Maintenance.Suspect suspect ->
+          out.putByte(41).putShort(suspect.partition()).putAll(suspect.mmes(), out::put);
+      case Maintenance.EndSuspicion end -> out.putByte(42).putShort(end.partition());
+      case PeerReport.Notify nor ->
+          out.putByte(50)
+              .putLong(nor.imsi())
+              .putLong(nor.hostKey())
+              .putBoolean(nor.readyForSm())
+              .putBoolean(nor.memoryAvailable())
+              .putBoolean(nor.removeSmsRegistration())
+              .putString(nor.gatewayApn())
+              .putInt(nor.gatewayContext());
+      case PeerReport.ReportDelivery rdr ->
+          out.putByte(51)
+              .putLong(rdr.imsi())
+              .putLong(rdr.msisdn())
+              .put(rdr.centre())
+              .putEnum(rdr.cause())
+              .putBoolean(rdr.singleAttempt())
+              .putByte(rdr.absence());
+    };
+  }
+
+  static Request.Change read(Decoder in) {
+    int tag = in.getByte();
+    return switch (tag) {
+      case 2 ->
+          new Request.UpdateLocation(
+              in.getLong(),
+              ServingNode.decode(in),
+              in.getLong(),
+              in.getLong(),
+              in.getBoolean(),
+              in.getInt(),
+              in.getByte());
+      case 5 ->
+          new Request.RouteSms(
+              in.getLong(), in.getLong(), in.getAll(ServiceCentre::decode), in.getBoolean());
+      case 8 -> new Provision.ClaimNumber(in.getLong(), in.getLong(), in.getInt());
+      case 9 -> new Provision.Disown(in.getLong(), in.getLong());
+      case 11 -> new Provision.Put(Subscriber.decode(in), in.getInt());
+      case 12 -> new Provision.Delete(in.getLong(), in.getInt());
+      case 13 -> new Provision.PutProfile(in.getShort(), Profile.decode(in));
+      case 14 -> new Provision.DeleteProfile(in.getShort(), in.getString());
+      case 17 -> new Maintenance.Drain(in.getShort(), in.getByte(), in.getBoolean());
+      case 20 -> new Request.Retransmitted(readReport(in.getByte(), in));
+      case 21 -> new Maintenance.Forget(in.getShort(), in.getLong());
+      case 22 -> new Request.EnforceBar(in.getLong(), in.getLong());
+      case 40 -> new Maintenance.Cancel(in.getLong());
+      case 41 -> new Maintenance.Suspect(in.getShort(), in.getAll(Host::decode));
+      case 42 -> new Maintenance.EndSuspicion(in.getShort());
+      default -> readReport(tag, in);
+    };
+  }
+
+  /** Logs before format 5 have tags 4 and 6, without the last fields. */
+  private static PeerReport readReport(int tag, Decoder in) {
+    return switch (tag) {
+      case 3 -> new PeerReport.Purge(in.getLong(), in.getLong());
+      case 4, 50 ->
+          new PeerReport.Notify(
+              in.getLong(),
+              in.getLong(),
+              in.getBoolean(),
+              in.getBoolean(),
+              in.getBoolean(),
+              tag == 4 ? "" : in.getString(),
+              tag == 4 ? 0 : in.getInt());
+      case 6, 51 ->
+          new PeerReport.ReportDelivery(
+              in.getLong(),
+              in.getLong(),
+              ServiceCentre.decode(in),
+              in.getEnum(PeerReport.DeliveryCause.values()),
+              in.getBoolean(),
+              tag == 6 ? Absence.UNEXPLAINED : in.getByte());
+      default -> throw MalformedException.unknown("change", tag);
+    };
+  }
+}

@@ -1,0 +1,68 @@
+package io.kestrel.node.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.StaticAddress;
+import io.kestrel.protocol.Subscriber;
+import java.util.List;
+import java.util.zip.CRC32;
+import org.junit.jupiter.api.Test;
+
+class LoggedChangesTest {
+  private static final Host HOST = new Host("m", "r");
+  private static final ServiceCentre CENTRE = new ServiceCentre(HOST, 3);
+  private static final List<Request.Change> ONE_OF_EACH =
+      List.of(
+          new Request.UpdateLocation(1, new ServingNode(HOST, 2), 3, 4, true, 5, 6),
+          new Request.RouteSms(1, 2, List.of(CENTRE), true),
+          new Request.EnforceBar(1, 2),
+          new Request.Retransmitted(new PeerReport.Purge(1, 2)),
+          new PeerReport.Notify(1, 2, true, false, true, "ims", 3),
+          new PeerReport.ReportDelivery(1, 2, CENTRE, PeerReport.DeliveryCause.ABSENT, true, 4),
+          new Provision.ClaimNumber(1, 2, 3),
+          new Provision.Disown(1, 2),
+          new Provision.Put(
+              new Subscriber(
+                  11, 2, new byte[] {3}, 4, 5, "p", true, List.of(new StaticAddress("a", "::1"))),
+              6),
+          new Provision.Delete(1, 2),
+          new Provision.PutProfile(1, Profile.DEFAULT),
+          new Provision.DeleteProfile(1, "p"),
+          new Maintenance.Drain(1, 2, true),
+          new Maintenance.Forget(1, 2),
+          new Maintenance.Cancel(1),
+          new Maintenance.Suspect(1, List.of(HOST)),
+          new Maintenance.EndSuspicion(1));
+
+  @Test
+  void everyChangeComesBackFromTheLogAsItCameFromTheLink() {
+    for (Request.Change change : ONE_OF_EACH) {
+      var logged = new Decoder(LoggedChanges.write(change, new Encoder()).toBytes());
+      assertThat(LoggedChanges.read(logged)).usingRecursiveComparison().isEqualTo(change);
+      assertThat(logged.remaining()).isZero();
+      assertThat(Request.decode(new Decoder(Encoder.bytesOf(change))))
+          .usingRecursiveComparison()
+          .isEqualTo(change);
+    }
+  }
+
+  /** Subscribers, profiles and hosts share their bytes with links, and could change unnoticed. */
+  @Test
+  void theBytesOnDiskStayAsTheyAre() {
+    var log = new Encoder();
+    ONE_OF_EACH.forEach(change -> LoggedChanges.write(change, log));
+    var checksum = new CRC32();
+    checksum.update(log.toBytes());
+    assertThat(checksum.getValue()).isEqualTo(4175155353L);
+  }
+}

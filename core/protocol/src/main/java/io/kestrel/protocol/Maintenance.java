@@ -1,0 +1,102 @@
+package io.kestrel.protocol;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.MalformedException;
+import java.util.List;
+
+/** The requests with which an operator watches and steers the cluster. */
+public sealed interface Maintenance extends Request {
+  /** Moves ownership away from a site, or lets it return. Answered with {@link Answer.Done}. */
+  record Drain(int partition, int site, boolean drained)
+      implements Maintenance, Partitioned, Change {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(17).putShort(partition).putByte(site).putBoolean(drained);
+    }
+  }
+
+  /** Asks the shard that receives it. Answered with {@link Answer.Status}. */
+  record GetStatus() implements Maintenance {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(18);
+    }
+  }
+
+  /** Drops every notice that is owed to a retired peer. Answered with {@link Answer.Forgotten}. */
+  record Forget(int partition, long hostKey) implements Maintenance, Partitioned, Change {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(21).putShort(partition).putLong(hostKey);
+    }
+  }
+
+  /**
+   * Lets the receiving shard's replicas give up a silent site that they wait for. Nothing happens
+   * unless the third site gets the same order within {@link Timings#callNanos}. Answered with
+   * {@link Answer.Done} at once; {@link ReplicaStatus#waivedSites} shows the outcome.
+   */
+  record Waive(int site, long orderId) implements Maintenance {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(19).putByte(site).putLong(orderId);
+    }
+  }
+
+  /**
+   * Ends a subscriber's registration. Answered with the {@link Answer.Mmes} that are being told.
+   */
+  record Cancel(long imsi) implements Maintenance, Keyed, Change {
+    @Override
+    public long key() {
+      return imsi;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(40).putLong(imsi);
+    }
+  }
+
+  /**
+   * Adds MMEs that may serve subscribers who have never registered here, as after a restore.
+   * Answered with {@link Answer.Done}, or refused as a conflict if they are too many.
+   */
+  record Suspect(int partition, List<Host> mmes) implements Maintenance, Partitioned, Change {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(41).putShort(partition).putAll(mmes, out::put);
+    }
+  }
+
+  /** Undoes every {@link Suspect}. Answered with {@link Answer.Done}. */
+  record EndSuspicion(int partition) implements Maintenance, Partitioned, Change {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(42).putShort(partition);
+    }
+  }
+
+  /** Answered with the {@link Answer.Mmes} that serve a subscriber, or may. */
+  record GetMmes(int partition) implements Maintenance, Partitioned {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(43).putShort(partition);
+    }
+  }
+
+  static Maintenance decode(int tag, Decoder in) {
+    return switch (tag) {
+      case 17 -> new Drain(in.getShort(), in.getByte(), in.getBoolean());
+      case 18 -> new GetStatus();
+      case 19 -> new Waive(in.getByte(), in.getLong());
+      case 21 -> new Forget(in.getShort(), in.getLong());
+      case 40 -> new Cancel(in.getLong());
+      case 41 -> new Suspect(in.getShort(), in.getAll(Host::decode));
+      case 42 -> new EndSuspicion(in.getShort());
+      case 43 -> new GetMmes(in.getShort());
+      default -> throw MalformedException.unknown("Maintenance", tag);
+    };
+  }
+}

@@ -1,0 +1,120 @@
+package io.kestrel.protocol;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.MalformedException;
+
+/** A peer's news of a phone, which a later registration may have outdated. */
+public sealed interface PeerReport extends Request.Keyed, Request.Change {
+  /** SM-Delivery-Cause (TS 29.338 5.3.3.19), in the order of its values. */
+  enum DeliveryCause {
+    MEMORY_FULL,
+    ABSENT,
+    DELIVERED
+  }
+
+  /** PUR. Answered with {@link Answer.Done}, or refused as not from the serving node. */
+  record Purge(long imsi, long hostKey) implements PeerReport {
+    @Override
+    public long key() {
+      return imsi;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(3).putLong(imsi).putLong(hostKey);
+    }
+  }
+
+  /**
+   * NOR. Answered with {@link Answer.Done}.
+   *
+   * @param gatewayApn the APN for which it reports a PDN gateway, or empty
+   * @param gatewayContext the same by Context-Identifier, or 0
+   */
+  record Notify(
+      long imsi,
+      long hostKey,
+      boolean readyForSm,
+      boolean memoryAvailable,
+      boolean removeSmsRegistration,
+      String gatewayApn,
+      int gatewayContext)
+      implements PeerReport {
+    private static final int GATEWAY_APN = 1;
+    private static final int GATEWAY_CONTEXT = 2;
+
+    @Override
+    public long key() {
+      return imsi;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(4)
+          .putLong(imsi)
+          .putLong(hostKey)
+          .putBoolean(readyForSm)
+          .putBoolean(memoryAvailable)
+          .putBoolean(removeSmsRegistration)
+          .putAdded(GATEWAY_APN, gatewayApn, "")
+          .putAdded(GATEWAY_CONTEXT, gatewayContext, 0);
+    }
+  }
+
+  /**
+   * RDR. Answered with {@link Answer.Done}. The MSISDN is checked as in {@link Request.RouteSms}.
+   *
+   * @param absence the {@link Absence} that it gives
+   */
+  record ReportDelivery(
+      long imsi,
+      long msisdn,
+      ServiceCentre centre,
+      DeliveryCause cause,
+      boolean singleAttempt,
+      int absence)
+      implements PeerReport {
+    private static final int ABSENCE = 1;
+
+    @Override
+    public long key() {
+      return imsi;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(6)
+          .putLong(imsi)
+          .putLong(msisdn)
+          .put(centre)
+          .putEnum(cause)
+          .putBoolean(singleAttempt)
+          .putAdded(ABSENCE, absence, Absence.UNEXPLAINED);
+    }
+  }
+
+  static PeerReport decode(int tag, Decoder in) {
+    return switch (tag) {
+      case 3 -> new Purge(in.getLong(), in.getLong());
+      case 4 ->
+          new Notify(
+              in.getLong(),
+              in.getLong(),
+              in.getBoolean(),
+              in.getBoolean(),
+              in.getBoolean(),
+              in.getAdded(Notify.GATEWAY_APN, ""),
+              (int) in.getAdded(Notify.GATEWAY_CONTEXT, 0));
+      case 6 ->
+          new ReportDelivery(
+              in.getLong(),
+              in.getLong(),
+              ServiceCentre.decode(in),
+              in.getEnum(DeliveryCause.values()),
+              in.getBoolean(),
+              (int) in.getAdded(ReportDelivery.ABSENCE, Absence.UNEXPLAINED));
+      default -> throw MalformedException.unknown("PeerReport", tag);
+    };
+  }
+}

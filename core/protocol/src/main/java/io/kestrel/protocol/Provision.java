@@ -1,0 +1,143 @@
+package io.kestrel.protocol;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.MalformedException;
+
+/** The requests that read and write subscribers, their numbers and profiles. */
+public sealed interface Provision extends Request {
+  /**
+   * Claims a number if it is free, is already this subscriber's, or its claim has the given
+   * version. Answered with the {@link Answer.Claim} that then stands. Each success raises its
+   * version.
+   */
+  record ClaimNumber(long msisdn, long imsi, int takeOverVersion)
+      implements Provision, Keyed, Change {
+    @Override
+    public long key() {
+      return msisdn;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(8).putLong(msisdn).putLong(imsi).putInt(takeOverVersion);
+    }
+  }
+
+  /**
+   * Raises a record's version to show that it lacks the number. Answered with {@link Answer.Done},
+   * or refused as a conflict if it has the number.
+   */
+  record Disown(long imsi, long msisdn) implements Provision, Keyed, Change {
+    @Override
+    public long key() {
+      return imsi;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(9).putLong(imsi).putLong(msisdn);
+    }
+  }
+
+  /** Answered with {@link Answer.Found}, which has the keys, or {@link Answer.Missing}. */
+  record Get(long imsi, boolean fresh) implements Provision, Keyed {
+    @Override
+    public long key() {
+      return imsi;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(10).putLong(imsi).putBoolean(fresh);
+    }
+  }
+
+  /**
+   * Writes a record whose version is as expected; 0 is that of an IMSI never seen. The number must
+   * have been claimed since that version was read. Answered with {@link Answer.Stored}.
+   */
+  record Put(Subscriber subscriber, int expectedVersion) implements Provision, Keyed, Change {
+    @Override
+    public long key() {
+      return subscriber.imsi();
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(11).put(subscriber).putInt(expectedVersion);
+    }
+  }
+
+  /** Answered with {@link Answer.Done}. */
+  record Delete(long imsi, int expectedVersion) implements Provision, Keyed, Change {
+    @Override
+    public long key() {
+      return imsi;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(12).putLong(imsi).putInt(expectedVersion);
+    }
+  }
+
+  /** Answered with {@link Answer.Done}. Attached subscribers are then told, at a measured pace. */
+  record PutProfile(int partition, Profile profile) implements Provision, Partitioned, Change {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(13).putShort(partition).put(profile);
+    }
+  }
+
+  /** Answered with {@link Answer.Done}, or refused as a conflict while subscribers have it. */
+  record DeleteProfile(int partition, String name) implements Provision, Partitioned, Change {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(14).putShort(partition).putString(name);
+    }
+  }
+
+  /** Answered with {@link Answer.Profiles}. */
+  record GetProfiles(int partition) implements Provision, Partitioned {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(15).putShort(partition);
+    }
+  }
+
+  /**
+   * Reads up to 1,000 rows. A subscriber keeps one row for ever, the same at every site. Answered
+   * with {@link Answer.Page}.
+   */
+  record Scan(int partition, int fromRow, int rows, boolean fresh, boolean withKeys)
+      implements Provision, Partitioned {
+    public static final int MAX_ROWS = 1000;
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(16)
+          .putShort(partition)
+          .putInt(fromRow)
+          .putInt(rows)
+          .putBoolean(fresh)
+          .putBoolean(withKeys);
+    }
+  }
+
+  static Provision decode(int tag, Decoder in) {
+    return switch (tag) {
+      case 8 -> new ClaimNumber(in.getLong(), in.getLong(), in.getInt());
+      case 9 -> new Disown(in.getLong(), in.getLong());
+      case 10 -> new Get(in.getLong(), in.getBoolean());
+      case 11 -> new Put(Subscriber.decode(in), in.getInt());
+      case 12 -> new Delete(in.getLong(), in.getInt());
+      case 13 -> new PutProfile(in.getShort(), Profile.decode(in));
+      case 14 -> new DeleteProfile(in.getShort(), in.getString());
+      case 15 -> new GetProfiles(in.getShort());
+      case 16 ->
+          new Scan(in.getShort(), in.getInt(), in.getInt(), in.getBoolean(), in.getBoolean());
+      default -> throw MalformedException.unknown("Provision", tag);
+    };
+  }
+}
