@@ -13,8 +13,10 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +26,17 @@ public final class Links {
   private static final long SILENCE_NANOS = 2_000_000_000;
   private static final long HANDSHAKE_NANOS = 800_000_000;
 
+  /** An honest caller needs its place for two round trips, so the oldest makes way. */
+  static final int MAX_CALLERS = 512;
+
   private final Reactor reactor;
   private final Core core;
   private final Endpoint self;
   private final LinkSettings settings;
   private final Set<SocketLink> connected = new HashSet<>();
+
+  /** The accepted connections that have yet to show who they are, oldest first. */
+  private final SequencedSet<SocketLink> callers = new LinkedHashSet<>();
 
   /** The links that the core has been told are open. */
   private final Map<Endpoint, SocketLink> open = new HashMap<>();
@@ -61,7 +69,7 @@ public final class Links {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    adopt(channel, null);
+                    awaitHello(adopt(channel, null));
                   }
                 })
             .bind(address)
@@ -99,6 +107,7 @@ public final class Links {
 
   /** The peer has given up any older link, so the core hears of that one's end first. */
   void open(SocketLink link) {
+    callers.remove(link);
     SocketLink older = open.put(link.peer(), link);
     if (older != null) {
       older.close();
@@ -115,6 +124,7 @@ public final class Links {
   void closeLater(SocketLink link) {
     reactor.execute(() -> {
       connected.remove(link);
+      callers.remove(link);
       if (open.values().remove(link)) {
         core.onClose(link);
       }
@@ -141,6 +151,13 @@ public final class Links {
 
   LinkSettings settings() {
     return settings;
+  }
+
+  private void awaitHello(SocketLink caller) {
+    callers.add(caller);
+    if (callers.size() > MAX_CALLERS) {
+      callers.removeFirst().fail("newer callers needed its place before its handshake ended");
+    }
   }
 
   private void endTurn() {

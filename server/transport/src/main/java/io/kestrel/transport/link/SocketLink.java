@@ -215,7 +215,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     fail("it does not keep up with what is sent to it");
   }
 
-  private void fail(String reason) {
+  void fail(String reason) {
     if (!closed) {
       String who = who();
       links.complain(who, (greeted ? "Lost a link with " : "No link with ") + who + ": " + reason);

@@ -18,6 +18,7 @@ import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -153,6 +154,33 @@ class LinksTest {
     agent.heartbeats = false;
     node.awaitComplaint("fell silent");
     assertThat(node.next()).isEqualTo("close");
+  }
+
+  @Test
+  void callersThatNeverShakeHandsMakeWayAndCostNoLink() throws Exception {
+    long roundTripNanos = SECONDS.toNanos(100); // So that no handshake times out.
+    Peer node = new Peer(SHARD, tls(SHARD), 16, roundTripNanos);
+    Peer first = new Peer(LOOP, tls(LOOP), 16, roundTripNanos);
+    first.links.dial(Map.of(SHARD, node.listen()));
+    assertThat(node.next()).isEqualTo("open");
+    List<Socket> idle = new ArrayList<>();
+    try {
+      for (int i = 0; i <= Links.MAX_CALLERS; i++) {
+        idle.add(new Socket(node.address.getAddress(), node.address.getPort()));
+      }
+      idle.getFirst().setSoTimeout(20_000);
+      idle.getFirst().getInputStream().readAllBytes();
+      node.awaitComplaint("newer callers needed its place");
+
+      Endpoint late = new Endpoint(AGENT, 2, 1, 0);
+      new Peer(late, tls(late), 16, roundTripNanos).links.dial(Map.of(SHARD, node.address));
+      assertThat(node.next()).isEqualTo("open");
+      assertThat(node.link.peer()).isEqualTo(late);
+    } finally {
+      for (Socket socket : idle) {
+        socket.close();
+      }
+    }
   }
 
   @Test
@@ -309,10 +337,18 @@ class LinksTest {
     }
 
     Peer(Endpoint self, LinkTls tls, int partitions) {
+      this(self, tls, partitions, 600_000_000);
+    }
+
+    Peer(Endpoint self, LinkTls tls, int partitions, long roundTripNanos) {
       reactors.add(reactor);
       var settings =
           new LinkSettings(
-              partitions, 600_000_000, () -> tls, _ -> welcoming, new Complaints(complaints::add));
+              partitions,
+              roundTripNanos,
+              () -> tls,
+              _ -> welcoming,
+              new Complaints(complaints::add));
       links = Links.start(reactor, this, self, settings);
     }
 
