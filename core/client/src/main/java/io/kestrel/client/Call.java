@@ -47,8 +47,8 @@ public abstract class Call {
   /** Whether an attempt was given up without an answer. */
   boolean abandoned;
 
-  /** It has succeeded, and the caller is told when its time is up. */
-  boolean doneAtDeadline;
+  /** It has succeeded, and the caller is told this when its time is up. */
+  @Nullable Answer heldAnswer;
 
   boolean answered;
 
@@ -77,7 +77,7 @@ public abstract class Call {
     arrivedNanos = nextArrivedNanos;
     declinedSites = 0;
     abandoned = false;
-    doneAtDeadline = false;
+    heldAnswer = null;
     answered = false;
     return this;
   }
@@ -129,6 +129,9 @@ public abstract class Call {
             || request instanceof PeerReport.ReportDelivery
             || request instanceof Provision.PutProfile
             || request instanceof Provision.DeleteProfile
+            || request instanceof Maintenance.Cancel
+            || request instanceof Maintenance.Suspect
+            || request instanceof Maintenance.EndSuspicion
             || request instanceof Maintenance.Drain);
   }
 

@@ -52,9 +52,9 @@ final class Dispatcher {
     if (Refusal.NOT_HERE.matches(reply.answer())) {
       call.declinedSites |= 1 << from.link.peer().site();
       attempt(call, nowNanos);
-    } else if (reply.answer() instanceof Answer.Done && call.mayHappenTwice()) {
+    } else if (call.mayHappenTwice() && !(reply.answer() instanceof Answer.Refused)) {
       // By the deadline the abandoned copy has expired, and cannot undo the caller's next change.
-      call.doneAtDeadline = true;
+      call.heldAnswer = reply.answer();
     } else {
       finish(call, reply.answer());
     }
@@ -85,7 +85,7 @@ final class Dispatcher {
         endAttempt(late, late.shard);
         late.abandoned = true;
       }
-      finish(late, late.doneAtDeadline ? Answer.DONE : BUSY);
+      finish(late, late.heldAnswer != null ? late.heldAnswer : BUSY);
     }
   }
 

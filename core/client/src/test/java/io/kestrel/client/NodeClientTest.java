@@ -68,6 +68,19 @@ class NodeClientTest {
     assertThat(answers).containsExactly(Answer.DONE);
   }
 
+  /** Its first copy would detach the phone that the operator has just seen attach again. */
+  @Test
+  void aRepeatedCancelIsAcknowledgedOnlyOnceItsFirstCopyHasExpired() {
+    var told = new Answer.Mmes(List.of(new Host("mme.example", "example")));
+    call(new Maintenance.Cancel(11));
+    home.close();
+    away.answer(told);
+    rig.run(Timings.DEFAULT.callNanos() / 1_000_000);
+    assertThat(answers).isEmpty();
+    rig.run(130);
+    assertThat(answers).containsExactly(told);
+  }
+
   @Test
   void aQueryLeavesAHomeThatStopsServingOnlyIfAnotherSiteServes() {
     var query = new Request.RouteSms(11, 7, List.of(), false);
