@@ -58,8 +58,10 @@ final class Ending {
   private void checkQuiet() {
     settle();
     forEachSubscriber(subscriber -> clients.centre().query(subscriber, subscriber % SITES));
-    simulation.history().quiet();
     Stored stored = new Stored(simulation);
+    IntStream.range(0, clients.subscribers()).forEach(each -> excuseCancels(stored, each));
+    customers.followed().forEach(each -> excuseCancels(stored, each));
+    simulation.history().quiet();
     List<Reply> probes = new ArrayList<>();
     for (int each : customers.followed()) {
       customers.requireStored(
@@ -87,6 +89,14 @@ final class Ending {
     }
   }
 
+  private void excuseCancels(Stored stored, int subscriber) {
+    for (Mme mme : clients.mmes()) {
+      if (stored.attachment(subscriber).mme() != mme.number()) {
+        clients.forgotten().excuseCancel(mme, subscriber);
+      }
+    }
+  }
+
   /** No MME but the registered one serves the subscriber, and that one has its last change. */
   private void checkBeliefs(Stored stored, int subscriber) {
     boolean anyOrder = simulation.history().jumps().haveHappened();
@@ -99,7 +109,11 @@ final class Ending {
       require("BELIEF" + who, belief.fault(mme.number(), truth, anyOrder));
       if (state != null && profile != null && truth.isServedBy(mme.number())) {
         Line line = Line.of(state.subscriber());
-        require("SUBSCRIPTION" + who, belief.fault(line, profile, truth.sms(), anyOrder));
+        require(
+            "SUBSCRIPTION" + who,
+            belief
+                .fault(line, profile, truth.sms(), anyOrder)
+                .filter(_ -> !clients.forgotten().excusesUpdate(mme, subscriber)));
       }
     }
   }
@@ -136,7 +150,8 @@ final class Ending {
   /** A deletion drops the list of waiting centres. */
   private void checkAlerts() {
     for (int each = Workload.DELETABLE; each < clients.subscribers(); each++) {
-      if (clients.centre().awaited().contains(TestSubscribers.msisdn(each))) {
+      if (clients.centre().awaited().contains(TestSubscribers.msisdn(each))
+          && !clients.forgotten().excusesAlert(each)) {
         throw new Violation("ALERT the SMS centre was not told that " + each + " is back");
       }
     }

@@ -13,6 +13,7 @@ import io.kestrel.simulator.faults.Nemesis;
 import io.kestrel.simulator.traffic.Clients;
 import io.kestrel.simulator.traffic.CustomerWorkload;
 import io.kestrel.simulator.traffic.History;
+import io.kestrel.simulator.traffic.MistakenOperator;
 import io.kestrel.simulator.traffic.Mix;
 import io.kestrel.simulator.traffic.Workload;
 import io.kestrel.simulator.world.World;
@@ -70,9 +71,14 @@ public record RandomRun(
       traffic.add(new CustomerWorkload(world, clients, simulation.customers()));
     }
     traffic.add(new Workload(world, clients, simulation.cluster().topology().partitions()));
+    var mistaken =
+        new MistakenOperator(world, simulation.cluster(), clients, simulation.customers());
+    traffic.add(mistaken);
     var nemesis = new Nemesis(world, simulation.cluster(), clients, simulation.history());
     try {
       endure(simulation, nemesis, traffic);
+      simulation.require("every command ends", mistaken::isIdle);
+      simulation.finish();
     } catch (Forfeit forfeit) {
       traffic.forEach(Mix::stop);
       nemesis.heal();
@@ -95,7 +101,6 @@ public record RandomRun(
     world.run(world.roughly(MS, SECOND));
     traffic.forEach(Mix::stop);
     simulation.require("every site has its data back", nemesis::isOver);
-    simulation.finish();
   }
 
   private static Shape shape(World world) {

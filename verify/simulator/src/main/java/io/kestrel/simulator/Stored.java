@@ -73,7 +73,7 @@ final class Stored {
     List<String> lines = new ArrayList<>();
     Set<Long> numbers = new HashSet<>();
     for (int partition = 0; partition < partitions(); partition++) {
-      var scan = new Provision.Scan(partition, 0, Provision.Scan.MAX_ROWS, false, false);
+      var scan = new Provision.Scan(partition, 0, Provision.Scan.MAX_ROWS, false, true);
       for (SubscriberState state : ask(site, scan, Answer.Page.class).subscribers()) {
         Line line = Line.of(state.subscriber());
         if (line.msisdn() != Digits.NONE && !numbers.add(line.msisdn())) {

@@ -31,7 +31,9 @@ class RandomRunTest {
         .map(name -> name.replace("answer: ", ""))
         .contains("AIR e5420", "ALR", "Register e5004", "Register e5420", "Register e5421")
         .contains("Query e5556", "Query e5557", "Query e5550 stored full", "Report 2001")
-        .contains("Ready 2001", "Ready e5423", "RemoveSms 2001");
+        .contains("Ready 2001", "Ready e5423", "RemoveSms 2001", "Cancel 2001")
+        .contains("DeleteProfile 2001", "ForgetAlerts 2001", "Put no such profile")
+        .contains("command: reset", "command: suspect", "excused: forgotten notice");
     assertThat(counts).allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
   }
 

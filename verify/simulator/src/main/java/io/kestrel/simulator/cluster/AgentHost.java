@@ -1,6 +1,7 @@
 package io.kestrel.simulator.cluster;
 
 import io.kestrel.agent.Agent;
+import io.kestrel.agent.Reset;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
@@ -18,7 +19,9 @@ import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +75,23 @@ public final class AgentHost extends Host {
               Invariant.check(waiting.remove(once), "a call gets one answer");
               once.accept(answer);
             }));
+  }
+
+  /**
+   * Starts a round of Resets, and says whether it is over or died with the agent, which must be up.
+   */
+  public BooleanSupplier reset(Reset.Order order, Consumer<List<Reset.Outcome>> done) {
+    Front current = front();
+    SimProcess process = process();
+    var round = new AtomicBoolean();
+    current.loop.execute(() ->
+        current.agent.reset(
+            order,
+            outcomes -> {
+              round.set(true);
+              world.after(0, () -> done.accept(outcomes));
+            }));
+    return () -> round.get() || !process.isAlive();
   }
 
   @Override

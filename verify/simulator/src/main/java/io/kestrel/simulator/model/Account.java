@@ -40,6 +40,10 @@ public record Account(
     return profiles.stream().filter(each -> each.name().equals(name)).findFirst().orElseThrow();
   }
 
+  List<Profile> profilesBut(String name) {
+    return profiles.stream().filter(each -> !each.name().equals(name)).toList();
+  }
+
   Account with(Attachment next) {
     return new Account(profiles, line, next, waiting);
   }

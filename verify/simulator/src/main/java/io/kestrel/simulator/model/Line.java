@@ -2,11 +2,36 @@ package io.kestrel.simulator.model;
 
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
+import java.util.Arrays;
 import java.util.List;
 
-/** What the operator has provisioned for a subscriber, besides its keys. */
-public record Line(long msisdn, String profile, boolean barred, List<StaticAddress> addresses) {
+/**
+ * What the operator has provisioned for a subscriber.
+ *
+ * @param spareSim whether it has the {@link #spareKeys} in place of its own
+ */
+public record Line(
+    long msisdn, String profile, boolean barred, List<StaticAddress> addresses, boolean spareSim) {
+  public Line(long msisdn, String profile, boolean barred, List<StaticAddress> addresses) {
+    this(msisdn, profile, barred, addresses, false);
+  }
+
   public static Line of(Subscriber stored) {
-    return new Line(stored.msisdn(), stored.profile(), stored.barred(), stored.staticAddresses());
+    return new Line(
+        stored.msisdn(),
+        stored.profile(),
+        stored.barred(),
+        stored.staticAddresses(),
+        Arrays.equals(stored.keys(), spareKeys()));
+  }
+
+  public static byte[] spareKeys() {
+    byte[] keys = new byte[Subscriber.KEYS_BYTES];
+    Arrays.fill(keys, (byte) 7);
+    return keys;
+  }
+
+  public Line withSpareSim(boolean spare) {
+    return new Line(msisdn, profile, barred, addresses, spare);
   }
 }

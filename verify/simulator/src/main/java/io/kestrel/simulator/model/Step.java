@@ -3,7 +3,9 @@ package io.kestrel.simulator.model;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.protocol.Profile;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A request, as one change to an {@link Account}. */
 public sealed interface Step {
@@ -12,6 +14,7 @@ public sealed interface Step {
 
   String DONE = "2001";
   String UNKNOWN = "e5001";
+  String NO_PROFILE = "no such profile";
 
   /** The answer is a result code, and then whatever else in it depends on the account. */
   record Effect(Account account, String answer) {}
@@ -28,10 +31,12 @@ public sealed interface Step {
         || this instanceof Ready
         || this instanceof RemoveSms
         || this instanceof Report
-        || this instanceof PutProfile;
+        || this instanceof Cancel
+        || this instanceof PutProfile
+        || this instanceof DeleteProfile;
   }
 
-  /** The operator's PUT. */
+  /** The operator's PUT. New keys detach the old SIM. */
   record Put(Line line) implements Step {
     @Override
     public Effect apply(Account account) {
@@ -40,7 +45,12 @@ public sealed interface Step {
 
     @Override
     public Effect applyToKnown(Account old) {
-      return done(new Account(old.profiles(), line, old.attachment(), old.waiting()));
+      if (old.profilesBut(line.profile()).size() == old.profiles().size()) {
+        return new Effect(old, NO_PROFILE);
+      }
+      boolean sameSim = old.line() == null || old.line().spareSim() == line.spareSim();
+      Attachment attachment = sameSim ? old.attachment() : Attachment.NONE;
+      return done(new Account(old.profiles(), line, attachment, old.waiting()));
     }
   }
 
@@ -62,8 +72,46 @@ public sealed interface Step {
     @Override
     public Effect applyToKnown(Account old) {
       List<Profile> profiles =
-          old.profiles().stream().map(p -> p.name().equals(profile.name()) ? profile : p).toList();
+          Stream.concat(old.profilesBut(profile.name()).stream(), Stream.of(profile))
+              .sorted(Comparator.comparing(Profile::name))
+              .toList();
       return done(new Account(profiles, old.line(), old.attachment(), old.waiting()));
+    }
+  }
+
+  /** The deletion of a shared profile. It is also refused while some other subscriber has it. */
+  record DeleteProfile(String name) implements Step {
+    @Override
+    public Effect apply(Account account) {
+      return applyToKnown(account);
+    }
+
+    @Override
+    public Effect applyToKnown(Account old) {
+      return old.line() != null && old.line().profile().equals(name)
+          ? new Effect(old, "in use")
+          : done(new Account(old.profilesBut(name), old.line(), old.attachment(), old.waiting()));
+    }
+  }
+
+  /** The operator detaches the phone. */
+  record Cancel() implements Step {
+    @Override
+    public Effect applyToKnown(Account account) {
+      return done(account.with(Attachment.NONE));
+    }
+  }
+
+  /** The operator drops the alerts that are owed. The centres that still wait stay stored. */
+  record ForgetAlerts() implements Step {
+    @Override
+    public Effect apply(Account account) {
+      return applyToKnown(account);
+    }
+
+    @Override
+    public Effect applyToKnown(Account account) {
+      return done(account.with(account.waiting().forgotten()));
     }
   }
 

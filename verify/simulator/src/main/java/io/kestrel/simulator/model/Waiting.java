@@ -39,6 +39,10 @@ public record Waiting(
     return new Waiting(0, false, false, 0, released);
   }
 
+  Waiting forgotten() {
+    return new Waiting(centres, notReachable, memoryFull, 0, released);
+  }
+
   Waiting withoutAlerts() {
     return new Waiting(centres, notReachable, memoryFull, 0, 0);
   }

@@ -35,6 +35,14 @@ public final class Belief {
   private boolean mayBeOvertaken;
 
   private long doubtEndsNanos = Long.MIN_VALUE;
+  private long askedNanos;
+
+  /** When it sent the ULR that last succeeded. */
+  private long registeredNanos;
+
+  /** It has had no cancel since that ULR, though it may have given the phone up itself. */
+  private boolean uncancelled;
+
   private boolean gaveUpTexts;
   private boolean cancelledSinceAsking;
   private boolean changedSinceAsking;
@@ -90,6 +98,7 @@ public final class Belief {
   }
 
   void onUpdateSent(long nowNanos) {
+    askedNanos = nowNanos;
     mayBeOvertaken = nowNanos < doubtEndsNanos;
     cancelledSinceAsking = false;
     changedSinceAsking = false;
@@ -111,6 +120,8 @@ public final class Belief {
 
   void onRegistered(Message answer) {
     view = new View().insert(answer);
+    registeredNanos = askedNanos;
+    uncancelled = true;
     cancelled = false;
   }
 
@@ -120,17 +131,29 @@ public final class Belief {
     cancelled = false;
   }
 
+  void onCancelled() {
+    cancelled |= view != null;
+    cancelledSinceAsking = true;
+    lateSuccess = false;
+    uncancelled = false;
+    view = null;
+  }
+
+  /** Whether it would be due a cancel, were it not the registered MME. */
+  boolean lastHeardSuccess() {
+    return uncancelled || lateSuccess;
+  }
+
+  long registeredNanos() {
+    return registeredNanos;
+  }
+
   void onRequest(Message request) {
     if (!removesMsisdn && View.hasFlag(request, Avp.DSR_FLAGS, MSISDN_WITHDRAWN)) {
       throw new Violation("SUBSCRIPTION a DSR used a feature that its MME lacks");
     }
     switch (request.command()) {
-      case CANCEL_LOCATION -> {
-        cancelled |= view != null;
-        cancelledSinceAsking = true;
-        lateSuccess = false;
-        view = null;
-      }
+      case CANCEL_LOCATION -> onCancelled();
       case INSERT_SUBSCRIBER_DATA -> {
         changedSinceAsking = true;
         Optional.ofNullable(view).ifPresent(held -> held.insert(request));

@@ -14,7 +14,12 @@ import java.util.stream.Stream;
 
 /** Everyone who talks to the cluster. */
 public record Clients(
-    int subscribers, List<Mme> mmes, SmsCentre centre, Phones phones, Operator operator) {
+    int subscribers,
+    List<Mme> mmes,
+    SmsCentre centre,
+    Phones phones,
+    Operator operator,
+    ForgottenNotices forgotten) {
   private static final Set<Command> OVERTAKEN =
       Set.of(Command.UPDATE_LOCATION, Command.CANCEL_LOCATION, Command.INSERT_SUBSCRIBER_DATA);
 
@@ -56,7 +61,13 @@ public record Clients(
       mmes.getLast().throttle(varied && world.chance(0.2) ? 0.1 : 0);
     }
     var centre = new SmsCentre(history, new Port(world, SmsCentre.HOST, Application.S6C.id(), all));
-    return new Clients(subscribers, mmes, centre, phones, new Operator(cluster, history, phones));
+    return new Clients(
+        subscribers,
+        mmes,
+        centre,
+        phones,
+        new Operator(cluster, history, phones),
+        new ForgottenNotices(world, cluster, history.jumps()));
   }
 
   public List<Port> ports() {

@@ -17,8 +17,6 @@ import java.util.Map;
 
 /** The traffic of the {@link Customers}: texts, restrictions, and changes of subscription. */
 public final class CustomerWorkload extends Mix {
-  private static final int MAX_UNDECIDED = 4;
-
   /** One more than a waiting list holds. */
   private static final int CENTRES = 5;
 
@@ -44,9 +42,16 @@ public final class CustomerWorkload extends Mix {
     include(4, this::changeLine);
     include(2, this::changeProfile);
     include(1, this::deleteAndCreate);
+    include(1, this::swapSim);
+    include(2, this::cancel);
+    include(1, this::deleteProfile);
   }
 
   private void attach() {
+    attach(customer());
+  }
+
+  private void attach(int customer) {
     Mme mme = mme();
     Visit.Texts texts =
         world.chance(0.5) ? Visit.Texts.REQUIRED : world.pick(List.of(Visit.Texts.values()));
@@ -55,7 +60,7 @@ public final class CustomerWorkload extends Mix {
             world.chance(0.2),
             world.chance(0.2),
             mme.number() % 4 == 3 ? Visit.Texts.UNSAID : texts);
-    change(customer(), new Step.Register(mme.number(), visit), sites(mme));
+    change(customer, new Step.Register(mme.number(), visit), sites(mme));
   }
 
   private void query(int customer) {
@@ -106,8 +111,35 @@ public final class CustomerWorkload extends Mix {
           case 3 -> new Line(old.msisdn(), old.profile(), !old.barred(), old.addresses());
           default -> new Line(old.msisdn(), old.profile(), old.barred(), addresses);
         };
+    put(customer, line.withSpareSim(old.spareSim()));
+  }
+
+  private void swapSim() {
+    int customer = customer();
+    put(customer, line(customer).withSpareSim(!line(customer).spareSim()));
+  }
+
+  private void put(int customer, Line line) {
     lines.put(customer, line);
     change(customer, new Step.Put(line), List.of(site()));
+  }
+
+  /** The phone is asked to attach again, and often does. */
+  private void cancel() {
+    int customer = customer();
+    Reply cancelled = change(customer, new Step.Cancel(), List.of(site()));
+    if (world.chance(0.5)) {
+      cancelled.then(_ -> later(1, () -> attach(customer)));
+    }
+  }
+
+  private void deleteProfile() {
+    int partition = customers.partitionOf(customer());
+    String name = world.pick(Customers.PROFILES);
+    if (customers.haveRoomIn(partition)) {
+      Reply reply = clients.operator().deleteProfile(partition, name, site());
+      customers.followAll(partition, new Step.DeleteProfile(name), reply);
+    }
   }
 
   private void changeProfile() {
@@ -124,7 +156,7 @@ public final class CustomerWorkload extends Mix {
             world.chance(0.8),
             world.pick(List.of(0, 600, 3240)),
             world.chance(0.15) ? List.of() : apns);
-    if (customers.in(partition).stream().allMatch(this::hasRoom)) {
+    if (customers.haveRoomIn(partition)) {
       customers.putProfile(partition, profile, site());
     }
   }
@@ -145,13 +177,9 @@ public final class CustomerWorkload extends Mix {
   }
 
   private Reply send(int customer, Step step, List<Integer> sites) {
-    return hasRoom(customer)
+    return customers.hasRoom(customer)
         ? customers.send(customer, step, sites, timeoutNanos())
         : Reply.unsent();
-  }
-
-  private boolean hasRoom(int customer) {
-    return customers.undecided(customer) < MAX_UNDECIDED;
   }
 
   private int customer() {

@@ -3,6 +3,7 @@ package io.kestrel.simulator.traffic;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.SubscriberState;
@@ -30,6 +31,7 @@ public final class Customers {
   public static final List<Integer> ALL = IntStream.range(300, 306).boxed().toList();
   static final List<String> PROFILES = List.of("gold", "silver");
 
+  private static final int MAX_UNDECIDED = 4;
   private static final int SECOND_NUMBER = 100;
 
   private final World world;
@@ -109,6 +111,10 @@ public final class Customers {
         switch (step) {
           case Step.Put put -> clients.operator().putCustomer(customer, put.line(), site);
           case Step.Delete _ -> clients.operator().deleteCustomer(customer, site);
+          case Step.Cancel _ ->
+              clients
+                  .operator()
+                  .call(site, new Maintenance.Cancel(TestSubscribers.packedImsi(customer)));
           case Step.Register ulr ->
               mme(ulr.mme()).register(customer, ulr.visit(), sites, timeoutNanos);
           case Step.Purge pur -> mme(pur.mme()).purge(customer, site);
@@ -117,7 +123,7 @@ public final class Customers {
           case Step.RemoveSms nor -> mme(nor.mme()).removeSmsRegistration(customer, site);
           case Step.Query srr -> clients.centre().send(customer, srr, site);
           case Step.Report rdr -> clients.centre().send(rdr, site);
-          case Step.PutProfile _, Step.Withdraw _ ->
+          case Step.PutProfile _, Step.DeleteProfile _, Step.ForgetAlerts _, Step.Withdraw _ ->
               throw new IllegalArgumentException(step + " is no one customer's request");
         };
     follow(customer, step, reply);
@@ -151,13 +157,14 @@ public final class Customers {
             : stored.waitingCentres().stream()
                 .mapToInt(centre -> 1 << SmsCentre.numberOf(Digits.unpack(centre.address())))
                 .sum();
+    List<Profile> shared = profiles.stream().filter(p -> PROFILES.contains(p.name())).toList();
     Predicate<Account> fits =
         a ->
             Objects.equals(a.line(), line)
                 && a.attachment().shown().equals(attachment)
                 && !a.isDueWithdrawal()
                 && !a.isDueSmsRemoval()
-                && profiles.containsAll(a.profiles())
+                && a.profiles().equals(shared)
                 && a.waiting().centres() == centres;
     if (!of(customer).mayBe(fits, world.nowNanos())) {
       throw violation(
@@ -172,20 +179,30 @@ public final class Customers {
 
   Reply putProfile(int partition, Profile profile, int site) {
     Reply reply = clients.operator().call(site, new Provision.PutProfile(partition, profile));
-    in(partition).forEach(customer -> follow(customer, new Step.PutProfile(profile), reply));
+    followAll(partition, new Step.PutProfile(profile), reply);
     return reply;
   }
 
-  long undecided(int customer) {
-    return of(customer).undecided(world.nowNanos());
+  /** Follows a change that concerns a whole partition. */
+  void followAll(int partition, Step step, Reply reply) {
+    in(partition).forEach(customer -> follow(customer, step, reply));
+  }
+
+  /** Whether the model can follow one more call. */
+  boolean hasRoom(int customer) {
+    return of(customer).undecided(world.nowNanos()) < MAX_UNDECIDED;
+  }
+
+  boolean haveRoomIn(int partition) {
+    return in(partition).stream().allMatch(this::hasRoom);
   }
 
   int partitionOf(int customer) {
     return cluster.topology().partitionOf(TestSubscribers.packedImsi(customer));
   }
 
-  List<Integer> in(int partition) {
-    return ALL.stream().filter(customer -> partitionOf(customer) == partition).toList();
+  private List<Integer> in(int partition) {
+    return followed().stream().filter(customer -> partitionOf(customer) == partition).toList();
   }
 
   private void follow(int customer, Step step, Reply reply) {

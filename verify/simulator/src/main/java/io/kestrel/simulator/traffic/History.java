@@ -147,7 +147,7 @@ public final class History {
   }
 
   void cancelled(int subscriber, int mme) {
-    if (!Customers.includes(subscriber)) {
+    if (subscriber < subscribers) {
       add(new Event.Cancelled(world.nowNanos(), subscriber, mme));
     }
   }

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Random traffic. Each run draws its own mix, and leaves some kinds out altogether. */
-public abstract sealed class Mix permits Workload, CustomerWorkload {
+public abstract sealed class Mix permits Workload, CustomerWorkload, MistakenOperator {
   final World world;
   final Clients clients;
   private final List<Runnable> actions = new ArrayList<>();

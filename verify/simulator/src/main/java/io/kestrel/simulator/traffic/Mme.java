@@ -47,6 +47,7 @@ public final class Mme {
   private final BitSet updating = new BitSet();
   private int lastEndToEndId;
   private double throttledShare;
+  private int resetsAccepted;
 
   Mme(World world, History history, Phones phones, Port port, int number) {
     this.world = world;
@@ -177,7 +178,29 @@ public final class Mme {
     reply.end(outcome, Messages.summary(answer));
   }
 
+  /** Gives a phone up as a cancel would have it do. */
+  void dropPhone(int subscriber) {
+    belief(subscriber).onCancelled();
+    history.cancelled(subscriber, number);
+  }
+
+  int resetsAccepted() {
+    return resetsAccepted;
+  }
+
+  /** Its phones register again at their next radio contact, which the traffic already plays. */
+  private Result onReset() {
+    if (world.chance(0.3)) {
+      return Result.COMMAND_UNSUPPORTED;
+    }
+    resetsAccepted++;
+    return Result.SUCCESS;
+  }
+
   Result onRequest(Message request) {
+    if (request.command() == Command.RESET) {
+      return onReset();
+    }
     int subscriber = Messages.subscriber(request);
     world.trace(() ->
         "%s for subscriber=%d at MME %d"

@@ -126,6 +126,15 @@ public final class Operator {
     return run(site, put(customer, line, 0), Operator::outcome);
   }
 
+  /** A profile that is in use counts as refused. */
+  Reply deleteProfile(int partition, String name, int site) {
+    var request = new Provision.DeleteProfile(partition, name);
+    return run(
+        site,
+        (client, done) -> client.call(request, client.nowNanos(), done),
+        answer -> Refusal.CONFLICT.matches(answer) ? Outcome.REFUSED : outcome(answer));
+  }
+
   Reply deleteCustomer(int customer, int site) {
     return run(site, remove(customer), Operator::outcome);
   }
@@ -139,7 +148,7 @@ public final class Operator {
         new Subscriber(
             TestSubscribers.packedImsi(subscriber),
             line.msisdn(),
-            rule.keys(subscriber),
+            line.spareSim() ? Line.spareKeys() : rule.keys(subscriber),
             TestSubscribers.AMF,
             seq,
             line.profile(),
@@ -166,7 +175,11 @@ public final class Operator {
             call,
             answer -> {
               Outcome outcome = judge.apply(answer);
-              reply.end(outcome, SUMMARIES.getOrDefault(outcome, outcome.name()));
+              String summary =
+                  Refusal.UNKNOWN_PROFILE.matches(answer)
+                      ? Step.NO_PROFILE
+                      : SUMMARIES.getOrDefault(outcome, outcome.name());
+              reply.end(outcome, summary, answer instanceof Answer.Forgotten f ? f.notices() : 0);
             });
     return reply;
   }
@@ -178,7 +191,7 @@ public final class Operator {
 
   private static Outcome outcome(Answer answer) {
     return switch (answer) {
-      case Answer.Stored _, Answer.Done _ -> Outcome.SUCCESS;
+      case Answer.Stored _, Answer.Done _, Answer.Mmes _, Answer.Forgotten _ -> Outcome.SUCCESS;
       case Answer.Claim _ -> Outcome.REFUSED;
       case Answer.Refused(Refusal reason) ->
           switch (reason) {

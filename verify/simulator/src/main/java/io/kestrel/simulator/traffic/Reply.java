@@ -31,7 +31,7 @@ public final class Reply {
     return Objects.requireNonNull(outcome);
   }
 
-  /** The MME that a query found, or the SQN of the first vector. */
+  /** The MME that a query found, the SQN of the first vector, or how many notices were dropped. */
   public long value() {
     return value;
   }
@@ -56,8 +56,12 @@ public final class Reply {
   }
 
   void end(Outcome how, String answer) {
+    end(how, answer, 0);
+  }
+
+  void end(Outcome how, String answer, long result) {
     summary = answer;
-    end(how, 0);
+    end(how, result);
   }
 
   void endLike(Reply other) {

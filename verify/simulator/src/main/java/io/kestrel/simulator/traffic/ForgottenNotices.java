@@ -1,0 +1,78 @@
+package io.kestrel.simulator.traffic;
+
+import io.kestrel.check.Outcome;
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.protocol.Timings;
+import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The notices that the operator was told he had dropped. A peer may be left wrong about that many
+ * subscribers of the partition and no more, and about none that it has registered since.
+ */
+public final class ForgottenNotices {
+  private static final long UNCOUNTED = Integer.MAX_VALUE;
+
+  private record Debtor(String peer, int partition) {}
+
+  private record Drop(Debtor debtor, long notices, long latestNanos) {}
+
+  private final World world;
+  private final Cluster cluster;
+  private final ClockJumps jumps;
+  private final List<Drop> drops = new ArrayList<>();
+  private final Map<Debtor, Set<Integer>> excused = new HashMap<>();
+
+  ForgottenNotices(World world, Cluster cluster, ClockJumps jumps) {
+    this.world = world;
+    this.cluster = cluster;
+    this.jumps = jumps;
+  }
+
+  /** Has an MME that is not the registered one give the phone up, if its cancel was dropped. */
+  public void excuseCancel(Mme mme, int subscriber) {
+    if (mme.belief(subscriber).lastHeardSuccess() && excusesUpdate(mme, subscriber)) {
+      mme.dropPhone(subscriber);
+    }
+  }
+
+  public boolean excusesUpdate(Mme mme, int subscriber) {
+    return excuses(Mme.host(mme.number()), subscriber, mme.belief(subscriber).registeredNanos());
+  }
+
+  public boolean excusesAlert(int subscriber) {
+    return excuses(SmsCentre.HOST, subscriber, 0);
+  }
+
+  void onEnded(String peer, int partition, Reply forget) {
+    var debtor = new Debtor(peer, partition);
+    if (forget.outcome() == Outcome.IN_DOUBT) {
+      drops.add(new Drop(debtor, UNCOUNTED, world.nowNanos() + Timings.DEFAULT.answerNanos()));
+    } else if (forget.value() > 0) {
+      drops.add(new Drop(debtor, forget.value(), world.nowNanos()));
+    }
+  }
+
+  private boolean excuses(String peer, int subscriber, long sinceNanos) {
+    var debtor =
+        new Debtor(peer, cluster.topology().partitionOf(TestSubscribers.packedImsi(subscriber)));
+    List<Drop> own = drops.stream().filter(drop -> drop.debtor.equals(debtor)).toList();
+    // A jump of a clock has excuses of its own, which would use up the count.
+    if (jumps.haveHappened()) {
+      return !own.isEmpty();
+    }
+    if (own.stream().noneMatch(drop -> drop.latestNanos >= sinceNanos)) {
+      return false;
+    }
+    Set<Integer> subscribers = excused.computeIfAbsent(debtor, _ -> new HashSet<>());
+    subscribers.add(subscriber);
+    cluster.tally().add("excused: forgotten notice", 1);
+    return subscribers.size() <= own.stream().mapToLong(Drop::notices).sum();
+  }
+}
