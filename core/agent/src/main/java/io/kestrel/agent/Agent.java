@@ -4,6 +4,7 @@ import io.kestrel.agent.messages.AnswerEncoder;
 import io.kestrel.agent.messages.RequestEncoder;
 import io.kestrel.agent.messages.SubscriptionEncoder;
 import io.kestrel.agent.overload.Admission;
+import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.Dialler;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
@@ -75,7 +76,8 @@ public final class Agent implements Core {
     client = new NodeClient(self.site(), topology, timings);
     traces = new Traces(wallMillis);
     peers = new Peers(settings, client, metrics, traces, this.log, random, this::onRequest);
-    admission = new Admission(timings, settings.limits(), wallMillis, client::isReady, peers);
+    admission =
+        new Admission(timings, settings.limits(), wallMillis, client::isReady, this::onTurn);
     byte[] origin =
         new MessageWriter()
             .putText(Avp.ORIGIN_HOST, settings.hssHost())
@@ -167,8 +169,8 @@ public final class Agent implements Core {
   @Override
   public void endTurn() {
     long nowNanos = client.nowNanos();
-    client.endTurn();
     admission.endTurn(nowNanos);
+    client.endTurn();
     if (Math.abs(nowNanos - polledNanos) >= POLL_NANOS) {
       polledNanos = nowNanos;
       poll(nowNanos);
@@ -201,5 +203,9 @@ public final class Agent implements Core {
 
   private void onRequest(PeerLink link, Message request, long arrivedNanos) {
     router.onRequest(link, request, arrivedNanos);
+  }
+
+  private void onTurn(long connection, Message request, Arrival arrival) {
+    router.onTurn(connection, request, arrival);
   }
 }

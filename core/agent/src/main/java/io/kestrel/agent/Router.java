@@ -1,6 +1,7 @@
 package io.kestrel.agent;
 
 import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.settings.AgentSettings;
@@ -26,6 +27,7 @@ final class Router {
           Command.RESET,
           Command.ALERT_SERVICE_CENTRE);
 
+  private final Arrival latest = new Arrival();
   private final Peers peers;
   private final Transactions transactions;
   private final Relay relay;
@@ -40,16 +42,34 @@ final class Router {
     if (request.command() == Command.UNKNOWN) {
       throw new DiameterException(Result.COMMAND_UNSUPPORTED);
     }
+    dispatch(
+        link,
+        request,
+        latest.of(arrivedNanos, peers.nowNanos(), link.echoNanos(), link.isHeldUp()));
+  }
+
+  /** Takes a request back after its wait at a gate. It is dropped if its connection has gone. */
+  void onTurn(long connection, Message request, Arrival arrival) {
+    PeerLink link = peers.find(connection);
+    if (link != null) {
+      link.end();
+      dispatch(link, request, arrival);
+    }
+  }
+
+  private void dispatch(PeerLink link, Message request, Arrival arrival) {
     RequestFields fields = link.fields();
     Envelope envelope = transactions.next().envelope.open(request);
     try {
       fields.read(request, envelope);
-      peers
-          .traces()
-          .offer(fields.subscriber(), link.host(), true, request.bytes(), request.offset());
+      if (!arrival.hasWaited()) {
+        peers
+            .traces()
+            .offer(fields.subscriber(), link.host(), true, request.bytes(), request.offset());
+      }
       List<String> hosts = nextHops(link, request.command(), fields);
       if (hosts.isEmpty()) {
-        transactions.serve(link, request, arrivedNanos, elsewhere(link, request));
+        transactions.serve(link, request, arrival, elsewhere(link, request));
       } else if (request.isProxiable()) {
         relay.prepare(link, request).accept(hosts);
       } else {

@@ -4,6 +4,7 @@ import io.kestrel.agent.messages.Asked;
 import io.kestrel.agent.messages.NodeRequests;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.messages.Results;
+import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.client.Call;
@@ -24,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 // Only a record that has been opened is read.
 @SuppressWarnings("NullAway.Init")
 final class Transaction extends Call {
+  /**
+   * A request that has waited longer counts as arriving now, held up on its way. So its call still
+   * has time, and it undoes nothing that has happened meanwhile.
+   */
+  private static final long STALE_NANOS = 500_000_000;
+
   /** Relays a request that names a number, if its holder is another HSS's. */
   interface Elsewhere {
     /** {@code imsi} is {@link Digits#NONE} if none of our subscribers has the number. */
@@ -47,6 +54,9 @@ final class Transaction extends Call {
   long arrivedNanos;
   long readNanos;
 
+  /** What its gate knows it by. */
+  int place;
+
   /** The next retransmission that waits for the same answer. */
   @Nullable Transaction retry;
 
@@ -65,7 +75,7 @@ final class Transaction extends Call {
   }
 
   /** Takes the request whose fields the link holds, and whose AVPs {@link #envelope} has kept. */
-  void open(PeerLink link, Origin origin, Message request, long arrivedNanos, long readNanos) {
+  void open(PeerLink link, Origin origin, Message request, Arrival arrival, long nowNanos) {
     retry = null;
     holder = Digits.NONE;
     RequestFields fields = link.fields();
@@ -74,14 +84,15 @@ final class Transaction extends Call {
 
     this.asked = Asked.of(request.command(), fields);
     this.subscriber = fields.subscriber();
-    this.retransmitted = request.isRetransmitted() || link.isHeldUp();
+    boolean stale = nowNanos - arrival.arrivedNanos() > STALE_NANOS;
+    this.arrivedNanos = stale ? nowNanos : arrival.arrivedNanos();
+    this.retransmitted = request.isRetransmitted() || arrival.isHeldUp() || stale;
     this.heldUpNanos =
         retransmitted && !request.isRetransmitted()
-            ? Math.max(0, arrivedNanos - link.echoNanos())
+            ? Math.max(0, arrivedNanos - arrival.echoNanos())
             : -1;
     this.hostRouted = fields.has(Avp.DESTINATION_HOST);
-    this.arrivedNanos = arrivedNanos;
-    this.readNanos = readNanos;
+    this.readNanos = arrival.readNanos();
   }
 
   Command command() {

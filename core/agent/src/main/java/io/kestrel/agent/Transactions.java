@@ -5,6 +5,7 @@ import io.kestrel.agent.messages.NodeRequests;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.messages.ServingNetworks;
 import io.kestrel.agent.overload.Admission;
+import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
@@ -71,10 +72,7 @@ final class Transactions {
 
   /** Serves the request whose fields the link holds, in the {@link #next} record. */
   void serve(
-      PeerLink link,
-      Message request,
-      long arrivedNanos,
-      Transaction.@Nullable Elsewhere elsewhere) {
+      PeerLink link, Message request, Arrival arrival, Transaction.@Nullable Elsewhere elsewhere) {
     Origin origin = link.origin();
     Command command = request.command();
     RequestFields fields = link.fields();
@@ -88,24 +86,25 @@ final class Transactions {
     if (next().envelope.heldBytes() > MAX_HELD_BYTES) {
       throw new DiameterException(Result.UNABLE_TO_COMPLY);
     }
-    long nowNanos = client.nowNanos();
     Transaction transaction = spare.pop();
-    transaction.open(link, origin, request, arrivedNanos, nowNanos);
+    transaction.open(link, origin, request, arrival, client.nowNanos());
     transaction.elsewhere = elsewhere;
     if (transaction.retransmitted && joinOriginal(transaction)) {
       peers.metrics().count(AgentMetrics.Event.RETRY_JOINED);
-    } else if (admission.admit(
-        origin.sender(),
-        origin.rule().maxRequestsPerSecond(),
-        command,
-        fields,
-        arrivedNanos,
-        nowNanos)) {
-      start(transaction, fields);
-    } else {
-      peers.metrics().count(AgentMetrics.Event.SHED);
-      write(transaction, transaction.busy(), null);
-      release(transaction);
+      return;
+    }
+    int maxPerSecond = origin.rule().maxRequestsPerSecond();
+    switch (admission.admit(origin.sender(), maxPerSecond, request, fields, arrival)) {
+      case SERVE -> start(transaction, fields);
+      case WAIT -> {
+        link.begin();
+        release(transaction);
+      }
+      case REFUSE -> {
+        peers.metrics().count(AgentMetrics.Event.SHED);
+        write(transaction, transaction.busy(), null);
+        release(transaction);
+      }
     }
   }
 
@@ -124,6 +123,7 @@ final class Transactions {
 
   private void start(Transaction transaction, RequestFields fields) {
     Origin origin = transaction.origin;
+    transaction.place = admission.enter(transaction.command());
     transaction.link.begin();
     if (transaction.isUpdate()) {
       updates.put(joinKey(transaction), transaction);
@@ -199,8 +199,7 @@ final class Transactions {
 
   private void finish(Transaction original, Answer answer) {
     long nowNanos = client.nowNanos();
-    admission.release(
-        original.origin.sender(), original.command(), answer, original.readNanos, nowNanos);
+    admission.release(original.command(), original.place);
     original.link.end();
     if (original.isUpdate()) {
       updates.remove(joinKey(original));

@@ -5,6 +5,7 @@ import static io.kestrel.agent.TestPeer.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.settings.Limits;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.aka.Vector;
@@ -13,8 +14,10 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToAgent;
+import io.kestrel.protocol.ToNode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,23 +30,30 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A model node on the rig's clock: one queue, 10 calls a millisecond, and 60 ms more for a ULR. */
+/**
+ * A model node on the rig's clock: one queue, 10 calls a millisecond, and 60 ms more for a ULR.
+ * That is a tenth of a real thread, so the agent has a tenth of the usual places.
+ */
 class OverloadTest {
   private static final int CAPACITY_PER_MS = 10;
   private static final Answer VECTOR =
       new Answer.Vectors(Rig.vectors(1), 0, Vector.BYTES, 0, false);
   private static final Answer REGISTERED = Rig.registered();
 
-  private final Rig rig = new Rig();
+  private static final int MAX_IN_FLIGHT = Limits.DEFAULT.maxInFlight() / 10;
+
+  private final Rig rig = new Rig(settings(Rig.ANYONE));
   private final TreeMap<Long, List<Long>> committing = new TreeMap<>();
   private final Map<String, Integer> tally = new HashMap<>();
   private final List<TestPeer> mmes =
       IntStream.range(0, 4).mapToObj(i -> rig.open("mme" + i)).toList();
   private final Map<Long, Integer> passesDone = new HashMap<>();
+  private int capacityPerMs = CAPACITY_PER_MS;
   private int ulrPasses = 1;
   private long commitNanos = 60 * MS;
   private long nextImsi = 1;
   private Message lastAnswer;
+  private int lastServedId;
 
   @Test
   void atThreeTimesCapacityTheNodeStaysBusyWithAShortQueueAndUlrsComeFirst() {
@@ -78,7 +88,7 @@ class OverloadTest {
     assertThat(total("ULR 3004")).isZero();
     assertThat(total("AIR 2001") + ulrPasses * total("ULR 2001"))
         .isGreaterThan(950 * CAPACITY_PER_MS);
-    assertThat(rig.calls.size()).isLessThan(15 * CAPACITY_PER_MS);
+    assertThat(rig.calls.size()).isLessThan(60 * CAPACITY_PER_MS);
   }
 
   @Test
@@ -97,7 +107,7 @@ class OverloadTest {
 
   @Test
   void airsThatAreStuckOnAnOwnerDoNotKeepOthersOut() {
-    run(1000, () -> repeat(30, () -> mme(0).write(mme(0).air(imsi()))));
+    run(2000, () -> repeat(30, () -> mme(0).write(mme(0).air(imsi()))));
     rig.calls.clear();
     Runnable light = () -> mme(1).write(mme(1).air(imsi()));
     run(500, light);
@@ -105,18 +115,99 @@ class OverloadTest {
     assertThat(total("AIR 2001")).isEqualTo(500);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void lateVectorsShowOverloadUnlessTheyWaitedForTheLog(boolean waited) {
-    var late = new Answer.Vectors(Rig.vectors(1), 0, Vector.BYTES, 0, waited);
-    for (int millis = 0; millis < 1500; millis++) {
+  @Test
+  void vectorsThatAllWaitForTheLogAreNoOverload() {
+    for (int millis = 0; millis < 4000; millis++) {
       mme(0).write(mme(0).air(imsi()));
       rig.advance(MS);
       if (rig.calls.size() > 1000) {
-        rig.reply(late);
+        rig.reply(VECTOR);
       }
+      read(mme(0));
     }
-    assertThat(rig.agent.metrics().gauges().overloaded()).isEqualTo(!waited);
+    assertThat(total("3004")).isZero();
+    assertThat(rig.agent.metrics().gauges().overloaded()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 1000, 1400})
+  void aStalledNodeFailsNothing(int stallMillis) {
+    run(500, this::halfLoad);
+    tally.clear();
+    capacityPerMs = 0;
+    carryOn(stallMillis, this::halfLoad);
+    capacityPerMs = CAPACITY_PER_MS;
+    carryOn(3000, this::halfLoad);
+    assertNoFailure(5 * (stallMillis + 2900));
+  }
+
+  @Test
+  void aStallOfOurOwnFailsNothing() {
+    run(500, this::halfLoad);
+    long arrivedNanos = rig.nowNanos;
+    rig.nowNanos += 2000 * MS;
+    rig.agent.setTime(rig.nowNanos);
+    repeat(
+        2000,
+        () -> {
+          mmes.forEach(mme -> mme.write(mme.air(imsi()).end().toBytes(), arrivedNanos));
+          mme(0).write(mme(0).ulr(imsi()).end().toBytes(), arrivedNanos);
+        });
+    // The node has heard nothing either, so what was in flight has timed out.
+    rig.advance(MS);
+    mmes.forEach(this::read);
+    run(4000, this::halfLoad);
+    assertNoFailure(5 * 5900);
+  }
+
+  @Test
+  void secondsOfRequestsAtOnceFailNothing() {
+    run(500, this::halfLoad);
+    repeat(3000, this::halfLoad);
+    run(4000, this::halfLoad);
+    assertNoFailure(5 * 6900);
+  }
+
+  @Test
+  void aUlrThatWaitedLongIsAsOldToTheNodeAsItMayBe() {
+    long sentNanos = rig.nowNanos;
+    repeat(MAX_IN_FLIGHT, () -> mme(0).write(mme(0).ulr(imsi())));
+    rig.advance(1000 * MS);
+    ToNode.Call last = rig.calls.getLast();
+    assertThat(last.request())
+        .isInstanceOfSatisfying(
+            Request.HeldUp.class,
+            heldUp -> assertThat(last.arrivedNanos() - heldUp.ageNanos()).isEqualTo(sentNanos));
+  }
+
+  @Test
+  void aSlightOverloadDoesNotKeepEveryoneLate() {
+    Runnable load = () -> repeat(11, () -> mme(0).write(mme(0).air(imsi())));
+    run(12_000, load);
+    run(1000, load);
+    assertThat(total("3004")).isBetween(900, 1100);
+    assertThat(mme(0).lastId - lastServedId).isLessThan(50 * CAPACITY_PER_MS);
+  }
+
+  @Test
+  void everyClassGetsAShare() {
+    Runnable load =
+        () -> {
+          repeat(20, () -> mme(0).write(mme(0).air(imsi())));
+          repeat(20, () -> mme(1).write(mme(1).ulr(imsi())));
+          repeat(
+              20,
+              () ->
+                  mme(2)
+                      .write(
+                          mme(2)
+                              .request(Command.SEND_ROUTING_INFO_FOR_SM, imsi())
+                              .putTbcd(Avp.SC_ADDRESS, "4477")));
+        };
+    run(2000, load);
+    run(1000, load);
+    assertThat(List.of(total("AIR 2001"), total("ULR 2001"), total("SRR e5001")))
+        .allMatch(served -> served > 50 * CAPACITY_PER_MS);
   }
 
   @Test
@@ -139,7 +230,7 @@ class OverloadTest {
           repeat(10, () -> mme(0).write(mme(0).air(Rig.IMSI)));
           repeat(5, () -> mme(1).write(mme(1).air(imsi())));
         };
-    run(1000, load);
+    run(5500, load);
     run(1000, load);
     assertThat(total("mme1.epc.example AIR 3004")).isZero();
     assertThat(total("mme0.epc.example AIR 2001")).isLessThan(30);
@@ -149,7 +240,7 @@ class OverloadTest {
   void aHotSubscriberIsServedAgainOnceAnOverloadThatItDidNotCauseIsOver() {
     Runnable hot = () -> repeat(4, () -> mme(0).write(mme(0).air(Rig.IMSI)));
     run(
-        1000,
+        2000,
         () -> {
           hot.run();
           repeat(30, () -> mme(1).write(mme(1).air(imsi())));
@@ -192,20 +283,17 @@ class OverloadTest {
   @Test
   void aRateLimitHoldsAPeerBack() {
     rig.agent.reconfigure(
-        AgentSettings.of(
-            Rig.HSS,
-            Rig.REALM,
-            List.of(
-                new PeerRule(
-                    "*." + Rig.REALM,
-                    Set.of(Role.MME),
-                    3004,
-                    3002,
-                    false,
-                    false,
-                    1000,
-                    List.of(),
-                    false))));
+        settings(
+            new PeerRule(
+                "*." + Rig.REALM,
+                Set.of(Role.MME),
+                3004,
+                3002,
+                false,
+                false,
+                1000,
+                List.of(),
+                false)));
     run(1000, () -> repeat(5, () -> mme(0).write(mme(0).air(imsi()))));
     assertThat(total("2001")).isBetween(1000, 1110);
   }
@@ -232,47 +320,32 @@ class OverloadTest {
   }
 
   @Test
-  void aBacklogInOurOwnSocketsShedsAirsFirst() {
-    Runnable late =
+  void aThreadThatMostlyRefusesServesOnAndResetsNobody() {
+    Runnable load =
         () -> {
-          mme(0).write(mme(0).air(imsi()).end().toBytes(), rig.nowNanos - 50 * MS);
-          mme(0).write(mme(0).ulr(imsi()).end().toBytes(), rig.nowNanos - 50 * MS);
-        };
-    run(2000, late);
-    assertThat(total("3004")).isZero();
-    run(200, () -> mme(0).write(mme(0).air(imsi()).end().toBytes(), rig.nowNanos - 250 * MS));
-    run(500, late);
-    assertThat(total("AIR 3004")).isGreaterThan(400);
-    assertThat(total("ULR 3004")).isZero();
-  }
-
-  @Test
-  void aThreadThatOnlyRefusesResetsItsBusiestPeerAndLaterTakesItBack() {
-    run(
-        1000,
-        () -> {
-          if (!mme(0).closed) {
-            repeat(100, () -> writeLate(mme(0)));
-          }
+          repeat(100, () -> writeLate(mme(0)));
           writeLate(mme(1));
-        });
-    assertThat(mmes).extracting(mme -> mme.closed).containsExactly(true, false, false, false);
-    assertThat(rig.accept("mme0").closed).isTrue();
-
-    run(3000, () -> mme(1).write(mme(1).air(imsi())));
-    assertThat(rig.open("mme0").closed).isFalse();
+        };
+    run(1000, load);
+    run(1000, load);
+    assertThat(total("2001")).isGreaterThan(950 * CAPACITY_PER_MS);
+    assertThat(total("mme1.epc.example AIR 3004")).isZero();
+    assertThat(mmes).noneMatch(mme -> mme.closed);
+    assertThat(rig.open("mme4").closed).isFalse();
   }
 
   @Test
-  void aThreadThatIsLateAtALowRateResetsNobody() {
-    run(3000, () -> repeat(20, () -> writeLate(mme(0))));
-    assertThat(total("3004")).isPositive();
-    assertThat(mmes).noneMatch(mme -> mme.closed);
+  void whatWaitsIsDroppedWithItsConnection() {
+    repeat(1000, () -> mme(0).write(mme(0).air(imsi())));
+    int started = rig.calls.size();
+    mme(0).agent.onClose();
+    rig.advance(500 * MS);
+    assertThat(rig.calls).hasSize(started).hasSizeLessThan(1000);
   }
 
   @Test
   void ourOwnLongTurnsAreNotTakenForAQueueAtTheNodes() {
-    run(500, () -> repeat(30, () -> mme(0).write(mme(0).air(imsi()))));
+    run(2000, () -> repeat(30, () -> mme(0).write(mme(0).air(imsi()))));
     for (int turn = 0; turn < 100; turn++) {
       repeat(100, () -> mme(0).write(mme(0).air(imsi())));
       rig.nowNanos += 29 * MS;
@@ -280,6 +353,37 @@ class OverloadTest {
       repeat(rig.calls.size(), this::serve);
     }
     assertThat(rig.agent.metrics().gauges().overloaded()).isFalse();
+  }
+
+  private void halfLoad() {
+    mmes.forEach(mme -> mme.write(mme.air(imsi())));
+    mme(0).write(mme(0).ulr(imsi()));
+  }
+
+  private void assertNoFailure(int leastServed) {
+    assertThat(tally.keySet()).allMatch(key -> key.endsWith("2001"));
+    assertThat(total("2001")).isGreaterThan(leastServed);
+  }
+
+  private static AgentSettings settings(PeerRule rule) {
+    Limits usual = Limits.DEFAULT;
+    return new AgentSettings(
+        Rig.HSS,
+        Rig.HSS,
+        Rig.REALM,
+        List.of(),
+        List.of(),
+        List.of(rule),
+        List.of(),
+        List.of(),
+        new Limits(
+            usual.maxConnections(),
+            MAX_IN_FLIGHT,
+            usual.queueDelayMillis(),
+            usual.defaultPriority(),
+            usual.watchdogSeconds(),
+            usual.probeMillis()),
+        false);
   }
 
   private void writeLate(TestPeer mme) {
@@ -294,36 +398,44 @@ class OverloadTest {
   /** Offers a load each millisecond, and tallies the answers afresh. */
   private void run(int millis, Runnable offer) {
     tally.clear();
+    carryOn(millis, offer);
+  }
+
+  private void carryOn(int millis, Runnable offer) {
     for (int i = 0; i < millis; i++) {
       offer.run();
       rig.advance(MS);
-      repeat(Math.min(CAPACITY_PER_MS, rig.calls.size()), this::serve);
+      repeat(Math.min(capacityPerMs, rig.calls.size()), this::serve);
       while (!committing.isEmpty() && committing.firstKey() <= rig.nowNanos) {
         committing
             .pollFirstEntry()
             .getValue()
             .forEach(id -> rig.tell(new ToAgent.Reply(id, REGISTERED)));
       }
-      for (TestPeer mme : mmes) {
-        while (!mme.inbox.isEmpty()) {
-          Message message = mme.read();
-          if (message.command() == Command.DEVICE_WATCHDOG) {
-            mme.write(mme.answer(message, Result.SUCCESS));
-            continue;
-          }
-          lastAnswer = message;
-          tally.merge(
-              mme.host + " " + lastAnswer.command().abbreviation() + " " + Result.of(lastAnswer),
-              1,
-              Integer::sum);
-        }
+      mmes.forEach(this::read);
+    }
+  }
+
+  private void read(TestPeer mme) {
+    while (!mme.inbox.isEmpty()) {
+      Message message = mme.read();
+      if (message.command() == Command.DEVICE_WATCHDOG) {
+        mme.write(mme.answer(message, Result.SUCCESS));
+        continue;
       }
+      lastAnswer = message;
+      Result result = Result.of(message);
+      lastServedId = result.isSuccess() ? message.hopByHopId() : lastServedId;
+      tally.merge(
+          mme.host + " " + message.command().abbreviation() + " " + result, 1, Integer::sum);
     }
   }
 
   private void serve() {
     if (rig.calls.element().request() instanceof Request.Authenticate) {
       rig.reply(VECTOR);
+    } else if (rig.calls.element().request() instanceof Request.RouteSms) {
+      rig.reply(Refusal.USER_UNKNOWN.answer());
     } else if (passesDone.merge(rig.calls.element().id(), 1, Integer::sum) < ulrPasses) {
       rig.calls.add(rig.calls.remove());
     } else {

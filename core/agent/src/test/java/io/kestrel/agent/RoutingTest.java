@@ -107,6 +107,7 @@ class RoutingTest {
       relay.originHost = "mme" + i + ".visited.example";
       relay.write(relay.air(IMSI));
     }
+    rig.advance(1000 * Rig.MS);
     assertThat(rig.calls).hasSize(3000);
     assertThat(rig.told(ToNode.Reaches.class))
         .hasSizeLessThan(1100)

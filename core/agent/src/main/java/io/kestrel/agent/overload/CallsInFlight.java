@@ -5,19 +5,21 @@ final class CallsInFlight {
   private int all;
   private int current;
   private int previous;
-  private long currentSinceNanos;
-  private long previousSinceNanos;
+  private int span;
+  private long spanStartNanos;
 
-  void enter() {
+  /** Returns the span of time that the call belongs to. */
+  int enter() {
     all++;
     current++;
+    return span;
   }
 
-  void leave(long enteredNanos) {
+  void leave(int enteredSpan) {
     all--;
-    if (enteredNanos - currentSinceNanos > 0) {
+    if (enteredSpan == span) {
       current--;
-    } else if (enteredNanos - previousSinceNanos > 0) {
+    } else if (enteredSpan == span - 1) {
       previous--;
     }
   }
@@ -32,11 +34,11 @@ final class CallsInFlight {
   }
 
   void age(long nowNanos, long spanNanos) {
-    if (Math.abs(nowNanos - currentSinceNanos) >= spanNanos) {
+    if (Math.abs(nowNanos - spanStartNanos) >= spanNanos) {
       previous = current;
-      previousSinceNanos = currentSinceNanos;
       current = 0;
-      currentSinceNanos = nowNanos;
+      span++;
+      spanStartNanos = nowNanos;
     }
   }
 }

@@ -1,76 +1,237 @@
 package io.kestrel.agent.overload;
 
+import io.kestrel.agent.overload.Admission.Verdict;
+import io.kestrel.agent.settings.Limits;
+import io.kestrel.diameter.Message;
+import java.util.ArrayDeque;
+
 /**
- * Bounds one class of calls in flight. Once their delay stands above the target, the bound is what
- * the nodes finish in that time (Little's law), so they stay busy and their queues stay short.
+ * Lets one class of request through to the nodes, no more than they can work on. The rest wait
+ * here, and the senders take turns.
+ *
+ * <p>A stall or a burst leaves a backlog that drains by itself, so a gate is patient at first. Only
+ * a backlog that outgrows its time or its memory is an overload, and is then kept short.
  */
 final class Gate {
+  /** Some MMEs give up after 3 s. */
+  static final long PATIENCE_NANOS = 2_500_000_000L;
 
-  private static final long CALM_NANOS = 500_000_000;
-  private static final double SMOOTHING = 0.25;
+  /** Time for the backlog of a 2 s stall to drain at four fifths of capacity. */
+  private static final long LONGEST_LATE_NANOS = 10_000_000_000L;
 
-  /** A call that has taken this many times the target waits for a disk or a site, in no queue. */
-  private static final int STUCK_FACTOR = 8;
+  /** An overload ends with a period in which under one request in 20 was refused. */
+  private static final long PERIOD_NANOS = 600_000_000;
 
+  private static final int STARTED_PER_REFUSAL = 20;
+
+  /** In an overload, the backlogs hold the calls of this many turns. */
+  private static final int WAITING_TURNS = 2;
+
+  /** A refusal is this much cheaper than a call, so a turn has time for more of them. */
+  private static final int REFUSALS_PER_CALL = 16;
+
+  private static final int CALLS_IN_A_ROW = 8;
+  private static final int LEAST_SENDER_CALLS = 32;
+
+  /** A sender may also start a call for each span of this length in the last turn. */
+  private static final long SENDER_CALL_NANOS = 50_000;
+
+  private final Kind kind;
+  private final Admission.Waiters waiters;
   private final CallsInFlight inFlight = new CallsInFlight();
-  private final StandingDelay delay;
-  private final int leastLimit;
-  private long targetNanos = Long.MAX_VALUE;
-  private int finished;
-  private int refused;
-  private double finishedPerNano;
-  private int limit;
-  private boolean limiting;
-  private long calmNanos;
+  private final ArrayDeque<Backlog> backlogs = new ArrayDeque<>();
+  private final Backlog.Blocks memory = new Backlog.Blocks();
+  private final Message request = new Message();
+  private final Arrival arrival = new Arrival();
+  private Limits limits;
+  private int window;
+  private int waiting;
+  private long turn;
+  private int turnCalls;
+  private long turnEndNanos;
+  private long senderCalls = LEAST_SENDER_CALLS;
 
-  Gate(int leastLimit, int onsetFactor) {
-    delay = new StandingDelay(onsetFactor);
-    this.leastLimit = leastLimit;
+  /** Whether requests wait for room, so that a new one may not pass them. */
+  private boolean crowded;
+
+  private boolean shedding;
+  private long promptNanos;
+  private long periodStartNanos;
+  private long started;
+  private long refused;
+
+  Gate(Kind kind, Limits limits, Admission.Waiters waiters) {
+    this.kind = kind;
+    this.limits = limits;
+    this.waiters = waiters;
+    window = callsPerTurn();
+  }
+
+  void reconfigure(Limits limits) {
+    this.limits = limits;
+  }
+
+  boolean isShedding() {
+    return shedding;
+  }
+
+  /** Starts a request that has just been read, keeps a copy of it, or refuses it. */
+  Verdict offer(Backlog backlog, Message request, Arrival arrival, int priority) {
+    if (mayPass(backlog)) {
+      countCall(backlog);
+      return Verdict.SERVE;
+    }
+    if (refuses(backlog, priority, arrival.readNanos)) {
+      return Verdict.REFUSE;
+    }
+    if (backlog.size() == 0) {
+      promptNanos = backlogs.isEmpty() ? arrival.readNanos : promptNanos;
+      backlogs.add(backlog);
+    }
+    backlog.add(request, arrival, memory);
+    waiting++;
+    return Verdict.WAIT;
   }
 
   /**
-   * A sender may hold twice the room that is left, so the heaviest are refused first, and a light
-   * one gets in while there is any room. Priority 0 sees half as much room again as priority 10.
+   * Whether a request is one too many, and then counts it. A sender may have twice as many waiting
+   * as there is room left, so the heaviest are refused first. Priority 0 sees half as much room
+   * again as priority 10.
    */
-  boolean hasRoom(int senderInFlight, int priority, int maxInFlight) {
-    long room = (long) maxInFlight - inFlight.all();
-    if (limiting) {
-      room = Math.min(room, limit * (30L - priority) / 20 - inFlight.recent());
+  boolean refuses(Backlog backlog, int priority, long nowNanos) {
+    long fillings = memory.usedBytes() / kind.waitingBytes(limits.maxInFlight());
+    if (fillings > 0) {
+      beginShedding(nowNanos);
     }
-    if (senderInFlight < 2 * room) {
-      return true;
-    }
+    long room = (long) WAITING_TURNS * callsPerTurn() * (30 - priority) / 20 - waiting;
+    boolean excess = shedding && (backlog.size() > Math.max(0, 2 * room) || fillings > 1);
+    refused += excess ? 1 : 0;
+    return excess;
+  }
+
+  /** A request that was withheld on our report shows an overload as a refusal does. */
+  void countWithheld() {
     refused++;
-    return false;
   }
 
-  void enter() {
-    inFlight.enter();
+  int enter() {
+    started++;
+    return inFlight.enter();
   }
 
-  void leave(long enteredNanos) {
-    inFlight.leave(enteredNanos);
-    finished++;
+  void leave(int place) {
+    inFlight.leave(place);
   }
 
-  void sample(long delayNanos) {
-    delay.add(delayNanos, targetNanos);
+  /**
+   * Refuses what has waited too long, and starts what there is room for.
+   *
+   * @param window how many calls may be in flight
+   * @param stuckNanos after one to two times this, a call waits for a disk or a site and in no
+   *     queue, so it leaves the window
+   */
+  void endTurn(long nowNanos, int window, long stuckNanos) {
+    this.window = window;
+    inFlight.age(nowNanos, stuckNanos);
+    // A flood adds no more to a turn than the other senders bring, so their waits hardly grow.
+    senderCalls =
+        LEAST_SENDER_CALLS + turnCalls / 2 + Math.abs(nowNanos - turnEndNanos) / SENDER_CALL_NANOS;
+    turnEndNanos = nowNanos;
+    turnCalls = 0;
+    turn++;
+    if (shedding && nowNanos - periodStartNanos >= PERIOD_NANOS) {
+      shedding = refused * STARTED_PER_REFUSAL > started;
+      beginPeriod(nowNanos);
+    }
+    if (!backlogs.isEmpty()) {
+      expire(nowNanos);
+      startWaiting();
+    }
+    crowded = !backlogs.isEmpty() && !hasRoom();
   }
 
-  boolean isLimiting() {
-    return limiting;
+  private void expire(long nowNanos) {
+    long limitNanos = 1_000_000L * kind.delayFactor * limits.queueDelayMillis();
+    long longestNanos = 0;
+    int refusals = REFUSALS_PER_CALL * callsPerTurn();
+    for (int left = backlogs.size(); left > 0; left--) {
+      Backlog backlog = backlogs.remove();
+      longestNanos = Math.max(longestNanos, nowNanos - backlog.oldestReadNanos());
+      while (shedding
+          && backlog.size() > 0
+          && nowNanos - backlog.oldestReadNanos() > Math.min(limitNanos, PATIENCE_NANOS)
+          && refusals-- > 0) {
+        refused++;
+        pass(backlog, Verdict.REFUSE);
+      }
+      requeue(backlog);
+    }
+    promptNanos = longestNanos > limitNanos ? promptNanos : nowNanos;
+    if (longestNanos > PATIENCE_NANOS || nowNanos - promptNanos > LONGEST_LATE_NANOS) {
+      beginShedding(nowNanos);
+    }
   }
 
-  void endWindow(long nowNanos, long windowNanos, long targetNanos) {
-    this.targetNanos = targetNanos;
-    inFlight.age(nowNanos, STUCK_FACTOR * targetNanos);
-    finishedPerNano += SMOOTHING * ((double) finished / windowNanos - finishedPerNano);
-    limit = Math.max(leastLimit, (int) (finishedPerNano * targetNanos));
-    delay.endWindow();
-    // A few refusals come from bursts alone, and must not keep the limit in force.
-    calmNanos = delay.isStanding() || 50L * refused > finished ? 0 : calmNanos + windowNanos;
-    finished = 0;
+  private void startWaiting() {
+    for (int idle = 0; idle < backlogs.size() && hasRoom(); ) {
+      Backlog backlog = backlogs.remove();
+      int calls = 0;
+      for (; calls < CALLS_IN_A_ROW && backlog.size() > 0 && mayStart(backlog); calls++) {
+        countCall(backlog);
+        pass(backlog, Verdict.SERVE);
+      }
+      idle = calls == 0 ? idle + 1 : 0;
+      requeue(backlog);
+    }
+  }
+
+  private void pass(Backlog backlog, Verdict verdict) {
+    backlog.remove(request, arrival, memory);
+    waiting--;
+    arrival.verdict = verdict;
+    waiters.onTurn(backlog.connection, request, arrival);
+  }
+
+  private void requeue(Backlog backlog) {
+    if (backlog.size() > 0) {
+      backlogs.add(backlog);
+    }
+  }
+
+  private boolean mayPass(Backlog backlog) {
+    return !crowded && backlog.size() == 0 && mayStart(backlog);
+  }
+
+  private boolean mayStart(Backlog backlog) {
+    return hasRoom() && (backlog.turn != turn || backlog.started < senderCalls);
+  }
+
+  private boolean hasRoom() {
+    return turnCalls < callsPerTurn()
+        && inFlight.recent() < window
+        && inFlight.all() < limits.maxInFlight();
+  }
+
+  private void countCall(Backlog backlog) {
+    backlog.started = backlog.turn == turn ? backlog.started + 1 : 1;
+    backlog.turn = turn;
+    turnCalls++;
+  }
+
+  private int callsPerTurn() {
+    return kind.callsPerTurn(limits.maxInFlight());
+  }
+
+  private void beginShedding(long nowNanos) {
+    if (!shedding) {
+      shedding = true;
+      beginPeriod(nowNanos);
+    }
+  }
+
+  private void beginPeriod(long nowNanos) {
+    periodStartNanos = nowNanos;
+    started = 0;
     refused = 0;
-    limiting = delay.isStanding() || (limiting && calmNanos < CALM_NANOS);
   }
 }

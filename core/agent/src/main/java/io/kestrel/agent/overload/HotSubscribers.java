@@ -17,6 +17,9 @@ final class HotSubscribers {
 
   private static final long MOST_HOLD_WINDOWS = 2400;
 
+  /** A gate is patient, so an overload can take this long to show again. */
+  private static final long RELAPSE_WINDOWS = 480;
+
   private final long[] subscribers = new long[SLOTS];
   private final long[] paidUntilNanos = new long[SLOTS];
 
@@ -36,7 +39,7 @@ final class HotSubscribers {
    */
   void endWindow(boolean overloaded) {
     if (overloaded && !enforcing) {
-      boolean relapse = liftedOnTrial && calmWindows < holdWindows + LEAST_HOLD_WINDOWS;
+      boolean relapse = liftedOnTrial && calmWindows < holdWindows + RELAPSE_WINDOWS;
       holdWindows = relapse ? Math.min(2 * holdWindows, MOST_HOLD_WINDOWS) : LEAST_HOLD_WINDOWS;
     }
     calmWindows = overloaded ? 0 : calmWindows + 1;

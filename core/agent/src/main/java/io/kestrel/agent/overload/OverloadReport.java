@@ -57,6 +57,10 @@ final class OverloadReport {
     refused += admitted ? 0 : 1;
   }
 
+  boolean isInForce() {
+    return percent > 0;
+  }
+
   static void putFeatures(MessageWriter out) {
     out.beginGroup(Avp.OC_SUPPORTED_FEATURES)
         .putInt64(Avp.OC_FEATURE_VECTOR, LOSS_ALGORITHM)

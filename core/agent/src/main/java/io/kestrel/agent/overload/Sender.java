@@ -1,18 +1,24 @@
 package io.kestrel.agent.overload;
 
-/** One host's share of the load. */
+import java.util.Arrays;
+
+/** One host's share of the load, on one connection. */
 public final class Sender {
   private static final long SECOND_NANOS = 1_000_000_000;
   private static final long BURST_NANOS = SECOND_NANOS / 10;
 
   final OverloadReport report;
-  int authenticationsInFlight;
-  int othersInFlight;
+  private final Backlog[] backlogs = new Backlog[Kind.values().length];
   private long paidUntilNanos;
 
-  public Sender(long nowNanos) {
+  public Sender(long connection, long nowNanos) {
+    Arrays.setAll(backlogs, _ -> new Backlog(connection));
     paidUntilNanos = nowNanos;
     report = new OverloadReport(nowNanos);
+  }
+
+  Backlog backlog(Kind kind) {
+    return backlogs[kind.ordinal()];
   }
 
   /** Counts a request, unless it is beyond the rate. A rate of 0 is no limit. */

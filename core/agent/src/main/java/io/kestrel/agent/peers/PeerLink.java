@@ -51,7 +51,6 @@ public final class PeerLink implements Peer.Handler {
   private long refusalLoggedNanos;
   private long lastMmeKey;
   private int inFlight;
-  private long recentRequests;
   private boolean wasHeldUp;
   private boolean refused;
 
@@ -238,7 +237,6 @@ public final class PeerLink implements Peer.Handler {
   @Override
   public void onMessage(Message message, long arrivedNanos) {
     if (message.isRequest()) {
-      recentRequests++;
       if (isHeldUp()) {
         peers.metrics().count(AgentMetrics.Event.HELD_UP);
       }
@@ -300,13 +298,7 @@ public final class PeerLink implements Peer.Handler {
     return opened().description;
   }
 
-  /** A count that halves at every poll. */
-  long recentRequests() {
-    return recentRequests;
-  }
-
   void poll() {
-    recentRequests /= 2;
     peer.poll();
     if (opened != null && peers.sendsAway(host())) {
       peer.disconnect(CutOff.REASON);
@@ -395,7 +387,8 @@ public final class PeerLink implements Peer.Handler {
       peers.client().reaches(id, key);
     }
     Origin origin =
-        new Origin(host, key, rule, known == null ? new Sender(peers.nowNanos()) : known.sender());
+        new Origin(
+            host, key, rule, known == null ? new Sender(id, peers.nowNanos()) : known.sender());
     origins.put(key, origin);
     if (peerHost == null || peerHost.key() == key) {
       peerHost = host;

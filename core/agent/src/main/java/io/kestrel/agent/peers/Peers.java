@@ -1,6 +1,5 @@
 package io.kestrel.agent.peers;
 
-import io.kestrel.agent.overload.ConnectionLimit;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.agent.watch.EventLog;
@@ -12,7 +11,6 @@ import io.kestrel.diameter.peer.Connection;
 import io.kestrel.diameter.peer.LocalNode;
 import io.kestrel.diameter.peer.Peer;
 import io.kestrel.protocol.Hashes;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -24,7 +22,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** All the connections of one agent thread. */
-public final class Peers implements ConnectionLimit.Connections {
+public final class Peers {
   /** Takes the requests of open peers. */
   public interface Requests {
     void onRequest(PeerLink link, Message request, long arrivedNanos);
@@ -47,7 +45,6 @@ public final class Peers implements ConnectionLimit.Connections {
   private final Requests requests;
   private AgentSettings settings;
   private boolean stopping;
-  private int overloadLimit = Integer.MAX_VALUE;
   private @Nullable PeerLink lastWay;
   private String lastWayHost = "";
 
@@ -117,31 +114,6 @@ public final class Peers implements ConnectionLimit.Connections {
     links.values().forEach(link -> link.peer().disconnect());
   }
 
-  @Override
-  public int count() {
-    return (int) links.values().stream().filter(link -> !link.peer().isClosed()).count();
-  }
-
-  @Override
-  public void resetBusiest(double share) {
-    List<PeerLink> busiest =
-        open().stream()
-            .sorted(Comparator.comparingLong(PeerLink::recentRequests).reversed())
-            .toList();
-    double left = share * busiest.stream().mapToLong(PeerLink::recentRequests).sum();
-    for (int i = 0; i < busiest.size() - 1 && left > 0; i++) {
-      PeerLink link = busiest.get(i);
-      left -= link.recentRequests();
-      metrics.count(AgentMetrics.Event.PEER_SHED);
-      link.peer().reset("this thread cannot even refuse as fast as it is asked");
-    }
-  }
-
-  @Override
-  public void limitTo(int count) {
-    overloadLimit = count;
-  }
-
   public boolean isEmpty() {
     return links.isEmpty();
   }
@@ -171,9 +143,6 @@ public final class Peers implements ConnectionLimit.Connections {
       link.peer().disconnect();
     } else if (!dialledHost.isEmpty()) {
       link.peer().initiate();
-    } else if (links.size() > overloadLimit && count() > overloadLimit) {
-      metrics.count(AgentMetrics.Event.PEER_SHED);
-      link.peer().reset("this thread is overloaded, and takes no more connections");
     } else {
       awaitCer(link);
     }

@@ -3,8 +3,8 @@ package io.kestrel.agent.settings;
 /**
  * Bounds for each of an agent's threads.
  *
- * @param maxInFlight of AIRs, and again of all other requests
- * @param queueDelayMillis the queueing that counts as overload when it lasts
+ * @param maxInFlight of each class of request; the gates take their other sizes from it
+ * @param queueDelayMillis the longest wait for a place in an overload
  * @param defaultPriority the DRMP of a request that has none: 0, the highest, to 15
  * @param watchdogSeconds Tw of RFC 3539
  * @param probeMillis between the DWRs that show whether a peer is held up; 0 for none
@@ -16,7 +16,7 @@ public record Limits(
     int defaultPriority,
     int watchdogSeconds,
     int probeMillis) {
-  public static final Limits DEFAULT = new Limits(2048, 40_000, 20, 10, 30, 1000);
+  public static final Limits DEFAULT = new Limits(2048, 40_000, 100, 10, 30, 1000);
 
   public Limits {
     Checks.require(

@@ -34,9 +34,7 @@ public final class AgentMetrics {
     /** A request that was relayed to another peer. */
     FORWARDED,
     /** A connection that the allow list or the limit turned away. */
-    PEER_REFUSED,
-    /** A connection that was reset or turned away because its thread was swamped. */
-    PEER_SHED
+    PEER_REFUSED
   }
 
   /** An open connection. */

@@ -1,0 +1,47 @@
+package io.kestrel.agent.overload;
+
+import org.jspecify.annotations.Nullable;
+
+/** When the request in hand came, and what its connection could then tell of its age. */
+public final class Arrival {
+  long arrivedNanos;
+  long readNanos;
+  long echoNanos;
+  boolean heldUp;
+
+  /** What a gate has decided for a request that waited there. */
+  Admission.@Nullable Verdict verdict;
+
+  /** Describes a request that has just been read. */
+  public Arrival of(long arrivedNanos, long readNanos, long echoNanos, boolean heldUp) {
+    this.arrivedNanos = arrivedNanos;
+    this.readNanos = readNanos;
+    this.echoNanos = echoNanos;
+    this.heldUp = heldUp;
+    verdict = null;
+    return this;
+  }
+
+  /** The earliest time at which it can have reached our socket. */
+  public long arrivedNanos() {
+    return arrivedNanos;
+  }
+
+  public boolean hasWaited() {
+    return verdict != null;
+  }
+
+  public long readNanos() {
+    return readNanos;
+  }
+
+  /** It was sent no earlier than this. */
+  public long echoNanos() {
+    return echoNanos;
+  }
+
+  /** Whether it may have been sent long before it arrived. */
+  public boolean isHeldUp() {
+    return heldUp;
+  }
+}

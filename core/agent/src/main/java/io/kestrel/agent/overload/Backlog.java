@@ -1,0 +1,97 @@
+package io.kestrel.agent.overload;
+
+import io.kestrel.diameter.Message;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+
+/**
+ * One sender's waiting requests of one class, oldest first. They wait as bytes, in blocks that are
+ * used again, so a long backlog gives the collector nothing to trace.
+ */
+final class Backlog {
+  private static final int BLOCK_BYTES = 8 << 10;
+
+  /** A request follows its three times, and whether it was held up. */
+  private static final int PREFIX_BYTES = 3 * Long.BYTES + 1;
+
+  /** The memory that a gate's backlogs share. */
+  static final class Blocks {
+    private final ArrayDeque<ByteBuffer> spare = new ArrayDeque<>();
+    private long usedBytes;
+
+    long usedBytes() {
+      return usedBytes;
+    }
+
+    private ByteBuffer take(int bytes) {
+      ByteBuffer block =
+          bytes > BLOCK_BYTES || spare.isEmpty()
+              ? ByteBuffer.allocate(Math.max(bytes, BLOCK_BYTES))
+              : spare.pop().clear();
+      usedBytes += block.capacity();
+      return block;
+    }
+
+    private void give(ByteBuffer block) {
+      usedBytes -= block.capacity();
+      if (block.capacity() == BLOCK_BYTES) {
+        spare.push(block);
+      }
+    }
+  }
+
+  final long connection;
+
+  /** How many of the sender's calls its gate has started in {@link #turn}. */
+  int started;
+
+  long turn;
+
+  private final ArrayDeque<ByteBuffer> blocks = new ArrayDeque<>(1);
+  private int head;
+  private int size;
+
+  Backlog(long connection) {
+    this.connection = connection;
+  }
+
+  int size() {
+    return size;
+  }
+
+  long oldestReadNanos() {
+    return blocks.getFirst().getLong(head);
+  }
+
+  void add(Message request, Arrival arrival, Blocks memory) {
+    int bytes = PREFIX_BYTES + request.length();
+    if (size++ == 0 || blocks.getLast().remaining() < bytes) {
+      blocks.add(memory.take(bytes));
+    }
+    blocks
+        .getLast()
+        .putLong(arrival.readNanos)
+        .putLong(arrival.arrivedNanos)
+        .putLong(arrival.echoNanos)
+        .put((byte) (arrival.heldUp ? 1 : 0))
+        .put(request.bytes(), request.offset(), request.length());
+  }
+
+  /** Takes the oldest out. Its bytes last until a request is added to the same memory. */
+  void remove(Message request, Arrival arrival, Blocks memory) {
+    ByteBuffer block = blocks.getFirst();
+    arrival.of(
+        block.getLong(head + Long.BYTES),
+        block.getLong(head),
+        block.getLong(head + 2 * Long.BYTES),
+        block.get(head + 3 * Long.BYTES) != 0);
+    head +=
+        PREFIX_BYTES
+            + request.wrap(block.array(), block.arrayOffset() + head + PREFIX_BYTES).length();
+    size--;
+    if (head == block.position()) {
+      head = 0;
+      memory.give(blocks.remove());
+    }
+  }
+}

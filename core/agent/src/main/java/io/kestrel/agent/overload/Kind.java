@@ -1,0 +1,38 @@
+package io.kestrel.agent.overload;
+
+import io.kestrel.diameter.Command;
+
+/**
+ * The classes of request, each with a gate of its own. The sizes are shares of {@code maxInFlight},
+ * whose default gives a busy thread turns of about 10 ms, and room for two seconds of its work.
+ */
+enum Kind {
+  AUTHENTICATION(32, 1, 1600),
+  /** There are fewer of these than of AIRs, so an attach that has begun is not held back. */
+  UPDATE(32, 5, 800),
+  QUERY(256, 1, 200);
+
+  private final int turnsToFill;
+  final int delayFactor;
+  private final long waitingBytesEach;
+
+  Kind(int turnsToFill, int delayFactor, long waitingBytesEach) {
+    this.turnsToFill = turnsToFill;
+    this.delayFactor = delayFactor;
+    this.waitingBytesEach = waitingBytesEach;
+  }
+
+  static Kind of(Command command) {
+    return command == Command.AUTHENTICATION_INFORMATION
+        ? AUTHENTICATION
+        : command == Command.SEND_ROUTING_INFO_FOR_SM ? QUERY : UPDATE;
+  }
+
+  int callsPerTurn(int maxInFlight) {
+    return Math.ceilDiv(maxInFlight, turnsToFill);
+  }
+
+  long waitingBytes(int maxInFlight) {
+    return waitingBytesEach * maxInFlight;
+  }
+}
