@@ -9,4 +9,11 @@
   </parent>
   <artifactId>kestrel-aka</artifactId>
   <description>Milenage, KASME and sequence numbers</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-codec</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
 </project>

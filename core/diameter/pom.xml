@@ -9,4 +9,11 @@
   </parent>
   <artifactId>kestrel-diameter</artifactId>
   <description>The Diameter codec, dictionary and peer state machine</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-codec</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
 </project>

@@ -1,7 +1,7 @@
 package io.kestrel.aka;
 
-import static io.kestrel.aka.BigEndian.getLong;
-import static io.kestrel.aka.BigEndian.putLong;
+import static io.kestrel.codec.BigEndian.getLong;
+import static io.kestrel.codec.BigEndian.putLong;
 
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;

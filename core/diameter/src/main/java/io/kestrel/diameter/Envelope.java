@@ -1,5 +1,6 @@
 package io.kestrel.diameter;
 
+import io.kestrel.codec.BigEndian;
 import org.jspecify.annotations.Nullable;
 
 /** What an answer copies from its request (RFC 6733 6.2). It outlives the request's bytes. */

@@ -1,5 +1,6 @@
 package io.kestrel.diameter;
 
+import io.kestrel.codec.BigEndian;
 import java.util.Arrays;
 
 /**

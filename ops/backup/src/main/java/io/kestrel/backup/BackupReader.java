@@ -30,7 +30,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   public record Entry(Subscriber subscriber, boolean deleted) {}
 
   private final DataInputStream in;
-  private final Envelope envelope;
+  private final BackupCipher envelope;
   private final Map<String, Profile> profiles = new TreeMap<>();
   private final Deque<Entry> entries = new ArrayDeque<>();
   private List<Host> mmes = List.of();
@@ -40,7 +40,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   public BackupReader(InputStream in, PrivateKey key) throws IOException {
     this.in = new DataInputStream(new BufferedInputStream(in));
     try {
-      envelope = Envelope.open(this.in, key);
+      envelope = BackupCipher.open(this.in, key);
     } catch (GeneralSecurityException e) {
       throw unreadable(e);
     }
@@ -49,11 +49,11 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   }
 
   public String id() {
-    return Envelope.idOf(envelope.header());
+    return BackupCipher.idOf(envelope.header());
   }
 
   public Instant taken() {
-    return Envelope.takenOf(envelope.header());
+    return BackupCipher.takenOf(envelope.header());
   }
 
   /** Complete once every entry has been read. */
@@ -89,7 +89,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   private void readFrame() throws IOException {
     Decoder frame = new Decoder(openFrame());
     frames++;
-    switch (frame.getEnum(Envelope.Kind.values())) {
+    switch (frame.getEnum(BackupCipher.Kind.values())) {
       case PROFILES ->
           frame.getAll(Profile::decode).forEach(profile -> profiles.put(profile.name(), profile));
       case SUBSCRIBERS -> {

@@ -25,13 +25,13 @@ public final class BackupWriter {
   private static final byte[] TRAILER = "KHSS-END-OF-FILE".getBytes(US_ASCII);
 
   private final DataOutputStream out;
-  private final Envelope envelope;
+  private final BackupCipher envelope;
 
   /** The time is when the first subscriber had yet to be read. */
   public BackupWriter(OutputStream out, PublicKey recipient, Instant taken) throws IOException {
     this.out = new DataOutputStream(out);
     try {
-      envelope = Envelope.create(recipient, taken);
+      envelope = BackupCipher.create(recipient, taken);
     } catch (GeneralSecurityException e) {
       throw new IOException("the backup key cannot be used", e);
     }
@@ -48,24 +48,24 @@ public final class BackupWriter {
 
   /** A later profile replaces an earlier one of its name. */
   public void writeProfiles(List<Profile> profiles) throws IOException {
-    Encoder frame = new Encoder().putEnum(Envelope.Kind.PROFILES);
+    Encoder frame = new Encoder().putEnum(BackupCipher.Kind.PROFILES);
     write(frame.putAll(profiles, frame::put));
   }
 
   /** The MMEs that serve the subscribers. */
   public void writeMmes(List<Host> mmes) throws IOException {
-    Encoder frame = new Encoder().putEnum(Envelope.Kind.MMES);
+    Encoder frame = new Encoder().putEnum(BackupCipher.Kind.MMES);
     write(frame.putAll(mmes, frame::put));
   }
 
   public void writeSubscribers(List<Subscriber> subscribers, List<Subscriber> deleted)
       throws IOException {
-    Encoder frame = new Encoder().putEnum(Envelope.Kind.SUBSCRIBERS);
+    Encoder frame = new Encoder().putEnum(BackupCipher.Kind.SUBSCRIBERS);
     write(frame.putAll(subscribers, frame::put).putAll(deleted, frame::put));
   }
 
   public void finish() throws IOException {
-    write(new Encoder().putEnum(Envelope.Kind.END));
+    write(new Encoder().putEnum(BackupCipher.Kind.END));
     out.write(TRAILER);
     out.flush();
   }

@@ -52,8 +52,8 @@ public final class Ledger {
   /** Notes a new backup, so that its restore can tell this ledger from a lost one. */
   public void appendBackup(Path backup, String masterKeyId) throws IOException {
     try (InputStream in = Files.newInputStream(backup)) {
-      byte[] header = Envelope.readHeader(in);
-      append(new Restore(Envelope.takenOf(header), Envelope.idOf(header), 0), masterKeyId);
+      byte[] header = BackupCipher.readHeader(in);
+      append(new Restore(BackupCipher.takenOf(header), BackupCipher.idOf(header), 0), masterKeyId);
     }
   }
 

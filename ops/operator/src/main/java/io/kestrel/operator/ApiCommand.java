@@ -17,7 +17,7 @@ import picocli.CommandLine.Spec;
 
 /** A command that calls the admin API and prints what it learns. */
 public abstract class ApiCommand implements Callable<Integer> {
-  @Mixin protected final Connection connection = new Connection();
+  @Mixin protected final ApiOptions connection = new ApiOptions();
   @Spec @Nullable CommandSpec spec;
   private boolean failed;
 

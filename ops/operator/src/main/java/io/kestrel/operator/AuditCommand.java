@@ -24,7 +24,7 @@ public final class AuditCommand extends ApiCommand {
     Fields.inRange("--parallel", parallel, 1, 256);
     int partitions = api.status().owners().size();
     List<AuditResult> results;
-    try (Progress progress = Progress.ofSteps("Audit", partitions)) {
+    try (TerminalProgress progress = TerminalProgress.ofSteps("Audit", partitions)) {
       results =
           IntStream.range(0, partitions)
               .boxed()

@@ -5,8 +5,8 @@ import io.javalin.config.JavalinConfig;
 import io.javalin.json.JavalinJackson;
 import io.javalin.util.JavalinBindException;
 import io.kestrel.admin.access.AuditLog;
-import io.kestrel.admin.access.Gate;
 import io.kestrel.admin.access.Token;
+import io.kestrel.admin.access.TokenCheck;
 import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.watch.AgentCounts;
@@ -35,7 +35,7 @@ public final class AdminServer implements AutoCloseable {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
   private final Cluster cluster;
-  private final Gate gate;
+  private final TokenCheck gate;
   private final AuditLog audit;
   private final Metrics metrics;
   private final Optional<SslContextFactory.Server> tls;
@@ -52,7 +52,7 @@ public final class AdminServer implements AutoCloseable {
       throws IOException {
     cluster =
         new Cluster(reactor, client, settings.siteNames(), settings.site(), settings.topology());
-    gate = new Gate(settings.tokens());
+    gate = new TokenCheck(settings.tokens());
     audit = new AuditLog(settings.auditLog());
     var counts = new AgentCounts(agents.stream().map(thread -> thread.agent().metrics()).toList());
     metrics = new Metrics(counts, audit);

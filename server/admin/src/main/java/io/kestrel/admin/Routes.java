@@ -5,7 +5,7 @@ import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import io.kestrel.admin.access.AuditLog;
-import io.kestrel.admin.access.Gate;
+import io.kestrel.admin.access.TokenCheck;
 import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.operate.AgentRoutes;
@@ -46,7 +46,7 @@ final class Routes {
     this.cluster = cluster;
   }
 
-  void guard(Gate gate, AuditLog audit) {
+  void guard(TokenCheck gate, AuditLog audit) {
     http.before(request ->
         request
             .header("Cache-Control", "no-store")

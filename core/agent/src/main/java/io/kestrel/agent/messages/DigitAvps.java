@@ -4,13 +4,16 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.diameter.Tbcd;
 import io.kestrel.protocol.Digits;
 
 /**
  * Reads and writes {@link Digits} as text and as TBCD (TS 29.329 6.3.2), with no string in between.
  */
 final class DigitAvps {
-  private static final int FILLER = 0xf;
+
+  /** Of a long. */
+  private static final int MAX_WIDTH = 19;
 
   private DigitAvps() {}
 
@@ -25,17 +28,8 @@ final class DigitAvps {
   }
 
   static long tbcd(AvpReader avp) {
-    byte[] bytes = avp.array();
-    int start = avp.dataOffset();
-    int count = 2 * avp.dataLength();
-    if (count > 0 && (bytes[start + avp.dataLength() - 1] >> 4 & 0xf) == FILLER) {
-      count--;
-    }
-    long packed = 1;
-    for (int i = 0; i < count; i++) {
-      packed = append(packed, bytes[start + i / 2] >> 4 * (i & 1) & 0xf, avp);
-    }
-    return checked(packed, count, avp);
+    long packed = Tbcd.read(avp.array(), avp.dataOffset(), avp.dataLength());
+    return checked(packed, packed < 10 ? 0 : width(packed) - 1, avp);
   }
 
   static MessageWriter putText(MessageWriter out, Avp avp, long digits) {
@@ -57,16 +51,7 @@ final class DigitAvps {
   static MessageWriter putTbcd(MessageWriter out, Avp avp, long digits) {
     int count = width(digits) - 1;
     int start = out.reserveOctets(avp, (count + 1) / 2);
-    byte[] bytes = out.array();
-    long rest = digits;
-    if (count % 2 == 1) {
-      bytes[start + count / 2] = (byte) (FILLER << 4 | rest % 10);
-      rest /= 10;
-    }
-    for (int i = count / 2 - 1; i >= 0; i--, rest /= 100) {
-      int pair = (int) (rest % 100);
-      bytes[start + i] = (byte) (pair % 10 << 4 | pair / 10);
-    }
+    Tbcd.write(digits, count, out.array(), start);
     return out;
   }
 
@@ -93,7 +78,7 @@ final class DigitAvps {
 
   private static int width(long value) {
     int width = 1;
-    for (long bound = 10; bound <= value; bound *= 10) {
+    for (long bound = 10; bound <= value && width < MAX_WIDTH; bound *= 10) {
       width++;
     }
     return width;

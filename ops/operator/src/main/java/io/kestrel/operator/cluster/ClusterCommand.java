@@ -6,7 +6,7 @@ import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ConfigException;
 import io.kestrel.config.Member;
 import io.kestrel.config.setup.ClusterEditor;
-import io.kestrel.operator.Connection;
+import io.kestrel.operator.ApiOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +77,7 @@ public final class ClusterCommand {
       })
   void removeNode(
       @Mixin DeploymentOptions files,
-      @Mixin Connection connection,
+      @Mixin ApiOptions connection,
       @Parameters(paramLabel = "NODE", description = NODE) String name)
       throws Exception {
     ClusterEditor editor = files.editor();
@@ -127,7 +127,7 @@ public final class ClusterCommand {
     files.adviseCopy();
   }
 
-  private static void requireLeft(Member node, Connection connection) throws IOException {
+  private static void requireLeft(Member node, ApiOptions connection) throws IOException {
     try (AdminClient admin = connection.open()) {
       if (!ClusterEditor.hasLeft(node, admin.status())) {
         throw new ConfigException(

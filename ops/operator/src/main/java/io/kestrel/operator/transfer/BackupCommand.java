@@ -5,7 +5,7 @@ import io.kestrel.backup.BackupWriter;
 import io.kestrel.backup.Ledger;
 import io.kestrel.config.setup.PrivateFile;
 import io.kestrel.operator.ApiCommand;
-import io.kestrel.operator.Progress;
+import io.kestrel.operator.TerminalProgress;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -26,7 +26,7 @@ public final class BackupCommand extends ApiCommand {
     long began = System.nanoTime();
     String masterKeyId = LedgerOption.masterKeyId(api.status());
     try (var backup = PrivateFile.createNew(file);
-        Progress progress = Progress.ofBytes("Backup", -1);
+        TerminalProgress progress = TerminalProgress.ofBytes("Backup", -1);
         InputStream in = api.download("POST", "/v1/backup", null)) {
       long bytes = progress.watch(in).transferTo(backup.out());
       if (!BackupWriter.isFinished(backup.draft())) {

@@ -3,7 +3,7 @@ package io.kestrel.operator.transfer;
 import io.kestrel.backup.BackupKeys;
 import io.kestrel.backup.BackupReader;
 import io.kestrel.config.Secrets;
-import io.kestrel.operator.Progress;
+import io.kestrel.operator.TerminalProgress;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Profile;
 import java.io.IOException;
@@ -58,7 +58,7 @@ record BackupFile(
 
   private static <T> T read(Path file, PrivateKey key, String task, Reading<T> reading)
       throws IOException {
-    try (Progress progress = Progress.ofBytes(task, Files.size(file));
+    try (TerminalProgress progress = TerminalProgress.ofBytes(task, Files.size(file));
         InputStream in = Files.newInputStream(file)) {
       return reading.read(new BackupReader(progress.watch(in), key));
     }

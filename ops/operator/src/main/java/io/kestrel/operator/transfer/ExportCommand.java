@@ -17,7 +17,7 @@ import io.kestrel.importer.KnownCard;
 import io.kestrel.importer.TransportKey;
 import io.kestrel.importer.write.RowWriter;
 import io.kestrel.operator.ApiCommand;
-import io.kestrel.operator.Progress;
+import io.kestrel.operator.TerminalProgress;
 import io.kestrel.protocol.Profile;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -118,14 +118,15 @@ public final class ExportCommand extends ApiCommand {
         status.subscribers(),
         Optional.empty(),
         rows -> {
-          try (Progress progress = Progress.ofSteps("Export", status.subscribers())) {
+          try (TerminalProgress progress =
+              TerminalProgress.ofSteps("Export", status.subscribers())) {
             copy(api, status.owners().size(), rows, progress);
           }
         });
   }
 
   /** Each page waits a wide-area round trip, so several partitions are read at once. */
-  private void copy(AdminClient api, int partitions, RowWriter rows, Progress progress)
+  private void copy(AdminClient api, int partitions, RowWriter rows, TerminalProgress progress)
       throws IOException {
     List<Place> due = IntStream.range(0, partitions).mapToObj(at -> new Place(at, null)).toList();
     while (!due.isEmpty()) {

@@ -14,7 +14,7 @@ import io.kestrel.importer.TransportKey;
 import io.kestrel.importer.read.ReadOptions;
 import io.kestrel.importer.read.RowReader;
 import io.kestrel.operator.ApiCommand;
-import io.kestrel.operator.Progress;
+import io.kestrel.operator.TerminalProgress;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Subscriber;
 import java.io.IOException;
@@ -156,7 +156,7 @@ public final class ImportCommand extends ApiCommand {
   private void rehearse(@Nullable AdminClient api) throws IOException {
     Consumer<SubscriberWrite> taken = show ? write -> say(describe(write)) : _ -> {};
     Checkpoint.Counts counts;
-    try (Progress progress = Progress.ofBytes("Check", Files.size(file));
+    try (TerminalProgress progress = TerminalProgress.ofBytes("Check", Files.size(file));
         InputStream in = Files.newInputStream(file);
         Notes rows = open(progress.watch(in))) {
       counts = new DryRun(api, rows, existing(), taken, this::refuse).run();
@@ -189,7 +189,7 @@ public final class ImportCommand extends ApiCommand {
     var checkpoint =
         new Checkpoint(file, requireNonNullElse(progressFile, Path.of(file + ".progress")));
     Checkpoint.Counts counts;
-    try (Progress progress = Progress.ofBytes("Import", Files.size(file));
+    try (TerminalProgress progress = TerminalProgress.ofBytes("Import", Files.size(file));
         InputStream in = Files.newInputStream(file);
         Notes rows = open(progress.watch(in))) {
       counts =

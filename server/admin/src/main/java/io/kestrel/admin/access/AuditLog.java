@@ -60,13 +60,13 @@ public final class AuditLog implements AutoCloseable {
   }
 
   public void record(Context http) {
-    if (Gate.holder(http) != null && !Gate.isRead(http)) {
+    if (TokenCheck.holder(http) != null && !TokenCheck.isRead(http)) {
       trailOf(http).add(http.statusCode(), http.attribute(DETAIL));
     }
   }
 
   public Trail trailOf(Context http) {
-    String holder = requireNonNull(Gate.holder(http));
+    String holder = requireNonNull(TokenCheck.holder(http));
     String from = http.ip();
     String method = http.method().name();
     String path = http.path();

@@ -1,7 +1,7 @@
 package io.kestrel.admin.operate;
 
 import io.javalin.http.Context;
-import io.kestrel.admin.access.Queries;
+import io.kestrel.admin.access.QueryParameters;
 import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.api.ApiException;
@@ -37,7 +37,8 @@ public final class AgentRoutes {
   }
 
   public void reset(Context http) throws InterruptedException {
-    Duration gap = Duration.ofMillis(Queries.number(http, "gapMillis", 1000, MAX_GAP_MILLIS));
+    Duration gap =
+        Duration.ofMillis(QueryParameters.number(http, "gapMillis", 1000, MAX_GAP_MILLIS));
     List<String> prefixes = http.queryParams("prefix");
     if (!prefixes.stream().allMatch(prefix -> prefix.matches("[0-9]{5,15}"))) {
       throw ApiException.invalid("a prefix is an MCC, an MNC and any further digits of an IMSI");
@@ -62,7 +63,8 @@ public final class AgentRoutes {
   /** Answers when the time is up. */
   public void trace(Context http) throws InterruptedException {
     long imsi = Fields.imsi(http.pathParam("imsi"));
-    Duration duration = Duration.ofSeconds(Queries.number(http, "seconds", 60, Trace.MAX_SECONDS));
+    Duration duration =
+        Duration.ofSeconds(QueryParameters.number(http, "seconds", 60, Trace.MAX_SECONDS));
     // An unknown IMSI is worth tracing too.
     long msisdn =
         cluster.run(cluster.call(new Provision.Get(imsi, false))) instanceof Answer.Found found

@@ -1,7 +1,7 @@
 package io.kestrel.admin.operate;
 
 import io.javalin.http.Context;
-import io.kestrel.admin.access.Queries;
+import io.kestrel.admin.access.QueryParameters;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
@@ -24,7 +24,7 @@ public final class AuditRoute {
 
   public void get(Context http) {
     int partition =
-        Queries.number(
+        QueryParameters.number(
             "partition", http.pathParam("partition"), 0, cluster.topology().partitions() - 1);
     http.json(new Comparison(cluster.siteNames(), this::askEverySite, RECHECK_PAUSE).of(partition));
   }

@@ -3,7 +3,7 @@ package io.kestrel.admin.provision;
 import static java.util.Objects.requireNonNullElse;
 
 import io.javalin.http.Context;
-import io.kestrel.admin.access.Queries;
+import io.kestrel.admin.access.QueryParameters;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.admin.cluster.SqnMark;
@@ -51,13 +51,13 @@ public final class ListRoute {
   /** A long listing is quicker if it reads several partitions at once. */
   public void ofPartition(Context http) {
     int partition =
-        Queries.number(
+        QueryParameters.number(
             "partition", http.pathParam("partition"), 0, cluster.topology().partitions() - 1);
     list(http, partition, partition + 1);
   }
 
   private void list(Context http, int firstPartition, int endPartition) {
-    int limit = Queries.number(http, "limit", 100, SubscriberPage.MAX_LIMIT);
+    int limit = QueryParameters.number(http, "limit", 100, SubscriberPage.MAX_LIMIT);
     Place at = start(http, firstPartition, endPartition);
     SqnMark mark = cluster.sqnMark();
     List<SubscriberView> found = new ArrayList<>();

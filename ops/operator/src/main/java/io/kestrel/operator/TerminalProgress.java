@@ -10,12 +10,12 @@ import me.tongfei.progressbar.wrapped.ProgressBarWrappedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A progress bar, drawn only where a person is watching. */
-public final class Progress implements AutoCloseable {
+public final class TerminalProgress implements AutoCloseable {
   private static final long MEBIBYTE = 1 << 20;
 
   private final @Nullable ProgressBar bar;
 
-  private Progress(ProgressBarBuilder builder) {
+  private TerminalProgress(ProgressBarBuilder builder) {
     bar =
         Optional.ofNullable(System.console()).filter(Console::isTerminal).isEmpty()
             ? null
@@ -26,13 +26,13 @@ public final class Progress implements AutoCloseable {
                 .build();
   }
 
-  public static Progress ofSteps(String task, long steps) {
-    return new Progress(new ProgressBarBuilder().setTaskName(task).setInitialMax(steps));
+  public static TerminalProgress ofSteps(String task, long steps) {
+    return new TerminalProgress(new ProgressBarBuilder().setTaskName(task).setInitialMax(steps));
   }
 
   /** A negative size is unknown. */
-  public static Progress ofBytes(String task, long bytes) {
-    return new Progress(
+  public static TerminalProgress ofBytes(String task, long bytes) {
+    return new TerminalProgress(
         new ProgressBarBuilder().setTaskName(task).setInitialMax(bytes).setUnit(" MiB", MEBIBYTE));
   }
 

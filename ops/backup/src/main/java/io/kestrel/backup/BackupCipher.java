@@ -28,7 +28,7 @@ import javax.crypto.spec.SecretKeySpec;
  * <p>Each backup has a key of its own. A frame's nonce is its position and the header is its
  * associated data, so no part can be changed, dropped or moved unnoticed. The last is an END frame.
  */
-final class Envelope {
+final class BackupCipher {
   enum Kind {
     PROFILES,
     SUBSCRIBERS,
@@ -49,14 +49,14 @@ final class Envelope {
   private final SecretKey key;
   private long frames;
 
-  private Envelope(byte[] header, SecretKey shared) {
+  private BackupCipher(byte[] header, SecretKey shared) {
     this.header = header;
     this.key = new SecretKeySpec(shared.getEncoded(), "AES");
   }
 
-  static Envelope create(PublicKey recipient, Instant taken) throws GeneralSecurityException {
+  static BackupCipher create(PublicKey recipient, Instant taken) throws GeneralSecurityException {
     KEM.Encapsulated capsule = KEM.getInstance("DHKEM").newEncapsulator(recipient).encapsulate();
-    return new Envelope(
+    return new BackupCipher(
         ByteBuffer.allocate(HEADER_BYTES)
             .put(MAGIC)
             .putShort(VERSION)
@@ -80,10 +80,10 @@ final class Envelope {
     return header;
   }
 
-  static Envelope open(InputStream in, PrivateKey recipient)
+  static BackupCipher open(InputStream in, PrivateKey recipient)
       throws IOException, GeneralSecurityException {
     byte[] header = readHeader(in);
-    return new Envelope(
+    return new BackupCipher(
         header,
         KEM.getInstance("DHKEM")
             .newDecapsulator(recipient)

@@ -4,8 +4,8 @@ import io.javalin.http.Context;
 import io.kestrel.api.Fields;
 
 /** Reads numbers from a URL. */
-public final class Queries {
-  private Queries() {}
+public final class QueryParameters {
+  private QueryParameters() {}
 
   /** A query parameter from 1 to {@code max}. */
   public static int number(Context http, String name, int usual, int max) {

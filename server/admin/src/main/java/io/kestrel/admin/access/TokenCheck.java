@@ -11,13 +11,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Admits requests by their token. Only a GET is open to a read-only one. */
-public final class Gate {
+public final class TokenCheck {
   private static final String SCHEME = "Bearer ";
   private static final String HOLDER = "holder";
 
   private volatile List<Token> tokens;
 
-  public Gate(List<Token> tokens) {
+  public TokenCheck(List<Token> tokens) {
     this.tokens = tokens;
   }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that say which admin API a command calls. */
-public final class Connection {
+public final class ApiOptions {
   @Option(
       names = "--admin",
       paramLabel = "URL",
