@@ -34,6 +34,13 @@ public final class Faults {
     lab.processes().pause(members);
   }
 
+  /** Stops processes for good, with their connections left open, as when a site loses power. */
+  public void freeze(List<Member> members, boolean losesDisks)
+      throws IOException, InterruptedException {
+    markStopped(members, losesDisks ? Fault.DISK_LOST : Fault.NODE_STOPPED);
+    lab.processes().pause(members);
+  }
+
   public void killToHarm(Member node) throws IOException, InterruptedException {
     killToHarm(List.of(node));
   }

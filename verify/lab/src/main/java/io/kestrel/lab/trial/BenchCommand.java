@@ -21,8 +21,6 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     description = "Measure a lab under checked load. Exits 1 on a violation.")
 public final class BenchCommand implements Callable<Integer> {
-  /** After a kill, so much time is reported apart. */
-  private static final Duration HANDOVER = Duration.ofSeconds(3);
 
   private static final Duration RISE = Duration.ofSeconds(2);
 
@@ -58,7 +56,7 @@ public final class BenchCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     Rates rates = load.rates();
     furtherScales.forEach(scale -> load.rates(scale.doubleValue())); // A bad one is refused now.
-    Duration least = killAfter == null ? Duration.ZERO : killAfter.plus(HANDOVER);
+    Duration least = killAfter == null ? Duration.ZERO : killAfter.plus(outage.handover());
     if (duration.compareTo(least) <= 0) {
       throw new LabException("--duration must be over " + least.toSeconds() + "s");
     }
@@ -73,16 +71,15 @@ public final class BenchCommand implements Callable<Integer> {
     boolean deadThroughout = Duration.ZERO.equals(killAfter);
     trial.returnsSite = returns;
     if (deadThroughout) {
-      outage.begin(trial, "kill");
+      outage.beginBeforeLoad(trial);
     }
     trial.warmUp(rates, load.warmUp);
     if (killAfter == null || deadThroughout) {
       summary.measure(trial, deadThroughout ? "dead" : "steady", duration);
     } else {
       summary.measure(trial, "steady", killAfter);
-      outage.begin(trial, "handover");
-      trial.watch(HANDOVER);
-      summary.measure(trial, "dead", duration.minus(killAfter).minus(HANDOVER));
+      outage.beginUnderLoad(trial);
+      summary.measure(trial, "dead", duration.minus(killAfter).minus(outage.handover()));
     }
     for (BigDecimal scale : furtherScales) {
       if (trial.isFarBehind()) {

@@ -31,7 +31,7 @@ public final class DemoCommand implements Callable<Integer> {
     trial.warmUp(Trial.gentleRates(), SCENE.multipliedBy(2));
     trial.phase("three sites");
     trial.watch(SCENE);
-    trial.killSite("site a killed", false);
+    trial.killSite("site a killed", false, false);
     trial.watch(SCENE);
     trial.phase("site a returns");
     trial.faults().repair();

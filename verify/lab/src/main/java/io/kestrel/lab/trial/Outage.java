@@ -6,12 +6,14 @@ import io.kestrel.load.report.LoadReport;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.Option;
 
 /** The death of site a, and its return under load. */
 final class Outage {
   private static final String PHASE = "return";
+  private static final String HANDOVER = "handover";
 
   /** The MMEs are all home this long after their site serves. */
   private static final Duration HOMECOMING = Duration.ofSeconds(5);
@@ -19,11 +21,27 @@ final class Outage {
   @Option(names = "--empty-disk", description = "Site a returns with empty disks, and rebuilds.")
   boolean emptyDisk;
 
+  @Option(
+      names = "--silently",
+      description = "Site a closes no connection as it dies, so its MMEs wait for their timeout.")
+  boolean silently;
+
   private double listensSeconds;
   private double servesSeconds;
 
-  void begin(Trial trial, String phase) throws IOException, InterruptedException {
-    trial.killSite(phase, emptyDisk);
+  /** The time after the death that is reported apart. It covers the move of the site's MMEs. */
+  Duration handover() {
+    return Duration.ofSeconds(silently ? 6 : 3);
+  }
+
+  void beginUnderLoad(Trial trial) throws IOException, InterruptedException {
+    trial.killSite(HANDOVER, emptyDisk, silently);
+    trial.watch(handover());
+    trial.lab().processes().kill(trial.lab().processes().named("a"));
+  }
+
+  void beginBeforeLoad(Trial trial) throws IOException, InterruptedException {
+    trial.killSite("kill", emptyDisk, false);
   }
 
   /** Starts the site, in a phase that lasts until it serves all partitions and its own MMEs. */
@@ -41,16 +59,16 @@ final class Outage {
     trial.watch(HOMECOMING);
   }
 
-  /** The requests of the return, if there was one, by the site that they were first sent to. */
+  /** The requests of the handover and the return, by the site that they were first sent to. */
   void print(LoadReport report, PrintWriter out) {
+    Figures.named(report, HANDOVER)
+        .ifPresent(phase -> {
+          printBySite(phase, Trial.REQUESTS, out);
+          printBySite(phase, List.of(Kind.RACING_ULR, Kind.ATTACH), out);
+        });
     Figures.named(report, PHASE)
         .ifPresent(phase -> {
-          for (Kind kind : Trial.REQUESTS) {
-            for (String site : LabShape.SITES) {
-              String subject = BenchSummary.lowerCase(kind) + "_at_" + site;
-              out.println(BenchSummary.waits(phase, subject, phase.at(site, kind)));
-            }
-          }
+          printBySite(phase, Trial.REQUESTS, out);
           out.printf(
               Locale.ROOT,
               "%s site_a listens_s=%.1f serves_s=%.1f%n",
@@ -58,5 +76,14 @@ final class Outage {
               listensSeconds,
               servesSeconds);
         });
+  }
+
+  private static void printBySite(Figures phase, List<Kind> kinds, PrintWriter out) {
+    for (Kind kind : kinds) {
+      for (String site : LabShape.SITES) {
+        String subject = BenchSummary.lowerCase(kind) + "_at_" + site;
+        out.println(BenchSummary.waits(phase, subject, phase.at(site, kind)));
+      }
+    }
   }
 }

@@ -30,7 +30,6 @@ public final class StormCommand implements Callable<Integer> {
   /** One phone in so many attaches again. */
   private static final int REATTACHING = 10;
 
-  private static final Duration HANDOVER = Duration.ofSeconds(3);
 
   @Option(
       names = "--scale",
@@ -83,8 +82,7 @@ public final class StormCommand implements Callable<Integer> {
     trial.warmUp(Rates.PEAK.times(scale), step.multipliedBy(2));
     trial.phase("peak");
     trial.watch(step);
-    outage.begin(trial, "handover");
-    trial.watch(HANDOVER);
+    outage.beginUnderLoad(trial);
     trial.phase("re-attach");
     reattach(trial);
     trial.phase("ramp");

@@ -143,11 +143,13 @@ public final class Trial {
   }
 
   /** Begins a phase in which site a dies, once the last phase's requests have had their answers. */
-  void killSite(String phase, boolean losesDisks) throws IOException, InterruptedException {
+  void killSite(String phase, boolean losesDisks, boolean silently) throws IOException, InterruptedException {
     phase(phase);
     Thread.sleep(SETTLE);
     List<Member> site = lab.processes().named("a");
-    if (losesDisks) {
+    if (silently) {
+      faults.freeze(site, losesDisks);
+    } else if (losesDisks) {
       faults.killToHarm(site);
     } else {
       faults.kill(site);
