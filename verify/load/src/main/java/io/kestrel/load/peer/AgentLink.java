@@ -52,7 +52,7 @@ final class AgentLink implements Peer.Handler {
   }
 
   boolean isUsable() {
-    return isOpen() && connection != null && connection.isWritable();
+    return isOpen() && connection != null && (connection.isWritable() || client.isMoving());
   }
 
   long openedNanos() {
@@ -99,6 +99,7 @@ final class AgentLink implements Peer.Handler {
       // Nothing at all has come for a whole timeout, so the agent is frozen or cut off.
       if (heardNanos < oldest.sentNanos && connection != null) {
         connection.reset();
+        client.beginMove();
       }
       client.onFailed(oldest, Transaction.TIMED_OUT);
     }
@@ -149,6 +150,9 @@ final class AgentLink implements Peer.Handler {
     peer = null;
     connection = null;
     redial();
+    if (!pending.isEmpty()) {
+      client.beginMove();
+    }
     while (!pending.isEmpty()) {
       client.onFailed(removeOldest(), Transaction.CONNECTION_LOST);
     }

@@ -38,6 +38,7 @@ public final class Client {
   private final long returnNanos;
   private int endToEndId;
   private boolean away;
+  private long movingUntilNanos = Long.MIN_VALUE;
 
   /**
    * Dials at its first {@link #poll}.
@@ -130,6 +131,16 @@ public final class Client {
   /** Says goodbye to every site. Do not poll afterwards. */
   public void disconnect() {
     links.forEach(AgentLink::disconnect);
+  }
+
+  /** All that waited on a lost connection goes to the others at once. */
+  void beginMove() {
+    movingUntilNanos = network.nowNanos() + network.timeoutNanos();
+  }
+
+  /** Whether a long queue may be of our own making, and so is no reason to give a request up. */
+  boolean isMoving() {
+    return network.nowNanos() < movingUntilNanos;
   }
 
   void onAnswer(Transaction transaction, Message answer, Result result) {
