@@ -57,6 +57,7 @@ public final class Agent implements Core {
   private @Nullable Redialler redialler;
   private @Nullable Runnable stopped;
   private long polledNanos;
+  private long connectedNanos;
 
   /**
    * Starts with no connections.
@@ -124,6 +125,7 @@ public final class Agent implements Core {
   /** Says goodbye to every peer, and finishes what is under way. It takes a few seconds at most. */
   public void stop(Runnable stopped) {
     this.stopped = stopped;
+    connectedNanos = client.nowNanos();
     peers.stop();
   }
 
@@ -195,7 +197,11 @@ public final class Agent implements Core {
     }
     metrics.publish(
         new AgentMetrics.Gauges(admission.isOverloaded(), client.inFlight(), peers.describe()));
-    if (stopped != null && peers.isEmpty()) {
+    if (!peers.isEmpty()) {
+      connectedNanos = nowNanos;
+    }
+    // A node may have sent a notice before it heard of the close, and must be told of its fate.
+    if (stopped != null && nowNanos - connectedNanos > 2 * client.timings().roundTripNanos()) {
       stopped.run();
       stopped = null;
     }

@@ -86,6 +86,9 @@ final class Transactions {
     if (next().envelope.heldBytes() > MAX_HELD_BYTES) {
       throw new DiameterException(Result.UNABLE_TO_COMPLY);
     }
+    if (!request.isRetransmitted() && origin.sampler().takes(arrival.readNanos())) {
+      client.sample(origin.hostKey(), request.endToEndId(), arrival.echoNanos());
+    }
     Transaction transaction = spare.pop();
     transaction.open(link, origin, request, arrival, client.nowNanos());
     transaction.elsewhere = elsewhere;

@@ -40,6 +40,7 @@ public final class NodeClient implements Core {
   private final IdentityHashMap<Link, ShardLink> shardsByLink = new IdentityHashMap<>();
   private final Set<ToNode.Reaches> reached = new LinkedHashSet<>();
 
+  private final List<ToNode.Sample> samples = new ArrayList<>();
   private BiConsumer<Link, ToAgent.Deliver> notices = (_, _) -> {};
   private Topology topology;
   private long nowNanos;
@@ -91,6 +92,11 @@ public final class NodeClient implements Core {
     if (reached.removeIf(reaches -> reaches.connection() == connection)) {
       broadcast(new ToNode.Disconnected(connection));
     }
+  }
+
+  /** Tells every shard, with the next heartbeat, of a time before a host first sent a request. */
+  public void sample(long hostKey, int endToEndId, long sentAfterNanos) {
+    samples.add(new ToNode.Sample(hostKey, endToEndId, sentAfterNanos));
   }
 
   /** Names who writes notices. It tells the link that a copy came by how that ended. */
@@ -189,7 +195,7 @@ public final class NodeClient implements Core {
     sinceHeartbeatNanos += turnNanos;
     if (sinceHeartbeatNanos >= timings.heartbeatNanos()) {
       sinceHeartbeatNanos = 0;
-      broadcast(new ToNode.Heartbeat(nowNanos));
+      sendHeartbeats();
     }
     for (int i = 0; i < shards.size(); i++) {
       ShardLink shard = shards.get(i);
@@ -245,6 +251,20 @@ public final class NodeClient implements Core {
       case Request.Partitioned partitioned -> partitioned.partition();
       default -> throw new IllegalArgumentException(request + " is for one shard");
     };
+  }
+
+  private void sendHeartbeats() {
+    for (ShardLink shard : shards) {
+      List<ToNode.Sample> translated = new ArrayList<>();
+      if (shard.isConnected()) {
+        for (ToNode.Sample one : samples) {
+          long nanos = shard.clock.toPeer(one.sentAfterNanos());
+          translated.add(new ToNode.Sample(one.hostKey(), one.endToEndId(), nanos));
+        }
+      }
+      shard.link.send(new ToNode.Heartbeat(nowNanos, translated));
+    }
+    samples.clear();
   }
 
   private void broadcast(ToNode message) {

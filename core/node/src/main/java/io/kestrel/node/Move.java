@@ -4,12 +4,12 @@ import io.kestrel.node.lane.Lane;
 import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.node.procedure.Chore;
-import io.kestrel.node.procedure.Procedures;
 import io.kestrel.node.state.Command;
 import io.kestrel.node.state.PartitionLog;
 import io.kestrel.node.state.PartitionState;
 import io.kestrel.protocol.Answer;
 import io.kestrel.raft.Replica;
+import java.util.function.BooleanSupplier;
 
 /**
  * Gives one replica up to another shard of its site. The new one starts with only the lane's table
@@ -26,7 +26,7 @@ final class Move {
   private final Replica<Answer> replica;
   private final PartitionLog log;
   private final Lane lane;
-  private final Procedures procedures;
+  private final BooleanSupplier hasFinishedWork;
   private final Chore chore;
   private boolean everWanted;
   private long wantedNanos;
@@ -43,13 +43,13 @@ final class Move {
       Replica<Answer> replica,
       PartitionLog log,
       Lane lane,
-      Procedures procedures) {
+      BooleanSupplier hasFinishedWork) {
     this.partition = partition;
     this.shard = shard;
     this.replica = replica;
     this.log = log;
     this.lane = lane;
-    this.procedures = procedures;
+    this.hasFinishedWork = hasFinishedWork;
     chore = new Chore(shard.context, log);
   }
 
@@ -74,7 +74,7 @@ final class Move {
         && othersServe()
         && owner != Replica.NO_OWNER
         && owner != shard.context.site()
-        && procedures.isIdle()
+        && hasFinishedWork.getAsBoolean()
         && !replica.hasProposals()
         && lane.isReported(log.state().epochs)
         && log.everywhereIndex() >= leavingIndex

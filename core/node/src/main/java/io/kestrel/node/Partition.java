@@ -19,6 +19,7 @@ import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.protocol.Request;
+import io.kestrel.raft.Hearing;
 import io.kestrel.raft.Replica;
 import io.kestrel.raft.StateMachine;
 import io.kestrel.store.Lookahead;
@@ -67,7 +68,9 @@ final class Partition implements Checkpoints.Subject {
     laneChore = new Chore(context, log);
     sweepChore = new Chore(context, log);
 
-    move = new Move(id, shard, replica, log, lane, procedures);
+    move =
+        new Move(
+            id, shard, replica, log, lane, () -> procedures.isIdle() && deliveries.isSettled());
     announced = new ToShard.Hosting(id, 0, Readiness.RECOVERING);
   }
 
@@ -111,7 +114,7 @@ final class Partition implements Checkpoints.Subject {
     machine.tick(replica.appliedIndex(), servingSites());
     watchOwner();
     procedures.tick();
-    deliveries.tick();
+    deliveries.tick(announced.readiness());
     doChores();
 
     move.tick(recovering);
@@ -151,7 +154,7 @@ final class Partition implements Checkpoints.Subject {
     return replica.owner() != context.site()
         && replica.isIdle()
         && procedures.isIdle()
-        && deliveries.isIdle();
+        && deliveries.isSettled();
   }
 
   ReplicaStatus status() {
@@ -215,11 +218,17 @@ final class Partition implements Checkpoints.Subject {
 
   /** A bit for each site that can be expected to send the notices of the next entry. */
   private int servingSites() {
-    int sites = 1 << context.site();
+    int others = 0;
     for (int site = 0; site < Endpoint.SITES; site++) {
-      sites |= shard.neighbours.servesAt(site, id) ? 1 << site : 0;
+      // A site that is fading may be dead, and a copy that is lost with it bars a phone.
+      if (site != context.site()
+          && shard.neighbours.servesAt(site, id)
+          && shard.neighbours.hearing(site, id) == Hearing.HEARD) {
+        others |= 1 << site;
+      }
     }
-    return sites;
+    boolean ours = others == 0 || announced.readiness() == Readiness.SERVING;
+    return ours ? others | 1 << context.site() : others;
   }
 
   /** Requests wait through a handover, but not at a site that is cut off. */
@@ -262,7 +271,9 @@ final class Partition implements Checkpoints.Subject {
       return Readiness.RECOVERING;
     }
     boolean ownerless = context.nanosSince(ownedNanos) >= context.timings.callNanos();
-    return isCutOff() || ownerless || isLagging() ? Readiness.ISOLATED : Readiness.SERVING;
+    // Until it has once been current, it could neither send a copy nor disown it.
+    boolean unready = isCutOff() || ownerless || isLagging() || !log.wasEverCurrent();
+    return unready ? Readiness.ISOLATED : Readiness.SERVING;
   }
 
   private void doChores() {

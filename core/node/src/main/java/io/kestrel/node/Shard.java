@@ -214,7 +214,10 @@ public final class Shard implements Core {
           partition.deliveries.onEnded(delivered.copyId(), delivered.outcome());
         }
       }
-      case ToNode.Heartbeat heartbeat -> services.agents.onHeartbeat(link, heartbeat.nanos());
+      case ToNode.Heartbeat heartbeat -> {
+        services.agents.onHeartbeat(link, heartbeat.nanos());
+        heartbeat.samples().forEach(one -> context.sendingTimes.add(one, context.nowNanos()));
+      }
       case ToNode.Reaches reaches -> {
         calls.serve();
         services.agents.onReaches(link, reaches);

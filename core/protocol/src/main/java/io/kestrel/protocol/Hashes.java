@@ -25,4 +25,11 @@ public final class Hashes {
   public static long requestKey(long hostKey, int endToEndId) {
     return mix(hostKey + endToEndId);
   }
+
+  /** The inverse of {@link #requestKey}. */
+  public static int endToEndId(long hostKey, long requestKey) {
+    long z = (requestKey ^ requestKey >>> 31 ^ requestKey >>> 62) * 0x319642b2d24d8ec3L;
+    z = (z ^ z >>> 27 ^ z >>> 54) * 0x96de1b173f119089L;
+    return (int) ((z ^ z >>> 30 ^ z >>> 60) - hostKey);
+  }
 }

@@ -27,7 +27,13 @@ public enum Refusal {
   CONFLICT,
   UNKNOWN_PROFILE,
   /** A new subscriber came without keys. */
-  KEYS_MISSING;
+  KEYS_MISSING,
+  /** As {@link #BUSY}, for a ULR whose ULA might overtake a notice to its MME. */
+  NOTICE_IN_FLIGHT,
+  /** As {@link #BUSY}, for a ULR that was delayed inside the HSS and then overtaken. */
+  STRAGGLER,
+  /** As {@link #FATE_UNKNOWN}, for a copy of a ULR that may be older than the registration. */
+  OLD_COPY;
 
   public boolean matches(Answer answer) {
     return answer instanceof Answer.Refused(Refusal reason) && reason == this;

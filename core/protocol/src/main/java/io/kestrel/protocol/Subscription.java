@@ -24,6 +24,11 @@ public record Subscription(
     return (missingFeatures & feature) != 0;
   }
 
+  /** The same for an MME other than the registered one. */
+  public Subscription forMme(boolean itHasSms, int itsMissingFeatures) {
+    return new Subscription(msisdn, barred, itHasSms, profile, staticAddresses, itsMissingFeatures);
+  }
+
   public static Subscription decode(Decoder in) {
     return new Subscription(
         in.getLong(),

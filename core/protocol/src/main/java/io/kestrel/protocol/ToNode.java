@@ -4,16 +4,32 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
+import java.util.List;
 
 /** What an agent sends on its link to a shard. */
 public sealed interface ToNode extends Encodable {
 
   /** The sender's clock: first on a new link, then at every heartbeat interval. */
-  record Heartbeat(long nanos) implements ToNode {
+  record Heartbeat(long nanos, List<Sample> samples) implements ToNode {
+    public Heartbeat(long nanos) {
+      this(nanos, List.of());
+    }
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(1).putLong(nanos);
+      out.putByte(1).putLong(nanos).putAll(samples, out::put);
+    }
+  }
+
+  /** A host first sent the request with this id no earlier than this time, on the node's clock. */
+  record Sample(long hostKey, int endToEndId, long sentAfterNanos) implements Encodable {
+    static Sample decode(Decoder in) {
+      return new Sample(in.getLong(), in.getInt(), in.getLong());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putLong(hostKey).putInt(endToEndId).putLong(sentAfterNanos);
     }
   }
 
@@ -67,7 +83,7 @@ public sealed interface ToNode extends Encodable {
   static ToNode decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
-      case 1 -> new Heartbeat(in.getLong());
+      case 1 -> new Heartbeat(in.getLong(), in.getAll(Sample::decode));
       case 2 -> new Call(in.getLong(), in.getLong(), Request.decode(in));
       case 3 -> new Reaches(in.getLong(), in.getLong());
       case 4 -> new Disconnected(in.getLong());

@@ -20,9 +20,9 @@ public final class Results {
   public static Result of(Command command, Refusal reason, Result busy, Result fateUnknown) {
     boolean air = command == Command.AUTHENTICATION_INFORMATION;
     return switch (reason) {
-      case BUSY, NOT_HERE, VECTORS_UNAVAILABLE ->
+      case BUSY, NOT_HERE, VECTORS_UNAVAILABLE, NOTICE_IN_FLIGHT, STRAGGLER ->
           air ? Result.AUTHENTICATION_DATA_UNAVAILABLE : busy;
-      case FATE_UNKNOWN -> air ? Result.AUTHENTICATION_DATA_UNAVAILABLE : fateUnknown;
+      case FATE_UNKNOWN, OLD_COPY -> air ? Result.AUTHENTICATION_DATA_UNAVAILABLE : fateUnknown;
       case USER_UNKNOWN -> Result.USER_UNKNOWN;
       case NO_EPS_SUBSCRIPTION -> Result.UNKNOWN_EPS_SUBSCRIPTION;
       case RAT_NOT_ALLOWED -> Result.RAT_NOT_ALLOWED;

@@ -32,6 +32,10 @@ final class AwaitedAnswers {
   private Awaited spare = head;
   private int spares;
 
+  boolean isEmpty() {
+    return open.isEmpty();
+  }
+
   boolean isFull() {
     return open.size() >= MAX_OPEN;
   }

@@ -9,4 +9,4 @@ import io.kestrel.protocol.Host;
  *
  * @param rule its own entry of the allow list, or else its relay's
  */
-public record Origin(Host host, long hostKey, PeerRule rule, Sender sender) {}
+public record Origin(Host host, long hostKey, PeerRule rule, Sender sender, IdSampler sampler) {}

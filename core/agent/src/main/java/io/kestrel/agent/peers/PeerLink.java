@@ -262,7 +262,7 @@ public final class PeerLink implements Peer.Handler {
 
   @Override
   public boolean isIdle() {
-    return inFlight == 0;
+    return inFlight == 0 && awaited.isEmpty(); // A notice with no answer bars a returning phone.
   }
 
   @Override
@@ -381,14 +381,18 @@ public final class PeerLink implements Peer.Handler {
     Origin known = origins.get(key);
     if (known == null && origins.size() >= MAX_ORIGINS) {
       peers.client().reaches(id, ToNode.Reaches.ANY_HOST);
-      return new Origin(host, key, rule, opened().origin.sender());
+      return new Origin(host, key, rule, opened().origin.sender(), opened().origin.sampler());
     }
     if (known == null) {
       peers.client().reaches(id, key);
     }
     Origin origin =
         new Origin(
-            host, key, rule, known == null ? new Sender(id, peers.nowNanos()) : known.sender());
+            host,
+            key,
+            rule,
+            known == null ? new Sender(id, peers.nowNanos()) : known.sender(),
+            new IdSampler(peers.nowNanos()));
     origins.put(key, origin);
     if (peerHost == null || peerHost.key() == key) {
       peerHost = host;

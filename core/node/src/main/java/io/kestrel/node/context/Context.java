@@ -18,6 +18,7 @@ public final class Context {
   public final Timings timings;
   public final RandomGenerator random;
   public final PeerKeys hostKeys = new PeerKeys();
+  public final SendingTimes sendingTimes;
   private final long[] stats = new long[Stat.values().length];
   private final long[] events = new long[Environment.Event.values().length];
   private final ListeningClock listening = new ListeningClock();
@@ -27,6 +28,7 @@ public final class Context {
     this.self = self;
     this.timings = timings;
     this.random = random;
+    sendingTimes = new SendingTimes(timings);
   }
 
   public long nowNanos() {

@@ -11,6 +11,7 @@ import io.kestrel.node.state.PartitionLog;
 import io.kestrel.node.state.Settlement;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Readiness;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public final class Deliveries implements OwedNotices.Listener {
   private static final long DEFERRED = 1;
 
   private static final int ATTEMPTS_PER_ROUTE = 4;
+  private static final long REFRESH_NANOS = 500_000_000;
 
   private final int partition;
   private final Context context;
@@ -43,6 +45,11 @@ public final class Deliveries implements OwedNotices.Listener {
 
   private @Nullable Settler settler;
 
+  /** When the replica last served or owned, and so could be given a copy. */
+  private long offeredNanos;
+
+  private boolean leaving;
+
   public Deliveries(int partition, Context context, Agents agents, Backlog backlog) {
     this.partition = partition;
     this.context = context;
@@ -54,6 +61,7 @@ public final class Deliveries implements OwedNotices.Listener {
   public void start(PartitionLog partitionLog) {
     log = partitionLog;
     settler = new Settler(context, partitionLog);
+    offeredNanos = context.nowNanos() - context.timings.answerNanos();
     onReplaced();
   }
 
@@ -62,15 +70,24 @@ public final class Deliveries implements OwedNotices.Listener {
     backlog.removeAll(this);
   }
 
-  public void tick() {
+  /** {@code announced} is what the other sites were last told of this replica. */
+  public void tick(Readiness announced) {
+    leaving = announced == Readiness.GONE;
+    if (announced == Readiness.SERVING || log().isOwner()) {
+      offeredNanos = context.nowNanos();
+    }
     rests.poll(context.nowNanos(), rested);
-    log().keepCurrent();
+    log().keepCurrent(leaving && !hasSeenLastCopy() ? 0 : REFRESH_NANOS);
     settler().tick();
   }
 
-  /** Whether the log has all the evidence that has come. */
-  public boolean isIdle() {
-    return settler().isIdle();
+  /**
+   * Whether a replica that is leaving may go. A copy whose evidence went with it would bar a
+   * returning phone until it is quiet. A peer that does not answer is not awaited for long.
+   */
+  public boolean isSettled() {
+    return context.nanosSince(offeredNanos) >= context.timings.answerNanos()
+        || (hasSeenLastCopy() && settler().isIdle() && !notices().hasCopyAt(context.site()));
   }
 
   /** The log's name for the way to an agent's connection. */
@@ -175,7 +192,7 @@ public final class Deliveries implements OwedNotices.Listener {
     int row = rowOf(notice);
     Agents.Route route = routeFor(row);
     boolean defers = (notice & DEFERRED) == 0 || homeIsAtWork;
-    if (route == null || (defers && !claimsFirst(row))) {
+    if (route == null || leaving || (defers && !claimsFirst(row))) {
       rests.add(notice | DEFERRED, DEFERRAL_LEVEL, context.nowNanos());
       return false;
     }
@@ -207,6 +224,12 @@ public final class Deliveries implements OwedNotices.Listener {
             && (attempt == 0 || table.answerIndex(row) > log().quietIndex())
         ? own
         : agents.toward(table.target(row).key(), attempt);
+  }
+
+  /** The owner goes on giving us copies until it has heard that we are leaving. */
+  private boolean hasSeenLastCopy() {
+    return log().stalenessNanos()
+        < context.nanosSince(offeredNanos) - context.timings.roundTripNanos();
   }
 
   private void onRested(long notice) {

@@ -3,18 +3,24 @@ package io.kestrel.node.procedure;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.state.Command;
+import io.kestrel.node.state.Overtakings;
 import io.kestrel.node.state.PartitionLog;
 import io.kestrel.node.state.PartitionState;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscription;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes ULRs through the log. Each is answered as its entry is applied, and so ahead of any notice
- * that a later entry owes. One that a live copy blocks is submitted again when that has ended.
+ * that a later entry owes. One that a live copy blocks is submitted again when that has ended, or
+ * when another ULR has overtaken it.
  */
 final class LocationUpdates {
   private static final long BLOCKED_NANOS = 1_000_000_000L;
@@ -32,15 +38,15 @@ final class LocationUpdates {
    * Registers an MME.
    *
    * @param route the way that the ULA will take
-   * @param sentIndex for a ULR that was held up, an entry that came before it was sent; else 0
+   * @param heldUpIndex for a ULR that was held up, an entry that came before it was sent; else 0
    */
   void serve(
       Request.UpdateLocation request,
       long route,
-      long sentIndex,
+      long heldUpIndex,
       long arrivedNanos,
       Consumer<Answer> reply) {
-    new Update(request, route, sentIndex, arrivedNanos, reply).submit();
+    new Update(request, route, heldUpIndex, arrivedNanos, reply).submit();
   }
 
   void tick() {
@@ -50,12 +56,12 @@ final class LocationUpdates {
     List<Update> waiting = List.copyOf(blocked);
     blocked.clear();
     for (Update update : waiting) {
-      if (context.nanosSince(update.arrivedNanos) > BLOCKED_NANOS) {
-        update.reply.accept(Refusal.BUSY.answer());
-      } else if (update.isBlocked()) {
-        blocked.add(update);
-      } else {
+      if (update.isOvertaken() || !update.isBlocked()) {
         update.submit();
+      } else if (context.nanosSince(update.arrivedNanos) > BLOCKED_NANOS) {
+        update.refuse(Refusal.NOTICE_IN_FLIGHT);
+      } else {
+        blocked.add(update);
       }
     }
   }
@@ -65,36 +71,60 @@ final class LocationUpdates {
   }
 
   void close() {
-    blocked.forEach(update -> update.reply.accept(Refusal.BUSY.answer()));
+    blocked.forEach(update -> update.refuse(Refusal.BUSY));
     blocked.clear();
   }
 
   private final class Update implements Consumer<Answer> {
     private final Request.UpdateLocation request;
     private final long route;
-    private final long sentIndex;
+    private final long heldUpIndex;
     private final long arrivedNanos;
     private final Consumer<Answer> reply;
+
+    /** The entry at which it was first blocked, or 0. It was in order until then. */
+    private long blockedIndex;
+
+    private Overtakings.@Nullable Watch overtaking;
+    private boolean gaveWay;
 
     Update(
         Request.UpdateLocation request,
         long route,
-        long sentIndex,
+        long heldUpIndex,
         long arrivedNanos,
         Consumer<Answer> reply) {
       this.request = request;
       this.route = route;
-      this.sentIndex = sentIndex;
+      this.heldUpIndex = heldUpIndex;
       this.arrivedNanos = arrivedNanos;
       this.reply = reply;
     }
 
     void submit() {
-      submit(log.state().registrations.commandFor(context.site(), request, route));
+      gaveWay = isOvertaken();
+      submit(
+          gaveWay
+              ? new Command.Overtaken(context.site(), request.via(route))
+              : log.state().registrations.commandFor(context.site(), request, route));
     }
 
     private void submit(Command command) {
-      log.submitSentAfter(command, arrivedNanos, sentIndex, this);
+      log.submit(command, arrivedNanos, blockedIndex, sentIndex(), this);
+    }
+
+    private long sentIndex() {
+      if (!request.retransmitted()) {
+        return 0;
+      }
+      long hostKey = request.mme().host().key();
+      OptionalLong dated =
+          context.sendingTimes.before(hostKey, Hashes.endToEndId(hostKey, request.requestKey()));
+      return Math.max(heldUpIndex, dated.isPresent() ? log.indexAt(dated.getAsLong()) : 0);
+    }
+
+    boolean isOvertaken() {
+      return overtaking != null && overtaking.hasFired();
     }
 
     boolean isBlocked() {
@@ -105,19 +135,63 @@ final class LocationUpdates {
 
     @Override
     public void accept(Answer outcome) {
-      if (outcome instanceof Answer.Done) {
-        PartitionState state = log.state();
-        int row = state.subscribers.find(request.imsi());
-        reply.accept(new Answer.Registered(state.records.subscription(row)));
-      } else if (Refusal.CONFLICT.matches(outcome)) {
+      if (!(outcome instanceof Answer.Refused(Refusal reason))) {
+        stopWatching();
+        reply.accept(new Answer.Registered(subscription()));
+      } else if (reason == Refusal.CONFLICT) {
         context.count(Stat.MMES_NAMED_AGAIN);
         submit(new Command.Call(context.site(), request.via(route)));
-      } else if (Refusal.BUSY.matches(outcome) && isBlocked()) {
-        context.count(Stat.UPDATES_BLOCKED);
-        blocked.add(this);
+      } else if (reason == Refusal.NOTICE_IN_FLIGHT) {
+        block();
+      } else if (reason == Refusal.STRAGGLER && !gaveWay && isOvertaken()) {
+        submit();
       } else {
-        reply.accept(outcome);
+        refuse(reason);
       }
+    }
+
+    private Subscription subscription() {
+      PartitionState state = log.state();
+      if (gaveWay) {
+        context.count(Stat.UPDATES_OVERTAKEN);
+        return state.registrations.subscriptionOfOvertaken(request);
+      }
+      return state.records.subscription(state.subscribers.find(request.imsi()));
+    }
+
+    private void block() {
+      if (blockedIndex == 0) {
+        context.count(Stat.UPDATES_BLOCKED);
+        blockedIndex = log.appliedIndex();
+      }
+      // A retransmission may have taken effect before, so its place in the order is not known.
+      if ((overtaking == null || gaveWay) && !request.retransmitted()) {
+        stopWatching();
+        overtaking = log.state().registrations.overtakings.watch(request);
+      }
+      blocked.add(this);
+    }
+
+    private void stopWatching() {
+      if (overtaking != null) {
+        overtaking.close();
+      }
+    }
+
+    void refuse(Refusal reason) {
+      switch (reason) {
+        case NOTICE_IN_FLIGHT -> context.count(Stat.UPDATES_REFUSED_NOTICE_IN_FLIGHT);
+        case STRAGGLER -> context.count(Stat.UPDATES_REFUSED_STRAGGLER);
+        case OLD_COPY ->
+            context.count(
+                heldUpIndex == 0
+                    ? Stat.UPDATES_REFUSED_RETRANSMITTED
+                    : Stat.UPDATES_REFUSED_HELD_UP);
+        case BUSY, FATE_UNKNOWN -> context.count(Stat.UPDATES_REFUSED_UNAVAILABLE);
+        default -> {} // The subscription's own answer.
+      }
+      stopWatching();
+      reply.accept(reason.answer());
     }
   }
 }

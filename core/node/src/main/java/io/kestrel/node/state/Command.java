@@ -89,6 +89,26 @@ public sealed interface Command extends Encodable {
     }
   }
 
+  /**
+   * A ULR that had to wait, while another took effect. It keeps its place ahead of that one, so it
+   * succeeds and is cancelled.
+   */
+  record Overtaken(int site, Request.UpdateLocation request) implements Command {
+    static Overtaken decode(Decoder in) {
+      return new Overtaken(in.getByte(), (Request.UpdateLocation) LoggedChanges.read(in));
+    }
+
+    @Override
+    public boolean needsDurableCommit() {
+      return false;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      LoggedChanges.write(request, out.putByte(21).putByte(site));
+    }
+  }
+
   /** A site's evidence on the copies of notices, and its claims to send more. */
   record Settle(int site, Settlement batch) implements Command {
     @Override
@@ -218,6 +238,7 @@ public sealed interface Command extends Encodable {
       case 11 -> new EndDebts(in.getAll(EndDebts.Answered::decode));
       case 12 -> new RecoverLane(in.getByte(), in.getInt(), in.getLong());
       case 20 -> new Settle(in.getByte(), Settlement.decode(in));
+      case 21 -> Overtaken.decode(in);
       // Only logs of format 1 have these two.
       case 2 -> new EndDebts(List.of(EndDebts.Answered.decode(in)));
       case 6 ->

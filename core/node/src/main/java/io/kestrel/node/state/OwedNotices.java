@@ -129,6 +129,16 @@ public final class OwedNotices {
     return !copies.isEmpty() && copies.index(copies.firstId()) <= quietIndex;
   }
 
+  /** Whether a site carries any live copy. It looks at them all. */
+  public boolean hasCopyAt(int site) {
+    for (long id = copies.firstId(); id < copies.endId(); id++) {
+      if (copies.row(id) != NONE && Carrier.site(copies.carrier(id)) == site) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Notes that a ULR waits for the copy that {@link #blocks} it. */
   void await(long imsi, long hostKey) {
     long id = table.id(findForMme(imsi, hostKey));

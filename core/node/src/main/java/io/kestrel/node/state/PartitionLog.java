@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 
 /** A partition's state, with the two ways to it through the owner: a change and a current read. */
 public final class PartitionLog {
-  private static final long REFRESH_NANOS = 500_000_000;
 
   private final Replica<Answer> replica;
   private final PartitionMachine machine;
@@ -45,8 +44,8 @@ public final class PartitionLog {
   }
 
   /** Keeps the staleness low in a partition that is idle at this site. */
-  public void keepCurrent() {
-    if (!refreshing && !refusing && stalenessNanos() > REFRESH_NANOS) {
+  public void keepCurrent(long withinNanos) {
+    if (!refreshing && !refusing && stalenessNanos() > withinNanos) {
       refreshing = true;
       query(context.nowNanos(), _ -> refreshing = false);
     }
@@ -107,13 +106,13 @@ public final class PartitionLog {
     submit(command, bornNanos, replica.lastIndex(), 0, done);
   }
 
-  /** The same for a request that, even as a retransmission, was sent after the given entry. */
-  public void submitSentAfter(
-      Command command, long bornNanos, long sentIndex, Consumer<Answer> done) {
-    submit(command, bornNanos, 0, sentIndex, done);
-  }
-
-  private void submit(
+  /**
+   * The same for a request whose age is better known.
+   *
+   * @param arrivalIndex it counts as having arrived after this entry
+   * @param sentIndex even as a retransmission, it was sent after this entry
+   */
+  public void submit(
       Command command, long bornNanos, long arrivalIndex, long sentIndex, Consumer<Answer> done) {
     if (refusing) {
       done.accept(Refusal.BUSY.answer());

@@ -77,6 +77,9 @@ public final class PartitionMachine implements StateMachine<Answer> {
       case Command.Register register -> {
         return state.registrations.register(index, horizons, register);
       }
+      case Command.Overtaken late -> {
+        return state.registrations.updateOvertaken(index, horizons, late.site(), late.request());
+      }
       case Command.Walk walk -> {
         return walk(walk);
       }

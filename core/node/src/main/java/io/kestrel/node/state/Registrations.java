@@ -9,12 +9,14 @@ import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.Subscription;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Which MME serves each subscriber (TS 29.272 5.2.1), and what is owed to those that did. */
 public final class Registrations {
+  public final Overtakings overtakings = new Overtakings();
   private final PartitionState state;
 
   Registrations(PartitionState state) {
@@ -39,6 +41,16 @@ public final class Registrations {
         : new Command.Register(site, request, route);
   }
 
+  /** The data for the ULA of a ULR that has just been applied as {@link Command.Overtaken}. */
+  public Subscription subscriptionOfOvertaken(Request.UpdateLocation request) {
+    int row = state.subscribers.find(request.imsi());
+    Subscription stored = state.records.subscription(row);
+    boolean sms = request.mme().smsNumber() != Digits.NONE && state.profileOf(row).sms();
+    return isAttachedAt(row, request.mme().host())
+        ? stored
+        : stored.forMme(sms, request.missingFeatures());
+  }
+
   Answer register(long index, Horizons horizons, Command.Register command) {
     // A phone that returns at once may have been its MME's last.
     ServingNode mme =
@@ -51,13 +63,20 @@ public final class Registrations {
   }
 
   Answer updateLocation(long index, Horizons horizons, int site, Request.UpdateLocation request) {
-    SubscriberTable table = state.subscribers;
-    int row = table.find(request.imsi());
+    int row = state.subscribers.find(request.imsi());
     Refusal refusal =
         row == SubscriberTable.NO_ROW ? Refusal.USER_UNKNOWN : refusal(row, horizons, request);
-    if (refusal != null) {
-      return refusal.answer();
-    }
+    return refusal != null ? refusal.answer() : accept(row, index, horizons, site, request, false);
+  }
+
+  private Answer accept(
+      int row,
+      long index,
+      Horizons horizons,
+      int site,
+      Request.UpdateLocation request,
+      boolean overtaken) {
+    SubscriberTable table = state.subscribers;
     Host host = request.mme().host();
     if (ignoresBar(row, request)) {
       withdrawFrom(host.key(), row, index, horizons); // An MME drops a phone that is refused.
@@ -65,7 +84,7 @@ public final class Registrations {
     }
     if (state.notices.blocks(request.imsi(), host.key(), request.connection(), site)) {
       state.notices.await(request.imsi(), host.key());
-      return Refusal.BUSY.answer();
+      return Refusal.NOTICE_IN_FLIGHT.answer();
     }
     long carrier = Carrier.of(request.connection(), site);
     boolean otherCarrier;
@@ -78,7 +97,7 @@ public final class Registrations {
       otherCarrier =
           state.notices.onReturn(request.imsi(), host.key(), carrier, horizons.quietIndex());
     }
-    boolean copy = isCopy(row, horizons, request);
+    boolean copy = overtaken || isCopy(row, horizons, request);
     if (!copy) {
       table.rememberRequest(row, request.requestKey());
     }
@@ -90,6 +109,7 @@ public final class Registrations {
     boolean keepsSms = state.smsRegistrations.outlasts(row, previous, request);
     if (!keepsSms) {
       setMme(row, state.mmes.acquire(request.mme()));
+      overtake(row, horizons, request);
     }
     boolean smsDenied = horizons.format5() && !state.profileOf(row).sms();
     table.setSmsDenied(row, smsDenied);
@@ -99,6 +119,31 @@ public final class Registrations {
     if (!smsDenied && (keepsSms || request.mme().smsNumber() != Digits.NONE)) {
       state.messageWaiting.onReachable(row, site, false);
     }
+    return Answer.DONE;
+  }
+
+  /**
+   * Takes a ULR as if it had come just before a later one that it overlapped. It then changes no
+   * registration, so neither its age nor a notice in flight can make it wrong.
+   */
+  Answer updateOvertaken(long index, Horizons horizons, int site, Request.UpdateLocation request) {
+    int row = state.subscribers.find(request.imsi());
+    Host host = request.mme().host();
+    if (row == SubscriberTable.NO_ROW
+        || mme(row) == null
+        || state.subscribers.has(row, Flag.PURGED)
+        || ignoresBar(row, request)
+        || profileRefusal(row, request) != null) {
+      return updateLocation(index, horizons, site, request);
+    }
+    if (isAttachedAt(row, host)) {
+      return accept(row, index, horizons, site, request, true);
+    }
+    long carrier = Carrier.of(request.connection(), site);
+    if (state.notices.onReturn(request.imsi(), host.key(), carrier, horizons.quietIndex())) {
+      carrier = Carrier.of(Carrier.ANY_ROUTE, site);
+    }
+    state.notices.owe(request.imsi(), Owed.Kind.CANCEL, host, carrier, index, Withdrawn.NOTHING);
     return Answer.DONE;
   }
 
@@ -209,17 +254,17 @@ public final class Registrations {
     SubscriberTable table = state.subscribers;
     if (isCopy(row, horizons, request)) {
       if (!isLatest(row, request)) {
-        return Refusal.FATE_UNKNOWN; // It took effect once, and has been superseded.
+        return Refusal.OLD_COPY; // It took effect once, and has been superseded.
       }
     } else if (table.registeredIndex(row) > horizons.stragglerIndex()) {
-      return Refusal.BUSY;
+      return Refusal.STRAGGLER;
     } else {
       boolean overtaken =
           request.retransmitted() && table.registeredIndex(row) > horizons.retransmissionIndex();
       // An agent repeats a call whose link fails, and the other copy may have been forgotten.
       boolean uncheckable = table.forgottenIndex(row) > horizons.arrivalIndex();
       if ((uncheckable || overtaken) && !isAttachedAt(row, request.mme().host())) {
-        return Refusal.BUSY;
+        return overtaken ? Refusal.OLD_COPY : Refusal.STRAGGLER;
       }
     }
     Refusal byProfile = profileRefusal(row, request);
@@ -227,6 +272,18 @@ public final class Registrations {
       return byProfile;
     }
     return state.mmes.hasRoomFor(request.mme()) ? null : Refusal.BUSY;
+  }
+
+  /** Tells each waiting ULR that would have left no trace, had it come just before this one. */
+  private void overtake(int row, Horizons horizons, Request.UpdateLocation later) {
+    // A straggler or a retransmission may be far older than the one that waits.
+    if (!overtakings.isEmpty() && !horizons.stale() && !later.retransmitted()) {
+      overtakings.fire(waiting ->
+          waiting.imsi() == later.imsi()
+              && profileRefusal(row, waiting) == null
+              && (later.mme().smsNumber() != Digits.NONE
+                  || waiting.mme().smsNumber() == Digits.NONE));
+    }
   }
 
   /** RFC 6733 3: a sender may use an End-to-End id again after 4 minutes. */

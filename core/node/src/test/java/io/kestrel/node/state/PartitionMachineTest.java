@@ -183,7 +183,8 @@ class PartitionMachineTest {
     var late =
         new Request.UpdateLocation(
             ALICE, new ServingNode(host(1), BOB), Hashes.mix(-1), 1, false, 0, 0);
-    assertThat(call(late, new Horizons(arrival, true, arrival, arrival))).isEqualTo(BUSY);
+    assertThat(call(late, new Horizons(arrival, true, arrival, arrival)))
+        .isEqualTo(Refusal.STRAGGLER.answer());
     assertThat(servingNode(ALICE)).isEqualTo(mme(1));
   }
 
@@ -197,7 +198,7 @@ class PartitionMachineTest {
       }
       var late = new Request.UpdateLocation(ALICE, mme(9), Hashes.mix(index), 1, false, 0, 0);
       assertThat(applyAt(++index, encode(new Command.Call(0, late), arrivalIndex, 0)))
-          .isEqualTo(others == 3 ? Answer.DONE : BUSY);
+          .isEqualTo(others == 3 ? Answer.DONE : Refusal.STRAGGLER.answer());
     }
   }
 

@@ -30,7 +30,6 @@ public final class StormCommand implements Callable<Integer> {
   /** One phone in so many attaches again. */
   private static final int REATTACHING = 10;
 
-
   @Option(
       names = "--scale",
       paramLabel = "X",

@@ -143,7 +143,8 @@ public final class Trial {
   }
 
   /** Begins a phase in which site a dies, once the last phase's requests have had their answers. */
-  void killSite(String phase, boolean losesDisks, boolean silently) throws IOException, InterruptedException {
+  void killSite(String phase, boolean losesDisks, boolean silently)
+      throws IOException, InterruptedException {
     phase(phase);
     Thread.sleep(SETTLE);
     List<Member> site = lab.processes().named("a");
