@@ -3,16 +3,12 @@ package io.kestrel.aka;
 import static io.kestrel.codec.BigEndian.getLong;
 import static io.kestrel.codec.BigEndian.putLong;
 
-import java.security.GeneralSecurityException;
-import javax.crypto.Cipher;
-import javax.crypto.spec.SecretKeySpec;
-
 /**
  * The Milenage functions with their default constants (TS 35.206 clause 4.1). One thread reuses an
  * instance: {@link #setKeys}, then {@link #compute} for each RAND, then the outputs.
  */
 public final class Milenage {
-  public static final int BLOCK_BYTES = 16;
+  public static final int BLOCK_BYTES = Aes.BLOCK_BYTES;
 
   private static final int OUT1 = 0;
   private static final int OUT2 = 16;
@@ -21,31 +17,22 @@ public final class Milenage {
   private static final int OUT5 = 64;
   private static final int ALL_BYTES = 80;
 
-  private final Cipher aes;
   private final byte[] plain = new byte[ALL_BYTES];
   private final byte[] encrypted = new byte[ALL_BYTES];
+  private final Aes aes = new Aes(plain, encrypted);
   private long opcHigh;
   private long opcLow;
   private long tempHigh;
   private long tempLow;
-
-  @SuppressWarnings("InsecureCryptoUsage") // Milenage is defined on single AES blocks.
-  public Milenage() {
-    try {
-      aes = Cipher.getInstance("AES/ECB/NoPadding");
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("every JDK has AES", e);
-    }
-  }
 
   /** Derives a subscriber's OPc from the operator's OP. It replaces the keys that were set. */
   public byte[] opc(byte[] k, byte[] op) {
     if (k.length != BLOCK_BYTES || op.length != BLOCK_BYTES) {
       throw new IllegalArgumentException("K and OP have 16 bytes each");
     }
-    setK(k);
+    aes.setKey(k);
     System.arraycopy(op, 0, plain, 0, BLOCK_BYTES);
-    encrypt(BLOCK_BYTES);
+    aes.encrypt(BLOCK_BYTES);
     byte[] opc = new byte[BLOCK_BYTES];
     putLong(opc, 0, getLong(encrypted, 0) ^ getLong(op, 0));
     putLong(opc, 8, getLong(encrypted, 8) ^ getLong(op, 8));
@@ -54,7 +41,7 @@ public final class Milenage {
 
   /** Takes 32 bytes. The array is not kept. */
   public void setKeys(byte[] kThenOpc) {
-    setK(kThenOpc);
+    aes.setKey(kThenOpc);
     opcHigh = getLong(kThenOpc, BLOCK_BYTES);
     opcLow = getLong(kThenOpc, BLOCK_BYTES + 8);
   }
@@ -62,7 +49,7 @@ public final class Milenage {
   /** Computes every output for the RAND at this offset. */
   public void compute(byte[] rand, int offset, long sqn, int amf) {
     putBlock(0, getLong(rand, offset) ^ opcHigh, getLong(rand, offset + 8) ^ opcLow);
-    encrypt(BLOCK_BYTES);
+    aes.encrypt(BLOCK_BYTES);
     tempHigh = getLong(encrypted, 0);
     tempLow = getLong(encrypted, 8);
 
@@ -75,13 +62,13 @@ public final class Milenage {
     putBlock(OUT3, highBy32, lowBy32 ^ 2);
     putBlock(OUT4, low, high ^ 4);
     putBlock(OUT5, lowBy32, highBy32 ^ 8);
-    encrypt(ALL_BYTES);
+    aes.encrypt(ALL_BYTES);
   }
 
   /** Computes the two MACs again, for an SQN that was hidden under this RAND's AK or AK*. */
   public void recomputeMacs(long sqn, int amf) {
     putMacBlock(sqn, amf);
-    encrypt(BLOCK_BYTES);
+    aes.encrypt(BLOCK_BYTES);
   }
 
   /** f1. */
@@ -133,21 +120,5 @@ public final class Milenage {
 
   private long low(int block) {
     return getLong(encrypted, block + 8) ^ opcLow;
-  }
-
-  private void setK(byte[] k) {
-    try {
-      aes.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(k, 0, BLOCK_BYTES, "AES"));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("any 16 bytes are an AES key", e);
-    }
-  }
-
-  private void encrypt(int length) {
-    try {
-      aes.update(plain, 0, length, encrypted, 0);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("the output has room for every block", e);
-    }
   }
 }

@@ -1,0 +1,110 @@
+package io.kestrel.aka;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.ref.Reference.reachabilityFence;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
+import java.lang.invoke.MethodHandle;
+import java.lang.ref.Cleaner;
+
+/**
+ * AES-128 on single blocks, from the host's OpenSSL. Each AIR brings a new key, and the JDK takes
+ * over three times as long to expand one, and leaves 500 bytes of garbage.
+ */
+final class Aes {
+  static final int BLOCK_BYTES = 16;
+
+  private static final long NULL = 0;
+  private static final Cleaner CLEANER = Cleaner.create();
+  private static final SymbolLookup LIBRARY =
+      SymbolLookup.libraryLookup("libcrypto.so.3", Arena.global());
+  private static final MethodHandle NEW = function("EVP_CIPHER_CTX_new", JAVA_LONG);
+  private static final MethodHandle FREE =
+      Linker.nativeLinker()
+          .downcallHandle(
+              LIBRARY.findOrThrow("EVP_CIPHER_CTX_free"), FunctionDescriptor.ofVoid(JAVA_LONG));
+  private static final MethodHandle ECB = function("EVP_aes_128_ecb", JAVA_LONG);
+  private static final MethodHandle INIT =
+      function("EVP_EncryptInit_ex", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG);
+  private static final MethodHandle CIPHER =
+      function("EVP_Cipher", JAVA_INT, JAVA_LONG, ADDRESS, ADDRESS, JAVA_INT);
+
+  private final byte[] key = new byte[BLOCK_BYTES];
+  private final MemorySegment keySegment = MemorySegment.ofArray(key);
+  private final MemorySegment plain;
+  private final MemorySegment encrypted;
+  private final long context;
+
+  /** {@link #encrypt} reads the one array and writes the other, which is as long. */
+  Aes(byte[] plain, byte[] encrypted) {
+    this.plain = MemorySegment.ofArray(plain);
+    this.encrypted = MemorySegment.ofArray(encrypted).asSlice(0, plain.length);
+    try {
+      long made = (long) NEW.invokeExact();
+      require(made != NULL);
+      context = made;
+      CLEANER.register(this, () -> free(made));
+      require((int) INIT.invokeExact(made, (long) ECB.invokeExact(), NULL, keySegment, NULL) == 1);
+    } catch (Throwable e) {
+      throw failure(e);
+    }
+  }
+
+  /** Takes the first 16 bytes. */
+  void setKey(byte[] source) {
+    System.arraycopy(source, 0, key, 0, BLOCK_BYTES);
+    try {
+      require((int) INIT.invokeExact(context, NULL, NULL, keySegment, NULL) == 1);
+    } catch (Throwable e) {
+      throw failure(e);
+    } finally {
+      reachabilityFence(this);
+    }
+  }
+
+  /** Encrypts the first blocks, each by itself. */
+  void encrypt(int length) {
+    try {
+      require(length <= plain.byteSize());
+      require((int) CIPHER.invokeExact(context, encrypted, plain, length) > 0);
+    } catch (Throwable e) {
+      throw failure(e);
+    } finally {
+      reachabilityFence(this);
+    }
+  }
+
+  private static void free(long context) {
+    try {
+      FREE.invokeExact(context);
+    } catch (Throwable e) {
+      throw failure(e);
+    }
+  }
+
+  private static void require(boolean succeeded) {
+    if (!succeeded) {
+      throw new IllegalStateException("the call failed");
+    }
+  }
+
+  private static IllegalStateException failure(Throwable cause) {
+    return new IllegalStateException("cannot use OpenSSL's AES", cause);
+  }
+
+  /** The calls are short, so they may read the heap and need not leave Java's thread state. */
+  private static MethodHandle function(String name, MemoryLayout result, MemoryLayout... takes) {
+    return Linker.nativeLinker()
+        .downcallHandle(
+            LIBRARY.findOrThrow(name),
+            FunctionDescriptor.of(result, takes),
+            Linker.Option.critical(true));
+  }
+}
