@@ -20,6 +20,23 @@ public final class Timings {
   /** How often a shard runs its timers. */
   public static final long TICK_NANOS = 10 * MS;
 
+  /**
+   * Limits of a disk's mean flush. They are far apart, so that like disks never pass ownership
+   * around.
+   */
+  public static final long SLOW_FLUSH_NANOS = 50 * MS;
+
+  public static final long TOO_SLOW_FLUSH_NANOS = 150 * MS;
+
+  /** How long a replica gathers the ends of notices for one entry. */
+  public static final long GATHER_NANOS = 50 * MS;
+
+  /** How finely an agent knows the age of a ULA or a notice that is on its way. */
+  public static final long DELIVERY_MARK_NANOS = 250 * MS;
+
+  /** At this age, it asks the transport whether the message has arrived. */
+  public static final long DELIVERY_DOUBT_NANOS = 1000 * MS;
+
   /** A pause of a process, or jitter, of up to this much must not look like its death. */
   private static final long PAUSE_NANOS = 50 * MS;
 
@@ -52,6 +69,18 @@ public final class Timings {
         answerNanos() > callNanos() + 2 * roundTripNanos,
         "the answer of a call that its agent still awaits may be written");
     check(quietNanos() > answerNanos() + deliveryNanos(), "quiet comes after the last delivery");
+    check(
+        deliveryNanos() > DELIVERY_DOUBT_NANOS + DELIVERY_MARK_NANOS,
+        "a late delivery is noticed before its time is up");
+    check(
+        2 * SLOW_FLUSH_NANOS < TOO_SLOW_FLUSH_NANOS
+            && TOO_SLOW_FLUSH_NANOS < loneStallNanos()
+            && loneStallNanos() < stallNanos(),
+        "a disk is slow, then too slow, then stalled");
+    check(blockedNanos() > GATHER_NANOS + 4 * roundTripNanos, "a ULR outwaits a prompt cancel");
+    check(
+        callNanos() > blockedNanos() + 2 * roundTripNanos,
+        "a ULR that has waited can still commit");
     check(duplicateNanos() > retransmissionNanos(), "a retransmission is known as a duplicate");
   }
 
@@ -132,6 +161,11 @@ public final class Timings {
   /** A node answers every call within this time of the request's arrival at the agent. */
   public long callNanos() {
     return 280 * MS + stragglerNanos() + 12 * roundTripNanos;
+  }
+
+  /** A ULR waits this long for the answer to a notice that its MME was sent by another route. */
+  public long blockedNanos() {
+    return 280 * MS + 12 * roundTripNanos;
   }
 
   /** A successful ULA or a notice is written within this time of its cause, or never. */

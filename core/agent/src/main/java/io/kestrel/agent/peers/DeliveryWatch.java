@@ -1,6 +1,7 @@
 package io.kestrel.agent.peers;
 
 import io.kestrel.diameter.peer.Connection;
+import io.kestrel.protocol.Timings;
 import java.util.ArrayDeque;
 
 /**
@@ -8,9 +9,6 @@ import java.util.ArrayDeque;
  * that it has arrived. Only without one is the transport asked.
  */
 final class DeliveryWatch {
-  private static final long MARK_NANOS = 250_000_000;
-  private static final long DOUBT_NANOS = 1_000_000_000;
-
   /** What was sent between two times ends at or before a position in the stream. */
   private record Mark(long fromNanos, long untilNanos, long position) {}
 
@@ -38,15 +36,16 @@ final class DeliveryWatch {
    * @param echoNanos when the last request left that the peer has answered
    */
   long poll(long nowNanos, long echoNanos) {
-    if (unmarked && nowNanos - unmarkedNanos >= MARK_NANOS) {
+    if (unmarked && nowNanos - unmarkedNanos >= Timings.DELIVERY_MARK_NANOS) {
       marks.add(new Mark(unmarkedNanos, nowNanos, connection.writtenBytes()));
       // This turn's messages are not yet written, so the next mark must cover them.
       unmarked = sentSincePoll;
-      unmarkedNanos = nowNanos - Math.min(nowNanos - polledNanos, MARK_NANOS);
+      unmarkedNanos = nowNanos - Math.min(nowNanos - polledNanos, Timings.DELIVERY_MARK_NANOS);
     }
     sentSincePoll = false;
     polledNanos = nowNanos;
-    while (!marks.isEmpty() && nowNanos - marks.getFirst().fromNanos >= DOUBT_NANOS) {
+    while (!marks.isEmpty()
+        && nowNanos - marks.getFirst().fromNanos >= Timings.DELIVERY_DOUBT_NANOS) {
       Mark first = marks.getFirst();
       if (echoNanos - first.untilNanos < 0 && !connection.hasDelivered(first.position)) {
         return nowNanos - first.fromNanos;

@@ -3,6 +3,7 @@ package io.kestrel.node.disk;
 import io.kestrel.codec.Encoder;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
+import io.kestrel.protocol.Timings;
 import io.kestrel.store.Store;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,10 +22,6 @@ public final class GroupCommit {
 
   /** A disk counts as stalled for this long after the flush that stalled has ended. */
   private static final long STALL_MEMORY_NANOS = 1_000_000_000;
-
-  // Limits of the mean flush. They are far apart, so that like disks never pass ownership around.
-  private static final long SLOW_NANOS = 50_000_000;
-  private static final long TOO_SLOW_NANOS = 150_000_000;
 
   /** Something whose next step depends on what the disk has. */
   public abstract static class Writer {
@@ -77,7 +74,7 @@ public final class GroupCommit {
     sealedNumber = lastBatch;
     sealedNanos = context.nowNanos() - WRITE_BEHIND_NANOS;
     stalledNanos = context.nowNanos() - STALL_MEMORY_NANOS;
-    provenNanos = context.nowNanos() - SLOW_NANOS;
+    provenNanos = context.nowNanos() - Timings.SLOW_FLUSH_NANOS;
   }
 
   /**
@@ -142,15 +139,15 @@ public final class GroupCommit {
 
   /** Whether a flush has just shown this disk to be well. An idle one shows nothing. */
   public boolean flushesQuickly() {
-    return !isSlow() && context.nanosSince(provenNanos) < SLOW_NANOS;
+    return !isSlow() && context.nanosSince(provenNanos) < Timings.SLOW_FLUSH_NANOS;
   }
 
   public boolean isSlow() {
-    return meanFlushNanos > SLOW_NANOS;
+    return meanFlushNanos > Timings.SLOW_FLUSH_NANOS;
   }
 
   public boolean isTooSlowToOwn() {
-    return meanFlushNanos > TOO_SLOW_NANOS;
+    return meanFlushNanos > Timings.TOO_SLOW_FLUSH_NANOS;
   }
 
   public void endTurn() {

@@ -6,6 +6,7 @@ import io.kestrel.node.state.PartitionLog;
 import io.kestrel.node.state.Settlement;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Timings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers a replica's evidence and claims, so that many share one entry of the log. */
 final class Settler {
-  private static final long GATHER_NANOS = 50_000_000;
   private static final long RETRY_NANOS = 100_000_000;
 
   /** How long evidence goes out at once after a ULR has had to wait for some. */
@@ -75,7 +75,7 @@ final class Settler {
   private Settlement open() {
     if (open == null) {
       open = new Settlement(usualEnds);
-      dueNanos = context.nowNanos() + GATHER_NANOS;
+      dueNanos = context.nowNanos() + Timings.GATHER_NANOS;
     }
     return open;
   }

@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * when another ULR has overtaken it.
  */
 final class LocationUpdates {
-  private static final long BLOCKED_NANOS = 1_000_000_000L;
-
   private final Context context;
   private final PartitionLog log;
   private final List<Update> blocked = new ArrayList<>();
@@ -58,7 +56,7 @@ final class LocationUpdates {
     for (Update update : waiting) {
       if (update.isOvertaken() || !update.isBlocked()) {
         update.submit();
-      } else if (context.nanosSince(update.arrivedNanos) > BLOCKED_NANOS) {
+      } else if (context.nanosSince(update.arrivedNanos) > context.timings.blockedNanos()) {
         update.refuse(Refusal.NOTICE_IN_FLIGHT);
       } else {
         blocked.add(update);
