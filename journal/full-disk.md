@@ -24,3 +24,21 @@ Our first version failed the ULRs under way with 3002, since it refused everythi
 
 One of two nodes at site a had a 600 MB tmpfs, which `cat /dev/zero` filled again every second. At 1,000 AIRs and 800 ULRs a second for 25 s, with no retries, no request failed, and the slowest ULR took 754 ms. One piece was spent.
 A restart in a split spent a second, and the site answered every AIR. Within 6 s of getting room, the node had its reserve back and the three sites were equal.
+
+## When the node's own log fills it
+
+On real machines a node caught up after a split, its log grew from 3.4 to 4.4 GiB, and the disk was full for good. Only a checkpoint frees log, and a full node wrote none. Three things were wrong:
+
+| Fault | Now |
+|---|---|
+| The log's limit was a point at which checkpoints *began*. After a start or an import all partitions have the same age, so nothing was freed until nearly all were written, half a state later. | Checkpoints run in turn all the time, paced by the log, and unpaced once it is a quarter over. |
+| A catch-up wrote as fast as the network gave, and a transferred state went through the log too. | At the limit, a follower that is behind stops raising its acknowledgement, which stops the owner a window later. One that is in step never waits, so no commit does. A state goes straight into a snapshot. |
+| The limit ignored the disk. | The log may take half of the room that it could. |
+
+That makes it rare, but a rival can still fill the disk while the log holds gigabytes. So a full node now begins a new segment and writes each partition once.
+
+| Where those snapshots get their room | Verdict |
+|---|---|
+| From the 32 MiB | One snapshot is 26 MB. A rival takes what the first frees, the second empties the reserve, and a restart in a split finds no room for its epoch. |
+| Overwrite a spare file in place, and swap names | No new blocks on ext4, but none saved on a copy-on-write file system, and the spare keeps data under an old key. |
+| **Further pieces, for one snapshot of each shard** | Chosen. A snapshot that has used them up waits, and leaves the 32 alone. |

@@ -162,7 +162,8 @@ public final class Encoder {
     size = Math.min(size, keptBytes);
   }
 
-  private int claim(int length) {
+  /** Adds bytes that the caller fills in, and returns where {@link #array} then has them. */
+  public int claim(int length) {
     int at = size;
     size += length;
     if (size > bytes.length) {

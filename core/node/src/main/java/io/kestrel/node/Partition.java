@@ -24,7 +24,6 @@ import io.kestrel.raft.Replica;
 import io.kestrel.raft.StateMachine;
 import io.kestrel.store.Lookahead;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** This site's replica of one partition: its log, state, lane and procedures, and its readiness. */
 final class Partition implements Checkpoints.Subject {
@@ -196,9 +195,14 @@ final class Partition implements Checkpoints.Subject {
     return mark;
   }
 
-  @Override
-  public void setMark(Checkpoints.Mark newMark) {
+  void setMark(Checkpoints.Mark newMark) {
     mark = newMark;
+  }
+
+  @Override
+  public void onCheckpointed(Checkpoints.Mark newMark) {
+    mark = newMark;
+    replica.onSaved();
   }
 
   @Override
@@ -212,8 +216,8 @@ final class Partition implements Checkpoints.Subject {
   }
 
   @Override
-  public StateMachine.@Nullable Source checkpoint() {
-    return replica.canSave() ? new PartitionImage(this) : null;
+  public StateMachine.Source checkpoint() {
+    return new PartitionImage(this);
   }
 
   /** A bit for each site that can be expected to send the notices of the next entry. */

@@ -7,6 +7,7 @@ import io.kestrel.raft.Envelope;
 import io.kestrel.raft.Environment;
 import io.kestrel.raft.Fitness;
 import io.kestrel.raft.Hearing;
+import io.kestrel.raft.Transfers;
 import java.util.random.RandomGenerator;
 
 /** Connects one partition's replica and lane to the shard's disk, links and clock. */
@@ -61,6 +62,16 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   @Override
   public void requestFlush() {
     shard.log.requestFlush(this);
+  }
+
+  @Override
+  public void requestCheckpoint() {
+    shard.checkpoints.request(partition);
+  }
+
+  @Override
+  public boolean isLogTooLong() {
+    return shard.checkpoints.isLogTooLong();
   }
 
   @Override
@@ -139,13 +150,8 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
-  public boolean beginTransfer() {
-    return shard.beginTransfer();
-  }
-
-  @Override
-  public void endTransfer() {
-    shard.endTransfer();
+  public Transfers transfers() {
+    return shard.transfers;
   }
 
   @Override

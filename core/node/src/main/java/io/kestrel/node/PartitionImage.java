@@ -15,10 +15,9 @@ final class PartitionImage implements StateMachine.Source {
 
   PartitionImage(Partition partition) {
     Encoder out = new Encoder();
-    partition.replica.save(out);
+    state = partition.replica.save(out);
     laneRows = partition.lane.save(out);
     head = out.putInt(laneRows.chunks()).toBytes();
-    state = partition.machine.snapshot();
   }
 
   /** Fills a new partition from the chunks of a checkpoint. */
@@ -27,10 +26,10 @@ final class PartitionImage implements StateMachine.Source {
     partition.replica.load(in);
     partition.lane.load(in);
     for (int left = in.getInt(); left > 0; left--) {
-      partition.lane.loadRows(bytesOf(chunks.next()));
+      partition.lane.loadRows(chunks.next());
     }
     StateMachine.Sink sink = partition.machine.restore();
-    chunks.forEachRemaining(chunk -> sink.accept(bytesOf(chunk)));
+    chunks.forEachRemaining(sink::accept);
     sink.install();
   }
 
@@ -40,19 +39,20 @@ final class PartitionImage implements StateMachine.Source {
   }
 
   @Override
-  public byte[] next() {
-    byte[] first = head;
-    head = null;
-    return first != null ? first : laneRows.hasNext() ? laneRows.next() : state.next();
+  public void next(Encoder out) {
+    if (head != null) {
+      out.putRaw(head, 0, head.length);
+      head = null;
+    } else if (laneRows.hasNext()) {
+      laneRows.next(out);
+    } else {
+      state.next(out);
+    }
   }
 
   @Override
   public void close() {
     laneRows.close();
     state.close();
-  }
-
-  private static byte[] bytesOf(Decoder chunk) {
-    return chunk.getRaw(chunk.remaining());
   }
 }

@@ -27,11 +27,11 @@ final class Partitions implements Replay {
 
   private static final Encodable NOTHING = _ -> {};
 
-  final Checkpoints checkpoints;
+  private final Checkpoints checkpoints;
   private final Services shard;
   private final Store store;
   private final @Nullable Partition[] byId;
-  private final List<Partition> hosted = new ArrayList<>();
+  private final List<Partition> hosted;
 
   /** Partitions that the replay found to be dropped, whose checkpoints may still be there. */
   private final BitSet leftovers = new BitSet();
@@ -39,14 +39,15 @@ final class Partitions implements Replay {
   /** During the replay: the partitions by the last batch that their checkpoints cover. */
   private final Map<Long, List<Partition>> checkpointedAt = new HashMap<>();
 
+  private final Decoder record = new Decoder();
+  private boolean full;
+
   Partitions(Services shard, Store store) {
     this.shard = shard;
     this.store = store;
     byId = new Partition[shard.settings.topology().partitions()];
-    Tuning tuning = shard.settings.tuning();
-    checkpoints =
-        new Checkpoints(
-            shard.context, store, shard.log, tuning.minLogBytes(), tuning.maxLogBytes(), hosted);
+    checkpoints = shard.checkpoints;
+    hosted = shard.hosted;
   }
 
   @Nullable Partition get(int id) {
@@ -73,11 +74,10 @@ final class Partitions implements Replay {
         .forEach(partition -> partition.setMark(before));
     shard.log.onReplayed(records.remaining());
     while (records.remaining() > 0) {
-      Decoder record = records.getSized();
-      int id = record.getShort();
+      int id = records.getSized(record).getShort();
       Partition partition = byId[id];
       if (partition == null || number > partition.mark().batch()) {
-        replay(id, partition, record, before);
+        replay(id, partition, before);
       }
     }
   }
@@ -96,6 +96,12 @@ final class Partitions implements Replay {
       } else {
         partition.tick();
       }
+    }
+    // Only checkpoints can free what the log holds, and only they make up for the records that a
+    // full disk has dropped.
+    if (full != shard.log.isFull()) {
+      full = !full;
+      rewriteFiles();
     }
     checkpoints.tick();
   }
@@ -117,6 +123,7 @@ final class Partitions implements Replay {
 
   /** A batch begins a new segment of the log, and checkpoints behind it free all older files. */
   void rewriteFiles() {
+    store.endSegment();
     RecordKind.FILLER.write(0, NOTHING, shard.log);
     shard.log.afterFlush(checkpoints::rewriteAll);
   }
@@ -132,8 +139,7 @@ final class Partitions implements Replay {
     }
   }
 
-  private void replay(
-      int id, @Nullable Partition partition, Decoder record, Checkpoints.Mark before) {
+  private void replay(int id, @Nullable Partition partition, Checkpoints.Mark before) {
     RecordKind kind = RecordKind.decode(record);
     if (partition != null) {
       boolean stays =

@@ -1,6 +1,7 @@
 package io.kestrel.node;
 
 import io.kestrel.node.context.Context;
+import io.kestrel.node.disk.Checkpoints;
 import io.kestrel.node.disk.GroupCommit;
 import io.kestrel.node.link.Agents;
 import io.kestrel.node.link.Neighbours;
@@ -10,15 +11,15 @@ import io.kestrel.node.state.Commons;
 import io.kestrel.node.state.Epochs;
 import io.kestrel.protocol.Timings;
 import io.kestrel.raft.Pace;
+import io.kestrel.raft.Transfers;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Store;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** The parts of a shard that all its partitions share. */
 final class Services {
-  /** How many whole states a shard sends at once. */
-  private static final int MAX_TRANSFERS = 4;
-
   final ShardSettings settings;
   final Context context;
   final Pace pace;
@@ -27,12 +28,14 @@ final class Services {
   final Applies applies;
   final VectorMaker vectors;
   final GroupCommit log;
+  final Checkpoints checkpoints;
+  final Transfers transfers;
   final Agents agents;
   final Neighbours neighbours;
   final Backlog backlog;
   final Placement placement;
+  final List<Partition> hosted = new ArrayList<>();
   boolean stopping;
-  private int transfers;
 
   Services(ShardSettings settings, Store store, RandomGenerator random) {
     this.settings = settings;
@@ -55,19 +58,10 @@ final class Services {
     agents = new Agents(context);
     neighbours = new Neighbours(context, settings.topology().partitions());
     log = new GroupCommit(context, store, neighbours::otherSitesFlushQuickly);
+    checkpoints =
+        new Checkpoints(context, store, log, tuning.minLogBytes(), tuning.maxLogBytes(), hosted);
+    transfers = new Transfers(pace);
     backlog = new Backlog(context, agents);
     placement = new Placement(settings.self(), settings.topology(), neighbours);
-  }
-
-  boolean beginTransfer() {
-    if (transfers == MAX_TRANSFERS) {
-      return false;
-    }
-    transfers++;
-    return true;
-  }
-
-  void endTransfer() {
-    transfers--;
   }
 }

@@ -161,9 +161,10 @@ public final class Shard implements Core {
     }
     if (!vouching) {
       services.log.endTurn();
-      partitions.checkpoints.endTurn();
+      services.checkpoints.endTurn();
       services.applies.run();
     }
+    services.transfers.proceed(context.nowNanos());
   }
 
   private void start() {

@@ -15,6 +15,12 @@ public interface Environment {
   /** Asks for {@link Replica#onSeal} as the open batch closes, then {@link Replica#onFlushed}. */
   void requestFlush();
 
+  /** Asks for {@link Replica#save} soon, then {@link Replica#onSaved}. */
+  void requestCheckpoint();
+
+  /** Whether the write-ahead log is at its limit, so that a catch-up must wait for checkpoints. */
+  boolean isLogTooLong();
+
   /** Asks for {@link Replica#apply} before the turn ends. */
   void requestApply();
 
@@ -48,10 +54,8 @@ public interface Environment {
   /** Whether this replica belongs elsewhere, and its site may have another copy. */
   boolean mayHaveMoved();
 
-  /** Takes one of the node's few permits to send a whole state. */
-  boolean beginTransfer();
-
-  void endTransfer();
+  /** Shared by the replicas of a thread. */
+  Transfers transfers();
 
   /** A later generation has this replica's place. It must be closed. */
   void onSuperseded();

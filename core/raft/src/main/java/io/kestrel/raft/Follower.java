@@ -127,7 +127,10 @@ final class Follower {
   }
 
   private void accept() {
-    acceptedIndex = matchIndex();
+    // The owner sends only a window beyond this index, and has committed those entries without us.
+    if (inStep || !env.isLogTooLong()) {
+      acceptedIndex = matchIndex();
+    }
     acceptedNanos = env.nowNanos();
     peers.send(
         ownerSite, new Message.Accepted(acceptedIndex, inStep ? env.fitness() : Fitness.UNFIT));

@@ -171,12 +171,17 @@ final class HardState {
 
   /** Writes everything that a state as of {@code appliedIndex} does not hold. */
   void save(Encoder out, long appliedIndex) {
-    out.put(new LogRecord.Suspended(suspension.at(appliedIndex)));
-    out.put(ballot()).put(log.positionAt(appliedIndex)).putLong(commitIndex);
+    saveHead(out, log.positionAt(appliedIndex), suspension.at(appliedIndex), commitIndex);
     out.putInt((int) (log.lastIndex() - appliedIndex));
     for (long index = appliedIndex + 1; index <= log.lastIndex(); index++) {
       out.put(log.get(index));
     }
+  }
+
+  /** The same as it will be after a {@link #reset}. */
+  void saveReplaced(Encoder out, Position base, int suspendedSite) {
+    saveHead(out, base, suspendedSite, base.index());
+    out.putInt(0);
   }
 
   void load(Decoder in) {
@@ -194,6 +199,10 @@ final class HardState {
     long committed = in.getLong();
     in.getAll(Entry::decode).forEach(entry -> put(log.lastIndex() + 1, entry));
     commit(committed);
+  }
+
+  private void saveHead(Encoder out, Position base, int suspendedSite, long committed) {
+    out.put(new LogRecord.Suspended(suspendedSite)).put(ballot()).put(base).putLong(committed);
   }
 
   private void noteSealed() {

@@ -39,7 +39,10 @@ sealed interface LogRecord extends Encodable {
     }
   }
 
-  /** A chunk of the owner's state. The last one replaces the state and the log. */
+  /**
+   * A chunk of the owner's state, of which the last replaces the state and the log. It is only
+   * read: a state now goes straight into a checkpoint.
+   */
   record Received(int number, boolean last, Position position, int suspendedSite, byte[] bytes)
       implements LogRecord {
 
@@ -51,6 +54,18 @@ sealed interface LogRecord extends Encodable {
           .put(position)
           .putInt(suspendedSite)
           .putBytes(bytes);
+    }
+  }
+
+  /**
+   * Later records build on a log that reaches this entry. A state from the owner is in a checkpoint
+   * alone, and without this they could be replayed onto an older one that was put back.
+   */
+  record Continues(Position last) implements LogRecord {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(7).put(last);
     }
   }
 
@@ -78,6 +93,7 @@ sealed interface LogRecord extends Encodable {
               tag == 4 ? HardState.NOBODY : in.getInt(),
               in.getBytes());
       case 6 -> new Suspended(in.getInt());
+      case 7 -> new Continues(Position.decode(in));
       default -> throw MalformedException.unknown("LogRecord", tag);
     };
   }

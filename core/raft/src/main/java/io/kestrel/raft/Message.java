@@ -137,7 +137,7 @@ public sealed interface Message extends Encodable {
 
   /** Part of the state as of a position, at which one site or none is suspended. */
   record Chunk(
-      long transfer, int number, boolean last, Position position, int suspendedSite, byte[] bytes)
+      long transfer, int number, boolean last, Position position, int suspendedSite, Decoder bytes)
       implements Message {
 
     @Override
@@ -148,11 +148,12 @@ public sealed interface Message extends Encodable {
           .putBoolean(last)
           .put(position)
           .putInt(suspendedSite)
-          .putBytes(bytes);
+          .putInt(bytes.remaining())
+          .putRaw(bytes.array(), bytes.position(), bytes.remaining());
     }
   }
 
-  record ChunkStored(long transfer, int number) implements Message {
+  record ChunkTaken(long transfer, int number) implements Message {
 
     @Override
     public void encode(Encoder out) {
@@ -290,8 +291,8 @@ public sealed interface Message extends Encodable {
               in.getBoolean(),
               Position.decode(in),
               in.getInt(),
-              in.getBytes());
-      case 11 -> new ChunkStored(in.getLong(), in.getInt());
+              in.getSized());
+      case 11 -> new ChunkTaken(in.getLong(), in.getInt());
       case 12 -> new Ask(in.getLong(), in.getAll(Decoder::getLong));
       case 13 ->
           new Report(in.getAll(Decoder::getLong), Position.decode(in), in.getInt(), in.getLong());

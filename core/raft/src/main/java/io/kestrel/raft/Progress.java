@@ -126,10 +126,10 @@ final class Progress {
     }
   }
 
-  void onChunkStored(Message.ChunkStored stored) {
+  void onChunkTaken(Message.ChunkTaken taken) {
     heardNanos = env.nowNanos();
     if (transfer != null) {
-      transfer.onStored(stored);
+      transfer.onTaken(taken);
     }
   }
 
@@ -153,11 +153,11 @@ final class Progress {
 
   void tick() {
     stream();
-    if (transfer != null && !transfer.proceed()) {
+    if (transfer != null && transfer.isAbandoned()) {
       close();
       needsState = false; // The follower's next rejection tells whether it still does.
       sentIndex = hardState.durableIndex();
-    } else if (transfer == null && needsState && isInTouch() && env.beginTransfer()) {
+    } else if (transfer == null && needsState && isInTouch() && env.transfers().hasRoomFor(site)) {
       env.count(Environment.Event.STATE_SENT);
       transfer =
           new SnapshotSender(
@@ -168,6 +168,7 @@ final class Progress {
               applier.position(),
               hardState.suspension.at(applier.appliedIndex()),
               applier.machine.snapshot());
+      env.transfers().begin(site, transfer, env.nowNanos());
     }
     if (env.nowNanos() - sentNanos >= pace.heartbeatNanos()) {
       append(needsState ? hardState.durableIndex() : sentIndex, Entries.NONE);
@@ -177,8 +178,8 @@ final class Progress {
   void close() {
     if (transfer != null) {
       transfer.close();
+      env.transfers().end(site, transfer);
       transfer = null;
-      env.endTransfer();
     }
   }
 

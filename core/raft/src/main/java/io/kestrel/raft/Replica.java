@@ -46,7 +46,7 @@ public final class Replica<R> {
     proposals = new Proposals<>(env, pace);
     queries = new Queries(env, pace);
     applier = new Applier<>(env, pace, hardState, machine, proposals);
-    snapshotReceiver = new SnapshotReceiver(env, pace, peers, applier);
+    snapshotReceiver = new SnapshotReceiver(env, pace, peers, hardState, applier);
     recovery = new Recovery(env, pace, hardState, peers, this::onNewGeneration);
     silence = new Silence(env, pace, peers);
     waiver = new Waiver(env, pace, hardState, peers, silence, recovery);
@@ -54,14 +54,19 @@ public final class Replica<R> {
     election = new Election(env, pace, hardState, peers, recovery, founding);
   }
 
-  /** Writes what a checkpoint needs beside the machine's state as of now. */
-  public void save(Encoder out) {
-    check(canSave(), "a checkpoint does not cut a transfer in two");
+  /** Begins a checkpoint: writes what it needs beside the machine's state, and returns that. */
+  public StateMachine.Source save(Encoder out) {
+    StateMachine.Source received = snapshotReceiver.save(out);
+    if (received != null) {
+      return received;
+    }
     hardState.save(out, applier.appliedIndex());
+    return applier.machine.snapshot();
   }
 
-  public boolean canSave() {
-    return !snapshotReceiver.isReceiving();
+  /** The checkpoint that was last begun is on disk. */
+  public void onSaved() {
+    snapshotReceiver.onSaved();
   }
 
   /** Reads what {@link #save} wrote. The machine is restored by the caller. */
@@ -84,6 +89,9 @@ public final class Replica<R> {
         hardState.put(appended.index(), appended.entry());
       }
       case LogRecord.Received received -> snapshotReceiver.replay(received);
+      case LogRecord.Continues(Position last) -> {
+        return last.index() < hardState.log.baseIndex() || hardState.log.contains(last);
+      }
       case LogRecord.Suspended _ ->
           throw new MalformedException("a checkpoint's head is in the log");
       case LogRecord.Committed committed -> {
@@ -104,6 +112,7 @@ public final class Replica<R> {
     snapshotReceiver.close();
     hardState.onReplayed();
     applier.applyCommitted();
+    env.write(new LogRecord.Continues(hardState.log.last()));
     silence.start();
     election.postpone(NO_OWNER);
     if (!vouched || hardState.hasRecoveryNote()) {
@@ -161,14 +170,12 @@ public final class Replica<R> {
   /** The open batch is about to close. */
   public void onSeal() {
     hardState.onSeal();
-    snapshotReceiver.onSeal();
   }
 
   /** The batch that was last sealed is on disk. */
   public void onFlushed() {
     hardState.onFlushed();
     peers.release();
-    snapshotReceiver.onFlushed();
     if (leader != null) {
       leader.onFlushed();
     }
@@ -394,7 +401,7 @@ public final class Replica<R> {
       case Message.Accepted accepted -> owner.onAccepted(site, accepted);
       case Message.Rejected rejected -> owner.feed(site).onRejected(rejected);
       case Message.Missing _ -> owner.attendance.onMissedByFollower(peers.third(site));
-      case Message.ChunkStored stored -> owner.feed(site).onChunkStored(stored);
+      case Message.ChunkTaken taken -> owner.feed(site).onChunkTaken(taken);
       case Message.Forward forward -> {
         long id = forward.entry().proposalId();
         if (owner.feed(site).forwards.add(id)

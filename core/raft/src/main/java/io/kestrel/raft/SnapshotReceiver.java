@@ -1,80 +1,102 @@
 package io.kestrel.raft;
 
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
 import org.jspecify.annotations.Nullable;
 
-/** Receives the owner's state. The chunks go through the write-ahead log, like any other change. */
+/**
+ * Builds the owner's state in memory, beside the present one. It goes to disk as a checkpoint, and
+ * only then takes the place of the state and the log.
+ */
 final class SnapshotReceiver {
+  private record End(Position position, int suspendedSite) {}
+
   private final Environment env;
   private final Pace pace;
   private final Peers peers;
+  private final HardState hardState;
   private final Applier<?> applier;
   private StateMachine.@Nullable Sink sink;
 
-  /** Set by the last chunk. From then on the state is installed whatever happens. */
-  private LogRecord.@Nullable Received complete;
+  /** Set by the last chunk. */
+  private @Nullable End end;
 
+  private boolean saving;
   private int ownerSite;
   private long transfer;
   private int received;
-  private int sealed;
-  private long progressNanos;
+  private long confirmedNanos;
 
-  SnapshotReceiver(Environment env, Pace pace, Peers peers, Applier<?> applier) {
+  SnapshotReceiver(
+      Environment env, Pace pace, Peers peers, HardState hardState, Applier<?> applier) {
     this.env = env;
     this.pace = pace;
     this.peers = peers;
+    this.hardState = hardState;
     this.applier = applier;
   }
 
-  boolean isReceiving() {
-    return sink != null;
-  }
-
-  /** Whether the log is about to be replaced, and so must not change. */
+  /** Whether the state is on its way to disk. The log is then replaced, and must not change. */
   boolean isComplete() {
-    return complete != null;
+    return saving;
   }
 
   void onChunk(int site, Message.Chunk chunk) {
     boolean next = sink != null && chunk.transfer() == transfer && chunk.number() == received;
-    if (complete == null && (next || chunk.number() == 0)) {
+    if (!saving && (next || chunk.number() == 0)) {
       ownerSite = site;
       transfer = chunk.transfer();
-      progressNanos = env.nowNanos();
-      var record =
-          new LogRecord.Received(
-              chunk.number(), chunk.last(), chunk.position(), chunk.suspendedSite(), chunk.bytes());
-      env.write(record);
-      accept(record);
+      accept(chunk.number(), chunk.bytes());
+      confirm();
+      if (chunk.last()) {
+        end = new End(chunk.position(), chunk.suspendedSite());
+        env.requestCheckpoint();
+      }
     }
   }
 
   void replay(LogRecord.Received record) {
-    accept(record);
-    onSeal();
-    installIfComplete();
+    accept(record.number(), new Decoder(record.bytes()));
+    if (record.last()) {
+      end = new End(record.position(), record.suspendedSite());
+      install();
+    }
   }
 
-  void onSeal() {
-    sealed = received;
+  /** Begins a checkpoint of the state that has arrived, or returns null if none has. */
+  StateMachine.@Nullable Source save(Encoder out) {
+    if (sink == null || end == null) {
+      return null;
+    }
+    saving = true;
+    hardState.saveReplaced(out, end.position, end.suspendedSite);
+    return sink.snapshot();
   }
 
-  void onFlushed() {
-    if (sink != null && sealed > 0) {
-      peers.send(ownerSite, new Message.ChunkStored(transfer, sealed - 1));
-      installIfComplete();
+  /** The checkpoint that was last begun is on disk. */
+  void onSaved() {
+    if (saving) {
+      saving = false;
+      install();
+      env.write(new LogRecord.Continues(hardState.log.last()));
     }
   }
 
   void tick() {
-    if (sink != null && env.nowNanos() - progressNanos > SnapshotSender.patienceNanos(pace)) {
+    if (sink == null) {
+      return;
+    }
+    long silentNanos = env.nowNanos() - confirmedNanos;
+    if (end != null && silentNanos >= pace.heartbeatNanos()) {
+      confirm();
+    } else if (silentNanos > SnapshotSender.patienceNanos(pace)) {
       abandon();
     }
   }
 
-  /** Gives up a state that has not wholly arrived. */
+  /** Gives up a state that is not yet on its way to disk. */
   void abandon() {
-    if (complete == null) {
+    if (!saving) {
       close();
     }
   }
@@ -83,29 +105,34 @@ final class SnapshotReceiver {
     if (sink != null) {
       sink.abort();
       sink = null;
+      end = null;
+      saving = false;
     }
   }
 
-  private void accept(LogRecord.Received record) {
-    if (record.number() == 0) {
+  private void accept(int number, Decoder bytes) {
+    if (number == 0) {
       close();
       sink = applier.machine.restore();
-      sealed = 0;
     }
     if (sink != null) {
-      sink.accept(record.bytes());
-      received = record.number() + 1;
-      complete = record.last() ? record : null;
+      sink.accept(bytes);
+      received = number + 1;
     }
   }
 
-  private void installIfComplete() {
-    if (sink != null && complete != null && sealed == received) {
-      StateMachine.Sink whole = sink;
-      LogRecord.Received last = complete;
-      sink = null;
-      complete = null;
-      applier.install(whole, last.position(), last.suspendedSite());
+  private void confirm() {
+    confirmedNanos = env.nowNanos();
+    peers.send(ownerSite, new Message.ChunkTaken(transfer, received - 1));
+  }
+
+  private void install() {
+    StateMachine.Sink whole = sink;
+    End last = end;
+    sink = null;
+    end = null;
+    if (whole != null && last != null) {
+      applier.install(whole, last.position, last.suspendedSite);
     }
   }
 }

@@ -1,11 +1,11 @@
 package io.kestrel.raft;
 
-/** Sends the whole state to a follower, a few chunks ahead of its disk. */
-final class SnapshotSender {
-  private static final int WINDOW_CHUNKS = 8;
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
 
-  /** Few at a time, so that no turn of the shard is long. */
-  private static final int CHUNKS_PER_TICK = 2;
+/** Sends the whole state to a follower, at the pace that {@link Transfers} sets. */
+final class SnapshotSender {
+  static final int MAX_UNCONFIRMED = 128;
 
   final Position position;
   private final int suspendedSite;
@@ -15,8 +15,9 @@ final class SnapshotSender {
   private final Peers peers;
   private final StateMachine.Source source;
   private final long id;
+  private final long[] sentNanos = new long[MAX_UNCONFIRMED];
   private int sent;
-  private int stored;
+  private int confirmed;
   private long progressNanos;
 
   SnapshotSender(
@@ -43,21 +44,37 @@ final class SnapshotSender {
     return 5 * pace.electionNanos();
   }
 
-  /** Sends more chunks if there is room. Returns false once the follower has stopped answering. */
-  boolean proceed() {
-    int limit = Math.min(stored + WINDOW_CHUNKS, sent + CHUNKS_PER_TICK);
-    while (source.hasNext() && sent < limit && env.canStreamTo(site)) {
-      byte[] bytes = source.next();
-      peers.send(
-          site, new Message.Chunk(id, sent++, !source.hasNext(), position, suspendedSite, bytes));
-    }
-    return env.nowNanos() - progressNanos < patienceNanos(pace);
+  boolean isAbandoned() {
+    return env.nowNanos() - progressNanos >= patienceNanos(pace);
   }
 
-  void onStored(Message.ChunkStored chunk) {
-    if (chunk.transfer() == id && chunk.number() >= stored) {
-      stored = chunk.number() + 1;
+  boolean hasSentAll() {
+    return !source.hasNext();
+  }
+
+  boolean canSend() {
+    return source.hasNext() && env.canStreamTo(site);
+  }
+
+  int unconfirmed() {
+    return sent - confirmed;
+  }
+
+  void sendNext(Encoder scratch) {
+    scratch.clear();
+    source.next(scratch);
+    var bytes = new Decoder(scratch.array(), 0, scratch.size());
+    sentNanos[sent % MAX_UNCONFIRMED] = env.nowNanos();
+    peers.send(site, new Message.Chunk(id, sent++, hasSentAll(), position, suspendedSite, bytes));
+  }
+
+  /** A follower confirms the last chunk again and again while it waits for its disk. */
+  void onTaken(Message.ChunkTaken chunk) {
+    if (chunk.transfer() == id) {
       progressNanos = env.nowNanos();
+      for (; confirmed <= chunk.number(); confirmed++) {
+        env.transfers().onConfirmed(site, progressNanos - sentNanos[confirmed % MAX_UNCONFIRMED]);
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.kestrel.raft;
 
 import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
 
 /**
  * The state that the log replicates.
@@ -30,14 +31,18 @@ public interface StateMachine<R> {
   interface Source {
     boolean hasNext();
 
-    byte[] next();
+    void next(Encoder out);
 
     void close();
   }
 
   /** A state under construction. Exactly one of {@link #install} and {@link #abort} ends it. */
   interface Sink {
-    void accept(byte[] chunk);
+    /** The bytes are valid only during the call. */
+    void accept(Decoder chunk);
+
+    /** The state that has been built, for a checkpoint. */
+    Source snapshot();
 
     void install();
 

@@ -27,6 +27,8 @@ final class Trio {
   static final long ROUND_TRIP = 60 * MS;
   static final long MINUTE = 60_000 * MS;
 
+  static final int CHECKPOINT = 0;
+
   private record Step(long nanos, long order, Runnable action) {}
 
   /** The fate of one proposal. */
@@ -66,7 +68,13 @@ final class Trio {
   }
 
   Trio(long seed, long suspendNanos) {
-    pace = new Pace(ROUND_TRIP, 50 * MS, 400 * MS, 1000 * MS, suspendNanos, 1500 * MS, 64, 16);
+    this(seed, suspendNanos, 16);
+  }
+
+  Trio(long seed, long suspendNanos, int retainedEntries) {
+    pace =
+        new Pace(
+            ROUND_TRIP, 50 * MS, 400 * MS, 1000 * MS, suspendNanos, 1500 * MS, 64, retainedEntries);
     random = new Random(seed);
     Arrays.setAll(sites, site -> new Site(site, new ArrayList<>(), false));
     run(8000 * MS);
@@ -160,6 +168,8 @@ final class Trio {
     final List<byte[]> disk;
     final Replica<Long> replica;
     List<Long> values = new ArrayList<>();
+    long checkpointNanos = MS;
+    boolean logTooLong;
     boolean founder = true;
     boolean drained;
     boolean foreign;
@@ -167,6 +177,8 @@ final class Trio {
     private final int site;
 
     private final List<byte[]> open = new ArrayList<>();
+    private final Transfers transfers = new Transfers(pace);
+    private boolean saving;
     private boolean wanted;
     private boolean flushing;
     private boolean finishing;
@@ -177,13 +189,38 @@ final class Trio {
       this.disk = disk;
       witnessed = vouched;
       replica = new Replica<>(0, site, pace, this, this);
-      disk.forEach(record -> assertThat(replica.replay(new Decoder(record))).isTrue());
+      disk.forEach(this::replay);
       replica.start(vouched);
       later(0, this::tick);
     }
 
+    private void replay(byte[] record) {
+      var in = new Decoder(record);
+      if (record[0] != CHECKPOINT) {
+        assertThat(replica.replay(in)).isTrue();
+        return;
+      }
+      in.skip(1);
+      replica.load(in);
+      Sink sink = restore();
+      sink.accept(in);
+      sink.install();
+    }
+
+    /** It is one record, whose place on the disk tells what it covers. */
+    private void checkpoint() {
+      write(out -> {
+        Source state = replica.save(out.putByte(CHECKPOINT));
+        while (state.hasNext()) {
+          state.next(out);
+        }
+      });
+      saving = true;
+    }
+
     private void tick() {
       replica.tick();
+      transfers.proceed(now);
       if (replica.isRecovering() && !finishing && replica.owner() != Replica.NO_OWNER) {
         finishing = true;
         replica.propose(
@@ -219,6 +256,8 @@ final class Trio {
         flushing = true;
         List<byte[]> batch = List.copyOf(open);
         open.clear();
+        boolean saved = saving;
+        saving = false;
         later(
             MS,
             () -> {
@@ -226,6 +265,9 @@ final class Trio {
               witnessed = true;
               flushing = false;
               replica.onFlushed();
+              if (saved) {
+                replica.onSaved();
+              }
               flush();
             });
       }
@@ -317,12 +359,19 @@ final class Trio {
     }
 
     @Override
-    public boolean beginTransfer() {
-      return true;
+    public Transfers transfers() {
+      return transfers;
     }
 
     @Override
-    public void endTransfer() {}
+    public boolean isLogTooLong() {
+      return logTooLong;
+    }
+
+    @Override
+    public void requestCheckpoint() {
+      later(checkpointNanos, this::checkpoint);
+    }
 
     @Override
     public void onSuperseded() {
@@ -370,6 +419,10 @@ final class Trio {
 
     @Override
     public Source snapshot() {
+      return sourceOf(values);
+    }
+
+    private static Source sourceOf(List<Long> values) {
       Iterator<Long> each = Stream.concat(Stream.of(0L), List.copyOf(values).stream()).iterator();
       return new Source() {
         @Override
@@ -378,12 +431,10 @@ final class Trio {
         }
 
         @Override
-        public byte[] next() {
-          Encoder chunk = new Encoder();
+        public void next(Encoder chunk) {
           for (int i = 0; i < 100 && each.hasNext(); i++) {
             chunk.putLong(each.next());
           }
-          return chunk.toBytes();
         }
 
         @Override
@@ -396,10 +447,15 @@ final class Trio {
       List<Long> restored = new ArrayList<>();
       return new Sink() {
         @Override
-        public void accept(byte[] chunk) {
-          for (Decoder in = new Decoder(chunk); in.remaining() > 0; ) {
+        public void accept(Decoder in) {
+          while (in.remaining() > 0) {
             restored.add(in.getLong());
           }
+        }
+
+        @Override
+        public Source snapshot() {
+          return sourceOf(restored.subList(1, restored.size()));
         }
 
         @Override

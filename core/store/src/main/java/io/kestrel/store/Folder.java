@@ -20,6 +20,11 @@ public interface Folder {
    */
   Output create(String name, int reserveBytes) throws IOException;
 
+  /** Starts a snapshot's file, which waits for room rather than take the last of a reserve. */
+  default Output createSnapshot(String name) throws IOException {
+    return create(name, 0);
+  }
+
   InputStream read(String name) throws IOException;
 
   /** Makes durable what an earlier process wrote to the file. */
@@ -35,6 +40,12 @@ public interface Folder {
 
   /** Whether only a reserve is left, so that little more may be written. It does not block. */
   boolean isFull();
+
+  /** This folder's share of the disk's free room, as last measured. It does not block. */
+  long freeBytes();
+
+  /** Asks that a snapshot of this size can be written even on a full disk. It does not block. */
+  default void holdRoom(long snapshotBytes) {}
 
   /** A file that is being written. */
   interface Output extends Closeable {

@@ -67,11 +67,13 @@ final class FrameCipher {
     }
   }
 
-  /** Returns false unless {@code sealed}, the bytes behind the word, is the file's next frame. */
-  boolean open(int word, byte[] sealed, byte[] plain, int offset) {
+  /**
+   * Returns false unless the bytes from {@code start}, behind the word, are the file's next frame.
+   */
+  boolean open(int word, byte[] sealed, int start, byte[] plain, int offset) {
     try {
       start(Cipher.DECRYPT_MODE, word);
-      cipher.doFinal(sealed, 0, length(word) + TAG_BYTES, plain, offset);
+      cipher.doFinal(sealed, start, length(word) + TAG_BYTES, plain, offset);
       return true;
     } catch (AEADBadTagException e) {
       return false;

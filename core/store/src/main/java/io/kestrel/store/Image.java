@@ -1,5 +1,6 @@
 package io.kestrel.store;
 
+import io.kestrel.codec.Encoder;
 import java.util.NoSuchElementException;
 
 /**
@@ -8,14 +9,19 @@ import java.util.NoSuchElementException;
  */
 public final class Image implements AutoCloseable {
   private final Rows rows;
+  private final Memory memory;
   private final int size;
-  private final byte[][] saved;
+
+  /** The address of each page's copy, or 0. On the heap, a collection would copy them again. */
+  private final long[] saved;
+
   private int next;
 
-  Image(Rows rows, int size, int pages) {
+  Image(Rows rows, Memory memory, int size, int pages) {
     this.rows = rows;
+    this.memory = memory;
     this.size = size;
-    saved = new byte[pages][];
+    saved = new long[pages];
   }
 
   /** How many chunks there are in all. */
@@ -27,26 +33,36 @@ public final class Image implements AutoCloseable {
     return next < saved.length;
   }
 
-  /** The used part of the next page, for {@link Rows#load}. */
-  public byte[] next() {
+  /** Writes the used part of the next page, for {@link Rows#load}. */
+  public void next(Encoder out) {
     if (!hasNext()) {
       throw new NoSuchElementException();
     }
-    int page = next++;
-    byte[] chunk = saved[page];
-    saved[page] = null;
-    return chunk == null ? rows.copy(page, size) : chunk;
+    int length = rows.usedBytes(next, size);
+    int at = out.claim(length);
+    memory.getBytes(
+        saved[next] == 0 ? rows.pageAddress(next) : saved[next], out.array(), at, length);
+    release(next++);
   }
 
   @Override
   public void close() {
-    next = saved.length;
+    while (hasNext()) {
+      release(next++);
+    }
     rows.forget(this);
   }
 
   void preserve(int page) {
-    if (page >= next && page < saved.length && saved[page] == null) {
-      saved[page] = rows.copy(page, size);
+    if (page >= next && page < saved.length && saved[page] == 0) {
+      saved[page] = memory.allocate(rows.pageBytes());
+      memory.copy(rows.pageAddress(page), saved[page], rows.usedBytes(page, size));
+    }
+  }
+
+  private void release(int page) {
+    if (saved[page] != 0) {
+      memory.release(saved[page], rows.pageBytes());
     }
   }
 }

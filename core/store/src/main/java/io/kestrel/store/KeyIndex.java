@@ -20,11 +20,12 @@ public final class KeyIndex {
   private final Memory memory;
   private long[] pages = {};
   private int mask;
+  private int indexedRows;
 
   public KeyIndex(Rows rows, Memory memory) {
     this.rows = rows;
     this.memory = memory;
-    rebuild();
+    reserve(0);
   }
 
   /** The row with this key, or -1. */
@@ -68,19 +69,26 @@ public final class KeyIndex {
   public int add(long key) {
     int row = rows.append();
     rows.putLong(row, 0, key);
-    if (fits(mask + 1)) {
-      insert(key, row);
-    } else {
-      rebuild();
-    }
+    addLoaded();
     return row;
   }
 
-  /** Indexes every row afresh, as is needed after {@link Rows#load}. */
-  public void rebuild() {
+  /** Indexes the rows that {@link Rows#load} has added, best while the cache still has them. */
+  public void addLoaded() {
+    if (!fits(rows.size(), mask + 1)) {
+      reserve(rows.size());
+    }
+    for (; indexedRows < rows.size(); indexedRows++) {
+      insert(rows.getLong(indexedRows, 0), indexedRows);
+    }
+  }
+
+  /** Begins afresh, with room for this many rows. {@link #addLoaded} must follow. */
+  public void reserve(int count) {
     close();
+    indexedRows = 0;
     int slots = MIN_SLOTS;
-    while (!fits(slots)) {
+    while (!fits(count, slots)) {
       Invariant.check(slots < MAX_SLOTS, "a table's rows fit its index");
       slots *= 2;
     }
@@ -89,9 +97,6 @@ public final class KeyIndex {
     for (int page = 0; page < pages.length; page++) {
       pages[page] = memory.allocate(pageBytes());
       memory.zero(pages[page], pageBytes());
-    }
-    for (int row = 0; row < rows.size(); row++) {
-      insert(rows.getLong(row, 0), row);
     }
   }
 
@@ -117,8 +122,8 @@ public final class KeyIndex {
     memory.putInt(address(slot), tag(hash) | row + 1);
   }
 
-  private boolean fits(int slots) {
-    return rows.size() <= slots / 4 * 3;
+  private static boolean fits(int count, int slots) {
+    return count <= slots / 4 * 3;
   }
 
   private long address(int slot) {

@@ -22,6 +22,7 @@ final class Log {
   private long lastBatch;
   private long writtenBytes;
   private boolean appending;
+  private boolean segmentEnded;
 
   /** Once the store is open, only the log's thread touches this. */
   private @Nullable RecordWriter writer;
@@ -67,10 +68,15 @@ final class Log {
         .id();
   }
 
+  void endSegment() {
+    segmentEnded = true;
+  }
+
   void append(Worker worker, byte[] records, int length, Runnable durable) {
     Invariant.check(!appending, "one batch is appended at a time");
     appending = true;
-    boolean full = writtenBytes >= segmentBytes;
+    boolean full = segmentEnded || writtenBytes >= segmentBytes;
+    segmentEnded = false;
     boolean rekeyed = segments.getLast().header().keyId() != keys.currentId();
     StoredFile segment = full || rekeyed ? nextSegment(lastBatch) : null;
     long number = lastBatch + 1;

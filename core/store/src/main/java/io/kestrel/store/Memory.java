@@ -113,9 +113,9 @@ public final class Memory {
     }
   }
 
-  void getBytes(long address, byte[] into, int length) {
+  void getBytes(long address, byte[] into, int offset, int length) {
     try {
-      MemorySegment.copy(ALL, JAVA_BYTE, address, into, 0, length);
+      MemorySegment.copy(ALL, JAVA_BYTE, address, into, offset, length);
     } finally {
       reachabilityFence(this);
     }
@@ -148,6 +148,14 @@ public final class Memory {
   void putBytes(long address, byte[] from, int offset, int length) {
     try {
       MemorySegment.copy(from, offset, ALL, JAVA_BYTE, address, length);
+    } finally {
+      reachabilityFence(this);
+    }
+  }
+
+  void copy(long from, long to, int length) {
+    try {
+      MemorySegment.copy(ALL, from, ALL, to, length);
     } finally {
       reachabilityFence(this);
     }

@@ -1,7 +1,7 @@
 package io.kestrel.store;
 
 import io.kestrel.codec.Decoder;
-import java.io.BufferedInputStream;
+import io.kestrel.codec.LittleEndian;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,38 +10,42 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the records of one encrypted file, for as long as they are authentic. */
 final class RecordReader implements Closeable {
-  private static final int READ_BYTES = 256 << 10;
+  /** Small enough to stay in the processor's cache until it is decrypted. */
+  private static final int READ_BYTES = 128 << 10;
 
   private final InputStream in;
   private final FrameCipher cipher;
-  private final byte[] sealed = new byte[FrameCipher.MAX_LENGTH + FrameCipher.TAG_BYTES];
+  private final byte[] sealed = new byte[READ_BYTES];
+  private int start;
+  private int end;
   private byte[] plain = new byte[0];
   private boolean whole;
 
   RecordReader(Folder folder, StoredFile file) throws IOException {
     cipher = new FrameCipher(file.key());
-    in = new BufferedInputStream(folder.read(file.name()), READ_BYTES);
+    in = folder.read(file.name());
     in.skipNBytes(Header.BYTES);
   }
 
-  /** The next record, or null where the file ends, is torn or is damaged. */
+  /** The next record, valid until the next call, or null where the file ends or is damaged. */
   @Nullable Decoder next() throws IOException {
     int size = 0;
     while (fill(Integer.BYTES)) {
-      int word = new Decoder(sealed).getInt();
+      int word = LittleEndian.getInt(sealed, start);
       int length = FrameCipher.length(word);
-      if (length > FrameCipher.MAX_LENGTH || !fill(length + FrameCipher.TAG_BYTES)) {
+      if (length > FrameCipher.MAX_LENGTH || !fill(length + FrameCipher.OVERHEAD_BYTES)) {
         break;
       }
       if (size + length > plain.length) {
         plain = Arrays.copyOf(plain, 2 * (size + length));
       }
-      if (!cipher.open(word, sealed, plain, size)) {
+      if (!cipher.open(word, sealed, start + Integer.BYTES, plain, size)) {
         break;
       }
+      start += length + FrameCipher.OVERHEAD_BYTES;
       size += length;
       if (FrameCipher.kind(word) == FrameCipher.RECORD_ENDS) {
-        return new Decoder(Arrays.copyOf(plain, size));
+        return new Decoder(plain, 0, size);
       }
       whole = FrameCipher.kind(word) == FrameCipher.FILE_ENDS;
     }
@@ -59,6 +63,12 @@ final class RecordReader implements Closeable {
   }
 
   private boolean fill(int length) throws IOException {
-    return in.readNBytes(sealed, 0, length) == length;
+    if (end - start < length) {
+      System.arraycopy(sealed, start, sealed, 0, end - start);
+      end -= start;
+      start = 0;
+      end += in.readNBytes(sealed, end, sealed.length - end);
+    }
+    return end - start >= length;
   }
 }

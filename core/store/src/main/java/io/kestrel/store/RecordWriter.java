@@ -21,7 +21,10 @@ final class RecordWriter {
     this.folder = folder;
     this.name = name;
     cipher = new FrameCipher(key);
-    file = folder.create(name + TEMPORARY, reserveBytes);
+    file =
+        header.kind() == Kind.SNAPSHOT
+            ? folder.createSnapshot(name + TEMPORARY)
+            : folder.create(name + TEMPORARY, reserveBytes);
     file.append(header.toBytes(), Header.BYTES);
   }
 

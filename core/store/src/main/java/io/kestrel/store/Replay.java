@@ -3,7 +3,10 @@ package io.kestrel.store;
 import io.kestrel.codec.Decoder;
 import java.util.Iterator;
 
-/** Receives a store's contents: every snapshot, then every batch in order. */
+/**
+ * Receives a store's contents: every snapshot, then every batch in order. A decoder's bytes are
+ * overwritten as soon as the next is asked for.
+ */
 public interface Replay {
   /**
    * The snapshot covers the batches up to {@code position}. The iterator may throw {@link

@@ -1,5 +1,6 @@
 package io.kestrel.store;
 
+import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Invariant;
 import io.kestrel.codec.MalformedException;
 import java.util.ArrayList;
@@ -73,7 +74,7 @@ public final class Rows {
   }
 
   public void getBytes(int row, int offset, byte[] into, int length) {
-    memory.getBytes(address(row, offset, length), into, length);
+    memory.getBytes(address(row, offset, length), into, 0, length);
   }
 
   public void putLong(int row, int offset, long value) {
@@ -94,21 +95,21 @@ public final class Rows {
 
   /** A view of the rows as they are now. Several may be open. */
   public Image image() {
-    Image image = new Image(this, size, pageCount());
+    Image image = new Image(this, memory, size, pageCount());
     images.add(image);
     imaged = true;
     return image;
   }
 
   /** Appends the rows of one chunk of an {@link Image}. */
-  public void load(byte[] chunk) {
-    if (chunk.length % rowBytes != 0) {
-      throw new MalformedException(chunk.length + " bytes are not rows of " + rowBytes);
+  public void load(Decoder chunk) {
+    if (chunk.remaining() % rowBytes != 0) {
+      throw new MalformedException(chunk.remaining() + " bytes are not rows of " + rowBytes);
     }
-    for (int offset = 0; offset < chunk.length; ) {
-      int count = Math.min((chunk.length - offset) / rowBytes, roomInPage());
-      memory.putBytes(extend(count), chunk, offset, count * rowBytes);
-      offset += count * rowBytes;
+    while (chunk.remaining() > 0) {
+      int count = Math.min(chunk.remaining() / rowBytes, roomInPage());
+      memory.putBytes(extend(count), chunk.array(), chunk.position(), count * rowBytes);
+      chunk.skip(count * rowBytes);
     }
   }
 
@@ -122,10 +123,16 @@ public final class Rows {
   }
 
   /** The part of a page that a table of {@code rows} rows uses. */
-  byte[] copy(int page, int rows) {
-    byte[] bytes = new byte[Math.min(rows - (page << pageShift), rowMask + 1) * rowBytes];
-    memory.getBytes(pages[page], bytes, bytes.length);
-    return bytes;
+  int usedBytes(int page, int rows) {
+    return Math.min(rows - (page << pageShift), rowMask + 1) * rowBytes;
+  }
+
+  long pageAddress(int page) {
+    return pages[page];
+  }
+
+  int pageBytes() {
+    return rowBytes << pageShift;
   }
 
   void forget(Image image) {
@@ -172,9 +179,5 @@ public final class Rows {
 
   private int pageCount() {
     return size + rowMask >>> pageShift;
-  }
-
-  private int pageBytes() {
-    return rowBytes << pageShift;
   }
 }

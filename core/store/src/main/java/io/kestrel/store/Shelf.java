@@ -27,7 +27,7 @@ public final class Shelf {
 
   public byte[] read(Block block) {
     byte[] bytes = new byte[block.length];
-    memory.getBytes(block.address, bytes, block.length);
+    memory.getBytes(block.address, bytes, 0, block.length);
     return bytes;
   }
 

@@ -27,9 +27,9 @@ public final class SnapshotWriter {
   }
 
   /** Several chunks may be queued. The array is the store's until {@code written} runs. */
-  public void write(byte[] chunk, Runnable written) {
+  public void write(byte[] chunk, int length, Runnable written) {
     Invariant.check(!finished, "a finished snapshot takes no more chunks");
-    worker.submit(() -> append(chunk), written);
+    worker.submit(() -> append(chunk, length), written);
   }
 
   /** Runs {@code installed} once the snapshot is durable. */
@@ -47,10 +47,10 @@ public final class SnapshotWriter {
     return file.header().position();
   }
 
-  private void append(byte[] chunk) throws IOException {
+  private void append(byte[] chunk, int length) throws IOException {
     RecordWriter out = Objects.requireNonNull(writer);
-    out.write(chunk, chunk.length);
-    unsyncedBytes += chunk.length;
+    out.write(chunk, length);
+    unsyncedBytes += length;
     if (unsyncedBytes >= SYNC_EVERY_BYTES) {
       out.sync();
       unsyncedBytes = 0;

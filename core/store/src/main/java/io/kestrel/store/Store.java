@@ -113,6 +113,21 @@ public final class Store {
     return folder.isFull();
   }
 
+  /** This store's share of the disk's free room. */
+  public long freeBytes() {
+    return folder.freeBytes();
+  }
+
+  /** Asks that a snapshot of this size can be written even on a full disk. */
+  public void holdRoom(long snapshotBytes) {
+    folder.holdRoom(snapshotBytes);
+  }
+
+  /** Has the next batch begin a new segment, so that all before it can be deleted. */
+  public void endSegment() {
+    log.endSegment();
+  }
+
   public void deleteSnapshot(int partition) {
     snapshots.delete(partition);
   }

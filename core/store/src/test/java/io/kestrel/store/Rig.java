@@ -73,7 +73,7 @@ final class Rig implements Witness, Replay, AutoCloseable {
   void writeSnapshot(int partition, byte[]... chunks) {
     SnapshotWriter writer = store.beginSnapshot(partition, lastBatch);
     for (byte[] chunk : chunks) {
-      writer.write(chunk, () -> {});
+      writer.write(chunk, chunk.length, () -> {});
     }
     writer.finish(() -> {});
   }

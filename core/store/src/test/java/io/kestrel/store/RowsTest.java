@@ -3,6 +3,8 @@ package io.kestrel.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -59,7 +61,7 @@ class RowsTest {
     Rows copy = new Rows(112, memory);
     KeyIndex rebuilt = new KeyIndex(copy, memory);
     load(rows.image(), copy);
-    rebuilt.rebuild();
+    rebuilt.addLoaded();
     assertThat(IntStream.range(0, count))
         .allMatch(row -> index.find(3L * row) == row && rebuilt.find(3L * row) == row)
         .allMatch(row -> index.find(3L * row + 1) == -1);
@@ -82,7 +84,9 @@ class RowsTest {
   private static void load(Image image, Rows into) {
     try (image) {
       for (int i = 0; i < image.chunks(); i++) {
-        into.load(image.next());
+        Encoder page = new Encoder();
+        image.next(page);
+        into.load(new Decoder(page.toBytes()));
       }
       assertThat(image.hasNext()).isFalse();
     }

@@ -49,7 +49,7 @@ final class DataFolder implements Closeable {
   }
 
   DiskFolder folder(int shard) throws IOException {
-    return new DiskFolder(data.resolve(names.get(shard)), reserve);
+    return new DiskFolder(data.resolve(names.get(shard)), reserve.share());
   }
 
   void refillReserve() throws IOException {

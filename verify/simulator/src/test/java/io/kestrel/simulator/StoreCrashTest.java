@@ -75,7 +75,7 @@ class StoreCrashTest {
       store.append(next, next.length, () -> acknowledged++);
       if (world.chance(0.2)) {
         SnapshotWriter snapshot = store.beginSnapshot(0, acknowledged);
-        snapshot.write(next, () -> {});
+        snapshot.write(next, next.length, () -> {});
         snapshot.finish(() -> store.truncate(acknowledged));
       }
     }

@@ -1,22 +1,35 @@
 package io.kestrel.node.disk;
 
+import io.kestrel.codec.Encoder;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.raft.StateMachine;
 import io.kestrel.store.SnapshotWriter;
 import io.kestrel.store.Store;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the write-ahead log short. Once the log since a partition's last checkpoint outgrows the
- * shard's state, that partition is written afresh, a few pages at a time.
+ * Keeps the write-ahead log short. The partitions are written afresh in turn, a few pages at a
+ * time, so that a round of them ends whenever the log has grown by its usual length.
  */
 public final class Checkpoints {
-  private static final int CHUNKS_IN_FLIGHT = 4;
+  /** A longer log makes a start slower, and a shorter one makes more writing. */
+  private static final int STATE_PER_LOG = 3;
+
+  /** The same on a disk with little room. */
+  private static final int MOST_STATE_PER_LOG = 16;
+
+  /** With less to spare, the usual traffic could hold a catch-up back for good. */
+  private static final long MIN_EXCESS_BYTES = 1 << 20;
+
+  private static final int CHUNKS_IN_FLIGHT = 16;
+  private static final int HURRIED_CHUNKS_PER_TURN = 4;
   private static final long MAX_CREDIT_BYTES = 1 << 20;
 
-  /** Checkpoints are written at twice the log's rate, plus one byte in this many nanoseconds. */
+  /** A checkpoint goes on at one byte in this many nanoseconds while the log stands still. */
   private static final long NANOS_PER_BYTE = 200;
 
   /** Where a partition's records in the log begin to matter. */
@@ -28,26 +41,28 @@ public final class Checkpoints {
 
     Mark mark();
 
-    void setMark(Mark mark);
-
     long bytes();
 
     boolean isClosed();
 
-    /** Everything as of now, or null if this is a bad moment. */
-    StateMachine.@Nullable Source checkpoint();
+    /** Everything as of now. */
+    StateMachine.Source checkpoint();
+
+    /** The checkpoint that was last begun is on disk. */
+    void onCheckpointed(Mark mark);
   }
 
   private final class Job {
     final Subject subject;
+    final boolean awaited;
     final StateMachine.Source source;
     final Mark mark = here();
     @Nullable SnapshotWriter writer;
-    int inFlight;
 
-    Job(Subject subject, StateMachine.Source source) {
+    Job(Subject subject, boolean awaited) {
       this.subject = subject;
-      this.source = source;
+      this.awaited = awaited;
+      source = subject.checkpoint();
     }
   }
 
@@ -57,9 +72,19 @@ public final class Checkpoints {
   private final long minLogBytes;
   private final long maxLogBytes;
   private final Collection<? extends Subject> subjects;
+  private final ArrayDeque<Subject> requested = new ArrayDeque<>();
+  private final ArrayDeque<Encoder> idleChunks =
+      new ArrayDeque<>(Stream.generate(Encoder::new).limit(CHUNKS_IN_FLIGHT).toList());
   private @Nullable Subject due;
   private @Nullable Job job;
   private long rewriteBeforeBatch = -1;
+
+  // As of the last tick.
+  private long stateBytes;
+  private long logBytes;
+  private long usualLogBytes;
+
+  private long begunLogBytes;
   private long creditBytes;
   private long creditedLogBytes;
   private long creditedNanos;
@@ -78,6 +103,7 @@ public final class Checkpoints {
     this.minLogBytes = minLogBytes;
     this.maxLogBytes = maxLogBytes;
     this.subjects = subjects;
+    usualLogBytes = minLogBytes;
   }
 
   /** The mark of a partition that has nothing in the log so far. */
@@ -90,82 +116,114 @@ public final class Checkpoints {
     rewriteBeforeBatch = log.sealedNumber();
   }
 
+  /** Writes a partition before any that is merely due, and as fast as the disk can. */
+  public void request(Subject subject) {
+    if (!requested.contains(subject)) {
+      requested.add(subject);
+    }
+  }
+
+  /** Whether the log has reached its limit, so that whatever can wait should. */
+  public boolean isLogTooLong() {
+    return logBytes - usualLogBytes > Math.max(usualLogBytes / 2, MIN_EXCESS_BYTES);
+  }
+
   public void tick() {
-    if (log.isFull()) {
-      // Records that are written behind are being dropped, and only a checkpoint makes up for them.
-      rewriteBeforeBatch = log.sealedNumber();
-    }
-    if (job == null) {
-      Subject oldest = oldest();
-      boolean isDue =
-          oldest != null
-              && (oldest.mark().batch() < rewriteBeforeBatch
-                  || log.totalBytes() - oldest.mark().logBytes() > logLimitBytes());
-      due = isDue ? oldest : null;
-    }
+    Subject oldest = oldest();
+    logBytes = oldest == null ? 0 : log.totalBytes() - oldest.mark().logBytes();
+    measure();
+    boolean isDue =
+        oldest != null
+            && (oldest.mark().batch() < rewriteBeforeBatch
+                || logBytes > usualLogBytes
+                || log.totalBytes() - begunLogBytes > usualLogBytes / subjects.size());
+    due = isDue && job == null ? oldest : null;
   }
 
   /** Call it right after the log's own end of turn, when no record is outside a closed batch. */
   public void endTurn() {
-    if (log.isFull()) {
-      return;
-    }
     if (job != null) {
       proceed(job);
-    } else if (due != null && !due.isClosed() && log.isAtBoundary()) {
-      begin(due);
+    } else if (log.isAtBoundary()) {
+      boolean awaited = !requested.isEmpty();
+      Subject next = awaited ? requested.remove() : due;
+      if (next != null && !next.isClosed()) {
+        begin(new Job(next, awaited));
+      }
     }
   }
 
-  private long logLimitBytes() {
-    long stateBytes = 0;
+  private void measure() {
+    stateBytes = 0;
+    long largestBytes = 0;
     for (Subject subject : subjects) {
-      stateBytes += subject.bytes();
+      long bytes = subject.bytes();
+      stateBytes += bytes;
+      largestBytes = Math.max(largestBytes, bytes);
     }
-    return Math.clamp(stateBytes, minLogBytes, maxLogBytes);
+    store.holdRoom(largestBytes + largestBytes / 4);
+    // At its limit the log takes half of the room that it could. The snapshots may need the rest.
+    long affordable =
+        Math.max(logBytes / 3 + store.freeBytes() / 3, stateBytes / MOST_STATE_PER_LOG);
+    usualLogBytes =
+        Math.clamp(Math.min(stateBytes / STATE_PER_LOG, affordable), minLogBytes, maxLogBytes);
   }
 
-  private void begin(Subject subject) {
+  private void begin(Job begun) {
     due = null;
-    StateMachine.Source source = subject.checkpoint();
-    if (source != null) {
-      Job begun = new Job(subject, source);
-      job = begun;
-      creditedNanos = context.nowNanos();
-      creditedLogBytes = log.totalBytes();
-      log.afterFlush(() -> begun.writer = store.beginSnapshot(subject.id(), begun.mark.batch()));
-    }
+    job = begun;
+    begunLogBytes = log.totalBytes();
+    creditedNanos = context.nowNanos();
+    creditedLogBytes = log.totalBytes();
+    log.afterFlush(
+        () -> begun.writer = store.beginSnapshot(begun.subject.id(), begun.mark.batch()));
   }
 
   private void proceed(Job current) {
     SnapshotWriter writer = current.writer;
-    long earned =
-        2 * (log.totalBytes() - creditedLogBytes)
-            + context.nanosSince(creditedNanos) / NANOS_PER_BYTE;
-    creditBytes = Math.min(MAX_CREDIT_BYTES, creditBytes + earned);
-    creditedLogBytes = log.totalBytes();
-    creditedNanos = context.nowNanos();
-    if (writer == null || creditBytes < 0 || current.inFlight == CHUNKS_IN_FLIGHT) {
+    earnCredit();
+    if (writer == null) {
       return;
     }
-    if (current.source.hasNext()) {
-      byte[] chunk = current.source.next();
-      creditBytes -= chunk.length;
-      current.inFlight++;
-      writer.write(chunk, () -> current.inFlight--);
-    } else {
+    int chunks = isInHurry(current) ? HURRIED_CHUNKS_PER_TURN : creditBytes < 0 ? 0 : 1;
+    for (; chunks > 0 && !idleChunks.isEmpty() && current.source.hasNext(); chunks--) {
+      Encoder chunk = idleChunks.pop();
+      chunk.clear();
+      current.source.next(chunk);
+      creditBytes = Math.max(creditBytes, 0) - chunk.size();
+      writer.write(chunk.array(), chunk.size(), () -> idleChunks.push(chunk));
+    }
+    if (!current.source.hasNext()) {
       current.source.close();
       current.writer = null;
       writer.finish(() -> onInstalled(current));
     }
   }
 
+  /** Twice the pace that a round needs. */
+  private void earnCredit() {
+    long earned =
+        (log.totalBytes() - creditedLogBytes) * (2 * stateBytes / usualLogBytes + 1)
+            + context.nanosSince(creditedNanos) / NANOS_PER_BYTE;
+    creditBytes = Math.min(MAX_CREDIT_BYTES, creditBytes + earned);
+    creditedLogBytes = log.totalBytes();
+    creditedNanos = context.nowNanos();
+  }
+
+  private boolean isInHurry(Job current) {
+    return current.awaited
+        || !requested.isEmpty()
+        || log.isFull()
+        || logBytes - usualLogBytes > usualLogBytes / 4;
+  }
+
   private void onInstalled(Job done) {
     context.count(Stat.CHECKPOINTS);
     job = null;
-    done.subject.setMark(done.mark);
     if (done.subject.isClosed()) {
       store.deleteSnapshot(done.subject.id());
+    } else {
+      done.subject.onCheckpointed(done.mark);
     }
     Subject oldest = oldest();
     if (oldest != null) {

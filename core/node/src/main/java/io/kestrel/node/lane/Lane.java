@@ -221,7 +221,7 @@ public final class Lane {
     slots.load(in);
   }
 
-  public void loadRows(byte[] chunk) {
+  public void loadRows(Decoder chunk) {
     rows.load(chunk);
   }
 

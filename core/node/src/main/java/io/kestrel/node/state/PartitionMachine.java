@@ -114,13 +114,17 @@ public final class PartitionMachine implements StateMachine<Answer> {
     PartitionState fresh = new PartitionState(commons, listener);
     return new Sink() {
       @Override
-      public void accept(byte[] chunk) {
+      public void accept(Decoder chunk) {
         Snapshot.load(fresh, chunk);
       }
 
       @Override
+      public Source snapshot() {
+        return new Snapshot(fresh);
+      }
+
+      @Override
       public void install() {
-        fresh.onLoaded();
         state.close();
         state = fresh;
         listener.onReplaced();

@@ -1,5 +1,6 @@
 package io.kestrel.node.state;
 
+import io.kestrel.codec.Decoder;
 import io.kestrel.node.context.PeerKeys;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.ServiceCentre;
@@ -78,11 +79,12 @@ public final class PartitionState {
         + notices.bytes();
   }
 
-  /** Works out what a snapshot leaves out, once all its chunks are in. */
-  void onLoaded() {
-    subscribers.index.rebuild();
-    numbers.index.rebuild();
-    for (int row = 0; row < subscribers.size(); row++) {
+  /** Adds a page of a snapshot, and what follows from its rows while the cache has them. */
+  void loadSubscribers(Decoder page) {
+    int first = subscribers.size();
+    subscribers.rows.load(page);
+    subscribers.index.addLoaded();
+    for (int row = first; row < subscribers.size(); row++) {
       mmes.hold(subscribers.mme(row));
       for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
         centres.hold(subscribers.waiting(row, place));

@@ -23,7 +23,8 @@ final class Snapshot implements StateMachine.Source {
     ADDRESSES,
     WAIVER,
     UNLOCATED,
-    COPIES
+    COPIES,
+    SIZES
   }
 
   private final ArrayDeque<Encodable> others = new ArrayDeque<>();
@@ -43,6 +44,9 @@ final class Snapshot implements StateMachine.Source {
     state.mmes.save(head);
     state.centres.save(head);
     others.add(out -> out.putRaw(head.array(), 0, head.size()));
+    int subscriberRows = state.subscribers.size();
+    int numberRows = state.numbers.rows.size();
+    others.add(out -> out.putEnum(Kind.SIZES).putInt(subscriberRows).putInt(numberRows));
     long waiver = state.epochs.coveredWaiver;
     others.add(out -> out.putEnum(Kind.WAIVER).putLong(waiver));
     Encoder unlocated = new Encoder().putEnum(Kind.UNLOCATED);
@@ -58,8 +62,7 @@ final class Snapshot implements StateMachine.Source {
   }
 
   /** Adds one chunk to a state that began empty. */
-  static void load(PartitionState state, byte[] chunk) {
-    Decoder in = new Decoder(chunk);
+  static void load(PartitionState state, Decoder in) {
     switch (in.getEnum(Kind.values())) {
       case HEAD -> {
         state.provisioned = in.getInt();
@@ -73,8 +76,15 @@ final class Snapshot implements StateMachine.Source {
       }
       case WAIVER -> state.epochs.coveredWaiver = in.getLong();
       case UNLOCATED -> state.unlocated.load(in);
-      case SUBSCRIBERS -> state.subscribers.rows.load(in.getRaw(in.remaining()));
-      case NUMBERS -> state.numbers.rows.load(in.getRaw(in.remaining()));
+      case SIZES -> {
+        state.subscribers.index.reserve(in.getInt());
+        state.numbers.index.reserve(in.getInt());
+      }
+      case SUBSCRIBERS -> state.loadSubscribers(in);
+      case NUMBERS -> {
+        state.numbers.rows.load(in);
+        state.numbers.index.addLoaded();
+      }
       case NOTICES -> in.getAll(Owed::decode).forEach(state.notices::load);
       case COPIES -> in.getAll(OwedNotices.SavedCopy::decode).forEach(state.notices::load);
       case ADDRESSES -> {
@@ -91,13 +101,14 @@ final class Snapshot implements StateMachine.Source {
   }
 
   @Override
-  public byte[] next() {
+  public void next(Encoder out) {
     if (!others.isEmpty()) {
-      return Encoder.bytesOf(others.remove());
+      out.put(others.remove());
+    } else if (subscribers.hasNext()) {
+      subscribers.next(out.putEnum(Kind.SUBSCRIBERS));
+    } else {
+      numbers.next(out.putEnum(Kind.NUMBERS));
     }
-    return subscribers.hasNext()
-        ? page(Kind.SUBSCRIBERS, subscribers)
-        : page(Kind.NUMBERS, numbers);
   }
 
   @Override
@@ -116,10 +127,5 @@ final class Snapshot implements StateMachine.Source {
           items.subList(from, Math.min(items.size(), from + ITEMS_PER_CHUNK));
       others.add(out -> out.putEnum(kind).putAll(part, out::put));
     }
-  }
-
-  private static byte[] page(Kind kind, Image image) {
-    byte[] page = image.next();
-    return new Encoder(1 + page.length).putEnum(kind).putRaw(page, 0, page.length).array();
   }
 }

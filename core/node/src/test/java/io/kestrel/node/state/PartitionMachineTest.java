@@ -242,9 +242,9 @@ class PartitionMachineTest {
     StateMachine.Sink sink = machine.restore();
     int largest = 0;
     while (source.hasNext()) {
-      byte[] chunk = source.next();
+      byte[] chunk = Encoder.bytesOf(source::next);
       largest = Math.max(largest, chunk.length);
-      sink.accept(chunk);
+      sink.accept(new Decoder(chunk));
     }
     source.close();
     sink.install();

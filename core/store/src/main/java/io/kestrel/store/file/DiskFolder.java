@@ -51,11 +51,20 @@ public final class DiskFolder implements Folder, Closeable {
 
   @Override
   public Output create(String name, int reserveBytes) throws IOException {
-    return new DiskOutput(
-        room.write(
-            () -> FileChannel.open(directory.resolve(name), CREATE, TRUNCATE_EXISTING, WRITE)),
-        reserveBytes,
-        room);
+    return create(name, reserveBytes, room);
+  }
+
+  @Override
+  public Output createSnapshot(String name) throws IOException {
+    return create(
+        name,
+        0,
+        new Room() {
+          @Override
+          public <T> T write(Write<T> write) throws IOException {
+            return room.writeSnapshot(write);
+          }
+        });
   }
 
   @Override
@@ -89,8 +98,26 @@ public final class DiskFolder implements Folder, Closeable {
   }
 
   @Override
+  public long freeBytes() {
+    return room.freeBytes();
+  }
+
+  @Override
+  public void holdRoom(long snapshotBytes) {
+    room.hold(snapshotBytes);
+  }
+
+  @Override
   public void close() throws IOException {
     lock.close();
+  }
+
+  private Output create(String name, int reserveBytes, Room source) throws IOException {
+    Path file = directory.resolve(name);
+    return new DiskOutput(
+        source.write(() -> FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE)),
+        reserveBytes,
+        source);
   }
 
   private boolean tryLock() throws IOException {

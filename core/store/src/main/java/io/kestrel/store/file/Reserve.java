@@ -6,7 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -14,8 +16,11 @@ import java.util.function.Consumer;
  * Files that hold room back on a node's disk. A write that finds the disk full deletes one and
  * tries again, or waits if none is left. They go one at a time, so that whatever has filled the
  * disk cannot take all of them.
+ *
+ * <p>Only snapshots can shorten a log, so there are further pieces for one snapshot of each shard.
  */
-public final class Reserve implements Room {
+public final class Reserve {
+  /** These are for the logs alone. */
   static final int PIECES = 32;
 
   private static final int MAX_PIECE_BYTES = 1 << 20;
@@ -26,11 +31,43 @@ public final class Reserve implements Room {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
   private final Path directory;
-  private final Write<Long> freeBytes;
+  private final Room.Write<Long> freeBytes;
   private final int pieceBytes;
   private final Consumer<String> log;
   private final ArrayDeque<Path> pieces = new ArrayDeque<>();
+  private final List<Share> shares = new CopyOnWriteArrayList<>();
+  private int wantedPieces;
+  private volatile long measuredFreeBytes;
   private volatile boolean full;
+
+  private final class Share implements Room {
+    private volatile long heldBytes;
+
+    @Override
+    public <T> T write(Write<T> write) throws IOException {
+      return repeat(write, 0);
+    }
+
+    @Override
+    public <T> T writeSnapshot(Write<T> write) throws IOException {
+      return repeat(write, PIECES);
+    }
+
+    @Override
+    public void hold(long snapshotBytes) {
+      heldBytes = snapshotBytes;
+    }
+
+    @Override
+    public long freeBytes() {
+      return measuredFreeBytes / shares.size();
+    }
+
+    @Override
+    public boolean isFull() {
+      return full;
+    }
+  }
 
   /** Keeps its files in a directory that exists. */
   public static Reserve in(Path directory, Consumer<String> log) throws IOException {
@@ -38,47 +75,37 @@ public final class Reserve implements Room {
     return new Reserve(directory, disk.getTotalSpace(), disk::getUsableSpace, log);
   }
 
-  Reserve(Path directory, long diskBytes, Write<Long> freeBytes, Consumer<String> log)
+  Reserve(Path directory, long diskBytes, Room.Write<Long> freeBytes, Consumer<String> log)
       throws IOException {
     this.directory = directory;
     this.freeBytes = freeBytes;
     this.log = log;
     pieceBytes = Math.clamp(diskBytes / DISK_PARTS / PIECES, 1, MAX_PIECE_BYTES);
-    while (pieces.size() < PIECES && isWhole(nextPiece())) {
+    while (isWhole(nextPiece())) {
       pieces.add(nextPiece());
     }
+    wantedPieces = pieces.size();
     refill();
   }
 
-  @Override
-  public <T> T write(Write<T> write) throws IOException {
-    while (true) {
-      try {
-        return write.run();
-      } catch (IOException e) {
-        if (!isLackOfRoom(e)) {
-          throw e;
-        }
-        if (!spendPiece()) {
-          LockSupport.parkNanos(RETRY_PAUSE.toNanos());
-        }
-      }
-    }
+  /** The room of one more shard. */
+  public Room share() {
+    Share share = new Share();
+    shares.add(share);
+    return share;
   }
 
-  @Override
-  public boolean isFull() {
-    return full;
-  }
-
-  /** Builds the reserve up again, once as much again would stay free. Call it every few seconds. */
+  /** Builds the reserve up again, once some more would stay free. Call it every few seconds. */
   public synchronized void refill() throws IOException {
-    int missing = PIECES - pieces.size();
-    if (missing > 0 && freeBytes.run() >= (long) (missing + PIECES) * pieceBytes) {
+    long heldBytes = shares.stream().mapToLong(share -> share.heldBytes).sum();
+    wantedPieces = Math.max(wantedPieces, PIECES + (int) Math.ceilDiv(heldBytes, pieceBytes));
+    measuredFreeBytes = freeBytes.run();
+    int missing = wantedPieces - pieces.size();
+    if (missing > 0 && measuredFreeBytes >= (long) (missing + PIECES) * pieceBytes) {
       byte[] filling = new byte[pieceBytes];
       new SplittableRandom().nextBytes(filling); // A file system may compress zeros.
       try {
-        while (pieces.size() < PIECES) {
+        while (pieces.size() < wantedPieces) {
           pieces.add(Files.write(nextPiece(), filling));
         }
       } catch (IOException e) {
@@ -91,8 +118,23 @@ public final class Reserve implements Room {
     noteFullness();
   }
 
-  private synchronized boolean spendPiece() throws IOException {
-    if (pieces.isEmpty()) {
+  private <T> T repeat(Room.Write<T> write, int keptPieces) throws IOException {
+    while (true) {
+      try {
+        return write.run();
+      } catch (IOException e) {
+        if (!isLackOfRoom(e)) {
+          throw e;
+        }
+        if (!spendPiece(keptPieces)) {
+          LockSupport.parkNanos(RETRY_PAUSE.toNanos());
+        }
+      }
+    }
+  }
+
+  private synchronized boolean spendPiece(int keptPieces) throws IOException {
+    if (pieces.size() <= keptPieces) {
       return false;
     }
     Files.deleteIfExists(pieces.removeLast());
@@ -101,7 +143,7 @@ public final class Reserve implements Room {
   }
 
   private void noteFullness() {
-    if (full != pieces.size() < PIECES) {
+    if (full != pieces.size() < wantedPieces) {
       full = !full;
       log.accept(
           full

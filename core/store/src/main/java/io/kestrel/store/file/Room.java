@@ -21,6 +21,19 @@ public interface Room {
     return write.run();
   }
 
+  /** The same for a snapshot, which gets only the room that is held for it. */
+  default <T> T writeSnapshot(Write<T> write) throws IOException {
+    return write(write);
+  }
+
+  /** Holds room back for one snapshot of this size. Any thread may ask, and none waits. */
+  default void hold(long snapshotBytes) {}
+
+  /** As last measured. Any thread may ask, and none waits. */
+  default long freeBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Whether only a reserve is left. Any thread may ask, and none waits. */
   default boolean isFull() {
     return false;

@@ -20,29 +20,46 @@ class ReserveTest {
   @Test
   void aWriteSpendsOnlyWhatItNeedsAndTheDiskIsFullUntilAllIsBack() throws IOException {
     Reserve reserve = open();
-    assertThat(reserve.isFull()).isFalse();
+    Room room = reserve.share();
+    assertThat(room.isFull()).isFalse();
     freeBytes = 0;
-    assertThat(reserve.write(failing(2))).isEqualTo("written");
+    assertThat(room.write(failing(2))).isEqualTo("written");
     assertThat(directory.toFile().list()).hasSize(Reserve.PIECES - 2);
     freeBytes = Reserve.PIECES * PIECE_BYTES;
     reserve.refill();
-    assertThat(reserve.isFull()).isTrue();
-    assertThat(open().isFull()).as("after a restart").isTrue();
+    assertThat(room.isFull()).isTrue();
+    assertThat(open().share().isFull()).as("after a restart").isTrue();
     freeBytes += 2 * PIECE_BYTES;
     reserve.refill();
-    assertThat(reserve.isFull()).isFalse();
+    assertThat(room.isFull()).isFalse();
     assertThat(directory.toFile().list()).hasSize(Reserve.PIECES);
   }
 
   @Test
   void withNoReserveLeftAWriteWaits() throws IOException {
-    assertThat(open().write(failing(Reserve.PIECES + 2))).isEqualTo("written");
+    assertThat(open().share().write(failing(Reserve.PIECES + 2))).isEqualTo("written");
     assertThat(directory).isEmptyDirectory();
   }
 
   @Test
-  void anyOtherFailureIsNotRepeated() throws IOException {
+  void snapshotsSpendWhatWasHeldForThemAndThenWait() throws IOException {
     Reserve reserve = open();
+    Room room = reserve.share();
+    room.hold(2 * PIECE_BYTES);
+    reserve.share().hold(PIECE_BYTES);
+    reserve.refill();
+    assertThat(room.freeBytes()).isEqualTo(freeBytes / 2);
+    assertThat(directory.toFile().list()).hasSize(Reserve.PIECES + 3);
+    assertThat(open().share().writeSnapshot(failing(1))).as("after a restart").isEqualTo("written");
+    assertThat(directory.toFile().list()).hasSize(Reserve.PIECES + 2);
+    assertThat(room.writeSnapshot(failing(5))).isEqualTo("written");
+    assertThat(directory.toFile().list()).hasSize(Reserve.PIECES);
+    assertThat(room.isFull()).isTrue();
+  }
+
+  @Test
+  void anyOtherFailureIsNotRepeated() throws IOException {
+    Room reserve = open().share();
     assertThatIOException()
         .isThrownBy(() -> reserve.write(() -> Files.size(directory.resolve("x"))));
     assertThat(reserve.isFull()).isFalse();

@@ -1,5 +1,7 @@
 package io.kestrel.experiments.rocksdb;
 
+import io.kestrel.codec.Encoder;
+
 import io.kestrel.store.Image;
 import io.kestrel.store.KeyIndex;
 import io.kestrel.store.Memory;
@@ -33,8 +35,9 @@ final class KestrelTable implements Table {
   public void settle() throws IOException {
     Image image = rows.image();
     try (var out = new FileOutputStream(folder.resolve("snapshot").toFile())) {
-      while (image.hasNext()) {
-        out.write(image.next());
+      for (var page = new Encoder(); image.hasNext(); page.clear()) {
+        image.next(page);
+        out.write(page.array(), 0, page.size());
       }
       out.getFD().sync();
     }

@@ -5,12 +5,14 @@ import io.kestrel.lab.trial.TrialOptions;
 import io.kestrel.load.Adversary;
 import io.kestrel.load.LoadOptions;
 import io.kestrel.load.report.TextReport;
+import io.kestrel.load.workload.Rates;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,11 +43,18 @@ public final class ChaosCommand implements Callable<Integer> {
           "Only these, of: ${COMPLETION-CANDIDATES}. Default: all, but the last two only from 10m on.")
   List<Episode> kinds = List.of();
 
+  @Option(
+      names = "--scale",
+      paramLabel = "X",
+      description = "Multiplies the benchmark's rates. Default: up to 0.1, by the machine's size.")
+  @Nullable Double scale;
+
   @Mixin TrialOptions options = new TrialOptions(50_000);
   @Mixin LoadOptions traffic = new LoadOptions();
 
   @Override
   public Integer call() throws Exception {
+    Rates rates = scale == null ? Trial.gentleRates() : Rates.PEAK.times(scale);
     if (traffic.adversaries.isEmpty()) {
       Trial.addAdversaries(traffic);
       if (Runtime.getRuntime().availableProcessors() >= CORES_FOR_HOT_SUBSCRIBER) {
@@ -53,13 +62,16 @@ public final class ChaosCommand implements Callable<Integer> {
       }
     }
     return Trial.run(
-        options, traffic, this::play, (report, out) -> TextReport.print(report.verdicts(), out));
+        options,
+        traffic,
+        trial -> play(trial, rates),
+        (report, out) -> TextReport.print(report.verdicts(), out));
   }
 
-  private void play(Trial trial)
+  private void play(Trial trial, Rates rates)
       throws IOException, InterruptedException, GeneralSecurityException {
     trial.phase("warm-up");
-    trial.load().ramp(Trial.gentleRates(), CALM);
+    trial.load().ramp(rates, CALM);
     trial.watch(CALM);
     trial.phase("chaos");
     var campaign =

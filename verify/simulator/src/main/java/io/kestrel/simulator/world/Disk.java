@@ -49,6 +49,7 @@ public final class Disk implements Folder, Witness {
   private long slowNanos;
   private boolean failing;
   private boolean full;
+  private long capacityBytes = Long.MAX_VALUE;
 
   public Disk(World world) {
     this.world = world;
@@ -129,6 +130,15 @@ public final class Disk implements Folder, Witness {
     this.full = full;
   }
 
+  /** It is also full while its own files take more than this. */
+  public void setCapacity(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  public long usedBytes() {
+    return files.values().stream().mapToLong(file -> file.length).sum();
+  }
+
   /** Every write then ends in an error. */
   public void setFailing(boolean failing) {
     this.failing = failing;
@@ -137,7 +147,14 @@ public final class Disk implements Folder, Witness {
   /** Writes still succeed, since they have the reserve. */
   @Override
   public boolean isFull() {
-    return full;
+    return full || (capacityBytes != Long.MAX_VALUE && usedBytes() > capacityBytes);
+  }
+
+  @Override
+  public long freeBytes() {
+    return capacityBytes == Long.MAX_VALUE
+        ? capacityBytes
+        : Math.max(0, capacityBytes - usedBytes());
   }
 
   @Override

@@ -8,6 +8,8 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.Outcome;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.simulator.world.Disk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -57,9 +59,29 @@ class FullDiskTest {
     });
   }
 
+  @Test
+  void aNodeWhoseOwnLogHasFilledItsDiskMakesRoomAndServesAgain() {
+    tell(s -> {
+      register(s, 40);
+      disk(s).setCapacity(bytesOnDisk(s) / 2);
+      s.run(2000);
+      assertThat(disk(s).isFull()).isFalse();
+      assertThat(s.replica(A).readiness()).isEqualTo(Readiness.SERVING);
+      disk(s).setCapacity(Long.MAX_VALUE);
+    });
+  }
+
+  private static void register(Story s, int times) {
+    for (int i = 0; i < times; i++) {
+      s.succeed(s.first.register(ALICE, B));
+    }
+  }
+
+  private static Disk disk(Story s) {
+    return s.node(A).disks().getFirst();
+  }
+
   private static long bytesOnDisk(Story s) {
-    return s.node(A).copyDisks().getFirst().files().values().stream()
-        .mapToLong(file -> file.length)
-        .sum();
+    return disk(s).usedBytes();
   }
 }

@@ -1,0 +1,102 @@
+package io.kestrel.raft;
+
+import static io.kestrel.codec.Endpoint.SITES;
+
+import io.kestrel.codec.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The whole states that one thread's replicas are sending. They go one after another, in evenly
+ * spaced chunks, and slow down once these queue anywhere: entries and heartbeats share their links.
+ */
+public final class Transfers {
+  /** The follower holds each in memory until its disk has it. */
+  private static final int MAX_OPEN = 4;
+
+  private static final int MIN_WINDOW_CHUNKS = 8;
+  private static final int MAX_WINDOW_CHUNKS = SnapshotSender.MAX_UNCONFIRMED;
+
+  /** About 100 MB a second, which takes a tenth of the thread. */
+  private static final long MIN_GAP_NANOS = 600_000;
+
+  private static final int CHUNKS_PER_TURN = 2;
+
+  private final Pace pace;
+  private final Encoder scratch = new Encoder();
+  private final List<Way> ways = Stream.generate(Way::new).limit(SITES).toList();
+  private int open;
+
+  /** The transfers to one site. Only the last has chunks left to send. */
+  private final class Way {
+    final List<SnapshotSender> senders = new ArrayList<>();
+    double windowChunks;
+    long leastTripNanos;
+    long dueNanos;
+
+    void begin(SnapshotSender sender, long nowNanos) {
+      long idleNanos = nowNanos - dueNanos;
+      if (senders.isEmpty() && (windowChunks == 0 || idleNanos > pace.electionNanos())) {
+        windowChunks = MIN_WINDOW_CHUNKS;
+        leastTripNanos = Long.MAX_VALUE;
+        dueNanos = nowNanos;
+      }
+      senders.add(sender);
+    }
+
+    void proceed(long nowNanos) {
+      long tripNanos = Math.min(leastTripNanos, pace.roundTripNanos());
+      long gapNanos = Math.max(MIN_GAP_NANOS, (long) (tripNanos / windowChunks));
+      for (int i = 0; i < CHUNKS_PER_TURN && nowNanos - dueNanos >= 0 && hasRoom(); i++) {
+        senders.getLast().sendNext(scratch);
+        dueNanos = nowNanos - Math.min(nowNanos - dueNanos, CHUNKS_PER_TURN * gapNanos) + gapNanos;
+      }
+    }
+
+    void onConfirmed(long tripNanos) {
+      leastTripNanos = Math.min(leastTripNanos, tripNanos);
+      boolean queued = tripNanos - leastTripNanos > pace.roundTripNanos() / 3;
+      windowChunks =
+          Math.clamp(windowChunks + (queued ? -0.25 : 0.5), MIN_WINDOW_CHUNKS, MAX_WINDOW_CHUNKS);
+    }
+
+    private boolean hasRoom() {
+      int unconfirmed = 0;
+      for (int i = 0; i < senders.size(); i++) {
+        unconfirmed += senders.get(i).unconfirmed();
+      }
+      return unconfirmed < windowChunks && !senders.isEmpty() && senders.getLast().canSend();
+    }
+  }
+
+  public Transfers(Pace pace) {
+    this.pace = pace;
+  }
+
+  /** Sends what is due. Call it once a turn. */
+  public void proceed(long nowNanos) {
+    for (int site = 0; open > 0 && site < SITES; site++) {
+      ways.get(site).proceed(nowNanos);
+    }
+  }
+
+  boolean hasRoomFor(int site) {
+    List<SnapshotSender> senders = ways.get(site).senders;
+    return senders.isEmpty() || (senders.size() < MAX_OPEN && senders.getLast().hasSentAll());
+  }
+
+  void begin(int site, SnapshotSender sender, long nowNanos) {
+    open++;
+    ways.get(site).begin(sender, nowNanos);
+  }
+
+  void onConfirmed(int site, long tripNanos) {
+    ways.get(site).onConfirmed(tripNanos);
+  }
+
+  void end(int site, SnapshotSender sender) {
+    open--;
+    ways.get(site).senders.remove(sender);
+  }
+}

@@ -1,0 +1,90 @@
+package io.kestrel.raft;
+
+import static io.kestrel.raft.Trio.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A follower that has fallen behind. Site 0 owns, and site 2 follows. */
+class TransferTest {
+  private Trio trio = new Trio(1);
+
+  @Test
+  void aStateCountsOnlyOnceItIsOnDiskAndTheOwnerWaitsForASlowOne() {
+    missChanges(100);
+    List<Long> old = List.copyOf(trio.sites[2].values);
+    trio.sites[2].checkpointNanos = 10_000 * MS;
+    trio.run(9000 * MS);
+    assertThat(trio.sites[2].values).isEqualTo(old);
+    trio.run(3000 * MS);
+    assertThat(trio.sites[2].values).isEqualTo(trio.sites[0].values);
+    assertThat(trio.events).containsEntry(Environment.Event.STATE_SENT, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterRecordsAreNotReplayedWithoutTheStateThatCameBefore(boolean crashesAtOnce) {
+    missChanges(100);
+    trio.runUntil(() -> checkpointAt() >= 0);
+    if (crashesAtOnce) {
+      trio.restart(2, checkpointAt() + 1, true);
+    }
+    trio.run(1000 * MS);
+    List<byte[]> disk = trio.sites[2].disk;
+    byte[] mark = Encoder.bytesOf(new LogRecord.Continues(new Position(0, 0)));
+    byte[] firstOfLog =
+        disk.stream()
+            .skip(checkpointAt() + 1)
+            .filter(record -> !(LogRecord.decode(new Decoder(record)) instanceof LogRecord.Ballot))
+            .findFirst()
+            .orElseThrow();
+    assertThat(firstOfLog[0]).isEqualTo(mark[0]);
+    trio.restart(2, checkpointAt(), false);
+    assertThat(trio.sites[2].replica.replay(new Decoder(firstOfLog))).isFalse();
+  }
+
+  @Test
+  void aCatchUpWaitsWhileTheWriteAheadLogIsTooLong() {
+    trio = new Trio(1, Trio.MINUTE, 1000);
+    missChanges(300);
+    trio.sites[2].logTooLong = true;
+    trio.run(3000 * MS);
+    assertThat(trio.sites[2].values).hasSizeLessThan(100);
+    trio.sites[2].logTooLong = false;
+    trio.run(1000 * MS);
+    assertThat(trio.sites[2].values).hasSize(300);
+  }
+
+  @Test
+  void aFollowerThatIsInStepNeverWaitsForIt() {
+    trio.sites[2].logTooLong = true;
+    trio.cutOff[1] = true;
+    assertThat(trio.change(0).applied).isTrue();
+  }
+
+  private int checkpointAt() {
+    List<byte[]> disk = trio.sites[2].disk;
+    return disk.stream().map(record -> (int) record[0]).toList().indexOf(Trio.CHECKPOINT);
+  }
+
+  private void missChanges(int count) {
+    trio.cutOff[2] = true;
+    trio.run(1000 * MS);
+    for (int i = 0; i < count / 10; i++) {
+      proposeMany(10);
+    }
+    trio.cutOff[2] = false;
+  }
+
+  private void proposeMany(int count) {
+    for (int i = 0; i < count; i++) {
+      trio.propose(0);
+    }
+    trio.run(100 * MS);
+  }
+}
