@@ -9,17 +9,22 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-from . import record
-from .campaign import HSS, KINDS, NEED_SEPARATE_AGENTS
+from . import links, record
+from .campaign import DECKS, kinds_named
 from .checks import load
 from .checks.judge import judge
 from .history import History
+from .lab import HSS, Lab
 from .run import run
 
 LOAD_SUBSCRIBERS = 160_000
 # A run times resumption only while it has new subscribers, and each 1,000 of these last it 12 s.
-AUDIT_SUBSCRIBERS = {"record": 40_000, "lab": 100_000}
+AUDIT_SUBSCRIBERS = {"record": 40_000, "lab": 150_000}
 SHAPES = {"inside": "--shards 2", "separate": "--shards 1 --agents-per-site 2 --agent-threads 1"}
+
+
+def _names(deck: str) -> str:
+    return ",".join(kind.__name__ for kind in DECKS[deck])
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -41,6 +46,7 @@ def _parser() -> argparse.ArgumentParser:
     plain.add_argument("--token-file", type=Path)
     plain.add_argument("--ca", help="the admin API's certificate authority")
     plain.add_argument("--seconds", type=float, default=60)
+    plain.add_argument("--faults", default="", help=f"played before those seconds; any of {_names('record')}")
 
     check = commands.add_parser("check", help="hold the records against the promises")
     check.add_argument("records", type=Path)
@@ -49,7 +55,8 @@ def _parser() -> argparse.ArgumentParser:
     lab = commands.add_parser("lab", parents=[traffic], help="start a lab, record a schedule of faults, and check")
     lab.add_argument("--dir", type=Path, required=True, help="holds the lab and its records; may be used again")
     lab.add_argument("--agents", choices=SHAPES, default="inside", help="of a new lab: in the nodes, or on their own")
-    lab.add_argument("--faults", help=f"default: all that the lab can have, of {','.join(KINDS)}")
+    lab.add_argument("--faults", help=f"default: all that the lab can have, of {_names('separate')}")
+    lab.add_argument("--seconds", type=float, default=3000, help="no fault begins later; the report names the rest")
     lab.add_argument("--load", type=int, default=30_000, help="requests a second from `hss load` beside the audit")
     lab.add_argument("--base-port", default="15000")
     return parser
@@ -63,6 +70,7 @@ def _histories(folder: Path, marks: Path | None) -> Iterator[tuple[str, History]
             fault.sure = (fault.sure or fault.start + 1) - history.unix_offset
             fault.start -= history.unix_offset
             fault.until -= history.unix_offset
+            fault.crashes = {site: time - history.unix_offset for site, time in fault.crashes.items()}
             if history.calls and 0 <= fault.start <= history.calls[-1].sent:
                 history.faults.append(fault)
         yield path.name, history
@@ -89,14 +97,12 @@ def _record(options: argparse.Namespace) -> None:
     if options.admin and options.token_file.stat().st_mode & 0o077:
         raise RuntimeError(f"{options.token_file} is open to other users; run 'chmod 600 {options.token_file}'")
     options.token = options.token_file.read_text().strip() if options.admin else ""
+    options.kinds = kinds_named(options.faults, "record")
     asyncio.run(run(options, None))
 
 
 def _audit_a_lab(options: argparse.Namespace) -> int:
-    kinds = [kind for kind in KINDS if options.agents == "separate" or kind not in NEED_SEPARATE_AGENTS]
-    options.faults = options.faults or ",".join(kinds)
-    if unknown := set(options.faults.split(",")) - set(kinds):
-        raise RuntimeError(f"no such fault with --agents {options.agents}: {', '.join(unknown)}")
+    options.kinds = kinds_named(options.faults or _names(options.agents), options.agents)
     lab, options.records = options.dir.resolve() / "lab", options.dir / "records"
     shape = f"--subscribers {options.first + options.count} --seed {options.key_seed} --base-port {options.base_port}"
     shape += f" --nodes-per-site 2 --partitions 64 {SHAPES[options.agents]}"
@@ -109,17 +115,20 @@ def _audit_a_lab(options: argparse.Namespace) -> int:
     words = f"--subscribers {options.first} --seconds 3600 --threads 2 {rates}".split()
     options.records.mkdir(exist_ok=True)
     log, background = record.load_log_of(record.next_record_in(options.records)), None
-    try:
-        if options.load:
-            with log.open("w") as output:
-                background = subprocess.Popen([HSS, "load", "--dir", lab, *words], stdout=output, stderr=output)
-        asyncio.run(run(options, lab))
-        ended_early = background and background.poll() is not None
-    finally:
-        if background:
-            background.kill()
-            background.wait()
-        subprocess.run([HSS, "lab", "down", "--dir", lab], check=True)
+    subprocess.run([HSS, "lab", "down", "--dir", lab], check=True)  # So that it starts again through the proxy.
+    with links.in_front_of(lab, options.seed) as proxies:
+        try:
+            subprocess.run([HSS, "lab", "up", "--dir", lab], check=True)
+            if options.load:
+                with log.open("w") as output:
+                    background = subprocess.Popen([HSS, "load", "--dir", lab, *words], stdout=output, stderr=output)
+            asyncio.run(run(options, Lab(lab, proxies)))
+            ended_early = background and background.poll() is not None
+        finally:
+            if background:
+                background.kill()
+                background.wait()
+            subprocess.run([HSS, "lab", "down", "--dir", lab], check=True)
     status = _check(options.records, None)
     if ended_early and not status:
         raise RuntimeError(f"the background load ended early; see {log}")
@@ -144,4 +153,5 @@ def main() -> int:
         return 2
 
 
-sys.exit(main())
+if __name__ == "__main__":
+    sys.exit(main())

@@ -2,21 +2,25 @@
 
 import asyncio
 import contextlib
-import http.client
+import ctypes
 import itertools
 import json
 import random
+import re
+import socket
 import ssl
+import struct
 import time
-import urllib.error
-import urllib.request
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
 
 from . import diameter as d
-from .record import Recorder
+from .paths import Line, Weather
+from .record import HUNG_UP, Recorder
 
 TIMEOUT_SECONDS = 3.0
+SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
+_ACCEPT_NO_PACKET = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
 _connection_ids = itertools.count()
 # RFC 6733 section 3: the time in the high bits keeps End-to-End ids apart across runs.
 _ids = itertools.count((int(time.time()) & 0xFFF) << 20)
@@ -27,8 +31,14 @@ def next_id() -> int:
 
 
 class Connection(asyncio.Protocol):
-    def __init__(self, recorder: Recorder, host: str, site: int) -> None:
-        self.recorder, self.host, self.site = recorder, host, site
+    """The record is made at the peer's end of the path."""
+
+    def __init__(self, peer: "Peer", site: int) -> None:
+        self.recorder, self.host, self.site = peer.recorder, peer.host, site
+        self.outward, self.inward = Line(self._write, peer.rng), Line(self._read, peer.rng)
+        self.error = ""
+        self._features = d.BARRING_FEATURE * peer.enforces_bars
+        self._held: set[bytes] = set()
         self.id = next(_connection_ids)
         self.ready = False
         self.closed = asyncio.Event()
@@ -42,7 +52,11 @@ class Connection(asyncio.Protocol):
         self._send(d.capabilities(self.host))
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self.recorder.note("close", self.id, str(exc or ""))
+        self.error = self.error or str(exc or "")
+        self.inward.send(b"")
+
+    def _end(self) -> None:
+        self.recorder.note("close", self.id, self.error)
         self.ready = False
         self.closed.set()
         for answer in self._waiting.values():
@@ -50,6 +64,11 @@ class Connection(asyncio.Protocol):
                 answer.set_result(None)
 
     def data_received(self, data: bytes) -> None:
+        self.inward.send(data)
+
+    def _read(self, data: bytes) -> None:
+        if not data:
+            self._end()
         data = self._unread + data
         while len(data) >= 20 and len(data) >= (length := int.from_bytes(data[1:4])):
             self.recorder.note("received", self.id, data[:length].hex())
@@ -60,7 +79,7 @@ class Connection(asyncio.Protocol):
     def _take(self, message: d.Message) -> None:
         if message.flags & d.REQUEST:
             self.ready &= message.command != d.DPR
-            self._send(d.success(self.host, message))
+            self._send(d.success(self.host, message, self._features if message.command == d.IDR else b""))
         elif message.command == d.CER:
             self.ready = message.result() == d.SUCCESS
         elif (answer := self._waiting.get(message.hop)) and not answer.done():
@@ -68,7 +87,20 @@ class Connection(asyncio.Protocol):
 
     def _send(self, raw: bytes) -> None:
         self.recorder.note("sent", self.id, raw.hex())
-        self.transport.write(raw)
+        if not self.outward.clear and raw[4] & d.REQUEST:
+            self._held.add(raw)
+        self.outward.send(raw)
+
+    def _write(self, raw: bytes) -> None:
+        if raw in self._held:
+            self._held.remove(raw)
+            self.recorder.note("released", self.id, d.Message(raw).hop)
+        if not self.transport.is_closing():
+            self.transport.write(raw)
+
+    def set_filter(self, option: int, value: bytes | int) -> None:
+        if not self.transport.is_closing():
+            self.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, option, value)
 
     async def ask(self, command: int, body: bytes, end: int, copy: bool) -> d.Message | None:
         hop = next_id()
@@ -85,17 +117,20 @@ class Connection(asyncio.Protocol):
 class Peer:
     """An MME or SMS centre. It never gives up on a silent connection, so stragglers can arrive."""
 
-    def __init__(self, recorder: Recorder, name: str, number: str, rng: random.Random) -> None:
-        self.recorder, self.host, self.number, self._rng = recorder, f"{name}.{d.REALM}", number, rng
+    def __init__(
+        self, recorder: Recorder, name: str, number: str, rng: random.Random, enforces_bars: bool = False
+    ) -> None:
+        self.recorder, self.host, self.number, self.rng = recorder, f"{name}.{d.REALM}", number, rng
+        self.enforces_bars, self._away = enforces_bars, False
         self._connections: dict[str, Connection] = {}
 
     async def stay_connected(self, site: int, address: str) -> None:
         host, port = address.rsplit(":", 1)
         while True:
+            while self._away:
+                await asyncio.sleep(0.1)
             try:
-                dial = asyncio.get_running_loop().create_connection(
-                    lambda: Connection(self.recorder, self.host, site), host, int(port)
-                )
+                dial = asyncio.get_running_loop().create_connection(lambda: Connection(self, site), host, int(port))
                 _, connection = await asyncio.wait_for(dial, TIMEOUT_SECONDS)
             except OSError:
                 await asyncio.sleep(0.3)
@@ -122,40 +157,74 @@ class Peer:
             for transport in transports:
                 transport.resume_reading()
 
+    @contextlib.contextmanager
+    def under(self, outward: Weather | None, inward: Weather | None, site: int | None = None) -> Iterator[None]:
+        """Weather on its paths to one site, or to all."""
+        connections = [c for c in self._connections.values() if site in (None, c.site)]
+        for connection in connections:
+            connection.outward.weather, connection.inward.weather = outward, inward
+        yield
+        for connection in connections:
+            connection.outward.weather = connection.inward.weather = None
+
+    @contextlib.contextmanager
+    def blacked_out(self, seconds: float) -> Iterator[None]:
+        """Its sockets drop every packet, so the agents' TCP hears nothing. What it sends waits for these seconds."""
+        connections = list(self._connections.values())
+        for connection in connections:
+            connection.set_filter(SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(_ACCEPT_NO_PACKET)))
+        with self.under(Weather(stalled_until=time.monotonic() + seconds), None):
+            yield
+        for connection in connections:
+            connection.set_filter(SO_DETACH_FILTER, 0)
+
+    def hang_up(self) -> None:
+        for connection in self._connections.values():
+            connection.error = HUNG_UP
+            connection.transport.abort()
+
+    @contextlib.contextmanager
+    def away(self) -> Iterator[None]:
+        self._away = True
+        self.hang_up()
+        yield
+        self._away = False
+
     async def ask(self, site: int, command: int, body: bytes, end: int = 0, copy: bool = False) -> d.Message | None:
         """One transmission, through any of the site's agents."""
         if ready := self.connections(site):
-            return await self._rng.choice(ready).ask(command, body, end or next_id(), copy)
+            return await self.rng.choice(ready).ask(command, body, end or next_id(), copy)
         await asyncio.sleep(0.02)
         return None
 
 
 class Admin:
+    """HTTP on the event loop: threads would delay the Diameter peers, and read back too slowly."""
+
     def __init__(self, recorder: Recorder, urls: list[str], token: str, ca: str | None) -> None:
-        self._recorder, self._urls, self._token = recorder, urls, token
-        tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=ca))
-        self._opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), tls)
-        # One pool for each site, so that a frozen site holds up no other.
-        self._threads = [ThreadPoolExecutor(24) for _ in urls]
+        self._recorder, self._urls, self._token = recorder, [urlsplit(url) for url in urls], token
+        self._tls = ssl.create_default_context(cafile=ca)
 
     async def call(self, site: int, method: str, imsi: str, body: dict[str, object] | None = None) -> int:
-        """The HTTP status; 0 if there was no answer, and -1 if the connection was refused."""
-        start = self._recorder.now()
-        status, text = await asyncio.get_running_loop().run_in_executor(
-            self._threads[site], self._exchange, f"{self._urls[site]}/v1/subscribers/{imsi}", method, body
-        )
+        """A POST cancels. The HTTP status; 0 if there was no answer, and -1 if the connection was refused."""
+        start, path = self._recorder.now(), f"/v1/subscribers/{imsi}" + "/cancel" * (method == "POST")
+        try:
+            async with asyncio.timeout(TIMEOUT_SECONDS):
+                status, text = await self._exchange(site, f"{method} {path}", json.dumps(body) if body else "")
+        except (OSError, EOFError) as error:
+            status, text = -1 if isinstance(error, ConnectionRefusedError) else 0, repr(error)
         self._recorder.note("http", start, site, method, imsi, body, status, text)
         return status
 
-    def _exchange(self, url: str, method: str, body: dict[str, object] | None) -> tuple[int, str]:
-        headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
-        request = urllib.request.Request(url, json.dumps(body).encode() if body else None, headers, method=method)
+    async def _exchange(self, site: int, request: str, body: str) -> tuple[int, str]:
+        url = self._urls[site]
+        tls, port = (self._tls, 443) if url.scheme == "https" else (None, 80)
+        reader, writer = await asyncio.open_connection(url.hostname, url.port or port, ssl=tls)
         try:
-            try:
-                answer = self._opener.open(request, timeout=TIMEOUT_SECONDS)
-            except urllib.error.HTTPError as refusal:
-                answer = refusal
-            with answer:
-                return answer.status, answer.read().decode()
-        except (OSError, http.client.HTTPException) as error:
-            return -1 if isinstance(getattr(error, "reason", None), ConnectionRefusedError) else 0, str(error)
+            head = f"{request} HTTP/1.1\r\nHost: {url.netloc}\r\nAuthorization: Bearer {self._token}\r\n"
+            writer.write(f"{head}Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
+            head = (await reader.readuntil(b"\r\n\r\n")).decode()
+            length = re.search(r"content-length: *(\d+)", head, re.IGNORECASE)
+            return int(head.split()[1]), (await reader.readexactly(int(length[1]) if length else 0)).decode()
+        finally:
+            writer.transport.abort()

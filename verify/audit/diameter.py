@@ -7,11 +7,13 @@ REALM = "epc.mnc001.mcc001.3gppnetwork.org"
 PLMN = bytes.fromhex("00f110")
 VENDOR = 10415
 S6A, S6C = 16777251, 16777312
-CER, DPR, ULR, CLR, AIR, SRR = 257, 282, 316, 317, 318, 8388647
+CER, DPR, ULR, CLR, AIR, IDR, PUR, NOR = 257, 282, 316, 317, 318, 319, 321, 323
+SRR, ALR, RDR = 8388647, 8388648, 8388649
+NAMES = {AIR: "AIR", ULR: "ULR", PUR: "PUR", NOR: "NOR", SRR: "SRR", RDR: "RDR"}
 REQUEST, PROXIABLE, RETRANSMITTED = 0x80, 0x40, 0x10
-SUCCESS, BUSY = 2001, 3004
+SUCCESS, UNKNOWN_FATE, BUSY = 2001, 3002, 3004
 # Experimental results are negated, since 5001 means something else as a base result.
-USER_UNKNOWN, ABSENT = -5001, -5550
+NO_VECTOR, USER_UNKNOWN, NOT_ALLOWED, UNKNOWN_NODE, ABSENT, SERVICE_BARRED = -4181, -5001, -5004, -5423, -5550, -5557
 
 USER_NAME, HOST_IP_ADDRESS, AUTH_APPLICATION_ID, VENDOR_APPLICATION_ID = 1, 257, 258, 260
 SESSION_ID, ORIGIN_HOST, SUPPORTED_VENDOR_ID, VENDOR_ID = 263, 264, 265, 266
@@ -24,7 +26,12 @@ AUTHENTICATION_INFO, EUTRAN_VECTOR = 1413, 1414
 RAND, XRES, AUTN, KASME = 1447, 1448, 1449, 1450
 MME_NUMBER, SMS_REGISTER_REQUEST, SERVING_NODE, MME_NAME = 1645, 1648, 2401, 2402
 SC_ADDRESS, SRR_FLAGS = 3300, 3310
-FIRST_3GPP_CODE = 700
+SUPPORTED_FEATURES, FEATURE_LIST_ID, FEATURE_LIST = 628, 629, 630
+SUBSCRIPTION_DATA, SUBSCRIBER_STATUS, ALERT_REASON, PUA_FLAGS, NOR_FLAGS = 1400, 1424, 1434, 1442, 1443
+USER_IDENTIFIER, MWD_STATUS, DELIVERY_OUTCOME, MME_DELIVERY_OUTCOME, DELIVERY_CAUSE = 3102, 3312, 3316, 3317, 3321
+FIRST_3GPP_CODE = 628
+SINGLE_ATTEMPT, MEMORY_FULL_FLAG = 4, 4
+DELIVERY_CAUSES = "full", "absent", "delivered"
 
 
 class Vector(NamedTuple):
@@ -44,6 +51,15 @@ def avp(code: int, value: bytes | str | int) -> bytes:
     else:
         head = struct.pack(">II", code, 0x40 << 24 | 8 + len(value))
     return head + value + bytes(-len(value) % 4)
+
+
+BARRING_FEATURE = avp(SUPPORTED_FEATURES, avp(VENDOR_ID, VENDOR) + avp(FEATURE_LIST_ID, 1) + avp(FEATURE_LIST, 1))
+CENTRE_ADDRESS = "99800000"
+NOTIFICATIONS = {
+    "present": avp(NOR_FLAGS, 1 << 8 | 1 << 6) + avp(ALERT_REASON, 0),
+    "memory": avp(NOR_FLAGS, 1 << 8 | 1 << 6) + avp(ALERT_REASON, 1),
+    "remove": avp(NOR_FLAGS, 1 << 8 | 1 << 9),
+}
 
 
 def members(data: bytes) -> list[tuple[int, bytes]]:
@@ -72,6 +88,9 @@ class Message:
 
     def text(self, code: int) -> str:
         return self.avps.get(code, b"").decode()
+
+    def number(self, code: int) -> int:
+        return int.from_bytes(self.avps.get(code, b""))
 
     def group(self, code: int) -> dict[int, bytes]:
         return dict(members(self.avps.get(code, b"")))
@@ -111,12 +130,12 @@ def capabilities(host: str) -> bytes:
 def request(host: str, command: int, hop: int, end: int, body: bytes, copy: bool) -> bytes:
     common = avp(SESSION_ID, f"{host};{end}") + avp(AUTH_SESSION_STATE, 1) + origin(host)
     flags = REQUEST | PROXIABLE | (RETRANSMITTED if copy else 0)
-    application = S6C if command == SRR else S6A
+    application = S6C if command in (SRR, RDR) else S6A
     return encode(flags, command, application, hop, end, common + avp(DESTINATION_REALM, REALM) + body)
 
 
-def success(host: str, asked: Message) -> bytes:
-    body = avp(RESULT_CODE, SUCCESS) + origin(host)
+def success(host: str, asked: Message, more: bytes) -> bytes:
+    body = avp(RESULT_CODE, SUCCESS) + origin(host) + more
     if SESSION_ID in asked.avps:
         body = avp(SESSION_ID, asked.avps[SESSION_ID]) + avp(AUTH_SESSION_STATE, 1) + body
     return encode(asked.flags & PROXIABLE, asked.command, asked.application, asked.hop, asked.end, body)
@@ -134,6 +153,16 @@ def ulr(imsi: str, mme_number: str) -> bytes:
     return avp(USER_NAME, imsi) + attach + avp(MME_NUMBER, tbcd(mme_number)) + avp(SMS_REGISTER_REQUEST, 0)
 
 
-def srr(msisdn: str) -> bytes:
-    """A single attempt, so that asking for an absent subscriber leaves nothing behind."""
-    return avp(MSISDN, tbcd(msisdn)) + avp(SC_ADDRESS, tbcd("99800000")) + avp(SRR_FLAGS, 4)
+def nor(imsi: str, notification: str) -> bytes:
+    return avp(USER_NAME, imsi) + NOTIFICATIONS[notification]
+
+
+def srr(msisdn: str, single_attempt: bool = True) -> bytes:
+    """A single attempt for an absent subscriber leaves nothing behind."""
+    flags = avp(SRR_FLAGS, SINGLE_ATTEMPT * single_attempt)
+    return avp(MSISDN, tbcd(msisdn)) + avp(SC_ADDRESS, tbcd(CENTRE_ADDRESS)) + flags
+
+
+def rdr(msisdn: str, cause: str) -> bytes:
+    outcome = avp(DELIVERY_OUTCOME, avp(MME_DELIVERY_OUTCOME, avp(DELIVERY_CAUSE, DELIVERY_CAUSES.index(cause))))
+    return avp(USER_IDENTIFIER, avp(MSISDN, tbcd(msisdn))) + avp(SC_ADDRESS, tbcd(CENTRE_ADDRESS)) + outcome

@@ -5,11 +5,14 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from . import diameter as d
 from . import sim
-from .record import FORMAT, Event, Fault, Plan
+from .record import FORMAT, Event, Fault, Outcome, Plan
+
+# An agent notices a longer delay on the way to it.
+UNNOTICED_SECONDS = 1.5
 
 
 @dataclass(slots=True)
@@ -32,13 +35,18 @@ class Call:
     serving: str | None = None
     sqns: list[int] = field(default_factory=list)
     wrong: str = ""
+    action: str = ""
+    enforces: bool = False
+    told: tuple[object, ...] = ()
+    unnoticed_delay: float = 0
+    """How long the audit's own path held it, if that was too short for an agent to notice."""
 
     @property
     def index(self) -> int:
-        return int(self.msisdn[3:] if self.command == d.SRR else self.imsi[5:])
+        return int(self.msisdn[3:] if self.msisdn else self.imsi[5:])
 
     def __str__(self) -> str:
-        name = {d.AIR: "AIR", d.ULR: "ULR", d.SRR: "SRR"}[self.command] + "+T" * self.copy
+        name = d.NAMES[self.command] + "+T" * self.copy
         found = short(self.serving) if self.serving else self.sqns or ""
         when = f"{self.sent:.3f}..{self.answered:.3f} at {'abc'[self.site]}"
         return f"{when} {name} {self.index} {short(self.host)} #{self.end_to_end:x}: {self.result} {found}"
@@ -55,6 +63,13 @@ class Http(NamedTuple):
     imported_sqn: int
     version: int | None
     error: str
+    action: str
+    shown: tuple[object, ...] | None
+    """From a GET: barred, MME, registered for SMS, purged, and whether a centre waits."""
+
+    @property
+    def in_doubt(self) -> bool:
+        return self.method != "GET" and (self.status == 0 or self.status >= 500 and "may" in self.error)
 
 
 class Command(NamedTuple):
@@ -63,7 +78,7 @@ class Command(NamedTuple):
     time: float
     site: str
     words: str
-    mistaken: bool
+    expected: Outcome
     status: int
     said: str
 
@@ -83,8 +98,50 @@ class Heard(NamedTuple):
     cancel: bool
 
 
+class Bar(NamedTuple):
+    """What a ULA or an IDR told an MME."""
+
+    time: float
+    host: str
+    barred: bool
+
+
 def short(host: str) -> str:
     return host.split(".")[0]
+
+
+def _http(
+    sent: float, answered: float, site: int, method: str, index: int, body: dict[str, Any], status: int, text: str
+) -> Http:
+    answer = json.loads(text) if status // 100 == 2 and text else {}
+    msisdn, sqn = (body["msisdn"], body["sqn"]) if method == "PUT" else (answer.get("msisdn"), 0)
+    action = {"GET": "show", "POST": "detach", "PATCH": "bar" if body.get("barred") else "unbar"}.get(method, "")
+    shown = None
+    if method == "GET" and (state := answer.get("state")):
+        flags = state["registeredForSms"], state["purged"], bool(state["waitingCentres"])
+        shown = answer["barred"], state.get("mme") or None, *flags
+    error = "" if answer else text
+    return Http(sent, answered, site, method, index, status, msisdn, sqn, answer.get("version"), error, action, shown)
+
+
+def _action(request: d.Message) -> str:
+    match request.command:
+        case d.SRR:
+            return "query" if request.number(d.SRR_FLAGS) & d.SINGLE_ATTEMPT else "text"
+        case d.NOR:
+            return ("present", "memory")[request.number(d.ALERT_REASON)] if d.ALERT_REASON in request.avps else "remove"
+        case d.RDR:
+            outcome = dict(d.members(request.group(d.DELIVERY_OUTCOME)[d.MME_DELIVERY_OUTCOME]))
+            return d.DELIVERY_CAUSES[int.from_bytes(outcome[d.DELIVERY_CAUSE])]
+    return {d.ULR: "register", d.PUR: "purge"}.get(request.command, "")
+
+
+def _msisdn(message: d.Message) -> str:
+    return d.digits_of(message.avps.get(d.MSISDN) or message.group(d.USER_IDENTIFIER).get(d.MSISDN, b""))
+
+
+def _barred(message: d.Message) -> bool:
+    return bool(int.from_bytes(message.group(d.SUBSCRIPTION_DATA).get(d.SUBSCRIBER_STATUS, b"")))
 
 
 class History:
@@ -92,12 +149,17 @@ class History:
         self.calls: list[Call] = []
         self.http: list[Http] = []
         self.heard: defaultdict[int, list[Heard]] = defaultdict(list)
+        self.bars: defaultdict[int, list[Bar]] = defaultdict(list)
+        self.alerts: defaultdict[int, list[float]] = defaultdict(list)
+        self.repairs: dict[float, list[str] | None] = {}
+        """In a lab, each has the processes that had ended by themselves."""
         self.lost: dict[tuple[str, int], float] = {}
         self.card_events: list[Event] = []
         self.faults: list[Fault] = []
         self.commands: list[Command] = []
         self.closes: list[Close] = []
         self.misaimed: list[str] = []
+        self.skipped: list[str] = []
         self.sweeps: list[float] = []
         self.stalls: list[float] = []
         self._peers: dict[int, tuple[str, int]] = {}
@@ -124,10 +186,11 @@ class History:
             case ["challenge" | "advance", *_]:
                 self.card_events.append(event)
             case ["http", time, start, site, method, imsi, body, status, text]:
-                answer = json.loads(text) if status // 100 == 2 and text else {}
-                msisdn, sqn = (body["msisdn"], body["sqn"]) if body else (answer.get("msisdn"), 0)
-                version, error = answer.get("version"), "" if answer else text
-                self.http.append(Http(start, time, site, method, int(imsi[5:]), status, msisdn, sqn, version, error))
+                self.http.append(_http(start, time, site, method, int(imsi[5:]), body or {}, status, text))
+            case ["released", time, connection, hop] if call := self._open.get((connection, hop)):
+                call.unnoticed_delay = time - call.sent if time - call.sent <= UNNOTICED_SECONDS else 0
+            case ["repaired", time, *ended]:
+                self.repairs[time] = ended[0] if ended else None
             case ["run", time, version, unix_time, plan]:
                 if version != FORMAT:
                     raise ValueError(f"the record has format {version}, and this program reads {FORMAT}")
@@ -142,6 +205,8 @@ class History:
                 self.lost[host, end_to_end] = time
             case ["fault", _, fault]:
                 self.faults.append(Fault(**fault))
+            case ["skipped", _, kind]:
+                self.skipped.append(kind)
             case ["sweep", time]:
                 self.sweeps.append(time)
             case ["stall", _, seconds]:
@@ -152,7 +217,8 @@ class History:
             host, site = self._peers[connection]
             copy, imsi = bool(message.flags & d.RETRANSMITTED), message.text(d.USER_NAME)
             call = Call(message.command, host, site, connection, message.end, copy, imsi, time)
-            call.msisdn = d.digits_of(message.avps.get(d.MSISDN, b""))
+            call.msisdn = _msisdn(message)
+            call.action, call.enforces = _action(message), d.SUPPORTED_FEATURES in message.avps
             wanted = message.group(d.REQUESTED_EUTRAN)
             call.wanted = int.from_bytes(wanted.get(d.NUMBER_OF_VECTORS, b""))
             call.resynchronises = d.RESYNCHRONIZATION_INFO in wanted
@@ -166,6 +232,10 @@ class History:
                 self.heard[int(message.text(d.USER_NAME)[5:])].append(Heard(time, host, True))
                 if message.text(d.DESTINATION_HOST) != host:
                     self.misaimed.append(f"{time:.3f} {host} got a CLR for {message.text(d.DESTINATION_HOST)}")
+            elif message.command == d.IDR:
+                self.bars[int(message.text(d.USER_NAME)[5:])].append(Bar(time, host, _barred(message)))
+            elif message.command == d.ALR:
+                self.alerts[int(_msisdn(message)[3:])].append(time)
         elif call := self._open.pop((connection, message.hop), None):
             call.answered, call.result = time, message.result()
             if (message.command, message.end) != (call.command, call.end_to_end):
@@ -173,10 +243,16 @@ class History:
             if call.command == d.SRR:
                 call.imsi = message.text(d.USER_NAME)
                 call.serving = message.group(d.SERVING_NODE).get(d.MME_NAME, b"").decode() or None
+                if call.result in (d.SUCCESS, d.ABSENT):
+                    call.told = call.serving, bool(message.number(d.MWD_STATUS) & d.MEMORY_FULL_FLAG)
             elif call.command == d.AIR:
                 self._verify(call, message.vectors())
-            elif call.result == d.SUCCESS:
+            elif call.command == d.PUR and call.result == d.SUCCESS:
+                call.told = (bool(message.number(d.PUA_FLAGS) & 1),)
+            elif call.command == d.ULR and call.result == d.SUCCESS:
+                call.told = (_barred(message),)
                 self.heard[call.index].append(Heard(time, host, False))
+                self.bars[call.index].append(Bar(time, host, _barred(message)))
         elif message.command != d.CER:
             self.misaimed.append(f"{time:.3f} {host} got an answer to nothing, #{message.end:x}")
 

@@ -6,11 +6,16 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
-FORMAT = 1
+FORMAT = 2
 SITES = "abc"
+# For 12 s a cancel that may be on its way blocks its MME, whose ULR then waits a second for the refusal.
+BLOCK_SECONDS = 13
+HUNG_UP = "the audit hung up"
 Event = list[Any]
+Outcome = Literal["works", "fails", "waives nothing", "either"]
+"""What should come of an operator's command."""
 
 
 @dataclass
@@ -35,7 +40,8 @@ class Plan:
             "loaded": range(self.first, end),
             "churn": range(self.scratch, self.scratch + 8),
             "behind": range(self.scratch + 10, self.scratch + 14),
-            "created": range(self.scratch + 100, self.scratch + 100_000),
+            "created": range(self.scratch + 100, self.scratch + 70_000),
+            "stories": range(self.scratch + 70_000, self.scratch + 100_000),
         }[name]
 
 
@@ -52,8 +58,23 @@ class Fault:
     stopped: str = ""
     restarted: str = ""
     rebuilt: str = ""
-    deaf: str = ""
-    """The host of an MME that read nothing meanwhile."""
+    impaired: str = ""
+    """Sites whose links work only in part."""
+    partial: bool = False
+    """Whether it restarted only some of a site's nodes."""
+    harmless: bool = False
+    """Whether the manual says that it fails no request."""
+    crashes: dict[str, float] = field(default_factory=dict)
+    """When each site's nodes were killed, where that is known to the millisecond."""
+    peers: list[str] = field(default_factory=list)
+    """The hosts of MMEs that were stopped, or had a bad path."""
+
+    @property
+    def out(self) -> set[str]:
+        return set(self.stopped + self.alone + self.impaired)
+
+    def __str__(self) -> str:
+        return f"{self.name} of {''.join(sorted(self.out)) or '-'}, {self.start:.3f}..{self.until:.3f}"
 
 
 @dataclass

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import math
 import random
 import time
 from argparse import Namespace
@@ -9,9 +10,11 @@ from collections import defaultdict
 from dataclasses import asdict
 from pathlib import Path
 
-from . import record, sim
-from .campaign import Campaign
+from . import campaign, record, sim
 from .clients import Admin, Peer
+from .faults import processes
+from .faults.scene import Scene
+from .lab import Lab
 from .traffic import Traffic
 
 MMES = 8
@@ -37,7 +40,7 @@ async def _note_stalls(recorder: record.Recorder) -> None:
             recorder.note("stall", late)
 
 
-async def run(options: Namespace, lab: Path | None) -> None:
+async def run(options: Namespace, lab: Lab | None) -> None:
     options.records.mkdir(parents=True, exist_ok=True)
     earlier = record.records_in(options.records)
     cards = _cards_after(earlier, options.key_seed)
@@ -46,7 +49,7 @@ async def run(options: Namespace, lab: Path | None) -> None:
     recorder = record.Recorder(record.next_record_in(options.records))
     recorder.note("run", record.FORMAT, time.time(), asdict(plan))
     rng = random.Random(options.seed)
-    mmes = [Peer(recorder, f"{options.names}-mme{n}", f"9980000{n}", rng) for n in range(1, MMES + 1)]
+    mmes = [Peer(recorder, f"{options.names}-mme{n}", f"9980000{n}", rng, n % 2 == 1) for n in range(1, MMES + 1)]
     centre = Peer(recorder, f"{options.names}-smsc", "", rng)
     admin = Admin(recorder, options.admin, options.token, options.ca) if options.admin else None
     traffic = Traffic(recorder, plan, mmes, centre, admin, cards, rng)
@@ -61,20 +64,27 @@ async def run(options: Namespace, lab: Path | None) -> None:
         await asyncio.sleep(1)
         if not any(centre.connections(site) for site in range(3)):
             raise RuntimeError("no site took a connection; check the addresses and the allow list")
-        campaign = Campaign(recorder, lab, mmes, options.seed) if lab else None
+        dice = random.Random(options.seed)
+
+        def scene_for(kind: str) -> Scene:
+            return Scene(kind, recorder, plan, mmes, dice, lab, traffic.probe)
+
         async with asyncio.TaskGroup() as group:
             group.create_task(traffic.play(options.scale))
-            if campaign:
-                await campaign.play(options.faults.split(","))
-                await campaign.lose_a_site()
+            if lab or options.kinds:
+                await campaign.play(options.kinds, dice, scene_for, options.seconds if lab else math.inf)
+            if lab:
+                await asyncio.sleep(2)
+                await processes.wipe_site(last := scene_for("lose_site"))
             else:
+                print(f"recording for {options.seconds:g} s from Unix time {time.time():.1f}", flush=True)
                 await asyncio.sleep(options.seconds)
             traffic.stopping = True
         await traffic.sweep()
-        if campaign:
-            await campaign.repair()
+        if lab:
+            await last.repair()
             await traffic.sweep()
-            await campaign.compare_sites()
+            await last.operate(last.second, "audit", "works")
         await asyncio.sleep(options.quiet)
     finally:
         for task in background:

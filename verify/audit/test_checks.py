@@ -18,11 +18,16 @@ from .checks.judge import judge
 from .checks.linear import Operation, first_misfit
 from .checks.verdicts import PROMISES, Verdicts
 from .history import History
-from .record import FORMAT, Event, Fault, Plan
+from .record import FORMAT, HUNG_UP, Event, Fault, Plan
 
 PLAN = Plan(key_seed=1, first=0, count=1000, scratch=800_000_000)
 PHONE, MOVER, LEDGER, NEW, OTHER = 5, 200, 900, PLAN.scratch, PLAN.scratch + 1
+TALE = PLAN.part("stories")[0]
 A, B, CENTRE = "a.example", "b.example", "smsc.example"
+
+
+def subscription(barred: bool) -> bytes:
+    return d.avp(d.SUBSCRIPTION_DATA, d.avp(d.SUBSCRIBER_STATUS, int(barred)))
 
 
 class Story:
@@ -40,12 +45,17 @@ class Story:
         self.numbers()
         self.split()
         self.commands()
+        self.bars()
+        self.texts()
+        self.bad_paths()
+        self.drain()
         self.note("sweep")
         for site in range(1 if flaw == "one copy" else 3):
             self.query(site, MOVER, B)
             self.query(site, LEDGER, None if flaw == "lost registration" else A)
             self.http("GET", NEW, 404, site=site)
             self.http("GET", OTHER, 404 if flaw == "lost subscriber" else 200, site=site)
+            self.show(site)
 
     def note(self, kind: str, *fields: object) -> None:
         self.time += 0.01
@@ -106,6 +116,8 @@ class Story:
             self.update(A, 0, MOVER, d.BUSY)
         self.note("fault", asdict(Fault("kill_agent", self.time, self.time, self.time, stopped="c")))
         self.note("close", self.connections[A, 1 if self.flaw == "reset" else 2], "")
+        self.note("close", self.connections[B, 0], HUNG_UP)
+        self.call(A, 1 if self.flaw == "bystander refused" else 2, d.AIR, d.air(sim.imsi_of(PHONE), 1), d.BUSY)
         first = self.update(A, 0, MOVER)
         self.update(B, 1, MOVER)
         self.query(2, MOVER, A if self.flaw == "stale read" else B)
@@ -117,10 +129,6 @@ class Story:
         self.update(B, 1, MOVER)
         self.query(2, MOVER, A if self.flaw == "straggler" else B)
         self.update(B, 1, MOVER)
-        if self.flaw != "no cancel":
-            self.cancel(A, MOVER)
-        if self.flaw == "winner cancelled":
-            self.cancel(B, MOVER)
 
     def numbers(self) -> None:
         self.http("PUT", NEW, 201)
@@ -149,8 +157,89 @@ class Story:
 
     def commands(self) -> None:
         said = "the cluster is busy" if self.flaw == "vague refusal" else "nothing was waived"
-        self.note("command", "a", "site waive b", True, int(self.flaw != "mistake obeyed"), said)
-        self.note("command", "a", "audit", False, int(self.flaw == "sites differ"), "")
+        self.note("command", "a", "site waive b", "waives nothing", int(self.flaw != "mistake obeyed"), said)
+        self.note("command", "a", "audit", "works", int(self.flaw == "sites differ"), "")
+        self.note("command", "a", "restore", "fails", int(self.flaw != "restored in service"), "")
+
+    def tell(self, host: str, command: int, body: bytes) -> None:
+        self.note("received", self.connections[host, 0], d.request("hss", command, 0, 0, body, False).hex())
+
+    def admin(self, method: str, body: object, status: int, answer: object, site: int = 0) -> None:
+        self.note("http", self.time + 0.001, site, method, sim.imsi_of(TALE), body, status, json.dumps(answer))
+
+    def register(self, host: str, barred: bool, result: int = d.SUCCESS) -> None:
+        """A enforces bars, and B does not."""
+        body = d.ulr(sim.imsi_of(TALE), "1") + d.BARRING_FEATURE * (host == A)
+        self.call(host, 0, d.ULR, body, result, subscription(barred))
+
+    def show(self, site: int) -> None:
+        state = {"mme": A, "registeredForSms": True, "purged": False, "waitingCentres": []}
+        answer = {"msisdn": sim.msisdn_of(TALE), "version": 9, "barred": self.flaw != "lost bar", "state": state}
+        self.admin("GET", None, 200, answer, site)
+
+    def bars(self) -> None:
+        self.admin("PUT", {"msisdn": sim.msisdn_of(TALE), "sqn": 0}, 201, {"version": 1})
+        self.register(B, False)
+        self.admin("PATCH", {"barred": True}, 200, {"version": 2})
+        if self.flaw != "barred and still served":
+            self.cancel(B, TALE)
+        self.register(B, False, d.SUCCESS if self.flaw == "bar left to chance" else d.NOT_ALLOWED)
+        self.register(A, self.flaw != "bar not in the ULA")
+        routed = self.flaw == "text for a barred phone"
+        self.call(CENTRE, 1, d.SRR, d.srr(sim.msisdn_of(TALE)), d.ABSENT if routed else d.SERVICE_BARRED)
+        self.admin("PATCH", {"barred": False}, 200, {"version": 3})
+        self.tell(A, d.IDR, d.avp(d.USER_NAME, sim.imsi_of(TALE)) + subscription(False))
+
+    def texts(self) -> None:
+        imsi, msisdn = sim.imsi_of(TALE), sim.msisdn_of(TALE)
+        name, freeze = d.avp(d.USER_NAME, imsi), d.avp(d.PUA_FLAGS, 1)
+        self.call(CENTRE, 1, d.PUR, name, d.SUCCESS)
+        self.query(2, TALE, None if self.flaw == "a stranger's purge" else A)
+        self.call(B, 1, d.NOR, d.nor(imsi, "remove"), d.SUCCESS if self.flaw == "a stranger's NOR" else d.UNKNOWN_NODE)
+        self.call(CENTRE, 0, d.RDR, d.rdr(msisdn, "absent"), d.SUCCESS)
+        self.query(2, TALE, A if self.flaw == "lost report" else None)
+        self.call(A, 1, d.NOR, d.nor(imsi, "present"), d.SUCCESS)
+        if self.flaw != "no alert":
+            self.tell(CENTRE, d.ALR, d.avp(d.USER_IDENTIFIER, d.avp(d.MSISDN, d.tbcd(msisdn))))
+        purge = self.call(A, 1, d.PUR, name, d.SUCCESS, freeze)
+        self.query(2, TALE, A if self.flaw == "lost purge" else None)
+        self.time += 1
+        self.register(A, False)
+        self.call(A, 2, d.PUR, name, d.UNKNOWN_FATE, copy_of=purge)
+        self.query(2, TALE, None if self.flaw == "a purge's copy" else A)
+        self.register(A, False)
+        self.admin("PATCH", {"barred": True}, 200, {"version": 4})
+        if self.flaw != "no IDR":
+            self.tell(A, d.IDR, name + subscription(True))
+
+    def bad_paths(self) -> None:
+        """A's ULR is held on its way while B registers. An agent cannot notice a short delay."""
+        self.note("fault", asdict(Fault("stalled_path", self.time, self.time, self.time, peers=[A])))
+        hop = self.update(A, 0, MOVER)
+        answer = self.events.pop()
+        self.time += 0.9
+        self.update(B, 1, MOVER)
+        self.time += 1 if self.flaw == "held ULR takes back" else 0
+        self.note("released", self.connections[A, 0], hop)
+        self.note("received", *answer[2:])
+        self.query(2, MOVER, A)
+        self.update(B, 1, MOVER)
+        if self.flaw != "no cancel":
+            self.cancel(A, MOVER)
+        if self.flaw == "winner cancelled":
+            self.cancel(B, MOVER)
+
+    def drain(self) -> None:
+        self.note("repaired", ["a-node1"] if self.flaw == "a node ended" else [])
+        self.time += 12
+        self.update(A, 0, MOVER, d.BUSY)
+        self.time += 1
+        if self.flaw == "still refused":
+            self.update(A, 0, MOVER, d.BUSY)
+        self.note("fault", asdict(Fault("drain", self.time, self.time, self.time, harmless=True)))
+        self.call(
+            CENTRE, 0, d.SRR, d.srr(sim.msisdn_of(PHONE)), d.BUSY if self.flaw == "refused in a drain" else d.ABSENT
+        )
 
 
 FLAWS = {
@@ -181,6 +270,24 @@ FLAWS = {
     "mistake obeyed": {"commands"},
     "vague refusal": {"commands"},
     "sites differ": {"commands"},
+    "restored in service": {"commands"},
+    "a node ended": {"running"},
+    "lost bar": {"stories"},
+    "bar left to chance": {"stories"},
+    "bar not in the ULA": {"stories"},
+    "text for a barred phone": {"stories"},
+    "barred and still served": {"cancels"},
+    "no IDR": {"bars"},
+    "a stranger's purge": {"stories"},
+    "a stranger's NOR": {"stories"},
+    "lost report": {"stories"},
+    "lost purge": {"stories"},
+    "no alert": {"alerts"},
+    "a purge's copy": {"take_back"},
+    "held ULR takes back": {"take_back"},
+    "bystander refused": {"spared"},
+    "still refused": {"calm"},
+    "refused in a drain": {"harmless"},
 }
 
 # The IND that each kind is served on, and its wait. "slow" is just over the limit, and "quick" just under.
@@ -192,7 +299,8 @@ def scripted(script: str, run: int = 0) -> Story:
 
     `p3` is a fetch by MME p on IND 3, and H is the holder; h is too, but
     uses that vector first. `x:slow` is an AIR to b that c answers late. `+1` and `jump` skip SEQs. At `use`, or else
-    at the end, the card gets the others' vectors and then the held one.
+    at the end, the card gets the others' vectors and then the held one. At `spoil` it gets the others' alone.
+    `kill:node` strikes one of the site's nodes, and `kill:timed` is marked early but has the time of its crash.
     """
     story, seq = Story(), run * 10**7
     story.events = [event for event in story.events if event[0] in ("run", "open")]
@@ -206,12 +314,17 @@ def scripted(script: str, run: int = 0) -> Story:
     }
     for word, _, how in (word.partition(":") for word in words + ["use"] * ("use" not in words)):
         if word in faults:
-            start = story.time + {"now": 0.01, "began": -0.5, "": 0.03}[how]
+            start = story.time + {"now": 0.01, "began": -0.5, "timed": -0.5}.get(how, 0.03)
+            marks = {"partial": how == "node", "crashes": {"a": story.time + 0.03} if how == "timed" else {}}
+            sure = story.time + 0.1 if how == "timed" else start + 0.1
             story.time += 2
-            story.note("fault", asdict(faults[word]) | {"start": start, "sure": start + 0.1, "until": story.time})
+            story.note("fault", asdict(faults[word]) | marks | {"start": start, "sure": sure, "until": story.time})
             seq += 2**14
         elif word == "split":
             story.note("fault", asdict(Fault("isolate", story.time, story.time + 60, story.time, alone="a")))
+        elif word == "spoil":
+            while others:
+                story.use(*others.pop(0))
         elif word == "wait":
             story.time += 20
         elif word == "jump" or word[0] == "+":
@@ -421,6 +534,36 @@ class ChecksTest(unittest.TestCase):
                 "a crash a little later": ("H1 kill kill p1", ""),
                 "a crash just before the vector": ("H1 kill:began kill p1", ""),
                 "a move at once": ("H1 move:now kill p1", ""),
+            }
+        )
+
+    def test_a_crash_excuses_only_a_slot_that_was_new_in_its_last_20_ms(self) -> None:
+        self.hold(
+            {
+                "the mark began before the vector, and the crash came later": ("H1 kill:timed kill p1", ""),
+                "the MME had the slot already": ("H1 wait H1 kill:now kill p1", ""),
+                "another MME came between": ("H1 wait q2 H1 kill:now kill p1", "a crash just after"),
+            }
+        )
+
+    def test_a_fault_at_another_node_excuses_nothing(self) -> None:
+        self.hold(
+            {
+                "its own disk was old": ("p0 old:node wait H5 kill kill q5", "back in time"),
+                "another node's was": ("p0 old:node wait H1 kill kill q1", ""),
+                "in an earlier run": ("p0 old:node p0 | H1 kill kill q1", ""),
+                "its own, in an earlier run": ("p0 old:node p5 | H1 kill kill q1", "back in time"),
+                "another node's, during the hold": ("H1 old:node p2 kill q1", ""),
+                "no answer between two restarts tells": ("H1 old:node kill q1", "back in time"),
+            }
+        )
+
+    def test_what_follows_the_spoiling_excuses_nothing(self) -> None:
+        self.hold(
+            {
+                "a second restart": ("H1 old p1 spoil kill", ""),
+                "more MMEs": ("H1 p1 spoil q2 r3 s4 t0", ""),
+                "before the card took it": ("H1 old p1 kill spoil", "back in time"),
             }
         )
 

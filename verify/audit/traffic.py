@@ -11,6 +11,7 @@ from . import diameter as d
 from . import sim
 from .clients import Admin, Peer, next_id
 from .record import Plan, Recorder
+from .stories import Story
 
 Job = Coroutine[Any, Any, object]
 
@@ -35,6 +36,7 @@ class Traffic:
         self.stopping = False
         self.registered: set[int] = set()
         self.provisioned: set[int] = set()
+        self._usual_mmes: dict[str, Peer] = {}
 
     async def play(self, scale: float) -> None:
         """Runs until `stopping` is set and all that was under way has ended."""
@@ -50,6 +52,7 @@ class Traffic:
             jobs += [self._churn(self.admin, index) for index in part("churn")]
             jobs += [self._behind(self.admin, index) for index in part("behind")]
             jobs.append(self._every(scale * 20, part("created"), self._create_once))
+            jobs.append(self._every(scale * 6, part("stories"), self._story))
         await asyncio.gather(*jobs)
 
     async def _every(self, rate: float, indexes: range, job: Callable[[int], Job]) -> None:
@@ -152,6 +155,7 @@ class Traffic:
         """Moves among 5 or 7 MMEs. The rarely visited ones hold their vectors for a long time."""
         imsi = sim.imsi_of(index)
         mmes = self.rng.sample(self.mmes, 7 if index % 4 == 0 else 5)
+        self._usual_mmes[imsi] = mmes[0]
         held: defaultdict[Peer, deque[d.Vector]] = defaultdict(deque)
         while not self.stopping:
             await asyncio.sleep(self.rng.uniform(0, 1.2))
@@ -163,6 +167,11 @@ class Traffic:
             await self._authenticate(mme, imsi, held[mme])
             if self.rng.random() < 0.3:
                 await self._update(mme, index, self._site())
+
+    async def probe(self) -> None:
+        """A vector that is never used, for each phone at each site. Its IND tells whether that replica has restarted."""
+        phones = self._usual_mmes.items()
+        await asyncio.gather(*(mme.ask(site, d.AIR, d.air(imsi, 1)) for imsi, mme in phones for site in range(3)))
 
     async def _hot(self, index: int) -> None:
         """Bursts that cross the windows of SEQs. One connection for each MME keeps them in order."""
@@ -188,6 +197,13 @@ class Traffic:
         site = self._site()
         if await self._put(self.admin, site, index, index):
             await self.rng.choice(self.mmes).ask((site + 1) % 3, d.AIR, d.air(sim.imsi_of(index), 1))
+
+    async def _story(self, index: int) -> None:
+        assert self.admin
+        if index not in self.provisioned and await self._put(self.admin, self._site(), index, index):
+            await Story(index, self.rng.sample(self.mmes, 3), self.centre, self.admin, self.rng).play(
+                lambda: self.stopping
+            )
 
     async def _churn(self, admin: Admin, index: int) -> None:
         """Eight subscribers compete for six numbers, and are deleted and created again."""

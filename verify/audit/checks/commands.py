@@ -8,5 +8,10 @@ HONEST_FAILURES = "nothing was waived", "is unknown"
 
 def check(history: History, verdicts: Verdicts) -> None:
     for command in history.commands:
-        refused = command.status != 0 and any(words in command.said for words in HONEST_FAILURES)
-        verdicts.hold("commands", refused if command.mistaken else command.status == 0, command)
+        kept = {
+            "works": command.status == 0,
+            "fails": command.status != 0,
+            "waives nothing": command.status != 0 and any(words in command.said for words in HONEST_FAILURES),
+        }
+        if command.expected != "either":
+            verdicts.hold("commands", kept[command.expected], command)

@@ -1,12 +1,10 @@
 """Whether a stated limit of promise 1 covers a held vector that the card refused."""
 
-from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import pairwise
 from math import inf
 
-from .. import diameter as d
 from .. import sim
 from ..history import Call, History
 from ..record import SITES, Fault
@@ -136,12 +134,12 @@ class Stretch:
 
 @dataclass
 class Disk:
-    """What a site's disk has been through since it was empty."""
+    """What the disk of one subscriber's replica has been through since it was empty."""
 
     since: float = -inf
     put_back: bool = False
-    earlier_runs: defaultdict[int, set[str]] = field(default_factory=lambda: defaultdict(set))
-    """The MMEs that fetched for each subscriber."""
+    earlier_runs: frozenset[str] = frozenset()
+    """The MMEs that fetched."""
 
     def after(self, faults: Iterable[Fault], letter: str) -> "Disk":
         disk = self
@@ -153,7 +151,34 @@ class Disk:
 
 def _stopped_by(fault: Fault, letter: str) -> float:
     """The latest time at which the old process ran. A fault of several steps may reach this site after `sure`."""
-    return fault.sure if fault.stopped == letter else fault.until
+    return fault.crashes.get(letter) or (fault.sure if fault.stopped == letter else fault.until)
+
+
+def _struck(history: History, fetches: list[Call], site: int) -> list[Fault]:
+    """The faults in order, less those at some of the site's nodes that left this subscriber on its half of the INDs."""
+    letter, faults = SITES[site], sorted(history.faults, key=lambda f: f.start)
+    restarts = [f for f in faults if letter in f.restarted + f.rebuilt]
+    answers = [c for c in fetches if c.sqns and issuer(c.sqns[0]) == site]
+
+    def passed_by(fault: Fault) -> bool:
+        before = max((c for c in answers if c.answered < fault.start), key=lambda c: c.sent, default=None)
+        after = min((c for c in answers if c.sent > fault.until), key=lambda c: c.answered, default=None)
+        if not before or not after or _ind(before) // INDS_PER_HALF != _ind(after) // INDS_PER_HALF:
+            return False
+        return [f for f in restarts if before.sent < f.until and f.start < after.answered] == [fault]
+
+    return [f for f in faults if not (f.partial and f in restarts and passed_by(f))]
+
+
+def _slot_unwritten(fetches: list[Call], held: Call, crash: Fault) -> bool:
+    """An MME that had the site's previous answer too, on the same IND, had its slot from then on."""
+    site = issuer(held.sqns[0])
+    earlier = [c for c in fetches if c.sqns and issuer(c.sqns[0]) == site and c.sqns[0] < held.sqns[0]]
+    last = max(earlier, key=lambda c: c.sqns[0], default=held)
+    unchanged = (last.host, last.sqns[-1] + sim.SLOTS) == (held.host, held.sqns[0])
+    given = last.answered if unchanged else held.answered
+    letter = SITES[site]
+    return letter in crash.stopped + crash.alone and crash.crashes.get(letter, crash.start) - SLOT_WRITE < given
 
 
 def _unheard(faults: list[Fault], letter: str, restart: Fault, loss: Fault) -> bool:
@@ -168,29 +193,27 @@ def _unheard(faults: list[Fault], letter: str, restart: Fault, loss: Fault) -> b
 
 class HeldVectors:
     def __init__(self) -> None:
-        self._disks = [Disk() for _ in SITES]
+        self._disks: dict[tuple[int, int], Disk] = {}
 
-    def end_run(self, history: History) -> None:
-        faults = sorted(history.faults, key=lambda f: f.start)
-        self._disks = [disk.after(faults, letter) for disk, letter in zip(self._disks, SITES)]
-        for call in history.of(d.AIR):
-            if call.sqns and (site := issuer(call.sqns[0])) < 3 and call.answered >= self._disks[site].since:
-                self._disks[site].earlier_runs[call.index].add(call.host)
-        for disk in self._disks:
-            disk.since = -inf
+    def end_run(self, history: History, fetches: dict[int, list[Call]]) -> None:
+        for index in history.plan.part("phones"):
+            for site, letter in enumerate(SITES):
+                disk = self._disks.get((site, index), Disk()).after(_struck(history, fetches[index], site), letter)
+                hosts = {c.host for c in Stretch.of(fetches[index], site, disk.since, inf).answers}
+                self._disks[site, index] = Disk(-inf, disk.put_back, disk.earlier_runs | hosts)
 
     def excuse(self, history: History, fetches: list[Call], held: Call, refused: float) -> str:
-        """The row of the promise's table that covers the refusal, or nothing."""
+        """The row of the promise's table that covers a vector which went stale at that time, or nothing."""
         site = issuer(held.sqns[0])
         if site == 3:
             return ""
         if Stretch.since(fetches, held, refused).mmes(held.host) > OTHER_MMES:
             return "a held vector refused after over 4 other MMEs had fetched from its site"
-        letter, faults = SITES[site], sorted(history.faults, key=lambda f: f.start)
+        letter, faults = SITES[site], _struck(history, fetches, site)
         restarts = [f for f in faults if letter in f.restarted + f.rebuilt]
         before = [f for f in restarts if _stopped_by(f, letter) <= held.sent]
         after = [f for f in restarts if f not in before]
-        during = [f for f in after if f.start < refused]
+        during = [f for f in after if f.crashes.get(letter, f.start) < refused]
         next_loss = min((f.start for f in after if letter in f.rebuilt), default=inf)
         if held.sent < next_loss and Stretch.since(fetches, held, next_loss).inds_show_unseen_fetches(refused):
             return "a held vector refused after over 4 other MMEs had fetched from its site, as the later INDs show"
@@ -201,15 +224,15 @@ class HeldVectors:
             counted = [before[-1], *during]
         if len(counted) < 2:
             return ""
-        disk = self._disks[site].after(before, letter)
+        disk = self._disks.get((site, held.index), Disk()).after(before, letter)
         if disk.put_back or any(f.name == OLD_DISK for f in losses):
             return "a held vector refused after two restarts, on a disk that was put back in time"
         if sum(letter in f.rebuilt for f in counted) > 1:
             return "a held vector refused after two lost disks"
-        if letter in during[0].stopped + during[0].alone and during[0].start - SLOT_WRITE < held.answered:
+        if _slot_unwritten(fetches, held, during[0]):
             return "a held vector refused after two restarts, the first a crash just after its slot was given"
         if losses:
-            old = Stretch.of(fetches, site, disk.since, losses[0].until).mmes(held.host, disk.earlier_runs[held.index])
+            old = Stretch.of(fetches, site, disk.since, losses[0].until).mmes(held.host, disk.earlier_runs)
             new = Stretch.of(fetches, site, losses[0].until, refused).mmes(held.host)
             if old + new > OTHER_MMES:
                 return "a held vector refused after a restart and an empty disk, with over 4 other MMEs in all"

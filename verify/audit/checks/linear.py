@@ -13,6 +13,8 @@ class Operation(NamedTuple):
     end: float
     value: str | None
     writes: bool
+    delay: float = 0
+    """It adds to this write's allowance."""
 
 
 class _State(NamedTuple):
@@ -45,7 +47,9 @@ def first_misfit(operations: list[Operation], allowance: float = math.inf) -> Op
         return following
 
     def may(state: _State, n: int) -> bool:
-        return operations[n].value == state.value or state.written <= operations[n].start + allowance
+        return (
+            operations[n].value == state.value or state.written <= operations[n].start + operations[n].delay + allowance
+        )
 
     for _, ends, n in sorted(points):
         if not ends:

@@ -8,8 +8,12 @@ from .verdicts import Verdicts
 
 def check(log: Path, verdicts: Verdicts) -> None:
     """Each second is one check, which fails if the count has risen."""
-    found = 0
-    for line in log.read_text().splitlines():
+    found, text = 0, log.read_text()
+    failed = [int(count.replace(",", "")) for count in re.findall(r"^ *\d+ s .* failed ([\d,]+)", text, re.MULTILINE)]
+    verdicts.notes.append(
+        f"{log.name}: {sum(failed)} requests failed, in {sum(map(bool, failed))} of {len(failed)} seconds"
+    )
+    for line in text.splitlines():
         if match := re.search(r"VIOLATIONS (\d+)", line):
             verdicts.hold("load", int(match[1]) <= found, line.strip())
             found = max(found, int(match[1]))

@@ -23,11 +23,13 @@ class Holding(NamedTuple):
 def _operation(call: Http) -> Operation | None:
     if call.status == 404:
         return Operation(call.sent, call.answered, None, False)
+    if call.method in ("PATCH", "POST"):  # Neither names a number.
+        return None
     if call.status // 100 == 2:
         return Operation(
             call.sent, call.answered, call.msisdn if call.method != "DELETE" else None, call.method != "GET"
         )
-    if call.method != "GET" and (call.status == 0 or call.status >= 500 and "may" in call.error):
+    if call.in_doubt:
         return Operation(call.sent, math.inf, call.msisdn, True)
     return None
 

@@ -31,7 +31,7 @@ class Update:
         return all(c.result == d.BUSY for c in self.calls) or any(c.copy and c.result == d.BUSY for c in self.calls)
 
     def operation(self) -> Operation:
-        return Operation(self.start, self.acknowledged, self.host, True)
+        return Operation(self.start, self.acknowledged, self.host, True, self.calls[0].unnoticed_delay)
 
 
 def check(history: History, verdicts: Verdicts) -> None:

@@ -9,20 +9,21 @@ from ..record import SITES, Fault
 from .verdicts import Verdicts
 
 RESUME_SECONDS = 1.0
-TRANSIENT = {0, 3002, d.BUSY}
+TRANSIENT = {0, d.UNKNOWN_FATE, d.BUSY}
 EXPECTED = {
-    d.AIR: TRANSIENT | {d.SUCCESS, d.USER_UNKNOWN, -4181},
+    d.AIR: TRANSIENT | {d.SUCCESS, d.USER_UNKNOWN, d.NO_VECTOR},
     d.ULR: TRANSIENT | {d.SUCCESS, d.USER_UNKNOWN},
     d.SRR: TRANSIENT | {d.SUCCESS, d.USER_UNKNOWN, d.ABSENT},
 }
 
 
 def check(history: History, verdicts: Verdicts) -> None:
-    loaded = history.plan.part("loaded")
+    loaded, stories = history.plan.part("loaded"), history.plan.part("stories")
     for call in history.calls:
-        right = not call.wrong and call.result in EXPECTED[call.command]
+        right = not call.wrong and (call.index in stories or call.result in EXPECTED[call.command])
         if call.index in loaded:
             verdicts.hold("known", call.result != d.USER_UNKNOWN, call)
+            right &= call.command != d.ULR or not any(call.told)
             if call.command == d.SRR and call.result == d.SUCCESS:
                 right &= call.serving is not None and call.imsi.endswith(call.msisdn[3:])
         verdicts.hold("right_answer", right, call.wrong, call)
@@ -33,6 +34,8 @@ def check(history: History, verdicts: Verdicts) -> None:
     verdicts.notes.append(
         f"{verdicts.run}: {len(history.faults)} faults, {len(history.http)} HTTP calls, Diameter results {dict(results)}; the audit's longest stall was {stall:.2f} s"
     )
+    if history.skipped:
+        verdicts.notes.append(f"SKIPPED for lack of time: {', '.join(history.skipped)}")
     waits = _registration_waits(history)
     for fault in history.faults:
         _check_split(history, verdicts, fault)
@@ -73,9 +76,9 @@ def _registration_waits(history: History) -> list[tuple[Call, float]]:
 
 
 def _check_resumption(verdicts: Verdicts, fault: Fault, waits: list[tuple[Call, float]]) -> None:
-    out = set(fault.stopped + fault.alone)
+    out = fault.out
     during = [(c, wait) for c, wait in waits if fault.start <= c.sent <= fault.until and SITES[c.site] not in out]
-    during = [(c, wait) for c, wait in during if c.host != fault.deaf]
+    during = [(c, wait) for c, wait in during if c.host not in fault.peers]
     if len(out) <= 1 and during:
         call, wait = max(during, key=lambda each: each[1])
         verdicts.notes.append(

@@ -21,11 +21,13 @@ class Vectors:
         self._cards: defaultdict[str, sim.Card] = defaultdict(sim.Card)
         self._advanced_seq: dict[str, int] = {}
         self._imported_sqn: dict[str, int] = {}
+        self._taken: defaultdict[tuple[str, int], list[tuple[int, float]]] = defaultdict(list)
         self._held = HeldVectors()
 
     def check(self, history: History) -> None:
         self._imported_sqn |= {sim.imsi_of(h.subscriber): h.imported_sqn for h in history.http if h.imported_sqn}
         self._check_issue(history)
+        self._taken.clear()
         fetches = history.by_subscriber(d.AIR)
         for event in history.card_events:
             match event:
@@ -36,6 +38,8 @@ class Vectors:
                     sqn = sim.milenage_of(history.plan.key_seed, imsi).sqn(bytes.fromhex(rand), bytes.fromhex(autn))
                     fetch = self._issued[imsi, sqn]
                     refusal = self._cards[imsi].challenge(sqn)
+                    if not refusal:
+                        self._taken[imsi, sqn % sim.SLOTS].append((sqn, time))
                     evidence = f"refused at {time:.3f} by the {refusal} test", fetch
                     if fetch.resynchronises and sqn == fetch.sqns[0]:
                         self._verdicts.hold("resynchronisation", not refusal, *evidence)
@@ -44,7 +48,7 @@ class Vectors:
                     else:
                         undecided = doubts(fetches[fetch.index], fetch, time) if refusal == "slot" else []
                         self._verdicts.hold("fresh", not refusal, *evidence, *undecided)
-        self._held.end_run(history)
+        self._held.end_run(history, fetches)
 
     def _check_issue(self, history: History) -> None:
         last: dict[tuple[int, str, int], int] = {}
@@ -69,4 +73,6 @@ class Vectors:
         moved = min(WALK_STEP, (1 + 3 * len(history.faults)) * RECOVERY_STEP) if history.faults else WALK_STEP
         if refusal == "delta" and behind > WALK_STEP and sqn - imported < moved:
             return "a vector refused by a card that the audit had left over delta behind"
-        return self._held.excuse(history, fetches, fetch, time) if refusal == "slot" else ""
+        # It went stale when the card took a higher one. What happened from then until its use excuses nothing.
+        stale = min((taken for higher, taken in self._taken[fetch.imsi, sqn % sim.SLOTS] if higher > sqn), default=time)
+        return self._held.excuse(history, fetches, fetch, stale) if refusal == "slot" else ""

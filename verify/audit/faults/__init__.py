@@ -1,0 +1,1 @@
+"""The kinds of fault. Each is a function that plays a `Scene`."""

@@ -1,0 +1,77 @@
+"""Links between sites that are cut, lossy or stalled, alone and beside a crash."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Iterator
+from itertools import permutations
+
+from ..links import Forecast
+from ..paths import Weather
+from ..record import SITES
+from .scene import Kind, Scene
+
+LOSSY = Forecast(Weather(loss=0.01, jitter=0.01), tuple(map("".join, permutations(SITES, 2))))
+
+
+@contextlib.contextmanager
+def _weather(s: Scene, forecast: Forecast) -> Iterator[None]:
+    s.lab.forecast(forecast)
+    yield
+    s.lab.forecast(Forecast())
+
+
+async def isolate(s: Scene) -> None:
+    await s.inject(s.isolate, split=True, alone=s.site)
+
+
+async def split_all(s: Scene) -> None:
+    await s.inject("split a b c", split=True, alone=SITES)
+
+
+async def cut(s: Scene) -> None:
+    await s.inject(f"cut {s.site} {s.second}", split=True, harmless=True)
+
+
+async def restart_in_split(s: Scene) -> None:
+    name = s.pick("node")["name"]
+    await s.inject(s.isolate, f"kill {name}", f"start {name}", alone=s.site, restarted=s.site, partial=True)
+    await isolate(s)
+
+
+async def moving_split(s: Scene) -> None:
+    """The site that has just come back is at once needed for the majority."""
+    await isolate(s)
+    await s.lab.do("heal")
+    await s.inject(f"split {s.second} {s.site},{s.third}", split=True, alone=s.second)
+
+
+async def cut_and_kill(s: Scene) -> None:
+    """The site that the other two talk through dies."""
+    await s.inject(f"cut {s.second} {s.third}", split=True)
+    await s.inject(f"kill {s.site}", split=True, stopped=s.site, restarted=s.site, alone=s.second + s.third)
+
+
+async def lossy_links(s: Scene) -> None:
+    with _weather(s, LOSSY), s.marked(split=True, harmless=True):
+        await asyncio.sleep(3 * s.seconds)
+
+
+async def loss_and_kill(s: Scene) -> None:
+    with _weather(s, LOSSY):
+        await s.inject(f"kill {s.site}", stopped=s.site, restarted=s.site)
+
+
+async def stalled_links(s: Scene) -> None:
+    """A site is not heard; then it does not hear; then some of its streams stall and the rest flow."""
+    outward = s.site + s.second, s.site + s.third
+    inward = s.second + s.site, s.third + s.site
+    for directions, share in (outward, 1.0), (inward, 1.0), (outward + inward, 0.3):
+        stall = Weather(stalled_until=time.monotonic() + s.seconds)
+        with _weather(s, Forecast(stall, directions, share)), s.marked(split=True, impaired=s.site):
+            await asyncio.sleep(s.seconds)
+        await asyncio.sleep(2)
+
+
+KINDS: list[Kind] = [isolate, split_all, restart_in_split, moving_split, cut_and_kill, loss_and_kill, stalled_links]
+HARMLESS: list[Kind] = [cut, lossy_links]
