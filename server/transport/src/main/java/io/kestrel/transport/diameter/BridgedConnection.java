@@ -5,7 +5,6 @@ import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.transport.Reactor;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -26,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * delivered: the JDK cannot see an SCTP association's send queue.
  */
 final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> implements Connection {
+  private static final int READ_BYTES = 2048;
   private static final int READS_PER_BATCH = 256;
   private static final long TICK_NANOS = 5_000_000;
   private static final long CLOSE_SECONDS = 2;
@@ -61,6 +61,7 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
   private ChannelFuture lastWrite;
 
   // These belong to the channel's thread.
+  private final StreamFramer framer = new StreamFramer(new byte[READ_BYTES], this::handOver);
   private long emptyNanos = System.nanoTime();
   private long tickNanos = emptyNanos;
   private long batchNanos;
@@ -97,10 +98,10 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
     channel
         .config()
         .setRecvByteBufAllocator(
-            new FixedRecvByteBufAllocator(2048)
+            new FixedRecvByteBufAllocator(READ_BYTES)
                 .respectMaybeMoreData(false)
                 .maxMessagesPerRead(READS_PER_BATCH));
-    channel.pipeline().addLast(new Framer(), bridge);
+    channel.pipeline().addLast(bridge);
     reactor.execute(() -> bridge.listener = opened.apply(bridge));
     var ticks =
         channel
@@ -184,11 +185,15 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf received) {
     if (batchReads++ == 0) {
       batchNanos = System.nanoTime();
     }
-    Message message = new Message().wrap(ByteBufUtil.getBytes(frame), 0);
+    framer.add(received);
+  }
+
+  private void handOver(Message view) {
+    Message message = new Message().wrap(view.copy(), 0);
     long arrivedNanos = emptyNanos;
     reactor.execute(() -> {
       if (!closing) {
