@@ -1,0 +1,89 @@
+"""A lab that any release's launcher can drive."""
+
+import json
+import os
+import select
+import signal
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+CHECKOUT = Path(__file__).resolve().parents[2]
+THIS_RELEASE = CHECKOUT / "bin/hss"
+SITES = "abc"
+GOLD = {"apns": [{"name": "internet"}, {"name": "ims"}]}
+
+
+def wait_until(what: str, condition: Callable[[], bool], seconds: float = 120) -> None:
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {seconds} s until {what}")
+        time.sleep(0.2)
+
+
+class Lab:
+    def __init__(self, folder: Path, launcher: Path) -> None:
+        self.folder, self.launcher = folder, launcher
+        self.deployment = folder / "deployment"
+
+    def command(self, words: str, *more: str | Path) -> list[str | Path]:
+        place = ["--out", self.deployment] if words.startswith("cluster") else ["--dir", self.folder]
+        return [self.launcher, *words.split(), *more, *place]
+
+    def hss(self, words: str, *more: str | Path) -> str:
+        run = subprocess.run(self.command(words, *more), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        if run.returncode:
+            raise RuntimeError(f"hss {words}: {run.stdout}")
+        return run.stdout.strip()
+
+    def manifest(self) -> Any:
+        return json.loads((self.folder / "lab.json").read_text())
+
+    def api(self, path: str, method: str = "GET", body: object = None, site: int = 0) -> Any:
+        manifest = self.manifest()
+        request = urllib.request.Request(
+            f"{manifest['sites'][site]['admin']}/v1/{path}",
+            None if body is None else json.dumps(body).encode(),
+            {"Authorization": f"Bearer {manifest['adminToken']}"},
+            method=method,
+        )
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=30) as answer:
+            return json.loads(answer.read() or "null")
+
+    def write_snapshots(self) -> None:
+        """A new master key has every partition rewritten."""
+
+        def counters(name: str) -> set[int]:
+            return {shard["counters"][name] for site in self.api("status")["sites"] for shard in site["shards"]}
+
+        before = counters("master_key_id")
+        self.hss("cluster add-master-key")
+        wait_until("every shard has the new key", lambda: not before & counters("master_key_id"))
+        wait_until("no file needs the old key", lambda: counters("old_key_needed") == {0})
+
+    def stop(self, site: str) -> None:
+        """SIGTERM, as from systemd."""
+        pids = [int(file.read_text().split()[0]) for file in (self.folder / "run").glob(f"{site}-*.pid")]
+        handles = [os.pidfd_open(pid) for pid in pids]
+        for handle in handles:
+            signal.pidfd_send_signal(handle, signal.SIGTERM)
+        for handle in handles:
+            select.select([handle], [], [])
+            os.close(handle)
+
+    def close_for_restore(self) -> None:
+        for file in self.deployment.glob("hosts/*/*-node1.yaml"):
+            file.write_text(file.read_text() + "restoring: true\n")
+        wait_until("the agents are closed", lambda: self._restoring() == {True})
+
+    def open(self) -> None:
+        self.hss("cluster open")
+        wait_until("the agents are open", lambda: self._restoring() == {False})
+
+    def _restoring(self) -> set[bool]:
+        alarms = (self.api("status", site=site)["alarms"] for site in range(len(SITES)))
+        return {any(alarm["name"] == "RESTORING" for alarm in raised) for raised in alarms}
