@@ -45,7 +45,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <!-- Most tests end before the optimising compiler could repay its CPU time. -->
-    <quick.jvm>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</quick.jvm>
+    <quick.jvm>-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -XX:+UseSerialGC</quick.jvm>
+    <!-- The labs' processes are started often and do little. Most of what they run, they run once. -->
+    <lab.jvm>-Xms128m -Xmn32m -XX:-AlwaysPreTouch -XX:-UseTransparentHugePages -XX:+UnlockDiagnosticVMOptions -XX:-BytecodeVerificationRemote -XX:Tier3InvocationThreshold=1000 -XX:Tier3MinInvocationThreshold=500</lab.jvm>
     <test.jvm>${quick.jvm}</test.jvm>
     <argLine>--add-exports java.base/jdk.internal.misc=ALL-UNNAMED --add-exports java.base/sun.nio.ch=ALL-UNNAMED --enable-native-access=ALL-UNNAMED ${test.jvm}</argLine>
     <!-- Test classes run side by side, in a JVM for every four cores. -->
@@ -191,8 +193,7 @@
         <version>3.6.1</version>
         <configuration>
           <environmentVariables>
-            <!-- The labs' processes are started often and do little. -->
-            <HSS_JAVA_OPTS>${quick.jvm} -Xms128m -Xmn32m -XX:-AlwaysPreTouch -Dhss.warmUpMillis=0</HSS_JAVA_OPTS>
+            <HSS_JAVA_OPTS>${quick.jvm} ${lab.jvm} -Dhss.warmUpMillis=0</HSS_JAVA_OPTS>
           </environmentVariables>
           <systemPropertyVariables>
             <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>

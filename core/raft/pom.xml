@@ -9,6 +9,10 @@
   </parent>
   <artifactId>kestrel-raft</artifactId>
   <description>The ownership log: one fenced owner for each partition</description>
+  <properties>
+    <!-- Thousands of seeds repay the optimising compiler. -->
+    <test.jvm>-XX:+UseSerialGC</test.jvm>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>

@@ -11,8 +11,6 @@
   <description>Tests of a running lab against other people's programs</description>
   <properties>
     <jar.skipIfEmpty>true</jar.skipIfEmpty>
-    <!-- The classes share one lab, and the last reads what the others received. -->
-    <forkCount>1</forkCount>
   </properties>
   <dependencies>
     <dependency>
@@ -32,6 +30,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- The classes share one lab, and the last reads what the others received. -->
+          <forkCount>1</forkCount>
           <systemPropertyVariables>
             <hss.launcher>${project.basedir}/../../bin/hss</hss.launcher>
             <junit.jupiter.testclass.order.default>org.junit.jupiter.api.ClassOrderer$OrderAnnotation</junit.jupiter.testclass.order.default>

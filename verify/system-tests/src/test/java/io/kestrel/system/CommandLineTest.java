@@ -20,7 +20,7 @@ class CommandLineTest {
 
   @Test
   void theLauncherPrintsTheVersion() throws Exception {
-    assertThat(hss("--version").output()).matches("Kestrel HSS \\d+\\.\\d+\\.\\d+");
+    assertThat(Run.launched("--version").output()).matches("Kestrel HSS \\d+\\.\\d+\\.\\d+");
   }
 
   @Test
@@ -35,7 +35,7 @@ class CommandLineTest {
 
   @Test
   void aMistakeGetsOneLine() throws Exception {
-    assertOneLine(hss("lab up --wan-delay 30 --dir", dir), 2, "give a time with its unit");
+    assertOneLine(Run.launched("lab up --wan-delay 30 --dir", dir), 2, "give a time with its unit");
     assertOneLine(hss("lab heal --dir", dir), 1, "hss lab up");
     assertOneLine(hss("init --cluster", dir.resolve("absent.yaml")), 1, "cannot be read");
   }
@@ -109,7 +109,7 @@ class CommandLineTest {
     Files.setPosixFilePermissions(token, PosixFilePermissions.fromString("rw-r--r--"));
     String load = "load --site 127.0.0.1:1 --subscribers 1";
     for (String command : List.of("status", load)) {
-      assertThat(hss(command + " --admin http://127.0.0.1:1 --token-file", token).output())
+      assertThat(Run.launched(command + " --admin http://127.0.0.1:1 --token-file", token).output())
           .hasLineCount(1)
           .contains("chmod 600");
     }
@@ -131,7 +131,7 @@ class CommandLineTest {
             dir.resolve("cards.csv"),
             "imsi,ki,opc\n001010000000001" + ("," + "1".repeat(32)).repeat(2));
     String summary = "1 rows are fine and 0 would be refused. Nothing was stored.";
-    assertThat(hss("import --dry-run", cards).output()).isEqualTo(summary);
+    assertThat(Run.launched("import --dry-run", cards).output()).isEqualTo(summary);
     Path script = Path.of("/usr/bin/script");
     assumeTrue(Files.isExecutable(script), "a pseudo-terminal needs " + script);
     assertThat(Run.onTerminal(script, "import --dry-run '" + cards + "'").output())

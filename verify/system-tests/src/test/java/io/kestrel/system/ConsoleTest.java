@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +54,11 @@ class ConsoleTest {
     Future<Run> load = lab.play(4, 90);
     browser.await("#commands", "update location");
     browser.await("#peers", "mme-");
+    // Most of the first SRRs find an absent user.
+    String routing = "(?m)^send routing info for sm\\t[^\\t]+\\t(?!0\\t)[^\\t]+\\t0\\t";
+    OperatedLab.await(
+        "absent users are declined, and not failed",
+        () -> Pattern.compile(routing).matcher(browser.text("#commands")).find());
     browser.photograph("console-traffic");
     assertThat(load.get().exitCode()).as(load.get().output()).isZero();
     assertThat(
@@ -248,6 +254,7 @@ class ConsoleTest {
     lab.ok("lab kill c-agent1");
     browser.await("#alarms", "NO_AGENT at site c");
     browser.await("#sites .site2 .bad", "no agent");
+    browser.photograph("console-no-agent");
     Run status = lab.run("status");
     assertThat(status.exitCode()).isOne();
     assertThat(status.output()).contains("ALARM NO_AGENT at c", "start them");

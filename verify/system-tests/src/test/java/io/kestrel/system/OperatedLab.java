@@ -5,20 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.Json;
-import io.kestrel.cli.Hss;
 import io.kestrel.config.Member;
 import io.kestrel.config.setup.Deployment;
 import io.kestrel.lab.Lab;
 import io.kestrel.lab.ShapeOptions;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -35,12 +31,11 @@ final class OperatedLab implements AutoCloseable {
   final StringBuilder printed = new StringBuilder();
 
   /** Each site has a node and a separate agent. */
-  OperatedLab(Path dir, int subscribers) throws IOException, InterruptedException {
+  OperatedLab(Path dir, int subscribers) {
     this(dir, subscribers, SHAPE + " --agent-threads 1");
   }
 
-  private OperatedLab(Path dir, int subscribers, String shape)
-      throws IOException, InterruptedException {
+  private OperatedLab(Path dir, int subscribers, String shape) {
     this.dir = dir;
     Run up =
         Run.hss("lab up " + shape + " --wan-delay 2ms --subscribers", subscribers, "--dir", dir);
@@ -48,7 +43,7 @@ final class OperatedLab implements AutoCloseable {
   }
 
   /** Each site is one process: a node that holds its agent. */
-  static OperatedLab ofNodes(Path dir, int subscribers) throws IOException, InterruptedException {
+  static OperatedLab ofNodes(Path dir, int subscribers) {
     return new OperatedLab(dir, subscribers, SHAPE);
   }
 
@@ -60,18 +55,10 @@ final class OperatedLab implements AutoCloseable {
     return lab;
   }
 
-  /** Runs a command in this JVM, which is quicker than starting another. */
   Run run(String words, Object... rest) {
-    String[] arguments =
-        Stream.of(words.split(" ", -1), rest, new Object[] {"--dir", dir})
-            .flatMap(Arrays::stream)
-            .map(String::valueOf)
-            .toArray(String[]::new);
-    var output = new StringWriter();
-    var writer = new PrintWriter(output, true);
-    int exitCode = Hss.commandLine(arguments).setOut(writer).setErr(writer).execute(arguments);
-    printed.append(output);
-    return new Run(exitCode, output.toString());
+    Run run = Run.hss(words, Stream.concat(Stream.of(rest), Stream.of("--dir", dir)).toArray());
+    printed.append(run.output()).append('\n');
+    return run;
   }
 
   /** The output of a command that must succeed. */
@@ -134,7 +121,7 @@ final class OperatedLab implements AutoCloseable {
             .toArray();
     var load =
         new FutureTask<>(() ->
-            Run.hss(
+            Run.launched(
                 "load --air 100 --ulr 50 --srr 20 --mmes 3 --threads 1 --warm-up 1 --seconds "
                     + seconds
                     + " --subscribers "

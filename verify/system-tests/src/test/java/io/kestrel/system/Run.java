@@ -2,27 +2,50 @@ package io.kestrel.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kestrel.cli.Hss;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
-/** One run of bin/hss, as a user types it, on the classes under test. */
+/** One run of hss, as a user types it, on the classes under test. */
 record Run(int exitCode, String output) {
 
-  /** The words are split at spaces, and then each of the rest is one more argument. */
-  static Run hss(String words, Object... rest) throws IOException, InterruptedException {
-    return hssIn(Path.of("."), words, rest);
+  /**
+   * Runs in this JVM, since starting another takes two seconds. The words are split at spaces, and
+   * then each of the rest is one more argument.
+   */
+  static synchronized Run hss(String words, Object... rest) {
+    String[] arguments = arguments(words, rest).toArray(String[]::new);
+    PrintStream out = System.out;
+    PrintStream err = System.err;
+    var output = new ByteArrayOutputStream();
+    try (var both = new PrintStream(output, true, UTF_8)) {
+      System.setOut(both);
+      System.setErr(both);
+      int exitCode = Hss.commandLine(arguments).execute(arguments);
+      return new Run(exitCode, output.toString(UTF_8).strip());
+    } finally {
+      System.setOut(out);
+      System.setErr(err);
+    }
   }
 
-  /** The same in another working folder. */
+  /** The same through bin/hss, in a process of its own. */
+  static Run launched(String words, Object... rest) throws IOException, InterruptedException {
+    return of(launcher(words, rest));
+  }
+
+  /** Launched in another working folder. */
   static Run hssIn(Path folder, String words, Object... rest)
       throws IOException, InterruptedException {
     return of(launcher(words, rest).directory(folder.toFile()));
   }
 
-  /** The same with more variables in its environment. */
+  /** Launched with more variables in its environment. */
   static Run hssWith(Map<String, String> variables, String words, Object... rest)
       throws IOException, InterruptedException {
     ProcessBuilder builder = launcher(words, rest);
@@ -31,15 +54,15 @@ record Run(int exitCode, String output) {
   }
 
   private static ProcessBuilder launcher(String words, Object... rest) {
-    List<String> command = new ArrayList<>(List.of(System.getProperty("hss.launcher")));
-    command.addAll(List.of(words.split(" ", -1)));
-    for (Object argument : rest) {
-      command.add(argument.toString());
-    }
-    return new ProcessBuilder(command);
+    Stream<String> launcher = Stream.of(System.getProperty("hss.launcher"));
+    return new ProcessBuilder(Stream.concat(launcher, arguments(words, rest)).toList());
   }
 
-  /** The same on a pseudo-terminal. */
+  private static Stream<String> arguments(String words, Object... rest) {
+    return Stream.concat(Stream.of(words.split(" ", -1)), Stream.of(rest).map(String::valueOf));
+  }
+
+  /** Launched on a pseudo-terminal. */
   static Run onTerminal(Path script, String words) throws IOException, InterruptedException {
     return of(
         List.of(
