@@ -9,6 +9,7 @@ import io.kestrel.load.Target;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One agent of a cluster that has no running node, with a route to a lab for the lab's realm. */
 public final class Relay {
@@ -23,14 +24,21 @@ public final class Relay {
     this.threads = threads;
   }
 
-  /** Starts it on the ports above the HSS's, and returns the way to that HSS through it. */
-  public Target start(Lab hss) throws IOException, InterruptedException, GeneralSecurityException {
+  /**
+   * Starts it on the ports above the HSS's, and returns the way to that HSS through it.
+   *
+   * @param cores none stand for any
+   * @param launcher another release's, to run it
+   */
+  public Target start(Lab hss, List<Integer> cores, @Nullable String launcher)
+      throws IOException, InterruptedException, GeneralSecurityException {
     LabShape hssShape = hss.folder().shape();
     var shape = new LabShape(0, 0, 1, 1, 1, threads, 1, 0, hssShape.basePort() + hssShape.ports());
     ClusterConfig cluster = routing(shape.cluster(), hss.folder().cluster());
     // Its agent keeps dialling the nodes' ports, so they must be no one else's.
     cluster.members().forEach(member -> Ports.requireFree(Ports.of(cluster, member)));
     own.folder().create(shape, cluster);
+    own.folder().writeHosting(new Hosting(cores.size(), cores, launcher));
     List<Member> agent = own.processes().named(AGENT);
     own.processes().start(agent);
     var site = new Target.Site("a", List.of(firstAgent(cluster).diameterAddress().resolve()));

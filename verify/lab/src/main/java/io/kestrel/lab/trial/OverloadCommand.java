@@ -31,7 +31,7 @@ public final class OverloadCommand implements Callable<Integer> {
   private static final Duration CALM = Duration.ofSeconds(10);
 
   /** The search ends when so many steps in a row serve less than this share of their rates. */
-  private static final int SHORT_STEPS = 2;
+  private static final int SHORT_STEPS = 3;
 
   private static final double SERVED_SHARE = 0.95;
   private static final double BEHIND_MILLIS = 100;
