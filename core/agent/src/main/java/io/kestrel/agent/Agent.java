@@ -90,11 +90,7 @@ public final class Agent implements Core {
     Transactions transactions =
         new Transactions(
             peers, client, admission, new AnswerEncoder(origin, subscriptions), timings);
-    relay =
-        new Relay(
-            peers,
-            transactions,
-            (hosts, request, done) -> switchboard.carry(this, hosts, request, done));
+    relay = new Relay(peers, transactions, admission, relayed -> switchboard.carry(this, relayed));
     router = new Router(peers, transactions, relay);
   }
 

@@ -1,5 +1,8 @@
 package io.kestrel.agent;
 
+import io.kestrel.agent.overload.Admission;
+import io.kestrel.agent.overload.Arrival;
+import io.kestrel.agent.overload.Gate;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.watch.AgentMetrics;
@@ -11,133 +14,132 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Carries the requests that are not ours to another peer, and their answers back. */
 final class Relay {
-  private static final int MAX_RELAYED_BYTES = 16 << 20;
+  private static final int MAX_RELAYED_BYTES = 32 << 20;
+  private static final int MAX_SPARE = 1 << 15;
+  private static final int MAX_SPARE_BYTES = 2 << 10;
 
   /** The request itself may be what ends each connection. */
   private static final int MAX_RESENDS = 2;
 
-  /** What became of a request that was to be carried. */
-  sealed interface Outcome {}
-
-  record Answered(Message answer) implements Outcome {}
-
-  enum Unanswered implements Outcome {
-    NO_WAY,
-    TIMED_OUT,
-    CONNECTION_LOST
-  }
-
-  /** Takes a request to the first of some hosts that can be reached, from whichever thread. */
-  interface Carrier {
-    void carry(List<String> hosts, byte[] request, Consumer<Outcome> done);
-  }
-
+  private final DiameterException undeliverable = new DiameterException(Result.UNABLE_TO_DELIVER);
   private final MessageWriter out = new MessageWriter();
+  private final Message view = new Message();
+  private final ArrayDeque<Relayed> spare = new ArrayDeque<>();
   private final Peers peers;
   private final Transactions transactions;
-  private final Carrier carrier;
+  private final Admission admission;
+  private final Consumer<Relayed> carrier;
   private int relayedBytes;
 
-  Relay(Peers peers, Transactions transactions, Carrier carrier) {
+  /** {@code carrier} takes a request to the first of its hosts that any thread can reach. */
+  Relay(Peers peers, Transactions transactions, Admission admission, Consumer<Relayed> carrier) {
     this.peers = peers;
     this.transactions = transactions;
+    this.admission = admission;
     this.carrier = carrier;
   }
 
-  /**
-   * Copies the request in hand as the next hop is to see it, and returns the step that sends it to
-   * some hosts.
-   */
-  Consumer<List<String>> prepare(PeerLink link, Message request) {
-    boolean pinnedToUs = peers.settings().isOurHost(link.fields().destinationHost());
-    out.beginLike(request, 0);
-    for (AvpReader avps = request.avps(); avps.next(); ) {
-      if (avps.avp() != Avp.DESTINATION_HOST || !pinnedToUs) {
-        out.putAvp(avps);
+  /** Sends the request in hand along one of the routes, when that has room for it. */
+  void forwardOnRoute(PeerLink link, Message request, Arrival arrival, int route) {
+    switch (admission.admitToRoute(
+        link.origin().sender(), route, request, link.fields(), arrival)) {
+      case SERVE -> {
+        Relayed relayed = prepare(link, request);
+        relayed.gate = admission.routeGate(route);
+        relayed.place = relayed.gate.enter();
+        forward(relayed, peers.settings().routes().get(route).via());
+      }
+      case WAIT -> link.begin();
+      case REFUSE -> {
+        peers.metrics().count(AgentMetrics.Event.SHED);
+        throw undeliverable;
       }
     }
-    byte[] bytes = out.putText(Avp.ROUTE_RECORD, link.host()).end().toBytes();
-    int hopByHopId = request.hopByHopId();
-    return hosts -> forward(link, hopByHopId, bytes, hosts);
   }
 
-  /** Sends a request that any thread has prepared, if this one has a way to the host. */
-  boolean send(String host, byte[] bytes, Consumer<Outcome> done) {
-    Message request = new Message().wrap(bytes, 0);
-    PeerLink link = peers.toward(host, request.command().application());
+  /** Copies the request in hand as the next hop is to see it. */
+  Relayed prepare(PeerLink link, Message request) {
+    Relayed relayed = spare.isEmpty() ? new Relayed(this) : spare.pop();
+    relayed.sender = link;
+    relayed.senderHopByHopId = request.hopByHopId();
+    relayed.gate = null;
+    relayed.resends = MAX_RESENDS;
+    MessageWriter copy = relayed.request.beginLike(request, 0);
+    if (peers.settings().isOurHost(link.fields().destinationHost())) {
+      for (AvpReader avps = request.avps(); avps.next(); ) {
+        if (avps.avp() != Avp.DESTINATION_HOST) {
+          copy.putAvp(avps);
+        }
+      }
+    } else {
+      copy.putAvpsOf(request);
+    }
+    copy.putEncoded(link.routeRecord()).end();
+    return relayed;
+  }
+
+  void forward(Relayed relayed, List<String> hosts) {
+    boolean full = relayedBytes > MAX_RELAYED_BYTES;
+    relayedBytes += relayed.request.length();
+    relayed.sender.begin();
+    relayed.hosts = hosts;
+    if (full) {
+      finish(relayed, null, false);
+    } else {
+      peers.metrics().count(AgentMetrics.Event.FORWARDED);
+      carrier.accept(relayed);
+    }
+  }
+
+  /**
+   * Sends a request that any thread has prepared, if this one has a way to the host.
+   *
+   * @param evenIfBehind whether it may join a long queue
+   */
+  boolean send(String host, Relayed relayed, boolean evenIfBehind) {
+    MessageWriter request = relayed.request;
+    PeerLink link =
+        peers.toward(host, view.wrap(request.array(), 0).command().application(), evenIfBehind);
     if (link == null) {
       return false;
     }
-    link.connection().send(out.beginLike(request, link.nextHopByHopId()).putAvpsOf(request).end());
-    link.await(
-        request.wrap(out.array(), 0),
-        Digits.NONE,
-        answer ->
-            done.accept(
-                answer != null
-                    ? new Answered(new Message().wrap(answer.copy(), 0))
-                    : isGone(link) ? Unanswered.CONNECTION_LOST : Unanswered.TIMED_OUT));
+    relayed.nextHop = link;
+    link.connection().send(request.setHopByHopId(link.nextHopByHopId()));
+    link.await(view, Digits.NONE, relayed);
     return true;
   }
 
-  private void forward(PeerLink link, int hopByHopId, byte[] bytes, List<String> hosts) {
-    if (relayedBytes > MAX_RELAYED_BYTES) {
-      rejectUndelivered(link, hopByHopId, bytes);
+  /** A request that was pending on a lost connection takes another way (RFC 6733 5.5.4). */
+  void finish(Relayed relayed, @Nullable Message answer, boolean connectionLost) {
+    PeerLink sender = relayed.sender;
+    if (connectionLost && relayed.resends-- > 0 && !sender.isGone()) {
+      relayed.request.markRetransmitted();
+      carrier.accept(relayed);
       return;
     }
-    relayedBytes += bytes.length;
-    link.begin();
-    peers.metrics().count(AgentMetrics.Event.FORWARDED);
-    carry(
-        link,
-        hosts,
-        bytes,
-        MAX_RESENDS,
-        outcome -> {
-          relayedBytes -= bytes.length;
-          link.end();
-          if (outcome instanceof Answered(Message answer)) {
-            out.beginLike(answer, hopByHopId).putAvpsOf(answer).end();
-            link.connection().send(out);
-          } else {
-            rejectUndelivered(link, hopByHopId, bytes);
-          }
-        });
-  }
-
-  /** A request that was pending on a lost connection takes another way (RFC 6733 5.5.4). */
-  private void carry(
-      PeerLink sender, List<String> hosts, byte[] bytes, int resends, Consumer<Outcome> done) {
-    carrier.carry(
-        hosts,
-        bytes,
-        outcome -> {
-          if (outcome == Unanswered.CONNECTION_LOST && resends > 0 && !isGone(sender)) {
-            new Message().wrap(bytes, 0).markRetransmitted();
-            carry(sender, hosts, bytes, resends - 1, done);
-          } else {
-            done.accept(outcome);
-          }
-        });
-  }
-
-  private boolean isGone(PeerLink link) {
-    return peers.find(link.id()) == null;
-  }
-
-  private void rejectUndelivered(PeerLink link, int hopByHopId, byte[] bytes) {
-    Message request = new Message().wrap(bytes, 0);
-    request.wrap(out.beginLike(request, hopByHopId).putAvpsOf(request).end().array(), 0);
-    transactions.reject(
-        link,
-        Envelope.of(request),
-        request.command(),
-        Digits.NONE,
-        new DiameterException(Result.UNABLE_TO_DELIVER));
+    if (answer == null) {
+      view.wrap(relayed.request.setHopByHopId(relayed.senderHopByHopId).array(), 0);
+      transactions.reject(sender, Envelope.of(view), view.command(), Digits.NONE, undeliverable);
+    } else {
+      sender
+          .connection()
+          .send(out.beginLike(answer, relayed.senderHopByHopId).putAvpsOf(answer).end());
+    }
+    sender.end();
+    relayedBytes -= relayed.request.length();
+    Gate gate = relayed.gate;
+    if (gate != null) {
+      gate.leave(relayed.place);
+    }
+    if (spare.size() < MAX_SPARE && relayed.request.array().length <= MAX_SPARE_BYTES) {
+      spare.push(relayed);
+    }
   }
 }

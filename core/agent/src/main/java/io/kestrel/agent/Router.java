@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether a request is served here, relayed or rejected (RFC 6733 6.1). */
 final class Router {
+  private static final int NO_ROUTE = -1;
   private static final EnumSet<Command> FROM_AN_HSS =
       EnumSet.of(
           Command.CANCEL_LOCATION,
@@ -67,41 +68,43 @@ final class Router {
             .traces()
             .offer(fields.subscriber(), link.host(), true, request.bytes(), request.offset());
       }
-      List<String> hosts = nextHops(link, request.command(), fields);
-      if (hosts.isEmpty()) {
-        transactions.serve(link, request, arrival, elsewhere(link, request));
-      } else if (request.isProxiable()) {
-        relay.prepare(link, request).accept(hosts);
-      } else {
-        throw new DiameterException(Result.UNABLE_TO_DELIVER);
-      }
+      direct(link, request, arrival);
     } catch (DiameterException fault) {
       transactions.reject(link, envelope, request.command(), fields.subscriber(), fault);
     }
   }
 
-  /** Where the request goes, by preference; nowhere if it is served here. */
-  private List<String> nextHops(PeerLink link, Command command, RequestFields fields) {
+  private void direct(PeerLink link, Message request, Arrival arrival) {
     AgentSettings settings = peers.settings();
+    RequestFields fields = link.fields();
     for (int i = 0; i < fields.routeRecords().size(); i++) {
       if (settings.isOurHost(fields.routeRecords().get(i))) {
         throw new DiameterException(Result.LOOP_DETECTED);
       }
     }
-    if (FROM_AN_HSS.contains(command)) {
-      return List.of(targetOfOtherHss(link, fields));
+    if (FROM_AN_HSS.contains(request.command())) {
+      String target = targetOfOtherHss(link, fields);
+      relay.forward(relay.prepare(link, proxiable(request)), List.of(target));
+      return;
     }
-    Route route = route(fields.destinationRealm(), fields.imsi());
-    if (route != null) {
-      link.authorise(link.origin(), command.application());
-      return route.via();
-    }
-    // Any other Destination-Host in our realm is one that an MME remembered, and is served too.
-    if (!settings.servesRealm(fields.destinationRealm())
-        && !settings.isOurHost(fields.destinationHost())) {
+    int route = route(fields.destinationRealm(), fields.imsi());
+    if (route != NO_ROUTE) {
+      link.authorise(link.origin(), request.command().application());
+      relay.forwardOnRoute(link, proxiable(request), arrival, route);
+    } else if (settings.servesRealm(fields.destinationRealm())
+        || settings.isOurHost(fields.destinationHost())) {
+      // Any other Destination-Host in our realm is one that an MME remembered, and is served too.
+      transactions.serve(link, request, arrival, elsewhere(link, request));
+    } else {
       throw new DiameterException(Result.REALM_NOT_SERVED);
     }
-    return List.of();
+  }
+
+  private static Message proxiable(Message request) {
+    if (!request.isProxiable()) {
+      throw new DiameterException(Result.UNABLE_TO_DELIVER);
+    }
+    return request;
   }
 
   /** Another HSS may speak only of the subscribers that are routed to it. */
@@ -109,23 +112,36 @@ final class Router {
     if (!link.has(Role.HSS) || fields.destinationHost().isEmpty()) {
       throw new DiameterException(Result.COMMAND_UNSUPPORTED);
     }
-    Route route = route(fields.originRealm(), fields.imsi());
     if (fields.imsi() != Digits.NONE
-        && (route == null || route.via().stream().noneMatch(link.host()::equalsIgnoreCase))) {
+        && !leadsTo(route(fields.originRealm(), fields.imsi()), link)) {
       throw new DiameterException(Result.AUTHORIZATION_REJECTED);
     }
     return fields.destinationHost();
   }
 
-  private @Nullable Route route(String realm, long imsi) {
-    List<Route> routes = peers.settings().routes();
-    String digits = routes.isEmpty() ? "" : Digits.unpack(imsi);
-    for (int i = 0; i < routes.size(); i++) {
-      if (routes.get(i).matches(realm, digits)) {
-        return routes.get(i);
+  private boolean leadsTo(int route, PeerLink link) {
+    List<String> via = route == NO_ROUTE ? List.of() : via(route);
+    for (int i = 0; i < via.size(); i++) {
+      if (via.get(i).equalsIgnoreCase(link.host())) {
+        return true;
       }
     }
-    return null;
+    return false;
+  }
+
+  /** The position of the first route that matches. */
+  private int route(String realm, long imsi) {
+    List<Route> routes = peers.settings().routes();
+    for (int i = 0; i < routes.size(); i++) {
+      if (routes.get(i).matches(realm, imsi)) {
+        return i;
+      }
+    }
+    return NO_ROUTE;
+  }
+
+  private List<String> via(int route) {
+    return peers.settings().routes().get(route).via();
   }
 
   /** A number has no IMSI to route on, until our own subscribers have been asked. */
@@ -136,14 +152,15 @@ final class Router {
     for (Route first : peers.settings().routes()) {
       if (first.realm().isEmpty()) {
         String realm = link.fields().destinationRealm();
-        var prepared = relay.prepare(link, request);
+        Relayed prepared = relay.prepare(link, request);
         return imsi -> {
           // A number that is not ours may be one that has yet to move.
-          Route route = imsi == Digits.NONE ? first : route(realm, imsi);
-          if (route != null) {
-            prepared.accept(route.via());
+          int route = route(realm, imsi);
+          boolean relayed = imsi == Digits.NONE || route != NO_ROUTE;
+          if (relayed) {
+            relay.forward(prepared, imsi == Digits.NONE ? first.via() : via(route));
           }
-          return route != null;
+          return relayed;
         };
       }
     }

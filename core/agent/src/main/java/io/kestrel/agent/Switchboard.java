@@ -3,7 +3,6 @@ package io.kestrel.agent;
 import io.kestrel.protocol.Hashes;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 
 /**
  * The agent threads of one process. A relayed request may need a connection that another of them
@@ -25,34 +24,30 @@ public final class Switchboard {
   }
 
   /**
-   * Sends a request to the first of the hosts that any thread can reach, the caller's own first.
-   *
-   * @param done runs on the caller's thread
+   * Sends a request to the first of its hosts that any thread can reach, the caller's own first.
+   * One that its gate has counted joins a long queue if it finds no short one.
    */
-  void carry(Agent from, List<String> hosts, byte[] request, Consumer<Relay.Outcome> done) {
-    if (!from.relay().send(hosts.getFirst(), request, done)) {
-      int home = indexOf(from);
-      offer(
-          home,
-          1,
-          hosts,
-          request,
-          outcome -> lines.get(home).thread.execute(() -> done.accept(outcome)));
-    }
+  void carry(Agent from, Relayed relayed) {
+    relayed.wayHome = null;
+    offer(indexOf(from), 0, relayed);
   }
 
-  private void offer(
-      int home, int attempt, List<String> hosts, byte[] request, Consumer<Relay.Outcome> done) {
-    if (attempt == hosts.size() * lines.size()) {
-      done.accept(Relay.Unanswered.NO_WAY);
+  /** Runs on the thread that this attempt falls to. */
+  private void offer(int home, int attempt, Relayed relayed) {
+    int ways = relayed.hosts.size() * lines.size();
+    Relay relay = lines.get((home + attempt) % lines.size()).agent.relay();
+    if (relay.send(relayed.hosts.get(attempt % ways / lines.size()), relayed, attempt >= ways)) {
       return;
     }
-    Line line = lines.get((home + attempt) % lines.size());
-    line.thread.execute(() -> {
-      if (!line.agent.relay().send(hosts.get(attempt / lines.size()), request, done)) {
-        offer(home, attempt + 1, hosts, request, done);
-      }
-    });
+    int next = attempt + 1;
+    if (next == (relayed.gate == null ? ways : 2 * ways)) {
+      relayed.end(null, false);
+    } else if (lines.size() == 1) {
+      offer(home, next, relayed);
+    } else {
+      relayed.wayHome = next % lines.size() == 0 ? null : lines.get(home).thread;
+      lines.get((home + next) % lines.size()).thread.execute(() -> offer(home, next, relayed));
+    }
   }
 
   private int indexOf(Agent agent) {

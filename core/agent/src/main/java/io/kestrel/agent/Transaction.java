@@ -25,12 +25,6 @@ import org.jspecify.annotations.Nullable;
 // Only a record that has been opened is read.
 @SuppressWarnings("NullAway.Init")
 final class Transaction extends Call {
-  /**
-   * A request that has waited longer counts as arriving now, held up on its way. So its call still
-   * has time, and it undoes nothing that has happened meanwhile.
-   */
-  private static final long STALE_NANOS = 500_000_000;
-
   /** Relays a request that names a number, if its holder is another HSS's. */
   interface Elsewhere {
     /** {@code imsi} is {@link Digits#NONE} if none of our subscribers has the number. */
@@ -84,9 +78,10 @@ final class Transaction extends Call {
 
     this.asked = Asked.of(request.command(), fields);
     this.subscriber = fields.subscriber();
-    boolean stale = nowNanos - arrival.arrivedNanos() > STALE_NANOS;
-    this.arrivedNanos = stale ? nowNanos : arrival.arrivedNanos();
-    this.retransmitted = request.isRetransmitted() || arrival.isHeldUp() || stale;
+    // Vectors are as good late as early, so an AIR's wait does not count against its call.
+    this.arrivedNanos =
+        request.command() == Command.AUTHENTICATION_INFORMATION ? nowNanos : arrival.arrivedNanos();
+    this.retransmitted = request.isRetransmitted() || arrival.isHeldUp();
     this.heldUpNanos =
         retransmitted && !request.isRetransmitted()
             ? Math.max(0, arrivedNanos - arrival.echoNanos())

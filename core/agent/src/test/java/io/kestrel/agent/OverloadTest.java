@@ -17,7 +17,6 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToAgent;
-import io.kestrel.protocol.ToNode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -141,23 +140,26 @@ class OverloadTest {
     assertNoFailure(5 * (stallMillis + 2900));
   }
 
-  @Test
-  void aStallOfOurOwnFailsNothing() {
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 2000})
+  void aStallOfOurOwnFailsNothingThatIsStillSafe(int stallMillis) {
     run(500, this::halfLoad);
+    run(100, () -> {});
+    tally.clear();
     long arrivedNanos = rig.nowNanos;
-    rig.nowNanos += 2000 * MS;
+    rig.nowNanos += stallMillis * MS;
     rig.agent.setTime(rig.nowNanos);
     repeat(
-        2000,
+        stallMillis,
         () -> {
           mmes.forEach(mme -> mme.write(mme.air(imsi()).end().toBytes(), arrivedNanos));
           mme(0).write(mme(0).ulr(imsi()).end().toBytes(), arrivedNanos);
         });
-    // The node has heard nothing either, so what was in flight has timed out.
-    rig.advance(MS);
-    mmes.forEach(this::read);
-    run(4000, this::halfLoad);
-    assertNoFailure(5 * 5900);
+    carryOn(4000, this::halfLoad);
+    assertThat(total("AIR 2001")).isEqualTo(4 * (stallMillis + 4000));
+    // A ULR that may have passed its deadline goes back, to be sent again.
+    assertThat(total("ULR 3002") + total("ULR 3004"))
+        .isEqualTo(stallMillis > 1500 ? stallMillis : 0);
   }
 
   @Test
@@ -169,15 +171,14 @@ class OverloadTest {
   }
 
   @Test
-  void aUlrThatWaitedLongIsAsOldToTheNodeAsItMayBe() {
+  void aUlrThatWaitedKeepsItsAge() {
     long sentNanos = rig.nowNanos;
     repeat(MAX_IN_FLIGHT, () -> mme(0).write(mme(0).ulr(imsi())));
+    int atOnce = rig.calls.size();
     rig.advance(1000 * MS);
-    ToNode.Call last = rig.calls.getLast();
-    assertThat(last.request())
-        .isInstanceOfSatisfying(
-            Request.HeldUp.class,
-            heldUp -> assertThat(last.arrivedNanos() - heldUp.ageNanos()).isEqualTo(sentNanos));
+    assertThat(rig.calls)
+        .hasSizeGreaterThan(atOnce)
+        .allMatch(call -> call.arrivedNanos() == sentNanos);
   }
 
   @Test
@@ -366,24 +367,8 @@ class OverloadTest {
   }
 
   private static AgentSettings settings(PeerRule rule) {
-    Limits usual = Limits.DEFAULT;
-    return new AgentSettings(
-        Rig.HSS,
-        Rig.HSS,
-        Rig.REALM,
-        List.of(),
-        List.of(),
-        List.of(rule),
-        List.of(),
-        List.of(),
-        new Limits(
-            usual.maxConnections(),
-            MAX_IN_FLIGHT,
-            usual.queueDelayMillis(),
-            usual.defaultPriority(),
-            usual.watchdogSeconds(),
-            usual.probeMillis()),
-        false);
+    return AgentSettings.of(Rig.HSS, Rig.REALM, List.of(rule))
+        .with(Limits.DEFAULT.withMaxInFlight(MAX_IN_FLIGHT));
   }
 
   private void writeLate(TestPeer mme) {

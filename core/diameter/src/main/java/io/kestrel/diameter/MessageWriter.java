@@ -48,6 +48,11 @@ public final class MessageWriter {
     return this;
   }
 
+  public MessageWriter setHopByHopId(int hopByHopId) {
+    BigEndian.putInt(bytes, 12, hopByHopId);
+    return this;
+  }
+
   /** Sets the T flag. */
   public MessageWriter markRetransmitted() {
     bytes[4] |= (byte) Message.RETRANSMITTED;

@@ -1,5 +1,6 @@
 package io.kestrel.agent.messages;
 
+import io.kestrel.agent.messages.Names.Name;
 import io.kestrel.aka.Vector;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
@@ -25,10 +26,11 @@ public final class RequestFields {
   private static final int MAX_APN_BYTES = 100; // TS 23.003 9.1
 
   private final EnumSet<Avp> seen = EnumSet.noneOf(Avp.class);
-  private final Name originHost = new Name();
-  private final Name originRealm = new Name();
-  private final Name destinationRealm = new Name();
-  private final Name destinationHost = new Name();
+  private final Names names = new Names();
+  private Name originHost = Names.NONE;
+  private Name originRealm = Names.NONE;
+  private Name destinationRealm = Names.NONE;
+  private Name destinationHost = Names.NONE;
   private final List<String> routeRecords = new ArrayList<>();
   private @Nullable DiameterException fault;
   private long imsi;
@@ -166,11 +168,11 @@ public final class RequestFields {
       case SESSION_ID -> envelope.keep(once(avps));
       case PROXY_INFO -> envelope.keep(avps);
       case AUTH_SESSION_STATE -> once(avps).requireLength(4);
-      case ORIGIN_HOST -> originHost.read(once(avps));
-      case ORIGIN_REALM -> originRealm.read(once(avps));
-      case DESTINATION_REALM -> destinationRealm.read(once(avps));
-      case DESTINATION_HOST -> destinationHost.read(once(avps));
-      case ROUTE_RECORD -> routeRecords.add(avps.identity());
+      case ORIGIN_HOST -> originHost = name(once(avps), originHost);
+      case ORIGIN_REALM -> originRealm = name(once(avps), originRealm);
+      case DESTINATION_REALM -> destinationRealm = name(once(avps), destinationRealm);
+      case DESTINATION_HOST -> destinationHost = name(once(avps), destinationHost);
+      case ROUTE_RECORD -> routeRecords.add(names.read(avps, originHost).text);
       case USER_NAME -> imsi = DigitAvps.text(once(avps));
       case MSISDN -> msisdn = DigitAvps.tbcd(once(avps));
       case USER_IDENTIFIER -> readUserIdentifier(once(avps).group());
@@ -272,19 +274,12 @@ public final class RequestFields {
     return avps.text();
   }
 
-  /** A DiameterIdentity; empty after one that was not valid. */
-  private static final class Name {
-    private byte[] bytes = new byte[0];
-    private String text = "";
-    private int network = Plmn.NO_NETWORK;
-
-    void read(AvpReader avps) {
-      if (text.isEmpty() || !avps.dataEquals(bytes)) {
-        text = "";
-        bytes = avps.octets();
-        text = avps.identity();
-        network = Plmn.networkIn(text);
-      }
+  private Name name(AvpReader avps, Name last) {
+    try {
+      return names.read(avps, last);
+    } catch (DiameterException invalid) {
+      fault = fault == null ? invalid : fault;
+      return Names.NONE;
     }
   }
 }

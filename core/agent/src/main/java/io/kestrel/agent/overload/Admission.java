@@ -8,7 +8,8 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.Timings;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
@@ -21,6 +22,10 @@ public final class Admission {
 
   /** Calls that cross to another site may take this share of {@code maxInFlight}. */
   private static final int FAR_WINDOWS = 5;
+
+  private static final int ROUTE_WINDOWS = 3;
+  private static final long ROUTE_STUCK_NANOS = 2_000_000_000;
+  private static final int FIRST_ROUTE = Kind.RELAYED.ordinal();
 
   /** What becomes of a request. */
   public enum Verdict {
@@ -36,7 +41,8 @@ public final class Admission {
     void onTurn(long connection, Message request, Arrival arrival);
   }
 
-  private final Gate[] gates;
+  private final List<Gate> gates = new ArrayList<>();
+  private final Waiters waiters;
   private final HotSubscribers hotSubscribers = new HotSubscribers();
   private final Timings timings;
   private final LongSupplier wallMillis;
@@ -52,10 +58,10 @@ public final class Admission {
       LongSupplier wallMillis,
       BooleanSupplier servedLocally,
       Waiters waiters) {
-    gates =
-        Arrays.stream(Kind.values())
-            .map(kind -> new Gate(kind, limits, waiters))
-            .toArray(Gate[]::new);
+    for (Kind kind : List.of(Kind.AUTHENTICATION, Kind.UPDATE, Kind.QUERY)) {
+      gates.add(new Gate(kind, timings, limits, waiters));
+    }
+    this.waiters = waiters;
     this.timings = timings;
     this.limits = limits;
     this.wallMillis = wallMillis;
@@ -77,13 +83,12 @@ public final class Admission {
     if (verdict == null) {
       long nowNanos = arrival.readNanos;
       boolean wanted =
-          nowNanos - arrival.arrivedNanos <= Gate.PATIENCE_NANOS
-              && hotSubscribers.allows(fields.subscriber(), nowNanos)
+          hotSubscribers.allows(fields.subscriber(), nowNanos)
               && sender.isWithin(maxPerSecond, nowNanos);
       int priority = fields.priorityOr(limits.defaultPriority());
       verdict =
           wanted
-              ? gate(kind).offer(sender.backlog(kind), request, arrival, priority)
+              ? gate(kind).offer(sender.backlog(kind.ordinal()), request, arrival, priority)
               : Verdict.REFUSE;
       if (fields.has(Avp.OC_SUPPORTED_FEATURES)
           && request.command().application() == Application.S6A) {
@@ -94,6 +99,27 @@ public final class Admission {
       }
     }
     return verdict;
+  }
+
+  /** The same, for a request that is relayed along the route at this position in the settings. */
+  public Verdict admitToRoute(
+      Sender sender, int route, Message request, RequestFields fields, Arrival arrival) {
+    Verdict verdict = arrival.verdict;
+    return verdict != null
+        ? verdict
+        : routeGate(route)
+            .offer(
+                sender.backlog(FIRST_ROUTE + route),
+                request,
+                arrival,
+                fields.priorityOr(limits.defaultPriority()));
+  }
+
+  public Gate routeGate(int route) {
+    while (gates.size() <= FIRST_ROUTE + route) {
+      gates.add(new Gate(Kind.RELAYED, timings, limits, waiters));
+    }
+    return gates.get(FIRST_ROUTE + route);
   }
 
   /** Takes a place for a request that is to be served. */
@@ -116,9 +142,7 @@ public final class Admission {
   }
 
   public boolean isOverloaded() {
-    return gate(Kind.AUTHENTICATION).isShedding()
-        || gate(Kind.UPDATE).isShedding()
-        || gate(Kind.QUERY).isShedding();
+    return gates.stream().anyMatch(Gate::isShedding);
   }
 
   public void endTurn(long nowNanos) {
@@ -126,8 +150,9 @@ public final class Admission {
       windowStartNanos = nowNanos;
       wasServedLocally = servedLocally.getAsBoolean();
       // Calls that are slow while this site does not serve are waiting for an owner, not for us.
+      boolean farShedding = gate(Kind.UPDATE).isShedding() || gate(Kind.QUERY).isShedding();
       hotSubscribers.endWindow(
-          wasServedLocally ? isOverloaded() : gate(Kind.AUTHENTICATION).isShedding());
+          gate(Kind.AUTHENTICATION).isShedding() || (wasServedLocally && farShedding));
     }
     int farWindow = Math.ceilDiv(limits.maxInFlight(), FAR_WINDOWS);
     long farNanos = 4 * timings.roundTripNanos();
@@ -138,9 +163,14 @@ public final class Admission {
             nowNanos,
             wasServedLocally ? Kind.AUTHENTICATION.callsPerTurn(limits.maxInFlight()) : farWindow,
             2 * timings.roundTripNanos());
+    for (int i = FIRST_ROUTE; i < gates.size(); i++) {
+      gates
+          .get(i)
+          .endTurn(nowNanos, Math.ceilDiv(limits.maxInFlight(), ROUTE_WINDOWS), ROUTE_STUCK_NANOS);
+    }
   }
 
   private Gate gate(Kind kind) {
-    return gates[kind.ordinal()];
+    return gates.get(kind.ordinal());
   }
 }

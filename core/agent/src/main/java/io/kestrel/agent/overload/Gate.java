@@ -3,6 +3,7 @@ package io.kestrel.agent.overload;
 import io.kestrel.agent.overload.Admission.Verdict;
 import io.kestrel.agent.settings.Limits;
 import io.kestrel.diameter.Message;
+import io.kestrel.protocol.Timings;
 import java.util.ArrayDeque;
 
 /**
@@ -12,10 +13,7 @@ import java.util.ArrayDeque;
  * <p>A stall or a burst leaves a backlog that drains by itself, so a gate is patient at first. Only
  * a backlog that outgrows its time or its memory is an overload, and is then kept short.
  */
-final class Gate {
-  /** Some MMEs give up after 3 s. */
-  static final long PATIENCE_NANOS = 2_500_000_000L;
-
+public final class Gate {
   /** Time for the backlog of a 2 s stall to drain at four fifths of capacity. */
   private static final long LONGEST_LATE_NANOS = 10_000_000_000L;
 
@@ -37,6 +35,7 @@ final class Gate {
   private static final long SENDER_CALL_NANOS = 50_000;
 
   private final Kind kind;
+  private final long patienceNanos;
   private final Admission.Waiters waiters;
   private final CallsInFlight inFlight = new CallsInFlight();
   private final ArrayDeque<Backlog> backlogs = new ArrayDeque<>();
@@ -60,8 +59,9 @@ final class Gate {
   private long started;
   private long refused;
 
-  Gate(Kind kind, Limits limits, Admission.Waiters waiters) {
+  Gate(Kind kind, Timings timings, Limits limits, Admission.Waiters waiters) {
     this.kind = kind;
+    patienceNanos = kind.patienceNanos(timings);
     this.limits = limits;
     this.waiters = waiters;
     window = callsPerTurn();
@@ -77,6 +77,9 @@ final class Gate {
 
   /** Starts a request that has just been read, keeps a copy of it, or refuses it. */
   Verdict offer(Backlog backlog, Message request, Arrival arrival, int priority) {
+    if (arrival.readNanos - arrival.arrivedNanos > patienceNanos) {
+      return Verdict.REFUSE;
+    }
     if (mayPass(backlog)) {
       countCall(backlog);
       return Verdict.SERVE;
@@ -98,7 +101,7 @@ final class Gate {
    * as there is room left, so the heaviest are refused first. Priority 0 sees half as much room
    * again as priority 10.
    */
-  boolean refuses(Backlog backlog, int priority, long nowNanos) {
+  private boolean refuses(Backlog backlog, int priority, long nowNanos) {
     long fillings = memory.usedBytes() / kind.waitingBytes(limits.maxInFlight());
     if (fillings > 0) {
       beginShedding(nowNanos);
@@ -114,12 +117,13 @@ final class Gate {
     refused++;
   }
 
-  int enter() {
+  /** Takes a place for a request that is to be served, which {@link #leave} gives back. */
+  public int enter() {
     started++;
     return inFlight.enter();
   }
 
-  void leave(int place) {
+  public void leave(int place) {
     inFlight.leave(place);
   }
 
@@ -159,7 +163,7 @@ final class Gate {
       longestNanos = Math.max(longestNanos, nowNanos - backlog.oldestReadNanos());
       while (shedding
           && backlog.size() > 0
-          && nowNanos - backlog.oldestReadNanos() > Math.min(limitNanos, PATIENCE_NANOS)
+          && nowNanos - backlog.oldestReadNanos() > Math.min(limitNanos, patienceNanos)
           && refusals-- > 0) {
         refused++;
         pass(backlog, Verdict.REFUSE);
@@ -167,7 +171,7 @@ final class Gate {
       requeue(backlog);
     }
     promptNanos = longestNanos > limitNanos ? promptNanos : nowNanos;
-    if (longestNanos > PATIENCE_NANOS || nowNanos - promptNanos > LONGEST_LATE_NANOS) {
+    if (longestNanos > patienceNanos || nowNanos - promptNanos > LONGEST_LATE_NANOS) {
       beginShedding(nowNanos);
     }
   }

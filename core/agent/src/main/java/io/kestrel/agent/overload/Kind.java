@@ -1,6 +1,7 @@
 package io.kestrel.agent.overload;
 
 import io.kestrel.diameter.Command;
+import io.kestrel.protocol.Timings;
 
 /**
  * The classes of request, each with a gate of its own. The sizes are shares of {@code maxInFlight},
@@ -10,7 +11,11 @@ enum Kind {
   AUTHENTICATION(32, 1, 1600),
   /** There are fewer of these than of AIRs, so an attach that has begun is not held back. */
   UPDATE(32, 5, 800),
-  QUERY(256, 1, 200);
+  QUERY(256, 1, 200),
+  /** Each route has a gate of this kind. */
+  RELAYED(16, 1, 1600);
+
+  private static final long LEAST_WAITING_BYTES = 256 << 10;
 
   private final int turnsToFill;
   final int delayFactor;
@@ -28,11 +33,21 @@ enum Kind {
         : command == Command.SEND_ROUTING_INFO_FOR_SM ? QUERY : UPDATE;
   }
 
+  /**
+   * The longest wait. An AIR may take until just before some MMEs give up, at 3 s. Any other
+   * request must leave its call time to finish, since a late change could undo a newer one.
+   */
+  long patienceNanos(Timings timings) {
+    return this == AUTHENTICATION
+        ? 2_500_000_000L
+        : timings.callNanos() - 4 * timings.roundTripNanos();
+  }
+
   int callsPerTurn(int maxInFlight) {
     return Math.ceilDiv(maxInFlight, turnsToFill);
   }
 
   long waitingBytes(int maxInFlight) {
-    return waitingBytesEach * maxInFlight;
+    return Math.max(LEAST_WAITING_BYTES, waitingBytesEach * maxInFlight);
   }
 }

@@ -1,6 +1,7 @@
 package io.kestrel.agent.overload;
 
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 
 /** One host's share of the load, on one connection. */
 public final class Sender {
@@ -8,17 +9,21 @@ public final class Sender {
   private static final long BURST_NANOS = SECOND_NANOS / 10;
 
   final OverloadReport report;
-  private final Backlog[] backlogs = new Backlog[Kind.values().length];
+  private final List<Backlog> backlogs = new ArrayList<>();
+  private final long connection;
   private long paidUntilNanos;
 
   public Sender(long connection, long nowNanos) {
-    Arrays.setAll(backlogs, _ -> new Backlog(connection));
+    this.connection = connection;
     paidUntilNanos = nowNanos;
     report = new OverloadReport(nowNanos);
   }
 
-  Backlog backlog(Kind kind) {
-    return backlogs[kind.ordinal()];
+  Backlog backlog(int gate) {
+    while (backlogs.size() <= gate) {
+      backlogs.add(new Backlog(connection));
+    }
+    return backlogs.get(gate);
   }
 
   /** Counts a request, unless it is beyond the rate. A rate of 0 is no limit. */

@@ -7,6 +7,7 @@ import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.agent.watch.PeerMetrics;
 import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
@@ -17,6 +18,7 @@ import io.kestrel.diameter.peer.Peer;
 import io.kestrel.diameter.peer.RemoteNode;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ToNode;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,6 +46,10 @@ public final class PeerLink implements Peer.Handler {
   private final RequestFields fields = new RequestFields();
   private final AwaitedAnswers awaited = new AwaitedAnswers();
   private final Map<Long, Origin> origins = new LinkedHashMap<>();
+
+  /** The origins that have passed the allow list as it is now. */
+  private final Map<String, Origin> approved = new HashMap<>();
+
   private final Set<Long> mmes = new HashSet<>();
   private @Nullable Opened opened;
   private @Nullable Origin lastOrigin;
@@ -53,6 +59,8 @@ public final class PeerLink implements Peer.Handler {
   private int inFlight;
   private boolean wasHeldUp;
   private boolean refused;
+  private boolean gone;
+  private byte[] routeRecord = new byte[0];
 
   private record Opened(
       RemoteNode remote, Origin origin, PeerMetrics metrics, AgentMetrics.OpenPeer description) {}
@@ -98,11 +106,26 @@ public final class PeerLink implements Peer.Handler {
   /** The sender of the request in hand. The nodes learn that this connection leads there. */
   public Origin origin() {
     Origin origin = lastOrigin;
-    if (origin != null
-        && origin.host().name().equals(fields.originHost())
-        && origin.host().realm().equals(fields.originRealm())) {
-      return origin;
+    if (origin == null || !origin.host().name().equals(fields.originHost())) {
+      origin = approved.get(fields.originHost());
     }
+    if (origin == null || !origin.host().realm().equals(fields.originRealm())) {
+      origin = approve();
+    }
+    lastOrigin = origin;
+    return origin;
+  }
+
+  /** The Route-Record AVP for a request that came this way. */
+  public byte[] routeRecord() {
+    return routeRecord;
+  }
+
+  public boolean isGone() {
+    return gone;
+  }
+
+  private Origin approve() {
     Host host = new Host(fields.originHost(), fields.originRealm());
     PeerRule rule =
         Objects.requireNonNullElse(peers.settings().ruleFor(host.name()), opened().origin.rule());
@@ -110,8 +133,11 @@ public final class PeerLink implements Peer.Handler {
     if (impersonates || (rule.requireTls() && !opened().description.tls())) {
       throw new DiameterException(Result.AUTHORIZATION_REJECTED);
     }
-    lastOrigin = remember(host, rule);
-    return lastOrigin;
+    Origin origin = remember(host, rule);
+    if (approved.size() < 2 * MAX_ORIGINS) {
+      approved.put(host.name(), origin);
+    }
+    return origin;
   }
 
   /** Checks that both the sender and any relay in between may use an application. */
@@ -168,8 +194,12 @@ public final class PeerLink implements Peer.Handler {
 
   /** Whether a request of ours can go out now. */
   public boolean takes(Application application) {
+    return takes(application, false);
+  }
+
+  boolean takes(Application application, boolean evenIfBehind) {
     return peer.isOpen()
-        && connection.isWritable()
+        && (evenIfBehind || connection.isWritable())
         && !awaited.isFull()
         && opened().remote.applications().contains(application);
   }
@@ -267,6 +297,7 @@ public final class PeerLink implements Peer.Handler {
 
   @Override
   public void onClose() {
+    gone = true;
     peers.remove(this);
     awaited.abandon();
     Optional<String> reason = peer.closeReason().or(connection::fault);
@@ -371,6 +402,8 @@ public final class PeerLink implements Peer.Handler {
     opened = new Opened(remote, origin, peers.metrics().forPeer(remote.host()), description);
     peer.setStrictWatchdog(rule.strictWatchdog());
     lastOrigin = null;
+    approved.clear();
+    routeRecord = new MessageWriter().putText(Avp.ROUTE_RECORD, remote.host()).toBytes();
     if (remote.relay() && rule.has(Role.RELAY)) {
       peers.client().reaches(id, ToNode.Reaches.ANY_HOST);
     }
@@ -385,6 +418,7 @@ public final class PeerLink implements Peer.Handler {
     }
     if (known == null) {
       peers.client().reaches(id, key);
+      peers.forgetWays();
     }
     Origin origin =
         new Origin(

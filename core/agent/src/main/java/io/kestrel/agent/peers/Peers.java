@@ -11,6 +11,7 @@ import io.kestrel.diameter.peer.Connection;
 import io.kestrel.diameter.peer.LocalNode;
 import io.kestrel.diameter.peer.Peer;
 import io.kestrel.protocol.Hashes;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -29,6 +30,7 @@ public final class Peers {
   }
 
   private static final int MAX_CALLERS = 1024;
+  private static final int MAX_WAYS = 4096;
 
   private final Map<Long, PeerLink> links = new LinkedHashMap<>();
 
@@ -36,6 +38,10 @@ public final class Peers {
   private final SequencedSet<PeerLink> callers = new LinkedHashSet<>();
 
   private final Set<PeerLink> admitted = new HashSet<>();
+
+  /** The connections that lead to each host that was asked for lately. */
+  private final Map<String, List<PeerLink>> ways = new HashMap<>();
+
   private final CutOff cutOff = new CutOff();
   private final NodeClient client;
   private final AgentMetrics metrics;
@@ -45,8 +51,6 @@ public final class Peers {
   private final Requests requests;
   private AgentSettings settings;
   private boolean stopping;
-  private @Nullable PeerLink lastWay;
-  private String lastWayHost = "";
 
   public Peers(
       AgentSettings settings,
@@ -79,16 +83,19 @@ public final class Peers {
   }
 
   /** A connection that leads to a host and can take a request now. */
-  public @Nullable PeerLink toward(String host, Application application) {
-    if (lastWay != null && host.equals(lastWayHost) && lastWay.takes(application)) {
-      return lastWay;
+  public @Nullable PeerLink toward(String host, Application application, boolean evenIfBehind) {
+    List<PeerLink> leading = ways.get(host);
+    if (leading == null) {
+      long hostKey = Hashes.hostKey(host);
+      leading = links.values().stream().filter(link -> link.leadsTo(hostKey)).toList();
+      if (ways.size() >= MAX_WAYS) {
+        forgetWays();
+      }
+      ways.put(host, leading);
     }
-    long hostKey = Hashes.hostKey(host);
-    for (PeerLink link : links.values()) {
-      if (link.leadsTo(hostKey) && link.takes(application)) {
-        lastWay = link;
-        lastWayHost = host;
-        return link;
+    for (int i = 0; i < leading.size(); i++) {
+      if (leading.get(i).takes(application, evenIfBehind)) {
+        return leading.get(i);
       }
     }
     return null;
@@ -176,9 +183,14 @@ public final class Peers {
 
   void remove(PeerLink link) {
     links.remove(link.id());
+    forgetWays();
     callers.remove(link);
     admitted.remove(link);
     client.disconnected(link.id());
+  }
+
+  void forgetWays() {
+    ways.clear();
   }
 
   boolean wantsConnectionTo(String host) {

@@ -65,6 +65,20 @@ public record AgentSettings(
         false);
   }
 
+  public AgentSettings with(Limits others) {
+    return new AgentSettings(
+        hssHost,
+        peerHost,
+        realm,
+        otherRealms,
+        homePlmns,
+        peers,
+        dial,
+        routes,
+        others,
+        awaitsRestore);
+  }
+
   /** The same names and limits, with nobody admitted or dialled. */
   public AgentSettings closedForRestore() {
     return new AgentSettings(

@@ -25,4 +25,9 @@ public record Limits(
     Checks.require(watchdogSeconds >= 6, "the watchdog needs at least 6 seconds");
     Checks.require(probeMillis >= 0, "probeMillis must be 0 or more");
   }
+
+  public Limits withMaxInFlight(int places) {
+    return new Limits(
+        maxConnections, places, queueDelayMillis, defaultPriority, watchdogSeconds, probeMillis);
+  }
 }

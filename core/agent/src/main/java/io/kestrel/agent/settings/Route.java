@@ -1,5 +1,6 @@
 package io.kestrel.agent.settings;
 
+import io.kestrel.protocol.Digits;
 import java.util.List;
 
 /**
@@ -25,15 +26,17 @@ public record Route(String realm, String firstImsi, String lastImsi, List<String
     Checks.require(!via.isEmpty(), "give a route at least one peer");
   }
 
-  /** The IMSI is empty if the request has none. */
-  public boolean matches(String destinationRealm, String imsi) {
+  /** The IMSI is {@link Digits#NONE} if the request has none. */
+  public boolean matches(String destinationRealm, long imsi) {
     if (!realm.isEmpty()) {
       return realm.equalsIgnoreCase(destinationRealm);
     }
-    if (imsi.length() < firstImsi.length()) {
-      return false;
+    // Packed digits follow a leading 1.
+    long lead = Math.powExact(10L, firstImsi.length());
+    long prefix = imsi;
+    while (prefix >= 2 * lead) {
+      prefix /= 10;
     }
-    String prefix = imsi.substring(0, firstImsi.length());
-    return firstImsi.compareTo(prefix) <= 0 && prefix.compareTo(lastImsi) <= 0;
+    return Digits.pack(firstImsi) <= prefix && prefix <= Digits.pack(lastImsi);
   }
 }
