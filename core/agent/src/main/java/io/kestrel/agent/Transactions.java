@@ -10,8 +10,8 @@ import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.watch.AgentMetrics;
-import io.kestrel.client.Directory;
 import io.kestrel.client.NodeClient;
+import io.kestrel.client.NumberedCall;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
@@ -44,7 +44,7 @@ final class Transactions {
   private final BiConsumer<Transaction, Answer> finisher = this::finish;
   private final Peers peers;
   private final NodeClient client;
-  private final Directory directory;
+
   private final Admission admission;
   private final AnswerEncoder answers;
   private final Timings timings;
@@ -53,7 +53,7 @@ final class Transactions {
       Peers peers, NodeClient client, Admission admission, AnswerEncoder answers, Timings timings) {
     this.peers = peers;
     this.client = client;
-    this.directory = new Directory(client);
+
     this.admission = admission;
     this.answers = answers;
     this.timings = timings;
@@ -166,14 +166,18 @@ final class Transactions {
   private void callForUser(
       Transaction transaction, RequestFields fields, LongFunction<Request> request) {
     if (fields.imsi() == Digits.NONE) {
-      directory.withImsi(
-          fields.msisdn(),
-          transaction.arrivedNanos,
-          imsi -> {
-            transaction.holder = imsi;
-            return transaction.marked(request.apply(imsi));
-          },
-          answer -> finish(transaction, answer));
+      new NumberedCall(client, fields.msisdn()) {
+        @Override
+        protected Request requestFor(long imsi) {
+          transaction.holder = imsi;
+          return transaction.marked(request.apply(imsi));
+        }
+
+        @Override
+        protected void onResult(Answer answer) {
+          finish(transaction, answer);
+        }
+      }.start(transaction.arrivedNanos);
     } else {
       call(transaction, request.apply(fields.imsi()));
     }

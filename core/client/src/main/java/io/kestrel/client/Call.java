@@ -52,7 +52,7 @@ public abstract class Call {
 
   boolean answered;
 
-  /** Whether it has been in a queue, which may hold it even once it is answered. */
+  /** Whether it is in a queue, which may hold it even once its deadline has answered it. */
   boolean queued;
 
   static Call answering(Consumer<Answer> done) {
@@ -76,10 +76,18 @@ public abstract class Call {
     request = next;
     arrivedNanos = nextArrivedNanos;
     declinedSites = 0;
+    waitedNanos = 0;
     abandoned = false;
     heldAnswer = null;
     answered = false;
     return this;
+  }
+
+  /** Gives the caller its answer. A spare record keeps no request alive. */
+  final void end(Answer answer) {
+    Answer told = honest(answer);
+    request = NONE;
+    onAnswer(told);
   }
 
   /** Names the attempt under way. */
@@ -110,7 +118,7 @@ public abstract class Call {
   }
 
   /** Withdraws a refusal's claim that nothing happened, if an abandoned attempt may belie it. */
-  Answer honest(Answer answer) {
+  private Answer honest(Answer answer) {
     // Not BUSY alone: a write that took effect can be just what makes its own repeat fail.
     // Nor can the repeat of a Forget count what the first try dropped.
     boolean doubtful =

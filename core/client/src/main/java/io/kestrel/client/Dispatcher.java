@@ -77,7 +77,7 @@ final class Dispatcher {
       retryWaiting(nowNanos);
     }
     for (int left = refused.size(); left > 0; left--) {
-      finish(refused.remove(), BUSY);
+      finish(dequeue(refused), BUSY);
     }
     Call late;
     while ((late = calls.oldest()) != null && nowNanos - late.deadlineNanos >= 0) {
@@ -96,7 +96,7 @@ final class Dispatcher {
   private void retryWaiting(long nowNanos) {
     long elapsedNanos = nowNanos - lastRetryNanos;
     for (int left = waiting.size(); left > 0; left--) {
-      Call call = waiting.remove();
+      Call call = dequeue(waiting);
       if (!call.answered) {
         call.waitedNanos += elapsedNanos;
         call.declinedSites = 0;
@@ -132,6 +132,12 @@ final class Dispatcher {
     queue.add(call);
   }
 
+  private static Call dequeue(ArrayDeque<Call> queue) {
+    Call call = queue.remove();
+    call.queued = false;
+    return call;
+  }
+
   private void endAttempt(Call call, ShardLink shard) {
 
     shard.attempts--;
@@ -142,7 +148,7 @@ final class Dispatcher {
     if (!call.answered) {
       call.answered = true;
       calls.remove(call);
-      call.onAnswer(call.honest(answer));
+      call.end(answer);
     }
   }
 }

@@ -292,7 +292,17 @@ class NodeClientTest {
   }
 
   private void lookUp() {
-    new Directory(rig.client).withImsi(199, rig.nowNanos, NodeClientTest::route, answers::add);
+    new NumberedCall(rig.client, 199) {
+      @Override
+      protected Request requestFor(long imsi) {
+        return route(imsi);
+      }
+
+      @Override
+      protected void onResult(Answer answer) {
+        answers.add(answer);
+      }
+    }.start(rig.nowNanos);
   }
 
   private static Request route(long imsi) {

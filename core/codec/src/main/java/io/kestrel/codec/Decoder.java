@@ -103,8 +103,8 @@ public final class Decoder {
     if (count < 0 || count > remaining()) {
       throw new MalformedException("a list of " + count + " does not fit its message");
     }
-    if (count == 0) {
-      return List.of();
+    if (count <= 1) {
+      return count == 0 ? List.of() : List.of(each.apply(this));
     }
     List<T> values = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {

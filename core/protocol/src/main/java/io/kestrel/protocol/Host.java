@@ -27,6 +27,11 @@ public final class Host implements Encodable {
   private final byte[] realmOctets;
   private final byte[] encoded;
 
+  // The last of each. Like RECENT, they need no lock.
+  private @Nullable ServingNode withSms;
+  private @Nullable ServingNode withoutSms;
+  private @Nullable ServiceCentre centre;
+
   public Host(String name, String realm) {
     this(name, realm, Hashes.hostKey(name));
   }
@@ -53,6 +58,30 @@ public final class Host implements Encodable {
       RECENT[slot] = host;
     }
     return host;
+  }
+
+  /** Nearly always the same object, so that a request in flight keeps none of its own. */
+  public ServingNode asMme(long smsNumber) {
+    ServingNode mme = smsNumber == Digits.NONE ? withoutSms : withSms;
+    if (mme == null || mme.smsNumber() != smsNumber) {
+      mme = new ServingNode(this, smsNumber);
+      if (smsNumber == Digits.NONE) {
+        withoutSms = mme;
+      } else {
+        withSms = mme;
+      }
+    }
+    return mme;
+  }
+
+  /** Likewise. */
+  public ServiceCentre asCentre(long address) {
+    ServiceCentre last = centre;
+    if (last == null || last.address() != address) {
+      last = new ServiceCentre(this, address);
+      centre = last;
+    }
+    return last;
   }
 
   public String name() {

@@ -8,7 +8,7 @@ import io.kestrel.codec.Encoder;
 public record ServiceCentre(Host host, long address) implements Encodable {
 
   public static ServiceCentre decode(Decoder in) {
-    return new ServiceCentre(Host.decode(in), in.getLong());
+    return Host.decode(in).asCentre(in.getLong());
   }
 
   @Override

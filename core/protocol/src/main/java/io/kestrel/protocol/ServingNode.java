@@ -18,7 +18,7 @@ public record ServingNode(Host host, long smsNumber) implements Encodable {
   }
 
   public static ServingNode decode(Decoder in) {
-    return new ServingNode(Host.decode(in), in.getLong());
+    return Host.decode(in).asMme(in.getLong());
   }
 
   @Override

@@ -10,7 +10,6 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
-import io.kestrel.protocol.ServingNode;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -94,7 +93,7 @@ public final class NodeRequests {
     boolean roaming = !Plmn.isHome(fields.visitedPlmn, fields.imsi(), homePlmns);
     return new Request.UpdateLocation(
         fields.imsi(),
-        new ServingNode(mme, wanted && offered ? fields.smsNumber : Digits.NONE),
+        mme.asMme(wanted && offered ? fields.smsNumber : Digits.NONE),
         requestKey,
         connection,
         retransmitted,
@@ -146,7 +145,7 @@ public final class NodeRequests {
             && (fields.flags & SRR_SINGLE_ATTEMPT) == 0
             && !fields.has(Avp.SM_DELIVERY_NOT_INTENDED);
     List<ServiceCentre> waiting =
-        waits ? List.of(new ServiceCentre(centre, fields.centreAddress)) : List.of();
+        waits ? List.of(centre.asCentre(fields.centreAddress)) : List.of();
     long msisdn = fields.msisdn();
     boolean priority = (fields.flags & SRR_PRIORITY) != 0;
     return imsi -> new Request.RouteSms(imsi, msisdn, waiting, priority);
