@@ -59,6 +59,9 @@ public final class Load implements AutoCloseable {
     LoadOptions.require(
         !options.adversaries.contains(Adversary.PROVISIONING) || !target.admins().isEmpty(),
         "the provisioning adversary needs --admin and --token-file");
+    LoadOptions.require(
+        options.home == null || (options.home >= 1 && options.home <= target.sites().size()),
+        "--home must be 1 to " + target.sites().size());
     List<Layout.Share> shares = Layout.of(target.subscribers(), options);
     var load = new Load(target, options.sweep, shares.size() - options.adversaries.size());
     try {

@@ -30,6 +30,12 @@ public final class LoadOptions {
   public int part = 1;
 
   @Option(
+      names = "--home",
+      paramLabel = "N",
+      description = "Send to this site first, from 1 (default: a third of the MMEs to each).")
+  public @Nullable Integer home;
+
+  @Option(
       names = "--timeout-ms",
       description = "How long an MME waits for an answer (default: ${DEFAULT-VALUE}).")
   public int timeoutMillis = 3000;

@@ -80,6 +80,7 @@ final class Worker implements Turns.Work, AutoCloseable {
         new Network(
             target.realm(),
             target.sites().stream().map(Target.Site::agents).toList(),
+            options.home == null || share.adversary() != null ? -1 : options.home - 1,
             1_000_000L * options.timeoutMillis,
             options.attempts,
             Instant.now().getEpochSecond(),

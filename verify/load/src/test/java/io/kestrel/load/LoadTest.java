@@ -100,6 +100,27 @@ class LoadTest {
   }
 
   @Test
+  void aLoadWithOneHomeSendsOnlyThere() throws Exception {
+    LoadOptions options = options();
+    options.home = 2;
+    try (var hss = new ModelHss(SUBSCRIBERS, Bug.NONE);
+        Load load = Load.start(hss.target(), options)) {
+      load.setRates(RATES);
+      waitUntil(
+          () -> load.seconds().stream().mapToLong(s -> s.served(Kind.SRR)).sum() > 20,
+          Duration.ofSeconds(60));
+      LoadReport report = load.finish();
+
+      assertThat(report.passed()).isTrue();
+      for (Kind kind : List.of(Kind.AIR, Kind.ULR, Kind.SRR)) {
+        LoadReport.Requests requests = report.phases().getFirst().traffic().requests().get(kind);
+        assertThat(requests.bySite().values().stream().map(site -> site.count()))
+            .containsExactly(0L, requests.all().count(), 0L);
+      }
+    }
+  }
+
+  @Test
   void everyPlantedBugIsCaught() throws Exception {
     Map<Bug, Promise> expected =
         Map.of(

@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
  * What the clients of one thread share.
  *
  * @param agents the Diameter addresses of each site
+ * @param home the site that all send to first, or -1 if they are spread over the sites
  * @param timeoutNanos how long a client waits for each transmission's answer
  * @param attempts how many transmissions a request may have
  * @param startSeconds the wall-clock time of the start, which keeps ids apart between runs
@@ -18,6 +19,7 @@ import java.util.random.RandomGenerator;
 public record Network(
     String realm,
     List<List<InetSocketAddress>> agents,
+    int home,
     long timeoutNanos,
     int attempts,
     long startSeconds,
@@ -27,6 +29,10 @@ public record Network(
 
   public int sites() {
     return agents.size();
+  }
+
+  public int homeOr(int site) {
+    return home < 0 ? site : home;
   }
 
   public long nowNanos() {

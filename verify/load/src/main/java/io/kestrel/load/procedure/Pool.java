@@ -40,7 +40,7 @@ public final class Pool {
   private final byte[] vectors = new byte[MOST_VECTORS * Vector.BYTES];
   private long calls;
 
-  /** The MME at each index has the site of that index, modulo their count, as its home. */
+  /** The MME at each index has as its usual home the site of that index, modulo their count. */
   public Pool(
       Network network,
       IntFunction<Dialler> diallerOfClient,
@@ -64,7 +64,7 @@ public final class Pool {
               diallerOfClient.apply(i),
               Identities.MME_PREFIX + number,
               number,
-              i % network.sites(),
+              network.homeOr(i % network.sites()),
               Application.S6A,
               request -> onRequest(number, request)));
     }
@@ -82,6 +82,11 @@ public final class Pool {
     }
     clients.addAll(mmes);
     clients.addAll(centres);
+  }
+
+  /** The site for a query that any might answer. */
+  public int siteToAsk() {
+    return network.homeOr(random().nextInt(sites()));
   }
 
   public List<Client> mmes() {

@@ -150,7 +150,7 @@ public final class Traffic implements Workload {
     int raced = racing.forQuery();
     int subscriber =
         pool.subscribers().first() + (raced == Phones.NONE ? phones.forQuery() : raced);
-    RoutingQuery.ofSubscriber(pool, pool.random().nextInt(pool.sites()), subscriber)
+    RoutingQuery.ofSubscriber(pool, pool.siteToAsk(), subscriber)
         .start(dueNanos, Exchange.Done.IGNORED);
   }
 
