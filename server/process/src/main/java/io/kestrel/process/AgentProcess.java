@@ -23,7 +23,7 @@ final class AgentProcess implements Service {
             .mapToObj(thread -> new Reactor("agent-" + thread))
             .toList();
     agent = new AgentCores(configuration, links, reactors);
-    links.dial();
+    links.open();
   }
 
   @Override

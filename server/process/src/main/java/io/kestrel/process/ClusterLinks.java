@@ -4,8 +4,10 @@ import io.kestrel.codec.Core;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.config.Address;
 import io.kestrel.config.Certificates;
+import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ConfigException;
 import io.kestrel.config.Configuration;
+import io.kestrel.config.Member;
 import io.kestrel.config.ProcessConfig;
 import io.kestrel.transport.LocalLink;
 import io.kestrel.transport.Reactor;
@@ -19,30 +21,19 @@ import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
-/**
- * The links of all cores of a process. An agent is linked with every shard, and a shard with those
- * after it.
- */
+/** The links of all cores of a process. An agent is linked with every shard, and so is a shard. */
 final class ClusterLinks {
-  private static final Comparator<Endpoint> ORDER =
-      Comparator.comparingInt(Endpoint::site)
-          .thenComparingInt(Endpoint::process)
-          .thenComparingInt(Endpoint::thread);
-
-  private final Map<Endpoint, Links> all = new HashMap<>();
+  private final Links links;
+  private final TrunkPlans.Shape self;
   private final List<LocalLink.End> cores = new ArrayList<>();
   private final AtomicReference<LinkTls> tls;
-  private final LinkSettings settings;
   private Configuration configuration;
   private Set<PublicKey> authorities;
 
@@ -54,35 +45,38 @@ final class ClusterLinks {
     members = membersOf(configuration);
     tls = new AtomicReference<>(loadTls(configuration));
     authorities = authoritiesOf(configuration);
-    settings =
+    self = shapeOf(configuration.self());
+    var settings =
         new LinkSettings(
             configuration.cluster().partitions(),
             configuration.cluster().timings().roundTripNanos(),
             tls::get,
             this::isMember,
             new Complaints(LoggerFactory.getLogger(Links.class)::warn));
+    links = new Links(settings);
   }
 
   /** Starts a core, linked with the others of this process. It dials nobody yet. */
-  Links start(Reactor reactor, Core core, Endpoint self) {
-    Links links = Links.start(reactor, core, self, settings);
-    all.put(self, links);
-    var end = new LocalLink.End(reactor, core, self);
+  void start(Reactor reactor, Core core, Endpoint endpoint) {
+    links.add(reactor, core, endpoint);
+    var end = new LocalLink.End(reactor, core, endpoint);
     for (LocalLink.End other : cores) {
-      if (self.role() == Endpoint.Role.NODE || other.endpoint().role() == Endpoint.Role.NODE) {
+      if (endpoint.role() == Endpoint.Role.NODE || other.endpoint().role() == Endpoint.Role.NODE) {
         LocalLink.connect(end, other);
       }
     }
     cores.add(end);
-    return links;
   }
 
   /**
-   * Call it once the process has its ports: a second copy that was started by mistake would
-   * otherwise displace the links of the first before it failed.
+   * Listens and dials, once every core has been started. It dials last: a second copy that was
+   * started by mistake would otherwise displace the links of the first before it failed.
    */
-  void dial() {
-    all.forEach((self, links) -> links.dial(dialledBy(self)));
+  void open() throws IOException {
+    for (int shard = 0; shard < self.shards(); shard++) {
+      links.listen(self.shard(shard), configuration.node().address(shard).resolve());
+    }
+    dial();
   }
 
   /**
@@ -105,16 +99,25 @@ final class ClusterLinks {
     dial();
   }
 
-  private Map<Endpoint, InetSocketAddress> dialledBy(Endpoint self) {
-    Map<Endpoint, InetSocketAddress> shards = new HashMap<>();
-    for (Endpoint shard : configuration.cluster().topology().endpoints()) {
-      if (!all.containsKey(shard)
-          && (self.role() == Endpoint.Role.AGENT || ORDER.compare(shard, self) > 0)) {
-        Address address = configuration.addressOf(shard);
-        shards.put(shard, InetSocketAddress.createUnresolved(address.host(), address.port()));
-      }
-    }
-    return shards;
+  private void dial() {
+    links.dial(
+        configuration.cluster().members().stream()
+            .filter(member ->
+                member.isNode() && !member.endpoint(0).equals(configuration.self().endpoint(0)))
+            .flatMap(node -> TrunkPlans.of(self, shapeOf(node), this::addressOf).stream())
+            .toList());
+  }
+
+  private TrunkPlans.Shape shapeOf(Member member) {
+    ClusterConfig cluster = configuration.cluster();
+    int shards = member.isNode() ? cluster.node(member.site(), member.id()).shards() : 0;
+    int loops = member.hasAgent() ? cluster.agent(member.site(), member.id()).threads() : 0;
+    return new TrunkPlans.Shape(member.site(), member.id(), shards, loops);
+  }
+
+  private InetSocketAddress addressOf(Endpoint shard) {
+    Address address = configuration.addressOf(shard);
+    return InetSocketAddress.createUnresolved(address.host(), address.port());
   }
 
   private boolean isMember(Endpoint peer) {

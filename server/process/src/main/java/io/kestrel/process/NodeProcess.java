@@ -84,12 +84,10 @@ final class NodeProcess implements Service {
     for (int index = 0; index < node.shards(); index++) {
       Shard core = replays.get(index).join();
       shards.add(reactors.get(index), core);
-      links
-          .start(reactors.get(index), core, configuration.self().endpoint(index))
-          .listen(node.address(index).resolve());
+      links.start(reactors.get(index), core, configuration.self().endpoint(index));
     }
     agent = configuration.self().hasAgent() ? new AgentCores(configuration, links, reactors) : null;
-    links.dial();
+    links.open();
     if (!vitals.opensAll(currentKey)) {
       rewriteFiles();
     }

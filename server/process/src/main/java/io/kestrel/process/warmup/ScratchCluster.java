@@ -26,6 +26,7 @@ import io.kestrel.transport.link.Complaints;
 import io.kestrel.transport.link.LinkSettings;
 import io.kestrel.transport.link.LinkTls;
 import io.kestrel.transport.link.Links;
+import io.kestrel.transport.link.TrunkPlan;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -83,7 +84,7 @@ final class ScratchCluster implements Closeable {
   private final Supplier<RandomGenerator> randoms;
   private final ArrayDeque<Closeable> opened = new ArrayDeque<>();
   private final Map<Endpoint, InetSocketAddress> addresses = new HashMap<>();
-  private final List<Links> callers = new ArrayList<>();
+  private final Map<Endpoint, Links> callers = new HashMap<>();
   private final List<LocalLink.End> shards = new ArrayList<>();
   private int disks;
 
@@ -123,7 +124,9 @@ final class ScratchCluster implements Closeable {
   /** Returns the thread of {@link #operator}, which then has its links. */
   Reactor startOperator() throws IOException, GeneralSecurityException {
     Reactor reactor = newReactor();
-    call(link(reactor, operator, new Endpoint(Endpoint.Role.AGENT, 0, 2, 0)));
+    var self = new Endpoint(Endpoint.Role.AGENT, 0, 2, 0);
+    callers.put(self, link(reactor, operator, self));
+    callers.forEach(this::dialShards);
     return reactor;
   }
 
@@ -134,7 +137,7 @@ final class ScratchCluster implements Closeable {
   /** The lost site comes back with an empty disk. */
   void rebuildSite() throws IOException, GeneralSecurityException {
     startShard(TOPOLOGY.endpoints().getLast(), false);
-    callers.forEach(links -> links.dial(Map.copyOf(addresses)));
+    callers.forEach(this::dialShards);
   }
 
   @Override
@@ -170,13 +173,15 @@ final class ScratchCluster implements Closeable {
     shards.add(new LocalLink.End(reactor, shard, self));
     Links links = link(reactor, shard, self);
     addresses.remove(self);
-    links.dial(Map.copyOf(addresses));
-    addresses.put(self, links.listen(ANY_PORT));
+    dialShards(self, links);
+    addresses.put(self, links.listen(self, ANY_PORT));
   }
 
-  private void call(Links links) {
-    callers.add(links);
-    links.dial(Map.copyOf(addresses));
+  private void dialShards(Endpoint self, Links links) {
+    links.dial(
+        addresses.entrySet().stream()
+            .map(shard -> TrunkPlan.direct(self, shard.getKey(), shard.getValue()))
+            .toList());
   }
 
   private Links link(Reactor reactor, Core core, Endpoint self)
@@ -198,7 +203,9 @@ final class ScratchCluster implements Closeable {
             () -> tls,
             _ -> true,
             new Complaints(_ -> {}));
-    return Links.start(reactor, core, self, settings);
+    var links = new Links(settings);
+    links.add(reactor, core, self);
+    return links;
   }
 
   /** No scratch disk is ever opened twice, so none is vouched for. */

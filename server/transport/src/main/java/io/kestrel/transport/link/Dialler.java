@@ -1,18 +1,19 @@
 package io.kestrel.transport.link;
 
-import io.kestrel.codec.Endpoint;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps one connection to one shard, dialling again whenever there is none. */
+/** Keeps one trunk open, dialling again whenever there is none, and widens it when asked. */
 // Each outcome is taken by a listener.
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Dialler {
@@ -23,93 +24,121 @@ final class Dialler {
 
   private static final long SLOW_GAP_NANOS = 500_000_000;
 
-  private final Links links;
-  private final Endpoint wanted;
-  private final InetSocketAddress address;
-  private @Nullable SocketLink link;
+  /** Each handshake takes the thread about a millisecond. */
+  private static final int WIDENED_BY = 4;
+
+  private final Trunks thread;
+  private final TrunkPlan plan;
+  private InetSocketAddress resolved;
+  private @Nullable Connection first;
   private boolean busy;
   private boolean stopped;
   private long dueNanos;
   private long dialledNanos;
+  private long widenNanos;
   private int vainDials;
 
-  Dialler(Links links, Endpoint wanted, InetSocketAddress address) {
-    this.links = links;
-    this.wanted = wanted;
-    this.address = address;
-    this.dueNanos = links.reactor().nowNanos();
-  }
-
-  InetSocketAddress address() {
-    return address;
+  Dialler(Trunks thread, TrunkPlan plan) {
+    this.thread = thread;
+    this.plan = plan;
+    resolved = plan.address();
+    dueNanos = thread.reactor.nowNanos();
+    widenNanos = dueNanos;
   }
 
   void dialIfDue() {
-    if (!busy && links.reactor().nowNanos() - dueNanos >= 0) {
+    if (!busy && thread.reactor.nowNanos() - dueNanos >= 0) {
       busy = true;
-      dialledNanos = links.reactor().nowNanos();
+      dialledNanos = thread.reactor.nowNanos();
       // A name is looked up afresh for each dial, and off the reactor, since that can block.
       Thread.startVirtualThread(() -> {
-        var resolved = new InetSocketAddress(address.getHostString(), address.getPort());
-        links.reactor().execute(() -> connect(resolved));
+        var found = new InetSocketAddress(plan.address().getHostString(), plan.address().getPort());
+        thread.reactor.execute(() -> dial(found));
       });
+    }
+  }
+
+  /** Adds connections, unless the last ones may still be on their way. None need succeed. */
+  void widen() {
+    Trunk trunk = first == null ? null : first.trunk();
+    if (trunk != null && thread.reactor.nowNanos() - widenNanos >= 0) {
+      widenNanos = thread.reactor.nowNanos() + timeoutNanos();
+      int more = Math.min(WIDENED_BY, Strands.MOST - trunk.strands.count());
+      for (int i = 0; i < more; i++) {
+        connect(channel -> thread.call(channel, this, hello(trunk.id, List.of())), _ -> {});
+      }
     }
   }
 
   void stop() {
     stopped = true;
-    if (link != null) {
-      link.close();
+    if (first != null) {
+      Trunk trunk = first.trunk();
+      if (trunk != null) {
+        trunk.close(null);
+      }
+      first.close();
     }
   }
 
-  private void connect(InetSocketAddress resolved) {
-    if (resolved.isUnresolved()) {
+  private void dial(InetSocketAddress found) {
+    resolved = found;
+    if (found.isUnresolved()) {
       onFailure("the host name is unknown");
-      return;
+    } else {
+      connect(this::onConnected, this::onFailure);
     }
-    // A cut is silent: a new SYN soon beats the kernel's ever slower repeats.
-    long timeoutNanos = 2 * links.settings().roundTripNanos() + REDIAL_NANOS;
+  }
+
+  private void connect(Consumer<EpollSocketChannel> connected, Consumer<String> failed) {
     ChannelFuture connecting =
         new Bootstrap()
-            .group(links.reactor().eventLoop())
+            .group(thread.reactor.eventLoop())
             .channel(EpollSocketChannel.class)
             .option(
                 ChannelOption.CONNECT_TIMEOUT_MILLIS,
-                (int) TimeUnit.NANOSECONDS.toMillis(timeoutNanos))
+                (int) TimeUnit.NANOSECONDS.toMillis(timeoutNanos()))
             .handler(new ChannelInboundHandlerAdapter())
             .connect(resolved);
     connecting.addListener(outcome -> {
-      if (outcome.isSuccess()) {
-        links.reactor().guard(() -> onConnected(connecting.channel()));
+      if (outcome.isSuccess() && stopped) {
+        connecting.channel().close();
+      } else if (outcome.isSuccess()) {
+        thread.reactor.guard(() -> connected.accept((EpollSocketChannel) connecting.channel()));
       } else if (outcome.cause() instanceof ConnectTimeoutException) {
-        onFailure("no answer");
+        failed.accept("no answer");
       } else {
-        onFailure(Complaints.reason(outcome.cause()));
+        failed.accept(Complaints.reason(outcome.cause()));
       }
     });
   }
 
-  private void onConnected(Channel channel) {
-    if (stopped) {
-      channel.close();
-      return;
-    }
-    link = links.adopt(channel, wanted);
+  /** A cut is silent: a new SYN soon beats the kernel's ever slower repeats. */
+  private long timeoutNanos() {
+    return 2 * thread.settings.roundTripNanos() + REDIAL_NANOS;
+  }
+
+  private void onConnected(EpollSocketChannel channel) {
+    first = thread.call(channel, this, hello(ThreadLocalRandom.current().nextLong(), plan.links()));
     channel.closeFuture().addListener(_ -> rest());
   }
 
+  private Hello hello(long trunk, List<TrunkPlan.Ends> links) {
+    return Hello.of(plan.from(), plan.to(), thread.settings, trunk, links);
+  }
+
   private void onFailure(String reason) {
-    String who = wanted.commonName();
-    links.complain(who, "Cannot reach " + who + " at " + address.getHostString() + ": " + reason);
+    String who = plan.to().commonName();
+    String host = plan.address().getHostString();
+    thread.complain(who, "Cannot reach " + who + " at " + host + ": " + reason);
     rest();
   }
 
   private void rest() {
-    vainDials = link != null && link.wasGreeted() ? 0 : Math.min(vainDials + 1, QUICK_DIALS);
-    link = null;
+    vainDials = first != null && first.trunk() != null ? 0 : Math.min(vainDials + 1, QUICK_DIALS);
+    first = null;
     busy = false;
-    long nowNanos = links.reactor().nowNanos();
+    long nowNanos = thread.reactor.nowNanos();
     long slowNanos = vainDials == QUICK_DIALS ? dialledNanos + SLOW_GAP_NANOS - nowNanos : 0;
     dueNanos = nowNanos + Math.max(REDIAL_NANOS, slowNanos);
   }

@@ -5,12 +5,16 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.MalformedException;
+import java.util.List;
 
 /**
  * The first message each way. A link speaks the highest wire version in both ranges. This layout
  * never changes, though later versions may append to it.
  *
  * @param knowsPeer whether the sender's cluster file has the receiver
+ * @param trunk drawn by the dialler, and the same on all connections of a trunk
+ * @param links what the dialler asks a new trunk to carry, or the part of that which the other end
+ *     takes on; none for a further connection
  */
 record Hello(
     int minVersion,
@@ -19,12 +23,15 @@ record Hello(
     Endpoint to,
     int partitions,
     long roundTripNanos,
-    boolean knowsPeer)
+    boolean knowsPeer,
+    long trunk,
+    List<TrunkPlan.Ends> links)
     implements Encodable {
   static final int MIN_VERSION = 5;
   static final int MAX_VERSION = 5;
 
-  static Hello of(Endpoint from, Endpoint to, LinkSettings settings) {
+  static Hello of(
+      Endpoint from, Endpoint to, LinkSettings settings, long trunk, List<TrunkPlan.Ends> links) {
     return new Hello(
         MIN_VERSION,
         MAX_VERSION,
@@ -32,7 +39,9 @@ record Hello(
         to,
         settings.partitions(),
         settings.roundTripNanos(),
-        settings.isMember().test(to));
+        settings.isMember().test(to),
+        trunk,
+        links);
   }
 
   static Hello decode(Decoder in) {
@@ -43,13 +52,17 @@ record Hello(
         Endpoint.decode(in),
         in.getInt(),
         in.getLong(),
-        in.getBoolean());
+        in.getBoolean(),
+        // Versions before 5 end here, and must still be told why they are refused.
+        in.remaining() > 0 ? in.getLong() : 0,
+        in.remaining() > 0 ? in.getAll(TrunkPlan.Ends::decode) : List.of());
   }
 
   @Override
   public void encode(Encoder out) {
     out.putShort(minVersion).putShort(maxVersion).put(from).put(to);
     out.putInt(partitions).putLong(roundTripNanos).putBoolean(knowsPeer);
+    out.putLong(trunk).putAll(links, out::put);
   }
 
   /** Throws, with the reason, unless the peer's hello is a counterpart of ours. */

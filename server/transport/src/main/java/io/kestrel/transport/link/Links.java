@@ -1,75 +1,52 @@
 package io.kestrel.transport.link;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.codec.Core;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.transport.Reactor;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** The links of one core: those that it dials, and those that it accepts. */
+/**
+ * The links between a process's cores and those of other processes. Several share a {@link Trunk},
+ * so that a thread has a few sockets for each other process, however many threads that has.
+ */
 public final class Links {
-  private static final long SWEEP_NANOS = 50_000_000;
-  private static final long SILENCE_NANOS = 2_000_000_000;
-  private static final long HANDSHAKE_NANOS = 800_000_000;
-
-  /** An honest caller needs its place for two round trips, so the oldest makes way. */
-  static final int MAX_CALLERS = 512;
-
-  private final Reactor reactor;
-  private final Core core;
-  private final Endpoint self;
   private final LinkSettings settings;
-  private final Set<SocketLink> connected = new HashSet<>();
+  private final Map<Endpoint, CoreLinks> cores = new ConcurrentHashMap<>();
+  private final Map<Reactor, Trunks> threads = new ConcurrentHashMap<>();
 
-  /** The accepted connections that have yet to show who they are, oldest first. */
-  private final SequencedSet<SocketLink> callers = new LinkedHashSet<>();
-
-  /** The links that the core has been told are open. */
-  private final Map<Endpoint, SocketLink> open = new HashMap<>();
-
-  private final Map<Endpoint, Dialler> diallers = new HashMap<>();
-  private final ArrayDeque<SocketLink> unflushed = new ArrayDeque<>();
-  private long sweptNanos = System.nanoTime();
-
-  private Links(Reactor reactor, Core core, Endpoint self, LinkSettings settings) {
-    this.reactor = reactor;
-    this.core = core;
-    this.self = self;
+  public Links(LinkSettings settings) {
     this.settings = settings;
   }
 
-  /** Has the reactor drive the core, with no links as yet. */
-  public static Links start(Reactor reactor, Core core, Endpoint self, LinkSettings settings) {
-    Links links = new Links(reactor, core, self, settings);
-    reactor.drive(core, links::endTurn);
-    return links;
+  /** Has the reactor drive the core. Add every core before listening or dialling. */
+  public void add(Reactor reactor, Core core, Endpoint self) {
+    cores.put(self, new CoreLinks(reactor, core));
+    threads.computeIfAbsent(reactor, _ -> new Trunks(reactor, settings, cores));
   }
 
-  /** Accepts links, and returns the address bound. Call it from outside the reactor. */
-  public InetSocketAddress listen(InetSocketAddress address) throws IOException {
+  /** Accepts trunks on a shard's thread, and returns the address bound. Call it from outside. */
+  public InetSocketAddress listen(Endpoint shard, InetSocketAddress address) throws IOException {
+    Trunks thread = threadOf(shard);
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(reactor.eventLoop())
+            .group(thread.reactor.eventLoop())
             .channel(EpollServerSocketChannel.class)
             .childHandler(
-                new ChannelInitializer<>() {
+                new ChannelInitializer<EpollSocketChannel>() {
                   @Override
-                  protected void initChannel(Channel channel) {
-                    awaitHello(adopt(channel, null));
+                  protected void initChannel(EpollSocketChannel channel) {
+                    thread.accept(channel, shard);
                   }
                 })
             .bind(address)
@@ -84,93 +61,16 @@ public final class Links {
     return (InetSocketAddress) binding.channel().localAddress();
   }
 
-  /** Keeps links to just these shards from now on. Any thread may call this. */
-  public void dial(Map<Endpoint, InetSocketAddress> shards) {
-    reactor.execute(() -> {
-      for (Endpoint shard : List.copyOf(diallers.keySet())) {
-        Dialler dialler = diallers.get(shard);
-        if (dialler != null && !dialler.address().equals(shards.get(shard))) {
-          diallers.remove(shard);
-          dialler.stop();
-        }
-      }
-      shards.forEach((shard, address) ->
-          diallers.computeIfAbsent(shard, _ -> new Dialler(this, shard, address)));
-    });
-  }
-
-  SocketLink adopt(Channel channel, @Nullable Endpoint wanted) {
-    SocketLink link = new SocketLink(this, channel, wanted);
-    connected.add(link);
-    return link;
-  }
-
-  /** The peer has given up any older link, so the core hears of that one's end first. */
-  void open(SocketLink link) {
-    callers.remove(link);
-    SocketLink older = open.put(link.peer(), link);
-    if (older != null) {
-      older.close();
-      core.onClose(older);
-    }
-    settings.complaints().withdraw(link.peer().commonName());
-    core.onOpen(link);
-  }
-
-  void flushLater(SocketLink link) {
-    unflushed.add(link);
-  }
-
-  void closeLater(SocketLink link) {
-    reactor.execute(() -> {
-      connected.remove(link);
-      callers.remove(link);
-      if (open.values().remove(link)) {
-        core.onClose(link);
-      }
-    });
-  }
-
-  void complain(String peer, String problem) {
-    if (!reactor.eventLoop().isShuttingDown()) {
-      settings.complaints().report(peer, problem, reactor.nowNanos());
+  /** Keeps just these trunks dialled from now on. Any thread may call this. */
+  public void dial(List<TrunkPlan> plans) {
+    for (Trunks thread : threads.values()) {
+      List<TrunkPlan> own =
+          plans.stream().filter(plan -> threadOf(plan.from()).equals(thread)).toList();
+      thread.reactor.execute(() -> thread.dial(own));
     }
   }
 
-  Reactor reactor() {
-    return reactor;
-  }
-
-  Core core() {
-    return core;
-  }
-
-  Endpoint self() {
-    return self;
-  }
-
-  LinkSettings settings() {
-    return settings;
-  }
-
-  private void awaitHello(SocketLink caller) {
-    callers.add(caller);
-    if (callers.size() > MAX_CALLERS) {
-      callers.removeFirst().fail("newer callers needed its place before its handshake ended");
-    }
-  }
-
-  private void endTurn() {
-    while (!unflushed.isEmpty()) {
-      unflushed.remove().flush();
-    }
-    if (reactor.nowNanos() - sweptNanos >= SWEEP_NANOS) {
-      sweptNanos = reactor.nowNanos();
-      int handshakeSweeps = (int) ((HANDSHAKE_NANOS + 3 * settings.roundTripNanos()) / SWEEP_NANOS);
-      for (SocketLink link : connected) {
-        link.sweep(handshakeSweeps, (int) (SILENCE_NANOS / SWEEP_NANOS));
-      }
-      diallers.values().forEach(Dialler::dialIfDue);
-    }
+  private Trunks threadOf(Endpoint core) {
+    return requireNonNull(threads.get(requireNonNull(cores.get(core)).reactor));
   }
 }

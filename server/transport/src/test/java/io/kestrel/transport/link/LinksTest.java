@@ -2,6 +2,7 @@ package io.kestrel.transport.link;
 
 import static io.kestrel.codec.Endpoint.Role.AGENT;
 import static io.kestrel.codec.Endpoint.Role.NODE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,7 +25,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +77,89 @@ class LinksTest {
   }
 
   @Test
+  void coresOfOtherThreadsShareATrunkAndLoseItTogether() throws Exception {
+    Peer node = new Peer(SHARD);
+    Peer otherShard = new Peer(node, 1);
+    Peer agent = new Peer(LOOP);
+    Peer otherLoop = new Peer(agent, 1);
+    agent.dial(
+        node, new TrunkPlan.Ends(LOOP, otherShard.self), new TrunkPlan.Ends(otherLoop.self, SHARD));
+    List<Peer> all = List.of(node, otherShard, agent, otherLoop);
+    for (Peer peer : all) {
+      assertThat(peer.next()).isEqualTo("open");
+    }
+    assertThat(node.link.peer()).isEqualTo(otherLoop.self);
+    assertThat(otherShard.link.peer()).isEqualTo(LOOP);
+    for (int i = 0; i < 200; i++) {
+      for (Peer peer : all) {
+        byte[] body = body(i, all.indexOf(peer));
+        peer.send(out -> out.putBytes(body));
+      }
+    }
+    for (int i = 0; i < 200; i++) {
+      for (Peer peer : all) {
+        assertThat(peer.next())
+            .isEqualTo("message " + Arrays.hashCode(body(i, 3 - all.indexOf(peer))));
+      }
+    }
+    agent.send(out -> out.putInt(1000));
+    for (Peer peer : all) {
+      assertThat(List.of(peer.next(), peer.next())).containsExactly("close", "open");
+    }
+  }
+
+  @Test
+  void aThreadThatTakesNothingInMakesTheFarEndUnwritableAndLosesNothing() throws Exception {
+    Peer node = new Peer(SHARD);
+    Peer stuck = new Peer(node, 1);
+    Peer agent = new Peer(LOOP);
+    agent.dial(node, new TrunkPlan.Ends(LOOP, stuck.self));
+    assertThat(List.of(stuck.next(), agent.next())).containsOnly("open");
+    var thaw = new Semaphore(0);
+    stuck.reactor.execute(thaw::acquireUninterruptibly);
+    byte[] body = new byte[1 << 20];
+    for (int i = 0; i < 48; i++) {
+      agent.send(out -> out.putBytes(body));
+    }
+    var full = new CompletableFuture<Boolean>();
+    var _ =
+        agent
+            .reactor
+            .eventLoop()
+            .schedule(() -> full.complete(agent.link.isFull()), 500, MILLISECONDS);
+    assertThat(full.get()).isTrue();
+    thaw.release();
+    for (int i = 0; i < 48; i++) {
+      assertThat(stuck.next()).startsWith("message");
+    }
+  }
+
+  @Test
+  void aLinkToACoreThatDoesNotRunIsLeftOut() throws Exception {
+    Peer node = new Peer(SHARD);
+    Peer agent = new Peer(LOOP);
+    agent.dial(
+        node,
+        new TrunkPlan.Ends(LOOP, new Endpoint(NODE, 0, 1, 5)),
+        new TrunkPlan.Ends(LOOP, SHARD));
+    assertThat(List.of(node.next(), agent.next())).containsOnly("open");
+    assertThat(agent.link.peer()).isEqualTo(SHARD);
+    agent.send(out -> out.putBytes(new byte[1]));
+    assertThat(node.next()).startsWith("message");
+    assertThat(agent.events).isEmpty();
+  }
+
+  @Test
+  void aTrunkCarriesNoLinkOfAnotherProcessOrOfAGreaterRole() throws Exception {
+    for (Endpoint claimed : List.of(new Endpoint(NODE, 1, 1, 0), new Endpoint(AGENT, 1, 2, 0))) {
+      Peer node = new Peer(SHARD);
+      new Peer(LOOP).dial(node, new TrunkPlan.Ends(claimed, SHARD));
+      node.awaitComplaint("it may not link " + claimed.commonName());
+      assertThat(node.events).isEmpty();
+    }
+  }
+
+  @Test
   void aMalformedMessageClosesItsLinkAndTheDiallerReturns() throws Exception {
     Peer node = new Peer(SHARD);
     Peer agent = connect(node);
@@ -110,7 +193,7 @@ class LinksTest {
   void aNewerLinkClosesTheOlderFirst() throws Exception {
     Peer node = new Peer(SHARD);
     connect(node);
-    new Peer(LOOP).links.dial(Map.of(SHARD, node.address));
+    new Peer(LOOP).dial(SHARD, node.address);
     assertThat(List.of(node.next(), node.next())).containsExactly("close", "open");
   }
 
@@ -131,7 +214,7 @@ class LinksTest {
     Peer node = new Peer(SHARD);
     node.welcoming = false;
     Peer agent = new Peer(LOOP);
-    agent.links.dial(Map.of(SHARD, node.listen()));
+    agent.dial(SHARD, node.listen());
     agent.awaitComplaint("No link with node-0-1: its cluster file does not list agent-1-1");
     assertThat(agent.complaints.poll(1, SECONDS)).isNull();
     assertThat(agent.events).isEmpty();
@@ -142,7 +225,7 @@ class LinksTest {
   @Test
   void aShardThatLeavesTheDialSetIsDropped() throws Exception {
     Peer node = new Peer(SHARD);
-    connect(node).links.dial(Map.of());
+    connect(node).links.dial(List.of());
     assertThat(node.next()).isEqualTo("close");
     assertThat(node.events.poll(1, SECONDS)).isNull();
   }
@@ -161,11 +244,11 @@ class LinksTest {
     long roundTripNanos = SECONDS.toNanos(100); // So that no handshake times out.
     Peer node = new Peer(SHARD, tls(SHARD), 16, roundTripNanos);
     Peer first = new Peer(LOOP, tls(LOOP), 16, roundTripNanos);
-    first.links.dial(Map.of(SHARD, node.listen()));
+    first.dial(SHARD, node.listen());
     assertThat(node.next()).isEqualTo("open");
     List<Socket> idle = new ArrayList<>();
     try {
-      for (int i = 0; i <= Links.MAX_CALLERS; i++) {
+      for (int i = 0; i <= Trunks.MAX_CALLERS; i++) {
         idle.add(new Socket(node.address.getAddress(), node.address.getPort()));
       }
       idle.getFirst().setSoTimeout(20_000);
@@ -173,7 +256,7 @@ class LinksTest {
       node.awaitComplaint("newer callers needed its place");
 
       Endpoint late = new Endpoint(AGENT, 2, 1, 0);
-      new Peer(late, tls(late), 16, roundTripNanos).links.dial(Map.of(SHARD, node.address));
+      new Peer(late, tls(late), 16, roundTripNanos).dial(SHARD, node.address);
       assertThat(node.next()).isEqualTo("open");
       assertThat(node.link.peer()).isEqualTo(late);
     } finally {
@@ -208,7 +291,7 @@ class LinksTest {
     X509Bundle foreign = newAuthority();
     String trusted = foreign.getCertificatePEM() + authority.getCertificatePEM();
     Peer agent = new Peer(LOOP, tls(LOOP, foreign, trusted), 16);
-    agent.links.dial(Map.of(SHARD, node.listen()));
+    agent.dial(SHARD, node.listen());
     node.awaitComplaint("No link with");
     agent.awaitComplaint("No link with node-0-1");
     assertThat(node.events).isEmpty();
@@ -219,7 +302,7 @@ class LinksTest {
   void anAgentCannotPoseAsANode() throws Exception {
     Peer node = new Peer(SHARD);
     Peer impostor = new Peer(new Endpoint(NODE, 1, 1, 0), tls(LOOP), 16);
-    impostor.links.dial(Map.of(SHARD, node.listen()));
+    impostor.dial(SHARD, node.listen());
     node.awaitComplaint("the certificate is for CN=agent-1-1, not node-1-1");
     assertThat(node.events).isEmpty();
   }
@@ -228,7 +311,7 @@ class LinksTest {
   void anAddressThatLeadsToAnotherShardOpensNothing() throws Exception {
     Peer node = new Peer(SHARD);
     Peer agent = new Peer(LOOP);
-    agent.links.dial(Map.of(new Endpoint(NODE, 0, 1, 3), node.listen()));
+    agent.dial(new Endpoint(NODE, 0, 1, 3), node.listen());
     agent.awaitComplaint("the address of node-0-1 shard 3 leads to node-0-1 shard 0");
     assertThat(node.events).isEmpty();
     assertThat(agent.events).isEmpty();
@@ -238,7 +321,7 @@ class LinksTest {
   void bothEndsSayWhenTheirPartitionsDifferButOnlyOnce() throws Exception {
     Peer node = new Peer(SHARD);
     Peer agent = new Peer(LOOP, tls(LOOP), 32);
-    agent.links.dial(Map.of(SHARD, node.listen()));
+    agent.dial(SHARD, node.listen());
     node.awaitComplaint("it has 32 partitions");
     agent.awaitComplaint("it has 16 partitions");
     assertThat(node.complaints.poll(1, SECONDS)).isNull();
@@ -247,11 +330,11 @@ class LinksTest {
 
   @Test
   void wireVersionsMustOverlap() {
-    Hello ours = new Hello(2, 3, SHARD, LOOP, 16, 0, true);
-    ours.requireMatch(new Hello(1, 2, LOOP, SHARD, 16, 0, true));
-    ours.requireMatch(new Hello(3, 9, LOOP, SHARD, 16, 0, true));
+    Hello ours = new Hello(2, 3, SHARD, LOOP, 16, 0, true, 0, List.of());
+    ours.requireMatch(new Hello(1, 2, LOOP, SHARD, 16, 0, true, 0, List.of()));
+    ours.requireMatch(new Hello(3, 9, LOOP, SHARD, 16, 0, true, 0, List.of()));
     for (int version : new int[] {1, 4}) {
-      Hello theirs = new Hello(version, version, LOOP, SHARD, 16, 0, true);
+      Hello theirs = new Hello(version, version, LOOP, SHARD, 16, 0, true, 0, List.of());
       assertThatThrownBy(() -> ours.requireMatch(theirs))
           .isInstanceOf(MalformedException.class)
           .hasMessageContaining("we speak 2 to 3");
@@ -262,7 +345,7 @@ class LinksTest {
   void aPortInUseGetsOneLine() throws Exception {
     InetSocketAddress taken = new Peer(SHARD).listen();
     Peer second = new Peer(SHARD);
-    assertThatThrownBy(() -> second.links.listen(taken))
+    assertThatThrownBy(() -> second.links.listen(SHARD, taken))
         .isInstanceOf(IOException.class)
         .hasMessageContaining(":" + taken.getPort())
         .hasMessageNotContaining("\n");
@@ -286,9 +369,15 @@ class LinksTest {
     assertThatThrownBy(() -> LinkTls.load(SHARD, ca, junk, key)).isInstanceOf(IOException.class);
   }
 
+  private static byte[] body(int number, int sender) {
+    byte[] body = new byte[number * 100 + 1];
+    new Random(4L * number + sender).nextBytes(body);
+    return body;
+  }
+
   private Peer connect(Peer node) throws Exception {
     Peer agent = new Peer(LOOP);
-    agent.links.dial(Map.of(SHARD, node.listen()));
+    agent.dial(SHARD, node.listen());
     assertThat(node.next()).isEqualTo("open");
     assertThat(agent.next()).isEqualTo("open");
     return agent;
@@ -326,6 +415,7 @@ class LinksTest {
     final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     final Reactor reactor = new Reactor("peer", failures::add);
     final Links links;
+    final Endpoint self;
     InetSocketAddress address;
     volatile Link link;
     volatile boolean heartbeats = true;
@@ -349,11 +439,29 @@ class LinksTest {
               () -> tls,
               _ -> welcoming,
               new Complaints(complaints::add));
-      links = Links.start(reactor, this, self, settings);
+      this.self = self;
+      links = new Links(settings);
+      links.add(reactor, this, self);
+    }
+
+    /** Another thread of the same process. */
+    Peer(Peer first, int thread) {
+      reactors.add(reactor);
+      self = new Endpoint(first.self.role(), first.self.site(), first.self.process(), thread);
+      links = first.links;
+      links.add(reactor, this, self);
+    }
+
+    void dial(Endpoint shard, InetSocketAddress at) {
+      links.dial(List.of(TrunkPlan.direct(self, shard, at)));
+    }
+
+    void dial(Peer node, TrunkPlan.Ends... ends) throws IOException {
+      links.dial(List.of(new TrunkPlan(self, node.self, node.listen(), List.of(ends))));
     }
 
     InetSocketAddress listen() throws IOException {
-      address = links.listen(FREE_PORT);
+      address = links.listen(self, FREE_PORT);
       return address;
     }
 

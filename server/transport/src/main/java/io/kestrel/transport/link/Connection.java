@@ -1,0 +1,212 @@
+package io.kestrel.transport.link;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.MalformedException;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
+import java.util.List;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/** One TCP connection of a trunk, from its TLS handshake and hello to its close. */
+// A failed write or close reaches exceptionCaught or channelInactive.
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Connection extends ChannelInboundHandlerAdapter implements Strands.Strand {
+  private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
+
+  /** What may wait here, unsent. The rest stays in the outbox, for whichever has room first. */
+  private static final int UNSENT_BYTES = 16 << 10;
+
+  private final Trunks thread;
+  private final EpollSocketChannel channel;
+  private final Handshake handshake;
+  private final SslHandler tls;
+  private final Frames pieces = new Frames(HEADER_BYTES + Strands.PIECE_BYTES);
+  private final EpollTcpInfo tcp = new EpollTcpInfo();
+  private @Nullable Trunk trunk;
+  private boolean closed;
+  private int sweeps;
+
+  /** Takes over a connected channel. */
+  Connection(Trunks thread, EpollSocketChannel channel, Handshake handshake) {
+    this.thread = thread;
+    this.channel = channel;
+    this.handshake = handshake;
+    tls = thread.settings.tls().get().newHandler(channel.alloc(), handshake.dialler != null);
+    channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(UNSENT_BYTES, UNSENT_BYTES));
+    channel.pipeline().addLast(tls, this);
+    Hello ours = handshake.ours();
+    if (ours != null) {
+      greet(ours);
+    }
+  }
+
+  @Nullable Trunk trunk() {
+    return trunk;
+  }
+
+  @Override
+  public int room(boolean inWindow) {
+    if (!channel.isActive() || !channel.isWritable()) {
+      return 0;
+    }
+    if (!inWindow) {
+      return Integer.MAX_VALUE;
+    }
+    channel.tcpInfo(tcp);
+    long inFlight = tcp.unacked() - tcp.sacked() - tcp.lost() + tcp.retrans();
+    long bytes = (tcp.sndCwnd() - inFlight) * tcp.sndMss();
+    // Headers and TLS must fit too: a byte beyond the window could wait for a round trip.
+    return Math.clamp(bytes - bytes / 512 - 64, 0, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public int write(long number, Outbox outbox, int bytes) {
+    ByteBuf piece = header(number, bytes);
+    int left = outbox.moveTo(piece, bytes);
+    // Another thread may have given the outbox up meanwhile.
+    piece.setIntLE(0, piece.readableBytes() - Integer.BYTES);
+    write(piece);
+    return left;
+  }
+
+  @Override
+  public void signal(long number) {
+    write(header(number, 0));
+  }
+
+  @Override
+  public void setReading(boolean reading) {
+    channel.config().setAutoRead(reading);
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      channel.close();
+    }
+  }
+
+  /** Gives up a handshake that has lasted over so many sweeps. */
+  void sweep(int mostSweeps) {
+    if (++sweeps > mostSweeps) {
+      fail("it did not answer the handshake");
+    }
+  }
+
+  void fail(String reason) {
+    if (closed) {
+      return;
+    }
+    if (trunk == null) {
+      complain(reason);
+    } else {
+      // Later, since a write can fail in the midst of the trunk's round of its connections.
+      Trunk bereft = trunk;
+      thread.reactor.execute(() -> {
+        if (!bereft.strands.lose(this)) {
+          bereft.close(reason);
+        }
+      });
+    }
+    close();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object received) {
+    ByteBuf bytes = (ByteBuf) received;
+    try {
+      pieces.add(bytes);
+      thread.reactor.tick();
+      Decoder piece;
+      while (!closed && (piece = pieces.next()) != null) {
+        if (trunk != null) {
+          trunk.strands.onPiece(this, piece);
+        } else {
+          onHello(Hello.decode(piece));
+        }
+      }
+    } catch (MalformedException | SSLPeerUnverifiedException e) {
+      if (trunk != null) {
+        trunk.close(Complaints.reason(e));
+      }
+      fail(Complaints.reason(e));
+    } catch (RuntimeException | Error failure) {
+      thread.reactor.fail(failure);
+    } finally {
+      bytes.release();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    fail("it closed the connection");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    fail(Complaints.reason(failure));
+  }
+
+  private void onHello(Hello theirs) throws SSLPeerUnverifiedException {
+    LinkTls.requirePeer(tls, theirs.from());
+    Hello ours = handshake.ours();
+    if (ours == null) {
+      // Sent before the check, so that the dialler too can log why it was refused.
+      ours = handshake.answer(theirs);
+      greet(ours);
+    }
+    List<TrunkPlan.Ends> links = handshake.conclude(ours, theirs);
+    if (ours.from().site() != theirs.from().site()) {
+      channel.config().setTcpNotSentLowAt(UNSENT_BYTES);
+    }
+    if (links.stream().anyMatch(Connection::carriesCalls)) {
+      // One read of up to 64 KiB a turn. A shard that took in all of a flood would fall silent.
+      channel
+          .config()
+          .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+          .maxMessagesPerRead(1);
+    }
+    trunk = thread.join(this, ours, links, handshake.dialler);
+  }
+
+  private static boolean carriesCalls(TrunkPlan.Ends ends) {
+    return ends.dialling().role() == Endpoint.Role.AGENT
+        || ends.accepting().role() == Endpoint.Role.AGENT;
+  }
+
+  private void greet(Hello hello) {
+    Encoder framed = new Encoder().putSized(hello);
+    write(channel.alloc().directBuffer().writeBytes(framed.array(), 0, framed.size()));
+  }
+
+  private ByteBuf header(long number, int bytes) {
+    ByteBuf piece = channel.alloc().directBuffer(HEADER_BYTES + bytes);
+    return piece.writeIntLE(Long.BYTES + bytes).writeLongLE(number);
+  }
+
+  private void write(ByteBuf bytes) {
+    channel.writeAndFlush(bytes, channel.voidPromise());
+  }
+
+  /** A trunk that fails to widen still works, so that is not worth a line. */
+  private void complain(String reason) {
+    if (!handshake.widens()) {
+      Hello ours = handshake.ours();
+      InetSocketAddress address = channel.remoteAddress();
+      String host = address != null ? address.getHostString() : "a caller";
+      String who = ours != null ? ours.to().commonName() : host;
+      thread.complain(who, "No link with " + who + ": " + reason);
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.kestrel.transport.link;
+
+import io.kestrel.codec.Core;
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.MalformedException;
+import io.kestrel.transport.Reactor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The links of one core to other processes. What a trunk on another thread has for the core waits
+ * here, in order.
+ */
+final class CoreLinks {
+  /** Trunks stop reading above this. A shard that took in all of a flood would fall silent. */
+  private static final int BOUND_BYTES = 256 << 10;
+
+  /** These stand in the place of a batch's length. */
+  private static final int OPENED = -1;
+
+  private static final int CLOSED = -2;
+
+  private static final class Mail {
+    final List<TrunkLink> links = new ArrayList<>();
+    final Encoder events = new Encoder();
+  }
+
+  final Reactor reactor;
+  private final Core core;
+
+  /** The links that the core has been told are open. */
+  private final Map<Endpoint, TrunkLink> open = new HashMap<>();
+
+  private final ArrayDeque<TrunkLink> unflushed = new ArrayDeque<>();
+  private final Decoder message = new Decoder();
+  private final Runnable readMail = this::readMail;
+  private Mail arriving = new Mail();
+  private Mail spare = new Mail();
+
+  CoreLinks(Reactor reactor, Core core) {
+    this.reactor = reactor;
+    this.core = core;
+    reactor.drive(core, this::flush);
+  }
+
+  /** Called on the trunk's thread, as are the next two. */
+  void onOpen(TrunkLink link) {
+    if (reactor.eventLoop().inEventLoop()) {
+      open(link);
+    } else {
+      post(link, OPENED);
+    }
+  }
+
+  /** Returns whether the core can take more. */
+  boolean onBatch(TrunkLink link, Decoder batch) {
+    if (reactor.eventLoop().inEventLoop()) {
+      deliver(link, batch);
+      return true;
+    }
+    synchronized (this) {
+      post(link, batch.remaining());
+      arriving.events.putRaw(batch.array(), batch.position(), batch.remaining());
+      return hasRoom();
+    }
+  }
+
+  void onClose(TrunkLink link) {
+    post(link, CLOSED);
+  }
+
+  synchronized boolean hasRoom() {
+    return arriving.events.size() < BOUND_BYTES;
+  }
+
+  void flushLater(TrunkLink link) {
+    unflushed.add(link);
+  }
+
+  private void flush() {
+    while (!unflushed.isEmpty()) {
+      unflushed.remove().flush();
+    }
+  }
+
+  private synchronized void post(TrunkLink link, int event) {
+    if (arriving.links.isEmpty()) {
+      reactor.execute(readMail);
+    }
+    arriving.links.add(link);
+    arriving.events.putInt(event);
+  }
+
+  private void readMail() {
+    Mail mail;
+    synchronized (this) {
+      mail = arriving;
+      arriving = spare;
+    }
+    // A core's time must be later than the arrival of what it is given.
+    reactor.tick();
+    var events = new Decoder(mail.events.array(), 0, mail.events.size());
+    var batch = new Decoder();
+    for (TrunkLink link : mail.links) {
+      int event = events.getInt();
+      switch (event) {
+        case OPENED -> open(link);
+        case CLOSED -> close(link);
+        default -> {
+          deliver(link, batch.wrap(events.array(), events.position(), event));
+          events.skip(event);
+        }
+      }
+    }
+    spare = mail.events.size() > 4 * BOUND_BYTES ? new Mail() : mail;
+    mail.links.clear();
+    mail.events.clear();
+  }
+
+  /** The peer has given up any older link, so the core hears of that one's end first. */
+  private void open(TrunkLink link) {
+    TrunkLink older = open.get(link.peer());
+    if (older != null) {
+      close(older);
+    }
+    open.put(link.peer(), link);
+    core.onOpen(link);
+  }
+
+  private void close(TrunkLink link) {
+    link.close();
+    if (open.remove(link.peer(), link)) {
+      core.onClose(link);
+    }
+  }
+
+  private void deliver(TrunkLink link, Decoder batch) {
+    try {
+      while (!link.isClosed() && batch.remaining() > 0) {
+        core.onMessage(link, batch.getSized(message));
+      }
+    } catch (MalformedException e) {
+      link.fail(Complaints.reason(e));
+    }
+  }
+}

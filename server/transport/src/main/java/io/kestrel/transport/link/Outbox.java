@@ -1,0 +1,77 @@
+package io.kestrel.transport.link;
+
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Link;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+
+/** The batches that wait for a trunk's sockets. Any thread adds to it. */
+final class Outbox {
+  /** Small, because a heartbeat waits behind whatever is queued. */
+  private static final int SOFT_BOUND_BYTES = 1 << 20;
+
+  private static final int HARD_BOUND_BYTES = 4 * Link.MAX_MESSAGE_BYTES;
+  private static final int USUAL_BYTES = 4 << 10;
+
+  /** What the caller of {@link #add} has to see to. */
+  enum Duty {
+    NONE,
+    WRITE,
+    CLOSE
+  }
+
+  private final ByteBuf bytes = Unpooled.buffer(USUAL_BYTES);
+  private volatile boolean full;
+  private volatile boolean closed;
+
+  synchronized Duty add(int link, Encoder batch) {
+    if (closed) {
+      return Duty.NONE;
+    }
+    int before = bytes.readableBytes();
+    if (before + batch.size() > HARD_BOUND_BYTES) {
+      close();
+      return Duty.CLOSE;
+    }
+    bytes.writeIntLE(Short.BYTES + batch.size()).writeShortLE(link);
+    bytes.writeBytes(batch.array(), 0, batch.size());
+    noteSize();
+    return before == 0 ? Duty.WRITE : Duty.NONE;
+  }
+
+  synchronized int size() {
+    return bytes.readableBytes();
+  }
+
+  /** Moves up to so many bytes, and returns how many are left. */
+  synchronized int moveTo(ByteBuf target, int most) {
+    target.writeBytes(bytes, Math.min(most, bytes.readableBytes()));
+    bytes.discardSomeReadBytes();
+    if (!bytes.isReadable() && bytes.capacity() > 2 * SOFT_BOUND_BYTES) {
+      bytes.capacity(USUAL_BYTES);
+    }
+    noteSize();
+    return bytes.readableBytes();
+  }
+
+  synchronized void close() {
+    closed = true;
+    bytes.clear().capacity(0);
+  }
+
+  boolean hasRoom() {
+    return !closed && !full;
+  }
+
+  boolean isFull() {
+    return !closed && full;
+  }
+
+  /** Senders read the flag for each message, so it is written only when it changes. */
+  private void noteSize() {
+    boolean now = bytes.readableBytes() >= SOFT_BOUND_BYTES;
+    if (full != now) {
+      full = now;
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package io.kestrel.transport.link;
+
+import io.kestrel.transport.Reactor;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Spaces a thread's writes to some of its trunks, since system calls and packets cost far more than
+ * the bytes in them. After a lull, a write goes at once. See journal/trunks.md.
+ */
+final class Pacer {
+  private static final long LONGEST_GAP_NANOS = 2_000_000;
+
+  private final Reactor reactor;
+  private final long leastGapNanos;
+  private final long gapEachNanos;
+  private final ArrayDeque<Trunk> waiting = new ArrayDeque<>();
+  private final Runnable ring = () -> alarmed = false;
+  private long dueNanos = System.nanoTime();
+  private boolean alarmed;
+
+  /** The gap after a round of writes grows with the trunks that were written. */
+  Pacer(Reactor reactor, long leastGapNanos, long gapEachNanos) {
+    this.reactor = reactor;
+    this.leastGapNanos = leastGapNanos;
+    this.gapEachNanos = gapEachNanos;
+  }
+
+  void add(Trunk trunk) {
+    waiting.add(trunk);
+  }
+
+  void endTurn() {
+    long nowNanos = reactor.nowNanos();
+    int count = waiting.size();
+    if (count > 0 && nowNanos - dueNanos >= 0) {
+      dueNanos = nowNanos + Math.clamp(count * gapEachNanos, leastGapNanos, LONGEST_GAP_NANOS);
+      for (int i = 0; i < count; i++) {
+        Trunk trunk = waiting.remove();
+        if (!trunk.write()) {
+          waiting.add(trunk);
+        }
+      }
+    }
+    if (!waiting.isEmpty() && !alarmed) {
+      alarmed = true;
+      var _ = reactor.eventLoop().schedule(ring, dueNanos - nowNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package io.kestrel.transport.link;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Link;
+import io.kestrel.codec.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One ordered stream between two processes, which carries the batches of several links. They open
+ * and close together. Only {@link #send} and {@link #closeLater} are for other threads.
+ */
+final class Trunk {
+  final long id;
+  final Endpoint peer;
+  final Outbox outbox = new Outbox();
+  final Strands strands;
+
+  private final Trunks thread;
+  private final List<TrunkLink> links = new ArrayList<>();
+  private final Frames batches = new Frames(Link.MAX_MESSAGE_BYTES + 2 * TrunkLink.BATCH_BYTES);
+  private final Runnable awaitWrite;
+  private boolean paused;
+  private boolean closed;
+  private int silentSweeps;
+
+  /** Only the end that has the dialler can add connections. */
+  Trunk(Trunks thread, long id, Endpoint peer, boolean far, @Nullable Dialler dialler) {
+    this.thread = thread;
+    this.id = id;
+    this.peer = peer;
+    strands = new Strands(far, dialler == null ? null : dialler::widen, this::receive);
+    Pacer pacer = thread.pacer(far);
+    awaitWrite = () -> pacer.add(this);
+  }
+
+  /** Both ends add the links in one order, before any is opened. */
+  void add(CoreLinks owner, Endpoint other) {
+    links.add(new TrunkLink(this, links.size(), owner, other));
+  }
+
+  void open() {
+    links.forEach(link -> link.owner.onOpen(link));
+  }
+
+  void send(int link, Encoder batch) {
+    switch (outbox.add(link, batch)) {
+      case NONE -> {}
+      case WRITE -> {
+        if (thread.reactor.eventLoop().inEventLoop()) {
+          awaitWrite.run();
+        } else {
+          thread.reactor.execute(awaitWrite);
+        }
+      }
+      case CLOSE -> closeLater("it does not keep up with what is sent to it");
+    }
+  }
+
+  /** Returns whether all has been written. */
+  boolean write() {
+    return closed || strands.write(outbox);
+  }
+
+  /** Reads again if every core has room, and returns whether it does. */
+  boolean resume() {
+    for (TrunkLink link : links) {
+      if (!closed && !link.owner.hasRoom()) {
+        return false;
+      }
+    }
+    paused = false;
+    strands.setReading(true);
+    return true;
+  }
+
+  /** Silence is counted in sweeps, so that a pause of our own counts as one. */
+  void sweep(int mostSweeps) {
+    if (++silentSweeps > mostSweeps) {
+      close(paused ? "a thread here does not take what it sends" : "it fell silent");
+    } else if (!thread.settings.isMember().test(peer)) {
+      close(Handshake.STRANGER);
+    }
+  }
+
+  void closeLater(@Nullable String complaint) {
+    thread.reactor.execute(() -> close(complaint));
+  }
+
+  void close(@Nullable String complaint) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    if (complaint != null) {
+      String who = peer.commonName();
+      thread.complain(who, "Lost a link with " + who + ": " + complaint);
+    }
+    outbox.close();
+    strands.close();
+    links.forEach(link -> link.owner.onClose(link));
+    thread.forget(this);
+  }
+
+  private void receive(Decoder piece) {
+    silentSweeps = 0;
+    batches.add(piece);
+    Decoder batch;
+    while (!closed && (batch = batches.next()) != null) {
+      int number = batch.getShort();
+      if (number >= links.size()) {
+        throw MalformedException.unknown("link", number);
+      }
+      TrunkLink link = links.get(number);
+      if (!link.owner.onBatch(link, batch) && !paused) {
+        paused = true;
+        strands.setReading(false);
+        thread.resumeLater(this);
+      }
+    }
+  }
+}

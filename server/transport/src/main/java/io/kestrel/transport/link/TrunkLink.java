@@ -1,0 +1,83 @@
+package io.kestrel.transport.link;
+
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Link;
+
+/** A core's end of one of the links on a trunk. It is used on that core's thread. */
+final class TrunkLink implements Link {
+  /** A batch is read only once it is whole, so a long one would hold its first messages up. */
+  static final int BATCH_BYTES = 16 << 10;
+
+  final Trunk trunk;
+  final CoreLinks owner;
+  private final int number;
+  private final Endpoint peer;
+  private Encoder batch = new Encoder();
+  private boolean closed;
+
+  TrunkLink(Trunk trunk, int number, CoreLinks owner, Endpoint peer) {
+    this.trunk = trunk;
+    this.number = number;
+    this.owner = owner;
+    this.peer = peer;
+  }
+
+  @Override
+  public Endpoint peer() {
+    return peer;
+  }
+
+  @Override
+  public void send(Encodable message) {
+    if (closed) {
+      return;
+    }
+    if (batch.size() == 0) {
+      owner.flushLater(this);
+    }
+    batch.putSized(message);
+    if (batch.size() >= BATCH_BYTES) {
+      flush();
+    }
+  }
+
+  @Override
+  public boolean isWritable() {
+    return !closed && trunk.outbox.hasRoom();
+  }
+
+  @Override
+  public boolean isFull() {
+    return !closed && trunk.outbox.isFull();
+  }
+
+  /** The trunk's other links close with it. */
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      trunk.closeLater(null);
+    }
+  }
+
+  void fail(String reason) {
+    closed = true;
+    trunk.closeLater(reason);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void flush() {
+    if (batch.size() > 0) {
+      trunk.send(number, batch);
+      if (batch.size() > 4 * BATCH_BYTES) {
+        batch = new Encoder();
+      }
+      batch.clear();
+    }
+  }
+}

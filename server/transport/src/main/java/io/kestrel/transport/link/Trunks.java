@@ -1,0 +1,157 @@
+package io.kestrel.transport.link;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.MalformedException;
+import io.kestrel.transport.Reactor;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The trunks that run on one thread: those that it dials, and those that it accepts. */
+final class Trunks {
+  /** An honest caller needs its place for two round trips, so the oldest makes way. */
+  static final int MAX_CALLERS = 512;
+
+  private static final long SWEEP_NANOS = 50_000_000;
+  private static final long SILENCE_NANOS = 2_000_000_000;
+  private static final long HANDSHAKE_NANOS = 800_000_000;
+  private static final int SWEEPS_A_REFRESH = 40;
+
+  /** Within a site a thread writes 5,000 times a second at most, unless it has many trunks. */
+  private static final long NEAR_GAP_EACH_NANOS = 200_000;
+
+  /** Little beside a crossing. Fewer packets also mean fewer losses to wait for. */
+  private static final long FAR_GAP_NANOS = 1_000_000;
+
+  final Reactor reactor;
+  final LinkSettings settings;
+  private final Map<Endpoint, CoreLinks> cores;
+  private final Pacer near;
+  private final Pacer far;
+  private final Map<TrunkPlan, Dialler> diallers = new HashMap<>();
+
+  /** The accepted connections that have yet to show who they are, oldest first. */
+  private final SequencedSet<Connection> callers = new LinkedHashSet<>();
+
+  /** The dialled ones that await a hello. */
+  private final Set<Connection> calling = new HashSet<>();
+
+  private final Map<Long, Trunk> open = new HashMap<>();
+  private final List<Trunk> paused = new ArrayList<>();
+  private long sweptNanos = System.nanoTime();
+  private int sweeps;
+
+  Trunks(Reactor reactor, LinkSettings settings, Map<Endpoint, CoreLinks> cores) {
+    this.reactor = reactor;
+    this.settings = settings;
+    this.cores = cores;
+    near = new Pacer(reactor, 0, NEAR_GAP_EACH_NANOS);
+    far = new Pacer(reactor, FAR_GAP_NANOS, 0);
+    reactor.beforeSleep(this::endTurn);
+  }
+
+  /** Keeps just these dialled from now on. */
+  void dial(List<TrunkPlan> plans) {
+    for (TrunkPlan plan : List.copyOf(diallers.keySet())) {
+      if (!plans.contains(plan)) {
+        requireNonNull(diallers.remove(plan)).stop();
+      }
+    }
+    plans.forEach(plan -> diallers.computeIfAbsent(plan, _ -> new Dialler(this, plan)));
+  }
+
+  void accept(EpollSocketChannel channel, Endpoint shard) {
+    adopt(channel, Handshake.accepting(shard, settings, cores::containsKey), callers);
+    if (callers.size() > MAX_CALLERS) {
+      callers.removeFirst().fail("newer callers needed its place before its handshake ended");
+    }
+  }
+
+  Connection call(EpollSocketChannel channel, Dialler dialler, Hello hello) {
+    return adopt(channel, Handshake.dialling(dialler, hello, settings), calling);
+  }
+
+  /** Opens a trunk with these links on the connection, or with none adds it to an open one. */
+  Trunk join(
+      Connection connection, Hello ours, List<TrunkPlan.Ends> links, @Nullable Dialler dialler) {
+    callers.remove(connection);
+    calling.remove(connection);
+    Trunk trunk = open.get(ours.trunk());
+    if (links.isEmpty() && trunk != null && trunk.peer.equals(ours.to())) {
+      trunk.strands.add(connection);
+      return trunk;
+    }
+    if (links.isEmpty() || trunk != null) {
+      throw new MalformedException("a further connection came after the first had closed");
+    }
+    trunk =
+        new Trunk(this, ours.trunk(), ours.to(), ours.from().site() != ours.to().site(), dialler);
+    for (TrunkPlan.Ends ends : links) {
+      Endpoint self = dialler != null ? ends.dialling() : ends.accepting();
+      Endpoint other = dialler != null ? ends.accepting() : ends.dialling();
+      trunk.add(requireNonNull(cores.get(self)), other);
+    }
+    open.put(trunk.id, trunk);
+    trunk.strands.add(connection);
+    settings.complaints().withdraw(ours.to().commonName());
+    trunk.open();
+    return trunk;
+  }
+
+  Pacer pacer(boolean toAnotherSite) {
+    return toAnotherSite ? far : near;
+  }
+
+  void resumeLater(Trunk trunk) {
+    paused.add(trunk);
+  }
+
+  void forget(Trunk trunk) {
+    open.remove(trunk.id);
+  }
+
+  void complain(String peer, String problem) {
+    if (!reactor.eventLoop().isShuttingDown()) {
+      settings.complaints().report(peer, problem, reactor.nowNanos());
+    }
+  }
+
+  private Connection adopt(EpollSocketChannel channel, Handshake handshake, Set<Connection> into) {
+    var connection = new Connection(this, channel, handshake);
+    into.add(connection);
+    var _ = channel.closeFuture().addListener(_ -> into.remove(connection));
+    return connection;
+  }
+
+  private void endTurn() {
+    near.endTurn();
+    far.endTurn();
+    if (!paused.isEmpty()) {
+      paused.removeIf(Trunk::resume);
+    }
+    if (reactor.nowNanos() - sweptNanos >= SWEEP_NANOS) {
+      sweptNanos = reactor.nowNanos();
+      sweep();
+    }
+  }
+
+  private void sweep() {
+    int handshakeSweeps = (int) ((HANDSHAKE_NANOS + 3 * settings.roundTripNanos()) / SWEEP_NANOS);
+    List.copyOf(callers).forEach(connection -> connection.sweep(handshakeSweeps));
+    List.copyOf(calling).forEach(connection -> connection.sweep(handshakeSweeps));
+    List.copyOf(open.values()).forEach(trunk -> trunk.sweep((int) (SILENCE_NANOS / SWEEP_NANOS)));
+    if (++sweeps % SWEEPS_A_REFRESH == 0) {
+      open.values().forEach(trunk -> trunk.strands.refresh());
+    }
+    diallers.values().forEach(Dialler::dialIfDue);
+  }
+}
