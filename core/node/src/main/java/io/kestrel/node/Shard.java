@@ -186,7 +186,8 @@ public final class Shard implements Core {
   private void tick() {
     if (context.nanosSince(pulseNanos) >= context.timings.pulseNanos()) {
       pulseNanos = context.nowNanos();
-      services.neighbours.sendHeartbeats(services.log.flushesQuickly());
+      services.neighbours.sendHeartbeats(
+          services.log.flushesQuickly(), id -> partitions.get(id) != null);
     }
     if (context.nanosSince(heartbeatNanos) >= context.timings.heartbeatNanos()) {
       heartbeatNanos = context.nowNanos();

@@ -13,6 +13,11 @@ public final class Neighbour {
   boolean flushesQuickly;
   boolean listed;
 
+  /** Whether it has been found to hold a replica of one of ours since its last heartbeat. */
+  boolean partner;
+
+  long heartbeatNanos;
+
   Neighbour(Link link, int partitions, Contact contact) {
     this.link = link;
     hosted = new ToShard.Hosting[partitions];

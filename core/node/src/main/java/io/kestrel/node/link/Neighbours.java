@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The links to other shards, and the way to each partition's replica at each site. */
@@ -32,7 +33,9 @@ public final class Neighbours {
   }
 
   public void onOpen(Link link) {
-    neighbours.put(link, new Neighbour(link, partitions, context.newContact()));
+    var neighbour = new Neighbour(link, partitions, context.newContact());
+    neighbour.heartbeatNanos = context.nowNanos() - context.timings.heartbeatNanos();
+    neighbours.put(link, neighbour);
   }
 
   public void onClose(Link link) {
@@ -68,9 +71,23 @@ public final class Neighbours {
     return from;
   }
 
-  public void sendHeartbeats(boolean flushesQuickly) {
+  /** Only a shard that may have to take a partition over from us needs one at every pulse. */
+  public void sendHeartbeats(boolean flushesQuickly, IntPredicate hostedHere) {
+    for (int partition = 0; partition < partitions; partition++) {
+      for (int step = 1; step < SITES && hostedHere.test(partition); step++) {
+        Neighbour host = host(otherSite(step), partition);
+        if (host != null) {
+          host.partner = true;
+        }
+      }
+    }
     for (Neighbour neighbour : neighbours.values()) {
-      neighbour.send(new ToShard.Heartbeat(neighbour.contact.isHeard(), flushesQuickly));
+      if (neighbour.partner
+          || context.nanosSince(neighbour.heartbeatNanos) >= context.timings.heartbeatNanos()) {
+        neighbour.partner = false;
+        neighbour.heartbeatNanos = context.nowNanos();
+        neighbour.send(new ToShard.Heartbeat(neighbour.contact.isHeard(), flushesQuickly));
+      }
     }
   }
 

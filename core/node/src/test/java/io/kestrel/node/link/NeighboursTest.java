@@ -21,9 +21,9 @@ import org.junit.jupiter.api.Test;
 class NeighboursTest {
   private static final Envelope ASK = new Envelope(0, 1, 1, 1, 1, new Message.Ask(0, List.of()));
 
-  private final Neighbours neighbours =
-      new Neighbours(
-          new Context(new Endpoint(NODE, 0, 1, 0), Timings.DEFAULT, new SplittableRandom(1)), 1);
+  private final Context context =
+      new Context(new Endpoint(NODE, 0, 1, 0), Timings.DEFAULT, new SplittableRandom(1));
+  private final Neighbours neighbours = new Neighbours(context, 1);
   private final List<Endpoint> asked = new ArrayList<>();
 
   @Test
@@ -60,6 +60,18 @@ class NeighboursTest {
     var report = (Message.Report) Message.decode(new Decoder(bytes));
     neighbours.relay(new ToShard.Replication(0, new Envelope(2, 1, 1, 7, 1, report)));
     assertThat(asked).containsExactlyInAnyOrder(predecessor, asker);
+  }
+
+  @Test
+  void onlyTheHostsOfOurPartitionsGetEveryPulse() {
+    Endpoint partner = host(1, 2, 7);
+    Endpoint other = host(1, 1, 0);
+    for (int pulse = 0; pulse < 30; pulse++) {
+      context.setTime(pulse * Timings.DEFAULT.pulseNanos());
+      neighbours.sendHeartbeats(true, _ -> true);
+    }
+    assertThat(asked).filteredOn(partner::equals).hasSize(30);
+    assertThat(asked).filteredOn(other::equals).hasSize(10);
   }
 
   private Endpoint host(int site, int node, long generation) {
