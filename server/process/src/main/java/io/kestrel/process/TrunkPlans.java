@@ -9,15 +9,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Which trunks a process dials to a node, and which links share each.
  *
  * <p>Calls, the shards' own traffic and the admin API never share one, so none queues behind
- * another. Between nodes of one shape, a partition's replicas are on like shards, and their link
- * then passes through no other thread.
+ * another. Each kind has a trunk for every few threads. Between sites of one shape, a partition's
+ * replicas are on twin shards, whose link has a trunk of its own on their own threads.
  */
 final class TrunkPlans {
+  /** Fewer trunks make fuller packets, but more work for each thread that runs one. */
+  private static final int THREADS_A_TRUNK = 4;
+
   private static final Comparator<Shape> ORDER =
       Comparator.comparingInt(Shape::site).thenComparingInt(Shape::id);
 
@@ -34,15 +39,23 @@ final class TrunkPlans {
     Endpoint loop(int thread) {
       return new Endpoint(Endpoint.Role.AGENT, site, id, thread);
     }
+
+    List<Endpoint> cores() {
+      return Stream.concat(
+              IntStream.range(0, shards).mapToObj(this::shard),
+              IntStream.range(0, loops == 0 ? 0 : loops + 1).mapToObj(this::loop))
+          .toList();
+    }
   }
 
   private enum Traffic {
     CALLS,
     SHARDS,
+    TWINS,
     ADMIN
   }
 
-  private record Key(Traffic traffic, int thread) {}
+  private record Key(Traffic traffic, int number) {}
 
   private final Shape self;
   private final Shape node;
@@ -53,45 +66,54 @@ final class TrunkPlans {
     this.node = node;
   }
 
-  /** Of two nodes, the first by site and id dials all but the other's admin trunk. */
+  /** Of two nodes, the first by site and id dials. An agent on its own always does. */
   static List<TrunkPlan> of(Shape self, Shape node, Function<Endpoint, InetSocketAddress> address) {
+    if (self.shards > 0 && ORDER.compare(self, node) > 0) {
+      return List.of();
+    }
     var plans = new TrunkPlans(self, node);
-    plans.share(self.shards == 0 || ORDER.compare(self, node) < 0);
+    for (Endpoint ours : self.cores()) {
+      for (Endpoint theirs : node.cores()) {
+        if (isShard(ours) || isShard(theirs)) {
+          plans
+              .links
+              .computeIfAbsent(plans.keyOf(ours, theirs), _ -> new ArrayList<>())
+              .add(new TrunkPlan.Ends(ours, theirs));
+        }
+      }
+    }
     return plans.links.keySet().stream().map(key -> plans.plan(key, address)).toList();
   }
 
-  private void share(boolean dialsAll) {
-    for (int theirs = 0; theirs < node.shards; theirs++) {
-      if (self.loops > 0) {
-        add(Traffic.ADMIN, self.loops, self.loop(self.loops), node.shard(theirs));
-      }
-      for (int ours = 0; dialsAll && ours < self.loops; ours++) {
-        add(Traffic.CALLS, ours, self.loop(ours), node.shard(theirs));
-      }
-      for (int ours = 0; dialsAll && ours < self.shards; ours++) {
-        int thread = self.shards >= node.shards ? ours : theirs;
-        add(Traffic.SHARDS, thread, self.shard(ours), node.shard(theirs));
-      }
+  private Key keyOf(Endpoint ours, Endpoint theirs) {
+    if (isShard(ours) && isShard(theirs)) {
+      return self.id == node.id && ours.thread() == theirs.thread()
+          ? new Key(Traffic.TWINS, ours.thread())
+          : new Key(Traffic.SHARDS, ours.thread() / THREADS_A_TRUNK);
     }
-    for (int theirs = 0; dialsAll && theirs < node.loops; theirs++) {
-      for (int ours = 0; ours < self.shards; ours++) {
-        add(Traffic.CALLS, theirs, self.shard(ours), node.loop(theirs));
-      }
-    }
-  }
-
-  private void add(Traffic traffic, int thread, Endpoint ours, Endpoint theirs) {
-    links
-        .computeIfAbsent(new Key(traffic, thread), _ -> new ArrayList<>())
-        .add(new TrunkPlan.Ends(ours, theirs));
+    int loop = (isShard(ours) ? theirs : ours).thread();
+    return loop == (isShard(ours) ? node : self).loops
+        ? new Key(Traffic.ADMIN, 0)
+        : new Key(Traffic.CALLS, loop / THREADS_A_TRUNK);
   }
 
   private TrunkPlan plan(Key key, Function<Endpoint, InetSocketAddress> address) {
-    boolean fromAgent = self.shards == 0 || key.traffic == Traffic.ADMIN;
-    Endpoint from = fromAgent ? self.loop(key.thread) : self.shard(key.thread);
-    // Agents with few threads would otherwise all land on the node's first shards.
-    Endpoint to =
-        node.shard(fromAgent ? self.id * self.loops + key.thread + self.site : key.thread);
+    Endpoint from =
+        self.shards > 0
+            ? self.shard(threadOf(key, node))
+            : self.loop(threadOf(key, node) % self.loops);
+    Endpoint to = node.shard(threadOf(key, self));
     return new TrunkPlan(from, to, address.apply(to), links.getOrDefault(key, List.of()));
+  }
+
+  /** A process's threads take its peers in turn. */
+  private static int threadOf(Key key, Shape peer) {
+    return key.traffic == Traffic.TWINS
+        ? key.number
+        : key.number * THREADS_A_TRUNK + peer.id + peer.site + key.traffic.ordinal();
+  }
+
+  private static boolean isShard(Endpoint core) {
+    return core.role() == Endpoint.Role.NODE;
   }
 }

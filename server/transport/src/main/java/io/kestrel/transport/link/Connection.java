@@ -70,18 +70,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements Strands.S
   }
 
   @Override
-  public int write(long number, Outbox outbox, int bytes) {
-    ByteBuf piece = header(number, bytes);
-    int left = outbox.moveTo(piece, bytes);
-    // Another thread may have given the outbox up meanwhile.
-    piece.setIntLE(0, piece.readableBytes() - Integer.BYTES);
-    write(piece);
-    return left;
-  }
-
-  @Override
-  public void signal(long number) {
-    write(header(number, 0));
+  public void write(long number, byte[] bytes, int offset, int length) {
+    ByteBuf piece = channel.alloc().directBuffer(HEADER_BYTES + length);
+    write(
+        piece
+            .writeIntLE(Long.BYTES + length)
+            .writeLongLE(number)
+            .writeBytes(bytes, offset, length));
   }
 
   @Override
@@ -131,7 +126,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Strands.S
       Decoder piece;
       while (!closed && (piece = pieces.next()) != null) {
         if (trunk != null) {
-          trunk.strands.onPiece(this, piece);
+          trunk.strands.onPiece(this, piece, thread.reactor.nowNanos());
         } else {
           onHello(Hello.decode(piece));
         }
@@ -188,11 +183,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Strands.S
   private void greet(Hello hello) {
     Encoder framed = new Encoder().putSized(hello);
     write(channel.alloc().directBuffer().writeBytes(framed.array(), 0, framed.size()));
-  }
-
-  private ByteBuf header(long number, int bytes) {
-    ByteBuf piece = channel.alloc().directBuffer(HEADER_BYTES + bytes);
-    return piece.writeIntLE(Long.BYTES + bytes).writeLongLE(number);
   }
 
   private void write(ByteBuf bytes) {

@@ -43,15 +43,16 @@ final class Outbox {
     return bytes.readableBytes();
   }
 
-  /** Moves up to so many bytes, and returns how many are left. */
-  synchronized int moveTo(ByteBuf target, int most) {
-    target.writeBytes(bytes, Math.min(most, bytes.readableBytes()));
+  /** Moves up to so many bytes, and returns how many. */
+  synchronized int moveTo(byte[] target, int most) {
+    int length = Math.min(most, bytes.readableBytes());
+    bytes.readBytes(target, 0, length);
     bytes.discardSomeReadBytes();
     if (!bytes.isReadable() && bytes.capacity() > 2 * SOFT_BOUND_BYTES) {
       bytes.capacity(USUAL_BYTES);
     }
     noteSize();
-    return bytes.readableBytes();
+    return length;
   }
 
   synchronized void close() {

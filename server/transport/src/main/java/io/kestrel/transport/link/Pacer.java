@@ -9,13 +9,13 @@ import java.util.concurrent.TimeUnit;
  * the bytes in them. After a lull, a write goes at once. See journal/trunks.md.
  */
 final class Pacer {
-  private static final long LONGEST_GAP_NANOS = 2_000_000;
+  private static final long LONGEST_GAP_NANOS = 4_000_000;
 
   private final Reactor reactor;
   private final long leastGapNanos;
   private final long gapEachNanos;
   private final ArrayDeque<Trunk> waiting = new ArrayDeque<>();
-  private final Runnable ring = () -> alarmed = false;
+  private final Runnable ring = this::ring;
   private long dueNanos = System.nanoTime();
   private boolean alarmed;
 
@@ -46,5 +46,9 @@ final class Pacer {
       alarmed = true;
       var _ = reactor.eventLoop().schedule(ring, dueNanos - nowNanos, TimeUnit.NANOSECONDS);
     }
+  }
+
+  private void ring() {
+    alarmed = false;
   }
 }

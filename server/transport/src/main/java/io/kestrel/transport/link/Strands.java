@@ -1,12 +1,11 @@
 package io.kestrel.transport.link;
 
 import io.kestrel.codec.Decoder;
-import io.kestrel.codec.Link;
+import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,28 +13,27 @@ import org.jspecify.annotations.Nullable;
  * back in order. One connection carries little over a long, lossy path (journal/lossy-links.md).
  *
  * <p>Each is filled to its congestion window before the next gets any. So a clean path uses one,
- * and the windows in use stay full, which is when TCP widens them.
+ * and the windows in use stay full, which is when TCP widens them. TCP can take several round trips
+ * over a loss, so a piece that is overdue is sent again on another connection.
  */
 final class Strands {
   static final int MOST = 32;
   static final int PIECE_BYTES = 64 << 10;
 
-  private static final int MOST_EARLY_BYTES = 4 * Link.MAX_MESSAGE_BYTES;
-
   /** These stand in the place of a piece's number. */
   private static final long PRESENT = -1;
 
   private static final long WANT_MORE = -2;
+  private static final long OVERDUE = -3;
+
+  private static final byte[] NOTHING = {};
 
   /** One connection, as far as pieces go. */
   interface Strand {
     /** What may be written now. With {@code inWindow}, no more than TCP would send at once. */
     int room(boolean inWindow);
 
-    /** Writes a piece of up to so many bytes, and returns how many the outbox has left. */
-    int write(long number, Outbox outbox, int bytes);
-
-    void signal(long number);
+    void write(long number, byte[] bytes, int offset, int length);
 
     void setReading(boolean reading);
 
@@ -44,16 +42,21 @@ final class Strands {
 
   private final boolean far;
   private final @Nullable Runnable widen;
-  private final Consumer<Decoder> stream;
+  private final Reassembly received;
   private final List<Strand> all = new ArrayList<>();
 
   /** Those that both ends have taken on, so that the loss of one is the trunk's end. */
   private final List<Strand> usable = new ArrayList<>();
 
-  private final Long2ObjectHashMap<byte[]> early = new Long2ObjectHashMap<>();
-  private int earlyBytes;
+  private final Encoder overdue = new Encoder();
+  private final LongConsumer noteOverdue = overdue::putLong;
+  private byte[] piece = NOTHING;
+
+  /** Null while there is one connection. */
+  private @Nullable SentPieces sent;
+
   private long written;
-  private long received;
+  private int turn;
   private boolean asked;
   private boolean reading = true;
 
@@ -61,10 +64,10 @@ final class Strands {
    * @param far whether the other end is at another site; if not, one connection does
    * @param widen dials more, or null if the other end must be asked to
    */
-  Strands(boolean far, @Nullable Runnable widen, Consumer<Decoder> stream) {
+  Strands(boolean far, @Nullable Runnable widen, Reassembly received) {
     this.far = far;
     this.widen = widen;
-    this.stream = stream;
+    this.received = received;
   }
 
   int count() {
@@ -78,9 +81,12 @@ final class Strands {
     }
     if (all.isEmpty() || widen != null) {
       usable.add(strand);
-      strand.signal(PRESENT);
+      signal(strand, PRESENT);
     }
     all.add(strand);
+    if (all.size() > 1 && sent == null) {
+      sent = new SentPieces(written);
+    }
     strand.setReading(reading);
     asked = false;
   }
@@ -98,8 +104,8 @@ final class Strands {
     while (left > 0 && used < usable.size()) {
       Strand strand = usable.get(used++);
       for (int room = strand.room(far); left > 0 && room > 0; ) {
-        int bytes = Math.min(Math.min(left, room), PIECE_BYTES);
-        left = strand.write(written++, outbox, bytes);
+        int bytes = writePiece(strand, outbox, Math.min(Math.min(left, room), PIECE_BYTES));
+        left = outbox.size();
         room = Math.min(room - bytes, strand.room(false));
       }
     }
@@ -110,24 +116,33 @@ final class Strands {
     return left == 0;
   }
 
-  void onPiece(Strand from, Decoder piece) {
-    long number = piece.getLong();
-    if (number == received) {
-      received++;
-      stream.accept(piece);
-      for (byte[] next; !early.isEmpty() && (next = early.remove(received)) != null; ) {
-        received++;
-        earlyBytes -= next.length;
-        stream.accept(new Decoder(next));
-      }
+  void onPiece(Strand from, Decoder in, long nowNanos) {
+    long number = in.getLong();
+    if (number >= 0) {
+      received.add(number, in, nowNanos);
     } else if (number == PRESENT) {
       if (!usable.contains(from)) {
         usable.add(from);
       }
     } else if (number == WANT_MORE && widen != null) {
       widen.run();
+    } else if (number == OVERDUE) {
+      while (in.remaining() > 0) {
+        sendAgain(in.getLong());
+      }
     } else {
-      keep(number, piece.getRaw(piece.remaining()));
+      throw new MalformedException("no piece is numbered " + number);
+    }
+  }
+
+  /** Asks for the pieces that are overdue. Call it every few milliseconds. */
+  void mend(long nowNanos) {
+    if (all.size() > 1 && reading) {
+      received.forEachOverdue(nowNanos, noteOverdue);
+      if (overdue.size() > 0) {
+        writeWhereRoom(OVERDUE, overdue.array(), 0, Math.min(overdue.size(), PIECE_BYTES));
+        overdue.clear();
+      }
     }
   }
 
@@ -135,7 +150,7 @@ final class Strands {
   void refresh() {
     asked = false;
     for (int i = 1; i < usable.size(); i++) {
-      usable.get(i).signal(PRESENT);
+      signal(usable.get(i), PRESENT);
     }
   }
 
@@ -153,17 +168,41 @@ final class Strands {
       widen.run();
     } else if (!asked && usable.size() == all.size()) {
       asked = true;
-      usable.getLast().signal(WANT_MORE);
+      signal(usable.getLast(), WANT_MORE);
     }
   }
 
-  private void keep(long number, byte[] piece) {
-    earlyBytes += piece.length;
-    if (number < received || piece.length == 0 || early.put(number, piece) != null) {
-      throw new MalformedException("piece " + number + " is empty, or was not expected");
+  private int writePiece(Strand strand, Outbox outbox, int most) {
+    if (piece.length < most) {
+      piece = new byte[Math.min(2 * most, PIECE_BYTES)];
     }
-    if (earlyBytes > MOST_EARLY_BYTES) {
-      throw new MalformedException("one of its connections has fallen far behind the others");
+    int length = outbox.moveTo(piece, most);
+    strand.write(written++, piece, 0, length);
+    if (sent != null) {
+      sent.add(piece, length);
     }
+    return length;
+  }
+
+  private void sendAgain(long number) {
+    Decoder copy = sent == null ? null : sent.get(number);
+    if (copy != null) {
+      writeWhereRoom(number, copy.array(), copy.position(), copy.remaining());
+    }
+  }
+
+  /** Connections take turns, since any may be held up. With no room, TCP is left to mend it. */
+  private void writeWhereRoom(long number, byte[] bytes, int offset, int length) {
+    for (int tried = 0; tried < usable.size(); tried++) {
+      turn = (turn + 1) % usable.size();
+      if (usable.get(turn).room(true) >= length) {
+        usable.get(turn).write(number, bytes, offset, length);
+        return;
+      }
+    }
+  }
+
+  private static void signal(Strand strand, long number) {
+    strand.write(number, NOTHING, 0, 0);
   }
 }

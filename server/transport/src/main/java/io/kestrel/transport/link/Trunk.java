@@ -32,7 +32,9 @@ final class Trunk {
     this.thread = thread;
     this.id = id;
     this.peer = peer;
-    strands = new Strands(far, dialler == null ? null : dialler::widen, this::receive);
+    // A copy that is asked for then comes soon after TCP's first repair, should that fail.
+    var received = new Reassembly(this::receive, thread.settings.roundTripNanos() * 3 / 4);
+    strands = new Strands(far, dialler == null ? null : dialler::widen, received);
     Pacer pacer = thread.pacer(far);
     awaitWrite = () -> pacer.add(this);
   }

@@ -22,12 +22,13 @@ final class Trunks {
   static final int MAX_CALLERS = 512;
 
   private static final long SWEEP_NANOS = 50_000_000;
+  private static final long MEND_NANOS = 5_000_000;
   private static final long SILENCE_NANOS = 2_000_000_000;
   private static final long HANDSHAKE_NANOS = 800_000_000;
   private static final int SWEEPS_A_REFRESH = 40;
 
-  /** Within a site a thread writes 5,000 times a second at most, unless it has many trunks. */
-  private static final long NEAR_GAP_EACH_NANOS = 200_000;
+  /** Within a site a thread writes about 3,000 times a second at most. */
+  private static final long NEAR_GAP_EACH_NANOS = 300_000;
 
   /** Little beside a crossing. Fewer packets also mean fewer losses to wait for. */
   private static final long FAR_GAP_NANOS = 1_000_000;
@@ -48,6 +49,7 @@ final class Trunks {
   private final Map<Long, Trunk> open = new HashMap<>();
   private final List<Trunk> paused = new ArrayList<>();
   private long sweptNanos = System.nanoTime();
+  private long mendedNanos = sweptNanos;
   private int sweeps;
 
   Trunks(Reactor reactor, LinkSettings settings, Map<Endpoint, CoreLinks> cores) {
@@ -137,6 +139,10 @@ final class Trunks {
     far.endTurn();
     if (!paused.isEmpty()) {
       paused.removeIf(Trunk::resume);
+    }
+    if (reactor.nowNanos() - mendedNanos >= MEND_NANOS) {
+      mendedNanos = reactor.nowNanos();
+      open.values().forEach(trunk -> trunk.strands.mend(mendedNanos));
     }
     if (reactor.nowNanos() - sweptNanos >= SWEEP_NANOS) {
       sweptNanos = reactor.nowNanos();

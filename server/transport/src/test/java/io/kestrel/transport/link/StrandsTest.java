@@ -6,18 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class StrandsTest {
   private static final int WINDOW_BYTES = 1000;
+  private static final long PATIENCE_NANOS = 100;
 
   private final Encoder atDialler = new Encoder();
   private final Encoder atAcceptor = new Encoder();
@@ -80,18 +77,59 @@ class StrandsTest {
   }
 
   @Test
-  void aPieceThatComesTwiceIsRefused() {
+  void whatAStalledConnectionHoldsComesOnAnotherAndOnlyOnce() {
     connect();
-    for (long number : new long[] {0, 5}) {
-      byte[] piece = new Encoder().putLong(number).putByte(1).toBytes();
-      acceptor.onPiece(wires.get(1), new Decoder(piece));
-      assertThatThrownBy(() -> acceptor.onPiece(wires.get(1), new Decoder(piece)))
-          .isInstanceOf(MalformedException.class);
+    connect();
+    connect();
+    wires.forEach(Wire::deliver);
+    Outbox outbox = new Outbox();
+    outbox.add(0, new Encoder().putBytes(new byte[WINDOW_BYTES]));
+    int size = outbox.size();
+    assertThat(dialler.write(outbox)).isTrue();
+    List<Wire> others = wires.subList(1, wires.size());
+    others.forEach(Wire::deliver);
+    for (long now : new long[] {PATIENCE_NANOS - 1, PATIENCE_NANOS}) {
+      assertThat(atAcceptor.size()).isZero();
+      acceptor.mend(now);
+      others.forEach(Wire::deliver);
+      others.forEach(Wire::deliver);
     }
+    assertThat(atAcceptor.size()).isEqualTo(size);
+    wires.getFirst().deliver();
+    assertThat(atAcceptor.size()).isEqualTo(size);
   }
 
-  private static Consumer<Decoder> into(Encoder stream) {
-    return piece -> stream.putRaw(piece.array(), piece.position(), piece.remaining());
+  @Test
+  void aPieceThatHasBeenWrittenOverIsNotSentAgain() {
+    var sent = new SentPieces(7);
+    Random random = new Random(1);
+    List<byte[]> pieces = new ArrayList<>();
+    for (int i = 0; i < 6000; i++) {
+      byte[] piece = new byte[random.nextInt(i < 3000 ? 100 : Strands.PIECE_BYTES / 8)];
+      random.nextBytes(piece);
+      pieces.add(piece);
+      sent.add(piece, piece.length);
+      int earlier = Math.max(0, i - random.nextInt(3000));
+      Decoder kept = sent.get(7 + earlier);
+      if (kept != null || i - earlier < 200) {
+        assertThat(kept.getRaw(kept.remaining())).isEqualTo(pieces.get(earlier));
+      }
+    }
+    assertThat(sent.get(6)).isNull();
+    assertThat(sent.get(7 + pieces.size())).isNull();
+  }
+
+  @Test
+  void aPieceFromFarAheadIsRefused() {
+    connect();
+    byte[] piece = new Encoder().putLong(Long.MAX_VALUE).toBytes();
+    assertThatThrownBy(() -> acceptor.onPiece(wires.get(1), new Decoder(piece), 0))
+        .isInstanceOf(MalformedException.class);
+  }
+
+  private static Reassembly into(Encoder stream) {
+    return new Reassembly(
+        piece -> stream.putRaw(piece.array(), piece.position(), piece.remaining()), PATIENCE_NANOS);
   }
 
   private void connect() {
@@ -119,7 +157,7 @@ class StrandsTest {
 
     void deliver() {
       while (!pieces.isEmpty()) {
-        receiver.onPiece(other, new Decoder(pieces.remove()));
+        receiver.onPiece(other, new Decoder(pieces.remove()), 0);
       }
       inFlight = 0;
     }
@@ -130,18 +168,10 @@ class StrandsTest {
     }
 
     @Override
-    public int write(long number, Outbox outbox, int bytes) {
-      inFlight += bytes;
+    public void write(long number, byte[] bytes, int offset, int length) {
+      inFlight += length;
       assertThat(inFlight).isLessThanOrEqualTo(WINDOW_BYTES);
-      ByteBuf piece = Unpooled.buffer().writeLongLE(number);
-      int left = outbox.moveTo(piece, bytes);
-      pieces.add(ByteBufUtil.getBytes(piece));
-      return left;
-    }
-
-    @Override
-    public void signal(long number) {
-      pieces.add(new Encoder().putLong(number).toBytes());
+      pieces.add(new Encoder().putLong(number).putRaw(bytes, offset, length).toBytes());
     }
 
     @Override
