@@ -192,7 +192,8 @@ public final class Deliveries implements OwedNotices.Listener {
     int row = rowOf(notice);
     Agents.Route route = routeFor(row);
     boolean defers = (notice & DEFERRED) == 0 || homeIsAtWork;
-    if (route == null || leaving || (defers && !claimsFirst(row))) {
+    boolean canSend = !leaving && log().wasEverCurrent();
+    if (route == null || !canSend || (defers && !claimsFirst(row))) {
       rests.add(notice | DEFERRED, DEFERRAL_LEVEL, context.nowNanos());
       return false;
     }
