@@ -1,12 +1,13 @@
 """Races, stalls and slow MMEs against a fresh lab. What fails, who is reset, and who believes wrongly?
 
 Run it as root in a network namespace of its own, with any release's launcher and, if wanted, names of cases:
-  PYTHONPATH=verify unshare -n python3 experiments/cancel-order/measure.py bin/hss [CASE...]
+  PYTHONPATH=verify unshare -n python3 experiments/cancel-order/measure.py bin/hss [--tls] [CASE...]
 """
 
 import asyncio
 import itertools
 import json
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -19,6 +20,7 @@ from typing import TypeVar
 from audit import diameter as d
 from audit.sim import imsi_of, msisdn_of
 from paths import Tunnel
+from tls import PORT_OFFSET, add_listeners, context_for
 
 T = TypeVar("T")
 DWR = 280
@@ -79,6 +81,7 @@ class Mme:
         self.lab = lab
         self.host = f"mme{next(ids)}.{d.REALM}"
         self.paths = [lab.tunnel.new_path() for _ in lab.ports]
+        self.tls: ssl.SSLContext | None = context_for(lab.folder, self.host) if lab.tls else None
         self.connections: dict[int, Connection] = {}
         self.serves: dict[int, bool] = {}
         self.asked: dict[int, int] = {}
@@ -105,7 +108,7 @@ class Mme:
         while True:
             try:
                 _, connection = await asyncio.get_running_loop().create_connection(
-                    lambda: Connection(self), self.paths[site].address, self.lab.ports[site]
+                    lambda: Connection(self), self.paths[site].address, self.lab.ports[site], ssl=self.tls
                 )
                 if await connection.waiting[0]:
                     self.connections[site] = connection
@@ -142,10 +145,10 @@ Result = tuple[int, float]
 
 
 class Lab:
-    def __init__(self, launcher: str, folder: str) -> None:
-        self.launcher, self.folder, self.tunnel = launcher, folder, Tunnel()
+    def __init__(self, launcher: str, folder: str, tls: bool) -> None:
+        self.launcher, self.folder, self.tls, self.tunnel = launcher, folder, tls, Tunnel()
         self.manifest = json.loads(Path(folder, "lab.json").read_text())
-        self.ports = [int(site["diameter"][0].rsplit(":")[1]) for site in self.manifest["sites"]]
+        self.ports = [int(site["diameter"][0].rsplit(":")[1]) + PORT_OFFSET * tls for site in self.manifest["sites"]]
         self.mmes: list[Mme] = []
 
     async def run(self, *words: str) -> None:
@@ -338,8 +341,12 @@ async def dead_site(lab: Lab) -> None:
     await lab.report("  at their own MME, through another site", stayed, staying, 0)
 
 
-async def main(launcher: str, folder: str, names: list[str]) -> None:
-    lab = Lab(launcher, folder)
+async def main(launcher: str, folder: str, words: list[str]) -> None:
+    lab, names = Lab(launcher, folder, "--tls" in words), set(words) - {"--tls"}
+    if lab.tls:
+        await lab.run("down")
+        add_listeners(folder)
+        await lab.run("up")
     for case in (races, stalls, frozen, far, watchdogs, refusals, dead_site):
         if not names or case.__name__ in names:
             await case(lab)
