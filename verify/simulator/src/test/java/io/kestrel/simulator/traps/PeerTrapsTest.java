@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
-import io.kestrel.protocol.Counter;
 import io.kestrel.simulator.traffic.Port;
 import io.kestrel.simulator.traffic.Unchecked;
 import org.junit.jupiter.api.Test;
@@ -110,13 +109,9 @@ class PeerTrapsTest {
       s.run(500);
       s.succeed(s.second.register(ALICE, B));
       s.run(15_000);
-      long sent = total(s, "notices_sent_total");
-      long parked = total(s, "notices_parked_total");
+      long sent = s.cluster.total("notices_sent_total");
       s.run(15_000);
-      assertThat(total(s, "notices_sent_total") - sent)
-          .as("each copy is a probe, which is parked again")
-          .isPositive()
-          .isLessThanOrEqualTo(total(s, "notices_parked_total") - parked + 3);
+      assertThat(s.cluster.total("notices_sent_total") - sent).isBetween(1L, 3L);
       s.first.port().setAway(false);
     });
   }
@@ -127,14 +122,5 @@ class PeerTrapsTest {
 
   private static String send(Story s, Port port, int site, MessageWriter request) {
     return Unchecked.summary(s.await(Unchecked.send(port, site, request)));
-  }
-
-  private static long total(Story s, String name) {
-    return s.cluster.nodes().stream()
-        .flatMap(node -> node.status().stream())
-        .flatMap(status -> status.counters().stream())
-        .filter(counter -> counter.name().equals(name))
-        .mapToLong(Counter::value)
-        .sum();
   }
 }
