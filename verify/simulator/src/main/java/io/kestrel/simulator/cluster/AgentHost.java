@@ -3,6 +3,7 @@ package io.kestrel.simulator.cluster;
 import io.kestrel.agent.Agent;
 import io.kestrel.agent.Reset;
 import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.settings.Limits;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.client.NodeClient;
@@ -57,6 +58,15 @@ public final class AgentHost extends Host {
     Socket socket = mesh.network().connect(from, process());
     new AgentConnection(socket.peer(), front().loop).open(front().agent::accept);
     return socket;
+  }
+
+  /** Changes the running process alone. */
+  public void setMaxInFlight(int maxInFlight) {
+    if (isUp()) {
+      Front current = front();
+      current.loop.execute(() ->
+          current.agent.reconfigure(SETTINGS.with(Limits.DEFAULT.withMaxInFlight(maxInFlight))));
+    }
   }
 
   /** Makes an operator's call. If the agent dies first, its fate is unknown. */

@@ -36,6 +36,7 @@ public final class Nemesis {
     waivers = new Waivers(world, cluster, clients.operator(), history, outages, hosts, data);
     ambush = new Ambush(world, cluster, hosts, data);
     var lone = new LoneSite(world, cluster, outages, network, hosts, data);
+    var overloads = new Overloads(world, cluster, clients, outages);
     share = world.pick(List.of(0.15, 0.3, 0.7));
     meanGapNanos = world.roughly(150 * MS, 1500 * MS);
     while (mix.isEmpty()) {
@@ -56,6 +57,7 @@ public final class Nemesis {
       include(1, "graceful stop", hosts::stopGracefully);
       include(3, "pause", hosts::pause);
       include(3, "slow disk", hosts::slowDisk);
+      include(2, "overload", overloads::begin);
       include(1, "failing disk", hosts::failDisk);
       include(2, "full disk", () -> hosts.fillDisk(history.slots()));
       include(4, "lone site", lone::begin);
