@@ -57,7 +57,7 @@ final class Relay {
         forward(relayed, peers.settings().routes().get(route).via());
       }
       case WAIT -> link.begin();
-      case REFUSE -> {
+      case REFUSE, REFUSE_FOR_ALL -> {
         peers.metrics().count(AgentMetrics.Event.SHED);
         throw undeliverable;
       }

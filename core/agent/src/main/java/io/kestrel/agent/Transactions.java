@@ -5,6 +5,7 @@ import io.kestrel.agent.messages.NodeRequests;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.messages.ServingNetworks;
 import io.kestrel.agent.overload.Admission;
+import io.kestrel.agent.overload.Admission.Verdict;
 import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
@@ -97,15 +98,19 @@ final class Transactions {
       return;
     }
     int maxPerSecond = origin.rule().maxRequestsPerSecond();
-    switch (admission.admit(origin.sender(), maxPerSecond, request, fields, arrival)) {
+    Verdict verdict = admission.admit(origin.sender(), maxPerSecond, request, fields, arrival);
+    switch (verdict) {
       case SERVE -> start(transaction, fields);
       case WAIT -> {
         link.begin();
         release(transaction);
       }
-      case REFUSE -> {
+      case REFUSE, REFUSE_FOR_ALL -> {
         peers.metrics().count(AgentMetrics.Event.SHED);
-        write(transaction, transaction.busy(), null);
+        write(
+            transaction,
+            verdict == Verdict.REFUSE ? transaction.busy() : transaction.busyEverywhere(),
+            null);
         release(transaction);
       }
     }

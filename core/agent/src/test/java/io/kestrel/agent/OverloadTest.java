@@ -3,6 +3,7 @@ package io.kestrel.agent;
 import static io.kestrel.agent.Rig.MS;
 import static io.kestrel.agent.TestPeer.at;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.Limits;
@@ -188,6 +189,15 @@ class OverloadTest {
     run(1000, load);
     assertThat(total("3004")).isBetween(900, 1100);
     assertThat(mme(0).lastId - lastServedId).isLessThan(50 * CAPACITY_PER_MS);
+  }
+
+  @Test
+  void otherSitesAreSentABurstAndThenHalfOfWhatIsServed() {
+    Runnable load = () -> repeat(30, () -> mme(0).write(mme(0).air(imsi())));
+    run(2500, load);
+    assertThat(total("3004") - total("for all")).isGreaterThan(2 * MAX_IN_FLIGHT);
+    run(1000, load);
+    assertThat(total("3004") - total("for all")).isCloseTo(total("2001") / 2, within(100));
   }
 
   @Test
@@ -411,6 +421,10 @@ class OverloadTest {
       lastAnswer = message;
       Result result = Result.of(message);
       lastServedId = result.isSuccess() ? message.hopByHopId() : lastServedId;
+      if (result.equals(Result.UNABLE_TO_COMPLY)) {
+        tally.merge("for all", 1, Integer::sum);
+        result = Result.TOO_BUSY;
+      }
       tally.merge(
           mme.host + " " + message.command().abbreviation() + " " + result, 1, Integer::sum);
     }

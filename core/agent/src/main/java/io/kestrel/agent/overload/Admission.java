@@ -32,7 +32,9 @@ public final class Admission {
     SERVE,
     /** A copy is kept, and comes back through {@link Waiters}. */
     WAIT,
-    REFUSE
+    REFUSE,
+    /** No other site could take it either, so it should not be sent again (RFC 7683 8). */
+    REFUSE_FOR_ALL
   }
 
   /** Takes the requests whose wait is over. */
@@ -92,7 +94,8 @@ public final class Admission {
               : Verdict.REFUSE;
       if (fields.has(Avp.OC_SUPPORTED_FEATURES)
           && request.command().application() == Application.S6A) {
-        sender.report.count(verdict != Verdict.REFUSE, nowNanos, wallMillis);
+        sender.report.count(
+            verdict == Verdict.SERVE || verdict == Verdict.WAIT, nowNanos, wallMillis);
         if (sender.report.isInForce()) {
           gate(kind).countWithheld();
         }

@@ -59,12 +59,16 @@ public final class Gate {
   private long started;
   private long refused;
 
+  /** How many more refusals may send an AIR on to another site, in halves. */
+  private long referrals;
+
   Gate(Kind kind, Timings timings, Limits limits, Admission.Waiters waiters) {
     this.kind = kind;
     patienceNanos = kind.patienceNanos(timings);
     this.limits = limits;
     this.waiters = waiters;
     window = callsPerTurn();
+    referrals = mostReferrals();
   }
 
   void reconfigure(Limits limits) {
@@ -78,14 +82,14 @@ public final class Gate {
   /** Starts a request that has just been read, keeps a copy of it, or refuses it. */
   Verdict offer(Backlog backlog, Message request, Arrival arrival, int priority) {
     if (arrival.readNanos - arrival.arrivedNanos > patienceNanos) {
-      return Verdict.REFUSE;
+      return refusal();
     }
     if (mayPass(backlog)) {
       countCall(backlog);
       return Verdict.SERVE;
     }
     if (refuses(backlog, priority, arrival.readNanos)) {
-      return Verdict.REFUSE;
+      return refusal();
     }
     if (backlog.size() == 0) {
       promptNanos = backlogs.isEmpty() ? arrival.readNanos : promptNanos;
@@ -120,6 +124,7 @@ public final class Gate {
   /** Takes a place for a request that is to be served, which {@link #leave} gives back. */
   public int enter() {
     started++;
+    referrals = Math.min(referrals + 1, mostReferrals());
     return inFlight.enter();
   }
 
@@ -166,7 +171,7 @@ public final class Gate {
           && nowNanos - backlog.oldestReadNanos() > Math.min(limitNanos, patienceNanos)
           && refusals-- > 0) {
         refused++;
-        pass(backlog, Verdict.REFUSE);
+        pass(backlog, refusal());
       }
       requeue(backlog);
     }
@@ -194,6 +199,22 @@ public final class Gate {
     waiting--;
     arrival.verdict = verdict;
     waiters.onTurn(backlog.connection, request, arrival);
+  }
+
+  /**
+   * The other sites have loads of their own, so they can take a burst, and then perhaps half of
+   * what this one serves. An AIR beyond that would only be refused by each of them in turn.
+   */
+  private Verdict refusal() {
+    if (kind == Kind.AUTHENTICATION && referrals < 2) {
+      return Verdict.REFUSE_FOR_ALL;
+    }
+    referrals = Math.max(0, referrals - 2);
+    return Verdict.REFUSE;
+  }
+
+  private long mostReferrals() {
+    return 4L * limits.maxInFlight();
   }
 
   private void requeue(Backlog backlog) {
