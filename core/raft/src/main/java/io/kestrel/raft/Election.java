@@ -68,7 +68,7 @@ final class Election {
     }
   }
 
-  void onCanvass(int site, Message.RequestVote canvass, boolean ownerAlive) {
+  void onRequestVote(int site, Message.RequestVote canvass, boolean ownerAlive) {
     if (!founding.hasId()) {
       founding.drawId(); // Only a founder canvasses in term 0.
     } else if (!canvass.last().reaches(hardState.log.last())

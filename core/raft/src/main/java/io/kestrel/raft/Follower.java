@@ -3,8 +3,9 @@ package io.kestrel.raft;
 import io.kestrel.codec.PeerClock;
 
 /** One term as the follower of a known owner. Nothing here outlives the term. */
-final class Follower {
+final class Follower implements Standing {
   final int ownerSite;
+  final Takeover takeover;
   final PeerClock ownerClock = new PeerClock();
   private final Environment env;
   private final Pace pace;
@@ -31,6 +32,7 @@ final class Follower {
       Applier<?> applier,
       SnapshotReceiver snapshotReceiver) {
     this.ownerSite = ownerSite;
+    takeover = new Takeover(ownerSite, env, pace, hardState, peers);
     this.env = env;
     this.pace = pace;
     this.hardState = hardState;

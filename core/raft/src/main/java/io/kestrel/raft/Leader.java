@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One term as the owner: orders proposals, feeds both followers, and hands over. */
-final class Leader {
+final class Leader implements Standing {
   final Attendance attendance;
   private final Environment env;
   private final Pace pace;

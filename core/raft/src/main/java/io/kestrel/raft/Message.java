@@ -11,6 +11,9 @@ import java.util.List;
  * are views, so a message does not outlast the call that it is given to.
  */
 public sealed interface Message extends Encodable {
+  /** A message that only the owner acts on. */
+  sealed interface ToLeader extends Message {}
+
 
   /**
    * Entries that the owner already has on disk, or a heartbeat.
@@ -58,7 +61,7 @@ public sealed interface Message extends Encodable {
   }
 
   /** The follower has the owner's log on disk up to this index. */
-  record Accepted(long matchIndex, Fitness fitness) implements Message {
+  record Accepted(long matchIndex, Fitness fitness) implements ToLeader {
 
     @Override
     public void encode(Encoder out) {
@@ -67,7 +70,7 @@ public sealed interface Message extends Encodable {
   }
 
   /** The follower's log does not join on. It matches up to its commit index. */
-  record Rejected(int round, long commitIndex) implements Message {
+  record Rejected(int round, long commitIndex) implements ToLeader {
 
     @Override
     public void encode(Encoder out) {
@@ -80,7 +83,7 @@ public sealed interface Message extends Encodable {
    *
    * @param bornNanos on the owner's clock
    */
-  record Forward(long bornNanos, Entry entry) implements Message {
+  record Forward(long bornNanos, Entry entry) implements ToLeader {
     @Override
     public void encode(Encoder out) {
       entry.encode(out.putByte(4).putLong(bornNanos));
@@ -153,7 +156,7 @@ public sealed interface Message extends Encodable {
     }
   }
 
-  record ChunkTaken(long transfer, int number) implements Message {
+  record ChunkTaken(long transfer, int number) implements ToLeader {
 
     @Override
     public void encode(Encoder out) {
@@ -243,7 +246,7 @@ public sealed interface Message extends Encodable {
   }
 
   /** A follower has not heard the third site for long enough to suspend it. */
-  record Missing() implements Message {
+  record Missing() implements ToLeader {
 
     @Override
     public void encode(Encoder out) {
@@ -264,7 +267,7 @@ public sealed interface Message extends Encodable {
    * A {@link Forward} that follows a vote. An earlier term may have put it after this index. It is
    * never declined, since that would not show that it takes no effect.
    */
-  record Carried(long afterIndex, long bornNanos, Entry entry) implements Message {
+  record Carried(long afterIndex, long bornNanos, Entry entry) implements ToLeader {
 
     @Override
     public void encode(Encoder out) {

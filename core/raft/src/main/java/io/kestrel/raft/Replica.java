@@ -28,14 +28,9 @@ public final class Replica<R> {
   private final Silence silence;
   private final Recovery recovery;
   private final Waiver waiver;
-  private final Founding founding;
   private final Election election;
-
-  private @Nullable Leader leader;
-  private @Nullable Follower follower;
-
-  /** It outlives the follower if the owner resigns. */
-  private @Nullable Takeover takeover;
+  private final Standings<R> standings;
+  private final Inbox<R> inbox;
 
   /** A replica with no history, which must recover unless its disk says otherwise. */
   public Replica(int partition, int site, Pace pace, Environment env, StateMachine<R> machine) {
@@ -50,8 +45,10 @@ public final class Replica<R> {
     recovery = new Recovery(env, pace, hardState, peers, this::onNewGeneration);
     silence = new Silence(env, pace, peers);
     waiver = new Waiver(env, pace, hardState, peers, silence, recovery);
-    founding = new Founding(env, hardState, peers);
+    var founding = new Founding(env, hardState, peers);
     election = new Election(env, pace, hardState, peers, recovery, founding);
+    standings = new Standings<>(env, pace, hardState, peers, proposals, queries, applier, snapshotReceiver, silence, election);
+    inbox = new Inbox<>(env, pace, hardState, peers, proposals, queries, snapshotReceiver, silence, recovery, waiver, founding, election, standings);
   }
 
   /** Begins a checkpoint: writes what it needs beside the machine's state, and returns that. */
@@ -138,32 +135,8 @@ public final class Replica<R> {
 
   /** Handles a peer's message. {@code sender} reaches the very process that sent it. */
   public void receive(Envelope envelope, Consumer<Envelope> sender) {
-    if (!founding.admits(envelope, sender)) {
-      return;
-    }
-    int site = envelope.from();
-    silence.onHeard(site);
-    long own = hardState.generation(peers.self);
-    if (envelope.message() instanceof Message.Ask ask) {
-      peers.reply(site, recovery.onAsk(envelope, ask), sender);
-    } else if (envelope.toGeneration() > own && !recovery.isAsking()) {
-      onLaterGeneration(envelope);
-    } else if (envelope.message() instanceof Message.Waive proposal) {
-      waiver.onProposed(envelope, proposal, sender);
-    } else if (envelope.message() instanceof Message.Waived waived) {
-      waiver.onAgreed(envelope, waived);
-    } else if (envelope.message() instanceof Message.Report report) {
-      recovery.onReport(envelope, report);
-    } else if (!recovery.isAsking()) {
-      recovery.learn(site, envelope.fromGeneration());
-      if (envelope.toGeneration() == own
-          && envelope.fromGeneration() == hardState.generation(site)) {
-        receiveCurrent(envelope);
-        advance();
-      } else if (!(envelope.message() instanceof Message.Outdated)) {
-        env.count(Environment.Event.OLD_GENERATION_DROPPED);
-        peers.reply(site, new Message.Outdated(), sender);
-      }
+    if (inbox.receive(envelope, sender)) {
+      advance();
     }
   }
 
@@ -176,11 +149,11 @@ public final class Replica<R> {
   public void onFlushed() {
     hardState.onFlushed();
     peers.release();
-    if (leader != null) {
+    if (standings.current() instanceof Leader leader) {
       leader.onFlushed();
     }
     advance();
-    if (follower != null) {
+    if (standings.current() instanceof Follower follower) {
       follower.onFlushed();
     }
   }
@@ -206,12 +179,12 @@ public final class Replica<R> {
     snapshotReceiver.tick();
     proposals.expire();
     queries.expire();
-    if (leader != null) {
+    if (standings.current() instanceof Leader leader) {
       if (!leader.tick()) {
-        leaveRole();
+        standings.leave();
       }
     } else {
-      if (follower != null) {
+      if (standings.current() instanceof Follower follower) {
         follower.tick();
         if (hardState.suspension.latest() == HardState.NOBODY) {
           silence.tellOwner(follower.ownerSite);
@@ -222,7 +195,7 @@ public final class Replica<R> {
         }
       }
       if (!snapshotReceiver.isComplete()) {
-        tryTakeover();
+        standings.tryTakeover();
         election.tick();
       }
     }
@@ -243,7 +216,7 @@ public final class Replica<R> {
   }
 
   public void close() {
-    leaveRole();
+    standings.leave();
     snapshotReceiver.close();
     failAll();
   }
@@ -305,29 +278,26 @@ public final class Replica<R> {
 
   /** The owner's site, or {@link #NO_OWNER} if none has been heard lately. */
   public int owner() {
-    if (leader != null) {
-      return peers.self;
-    }
-    return follower != null && follower.ownerClock.heardWithin(pace.electionNanos(), env.nowNanos())
-        ? follower.ownerSite
-        : NO_OWNER;
+    return standings.owner();
   }
 
   /** Whether this replica must catch up with its owner before it can answer in one round trip. */
   public boolean isBehind() {
-    return follower != null && (!follower.isInStep() || hardState.uncountedSite() == peers.self);
+    return standings.current() instanceof Follower follower && (!follower.isInStep() || hardState.uncountedSite() == peers.self);
   }
 
   /** Every site that is in touch with the owner has the entries up to here. */
   public long everywhereIndex() {
-    return leader != null
-        ? leader.everywhereIndex()
-        : follower != null ? follower.everywhereIndex() : 0;
+    return switch (standings.current()) {
+      case Leader leader -> leader.everywhereIndex();
+      case Follower follower -> follower.everywhereIndex();
+      case Standing.Orphan _, Standing.Looking _ -> 0;
+    };
   }
 
   /** How far the slower follower is behind, if this is the owner. */
   public long lagEntries() {
-    return leader == null ? 0 : leader.lagEntries();
+    return standings.current() instanceof Leader leader ? leader.lagEntries() : 0;
   }
 
   public boolean hasProposals() {
@@ -338,204 +308,8 @@ public final class Replica<R> {
     return proposals.isEmpty() && queries.isEmpty();
   }
 
-  private void onLaterGeneration(Envelope envelope) {
-    if (recovery.isFromWaived(envelope)) {
-      // Two waivers have crossed. Neither of us can tell which has the third site's support.
-      return;
-    }
-    if (Generation.isWaivedBetween(hardState.generation(peers.self), envelope.toGeneration())) {
-      env.onWaived();
-    } else {
-      env.onSuperseded();
-    }
-  }
-
-  private void receiveCurrent(Envelope envelope) {
-    int site = envelope.from();
-    if (envelope.term() < hardState.term()) {
-      if (envelope.message() instanceof Message.AppendEntries
-          || envelope.message() instanceof Message.RequestVote) {
-        peers.send(site, new Message.Outdated());
-      }
-      return;
-    }
-    if (envelope.term() > hardState.term()) {
-      hardState.vote(envelope.term(), HardState.NOBODY);
-      leaveRole();
-    }
-    switch (envelope.message()) {
-      case Message.AppendEntries append -> follow(site).onAppend(append);
-      case Message.Chunk chunk -> follow(site).onChunk(chunk);
-      case Message.Declined declined ->
-          proposals.onDeclined(declined.proposalId(), envelope.term());
-      case Message.Probe probe -> {
-        long readIndex = leader != null && peers.counts(site) ? leader.readIndex() : 0;
-        peers.send(site, new Message.Confirmed(probe.id(), readIndex));
-      }
-      case Message.Confirmed confirmed -> {
-        // A former owner that has stepped down or restarted no longer vouches for an index.
-        if (leader != null ? peers.counts(site) : confirmed.readIndex() > 0) {
-          queries.onConfirmed(confirmed);
-        }
-      }
-      case Message.RequestVote canvass -> onCanvass(site, canvass);
-      case Message.Vote vote -> onVote(site, vote);
-      case Message.Generations generations -> onGenerations(site, generations);
-      case Message.Resigned _ -> onResigned(site);
-      case Message.Orphaned word -> {
-        if (takeover != null && takeover.otherSite == site) {
-          takeover.onOrphaned(word);
-          tryTakeover();
-        }
-      }
-      default -> {
-        if (leader != null) {
-          receiveAsOwner(leader, site, envelope.message());
-        }
-      }
-    }
-  }
-
-  private void receiveAsOwner(Leader owner, int site, Message message) {
-    switch (message) {
-      case Message.Accepted accepted -> owner.onAccepted(site, accepted);
-      case Message.Rejected rejected -> owner.feed(site).onRejected(rejected);
-      case Message.Missing _ -> owner.attendance.onMissedByFollower(peers.third(site));
-      case Message.ChunkTaken taken -> owner.feed(site).onChunkTaken(taken);
-      case Message.Forward forward -> {
-        long id = forward.entry().proposalId();
-        if (owner.feed(site).forwards.add(id)
-            && !owner.order(forward.entry(), forward.bornNanos())) {
-          peers.send(site, new Message.Declined(id));
-        }
-      }
-      case Message.Carried(long afterIndex, long bornNanos, Entry entry) -> {
-        if (owner.canAdopt(entry.proposalId(), bornNanos, afterIndex)
-            && owner.feed(site).forwards.add(entry.proposalId())) {
-          owner.order(entry, bornNanos);
-        }
-      }
-      default -> {}
-    }
-  }
-
-  private void onResigned(int site) {
-    Takeover next = takeover;
-    if (follower != null && next != null && !snapshotReceiver.isComplete()) {
-      forgetOwner();
-      election.hasten(site);
-      takeover = next;
-      next.onResigned();
-      tryTakeover();
-    }
-  }
-
-  /** Votes for the other follower if it is time to, and sends it all that waits. */
-  private void tryTakeover() {
-    Takeover current = takeover;
-    if (current == null
-        || snapshotReceiver.isComplete()
-        || !election.canPairWith(current.otherSite)
-        || !current.proceed()) {
-      return;
-    }
-    env.count(Environment.Event.TAKEOVER);
-    int site = current.otherSite;
-    hardState.vote(hardState.term() + 1, site);
-    leaveRole();
-    peers.send(site, new Message.Vote(true, hardState.log.last()));
-    proposals.carryInto(
-        hardState.term(),
-        proposal -> {
-          long bornNanos = current.otherClock.toPeer(proposal.bornNanos);
-          peers.send(
-              site, new Message.Carried(applier.appliedIndex(), bornNanos, proposal.entry()));
-          return true;
-        });
-    if (queries.needsProbe()) {
-      peers.send(site, queries.probe(0));
-    }
-  }
-
-  private void onGenerations(int site, Message.Generations generations) {
-    int third = peers.third(site);
-    recovery.learn(third, generations.all().get(third));
-    if (leader != null) {
-      leader.attendance.onGenerations(site, generations.all());
-    } else if (owner() == site) {
-      peers.send(site, new Message.Generations(hardState.generations()));
-    }
-  }
-
-  private void onCanvass(int site, Message.RequestVote canvass) {
-    // Our view of the owner's silence may lag the candidate's by a heartbeat or two.
-    long silenceNanos = pace.electionNanos() - 3 * pace.heartbeatNanos();
-    boolean ownerAlive =
-        leader != null
-            || (follower != null
-                && follower.ownerSite != site
-                && follower.ownerClock.heardWithin(silenceNanos, env.nowNanos()));
-    if (!snapshotReceiver.isComplete()) {
-      election.onCanvass(site, canvass, ownerAlive);
-    }
-  }
-
-  private void onVote(int site, Message.Vote vote) {
-    if (leader != null || snapshotReceiver.isComplete()) {
-      return;
-    }
-    long term = hardState.term();
-    if (election.onVote(site, vote)) {
-      env.count(Environment.Event.ELECTION_WON);
-      leaveRole();
-      var owner = new Leader(env, pace, hardState, peers, applier, silence);
-      leader = owner;
-      owner.feed(site).startAt(vote.last());
-      proposals.carryInto(
-          hardState.term(),
-          proposal ->
-              owner.canAdopt(proposal.id, proposal.bornNanos, applier.appliedIndex())
-                  && owner.order(proposal.entry(), proposal.bornNanos));
-    } else if (hardState.term() > term) {
-      forgetOwner();
-    }
-  }
-
-  private Follower follow(int site) {
-    check(
-        leader == null && (follower == null || follower.ownerSite == site), "one owner in a term");
-    election.postpone(site);
-    if (follower == null) {
-      follower = new Follower(site, env, pace, hardState, peers, applier, snapshotReceiver);
-      takeover = new Takeover(site, env, pace, hardState, peers);
-    } else if (takeover != null) {
-      takeover.onOwnerHeard();
-    }
-    return follower;
-  }
-
-  private void leaveRole() {
-    if (leader != null) {
-      leader.close();
-      leader = null;
-    }
-    forgetOwner();
-    election.postpone(NO_OWNER);
-  }
-
-  private void forgetOwner() {
-    follower = null;
-    takeover = null;
-    snapshotReceiver.abandon();
-    queries.restart();
-  }
-
   private void onNewGeneration(int site) {
-    if (leader != null) {
-      leader.feed(site).forget();
-    } else if (follower != null && follower.ownerSite == site) {
-      forgetOwner();
-    }
+    standings.onNewGeneration(site);
   }
 
   private void advance() {
@@ -558,16 +332,16 @@ public final class Replica<R> {
     }
     long term = hardState.term();
     for (Proposal<R> next = proposals.takeFor(term); next != null; next = proposals.takeFor(term)) {
-      if (follower != null) {
+      if (standings.current() instanceof Follower follower) {
         follower.forward(next);
-      } else if (leader != null && !leader.order(next.entry(), next.bornNanos)) {
+      } else if (standings.current() instanceof Leader leader && !leader.order(next.entry(), next.bornNanos)) {
         proposals.onDeclined(next.id, term);
       }
     }
     if (queries.needsProbe()) {
-      if (follower != null) {
+      if (standings.current() instanceof Follower follower) {
         peers.send(follower.ownerSite, queries.probe(0));
-      } else if (leader != null) {
+      } else if (standings.current() instanceof Leader leader) {
         peers.sendToBoth(queries.probe(leader.readIndex()));
       }
     }

@@ -1,0 +1,176 @@
+package io.kestrel.raft;
+
+import static io.kestrel.codec.Invariant.check;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the generations and the term of each message, and gives it to the part that it is for.
+ *
+ * @param <R> the result of a command
+ */
+final class Inbox<R> {
+  private final Environment env;
+  private final Pace pace;
+  private final HardState hardState;
+  private final Peers peers;
+  private final Proposals<R> proposals;
+  private final Queries queries;
+  private final SnapshotReceiver snapshotReceiver;
+  private final Silence silence;
+  private final Recovery recovery;
+  private final Waiver waiver;
+  private final Founding founding;
+  private final Election election;
+  private final Standings<R> standings;
+
+  Inbox(Environment env, Pace pace, HardState hardState, Peers peers, Proposals<R> proposals, Queries queries, SnapshotReceiver snapshotReceiver, Silence silence, Recovery recovery, Waiver waiver, Founding founding, Election election, Standings<R> standings) {
+    this.env = env;
+    this.pace = pace;
+    this.hardState = hardState;
+    this.peers = peers;
+    this.proposals = proposals;
+    this.queries = queries;
+    this.snapshotReceiver = snapshotReceiver;
+    this.silence = silence;
+    this.recovery = recovery;
+    this.waiver = waiver;
+    this.founding = founding;
+    this.election = election;
+    this.standings = standings;
+  }
+
+  /** Returns whether the message was one of Raft's own, from and to a current generation. */
+  boolean receive(Envelope envelope, Consumer<Envelope> sender) {
+    if (!founding.admits(envelope, sender)) {
+      return false;
+    }
+    int site = envelope.from();
+    silence.onHeard(site);
+    long own = hardState.generation(peers.self);
+    if (envelope.message() instanceof Message.Ask ask) {
+      peers.reply(site, recovery.onAsk(envelope, ask), sender);
+    } else if (envelope.toGeneration() > own && !recovery.isAsking()) {
+      onLaterGeneration(envelope);
+    } else if (envelope.message() instanceof Message.Waive proposal) {
+      waiver.onProposed(envelope, proposal, sender);
+    } else if (envelope.message() instanceof Message.Waived waived) {
+      waiver.onAgreed(envelope, waived);
+    } else if (envelope.message() instanceof Message.Report report) {
+      recovery.onReport(envelope, report);
+    } else if (!recovery.isAsking()) {
+      recovery.learn(site, envelope.fromGeneration());
+      if (envelope.toGeneration() == own
+          && envelope.fromGeneration() == hardState.generation(site)) {
+        receiveCurrent(envelope);
+        return true;
+      } else if (!(envelope.message() instanceof Message.Outdated)) {
+        env.count(Environment.Event.OLD_GENERATION_DROPPED);
+        peers.reply(site, new Message.Outdated(), sender);
+      }
+    }
+      return false;
+  }
+
+  private void onLaterGeneration(Envelope envelope) {
+    if (recovery.isFromWaived(envelope)) {
+      // Two waivers have crossed. Neither of us can tell which has the third site's support.
+      return;
+    }
+    if (Generation.isWaivedBetween(hardState.generation(peers.self), envelope.toGeneration())) {
+      env.onWaived();
+    } else {
+      env.onSuperseded();
+    }
+  }
+
+  private void receiveCurrent(Envelope envelope) {
+    int site = envelope.from();
+    if (envelope.term() < hardState.term()) {
+      if (envelope.message() instanceof Message.AppendEntries
+          || envelope.message() instanceof Message.RequestVote) {
+        peers.send(site, new Message.Outdated());
+      }
+      return;
+    }
+    if (envelope.term() > hardState.term()) {
+      hardState.vote(envelope.term(), HardState.NOBODY);
+      standings.leave();
+    }
+    @Nullable Leader leader = standings.current() instanceof Leader own ? own : null;
+    switch (envelope.message()) {
+      case Message.AppendEntries append -> standings.follow(site).onAppend(append);
+      case Message.Chunk chunk -> standings.follow(site).onChunk(chunk);
+      case Message.ToLeader message -> {
+        if (leader != null) {
+          receiveAsLeader(leader, site, message);
+        }
+      }
+      case Message.Declined declined ->
+          proposals.onDeclined(declined.proposalId(), envelope.term());
+      case Message.Probe probe -> {
+        long readIndex = leader != null && peers.counts(site) ? leader.readIndex() : 0;
+        peers.send(site, new Message.Confirmed(probe.id(), readIndex));
+      }
+      case Message.Confirmed confirmed -> {
+        // A former owner that has stepped down or restarted no longer vouches for an index.
+        if (leader != null ? peers.counts(site) : confirmed.readIndex() > 0) {
+          queries.onConfirmed(confirmed);
+        }
+      }
+      case Message.RequestVote request -> onRequestVote(site, request);
+      case Message.Vote vote -> standings.onVote(site, vote);
+      case Message.Generations generations -> onGenerations(site, generations);
+      case Message.Resigned _ -> standings.onResigned(site);
+      case Message.Orphaned word -> standings.onOrphaned(site, word);
+      case Message.Outdated _ -> {} // Its envelope has said all.
+      case Message.Ask _, Message.Report _, Message.Waive _, Message.Waived _ -> throw new IllegalStateException("it belongs to no term");
+    }
+  }
+
+  private void receiveAsLeader(Leader leader, int site, Message.ToLeader message) {
+    switch (message) {
+      case Message.Accepted accepted -> leader.onAccepted(site, accepted);
+      case Message.Rejected rejected -> leader.feed(site).onRejected(rejected);
+      case Message.Missing _ -> leader.attendance.onMissedByFollower(peers.third(site));
+      case Message.ChunkTaken taken -> leader.feed(site).onChunkTaken(taken);
+      case Message.Forward forward -> {
+        long id = forward.entry().proposalId();
+        if (leader.feed(site).forwards.add(id)
+            && !leader.order(forward.entry(), forward.bornNanos())) {
+          peers.send(site, new Message.Declined(id));
+        }
+      }
+      case Message.Carried(long afterIndex, long bornNanos, Entry entry) -> {
+        if (leader.canAdopt(entry.proposalId(), bornNanos, afterIndex)
+            && leader.feed(site).forwards.add(entry.proposalId())) {
+          leader.order(entry, bornNanos);
+        }
+      }
+    }
+  }
+
+  private void onGenerations(int site, Message.Generations generations) {
+    int third = peers.third(site);
+    recovery.learn(third, generations.all().get(third));
+    if (standings.current() instanceof Leader leader) {
+      leader.attendance.onGenerations(site, generations.all());
+    } else if (standings.owner() == site) {
+      peers.send(site, new Message.Generations(hardState.generations()));
+    }
+  }
+
+  private void onRequestVote(int site, Message.RequestVote request) {
+    // Our view of the owner's silence may lag the candidate's by a heartbeat or two.
+    long silenceNanos = pace.electionNanos() - 3 * pace.heartbeatNanos();
+    boolean ownerAlive =
+        standings.current() instanceof Leader
+            || (standings.current() instanceof Follower follower
+                && follower.ownerSite != site
+                && follower.ownerClock.heardWithin(silenceNanos, env.nowNanos()));
+    if (!snapshotReceiver.isComplete()) {
+      election.onRequestVote(site, request, ownerAlive);
+    }
+  }
+
+}
