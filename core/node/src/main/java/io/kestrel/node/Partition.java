@@ -92,7 +92,7 @@ final class Partition implements Checkpoints.Subject {
     } else if (request instanceof Request.FindNumber find) {
       state.numbers.expect(find.msisdn(), lookahead);
     } else if (request instanceof Request.RouteSms srr) {
-      state.subscribers.expect(srr.imsi(), null, lookahead);
+      state.subscribers.expectSrr(srr.imsi(), lookahead);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import java.util.function.Consumer;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.raft.StateMachine;
@@ -24,9 +25,9 @@ final class PartitionImage implements StateMachine.Source {
   static void load(Partition partition, Iterator<Decoder> chunks) {
     Decoder in = chunks.next();
     partition.replica.load(in);
-    partition.lane.load(in);
+    Consumer<Decoder> laneRows = partition.lane.load(in);
     for (int left = in.getInt(); left > 0; left--) {
-      partition.lane.loadRows(chunks.next());
+      laneRows.accept(chunks.next());
     }
     StateMachine.Sink sink = partition.machine.restore();
     chunks.forEachRemaining(sink::accept);

@@ -10,6 +10,9 @@ public final class Digits {
 
   public static final int MAX_DIGITS = 15;
 
+  /** A packed number fits this many bits. */
+  public static final int BITS = 51;
+
   private Digits() {}
 
   /** Packs 1 to 15 digits. Any other text gives {@link #NONE}. */

@@ -4,7 +4,7 @@ import io.kestrel.codec.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds {@link Rows} by the long at their offset 0, with linear probing in a table that is 3/8 to
+ * Finds {@link Rows} by the column with which they begin, with linear probing in a table that is 3/8 to
  * 3/4 full.
  *
  * <p>A slot has 4 bytes: the row + 1 in as many low bits as the slot's own number needs, and hash
@@ -17,12 +17,15 @@ public final class KeyIndex {
   private static final int PAGE_SLOTS = 1 << PAGE_SHIFT;
 
   private final Rows rows;
+  private final long keyMask;
   private final Memory memory;
   private long[] pages = {};
   private int mask;
   private int indexedRows;
 
-  public KeyIndex(Rows rows, Memory memory) {
+  public KeyIndex(Rows rows, Column key, Memory memory) {
+    Invariant.check(key.offset() == 0 && key.shift() == 0, "a key comes first");
+    keyMask = key.max();
     this.rows = rows;
     this.memory = memory;
     reserve(0);
@@ -38,7 +41,7 @@ public final class KeyIndex {
         return -1;
       }
       int row = (entry & mask) - 1;
-      if ((entry & ~mask) == tag && rows.getLong(row, 0) == key) {
+      if ((entry & ~mask) == tag && keyOf(row) == key) {
         return row;
       }
     }
@@ -50,7 +53,7 @@ public final class KeyIndex {
   }
 
   /** The same for the row that {@link #find} would nearly always give. It reads no row itself. */
-  void expectRow(long key, @Nullable Rows beside) {
+  void expectRow(long key, int bytes, @Nullable Rows beside) {
     long hash = hash(key);
     int tag = tag(hash);
     int slot = (int) hash & mask;
@@ -59,16 +62,16 @@ public final class KeyIndex {
       slot = slot + 1 & mask;
       entry = memory.getInt(address(slot));
     }
-    rows.expect((entry & mask) - 1);
+    rows.expect((entry & mask) - 1, bytes);
     if (beside != null) {
-      beside.expect((entry & mask) - 1);
+      beside.expect((entry & mask) - 1, Integer.MAX_VALUE);
     }
   }
 
   /** Appends a row for a key that has none, and returns it. */
   public int add(long key) {
     int row = rows.append();
-    rows.putLong(row, 0, key);
+    rows.putLong(row, 0, key & keyMask);
     addLoaded();
     return row;
   }
@@ -79,7 +82,7 @@ public final class KeyIndex {
       reserve(rows.size());
     }
     for (; indexedRows < rows.size(); indexedRows++) {
-      insert(rows.getLong(indexedRows, 0), indexedRows);
+      insert(keyOf(indexedRows), indexedRows);
     }
   }
 
@@ -111,6 +114,10 @@ public final class KeyIndex {
       memory.release(page, pageBytes());
     }
     pages = new long[0];
+  }
+
+  private long keyOf(int row) {
+    return rows.getLong(row, 0) & keyMask;
   }
 
   private void insert(long key, int row) {

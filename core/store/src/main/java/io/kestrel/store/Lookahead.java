@@ -16,20 +16,22 @@ public final class Lookahead {
   private final @Nullable KeyIndex[] indexes = new KeyIndex[CAPACITY];
   private final @Nullable Rows[] besides = new Rows[CAPACITY];
   private final long[] keys = new long[CAPACITY];
+  private final int[] lengths = new int[CAPACITY];
   private int count;
 
   public Lookahead(Memory memory) {
     this.memory = memory;
   }
 
-  /** {@code beside} is another table with the same row numbers. */
-  public void add(KeyIndex index, long key, @Nullable Rows beside) {
+  /** Only the first {@code bytes} of the row are fetched. {@code beside} is another table with the same row numbers. */
+  public void add(KeyIndex index, long key, int bytes, @Nullable Rows beside) {
     if (count == CAPACITY) {
       fetch();
     }
     index.expect(key);
     indexes[count] = index;
     besides[count] = beside;
+    lengths[count] = bytes;
     keys[count++] = key;
   }
 
@@ -38,7 +40,7 @@ public final class Lookahead {
     for (int i = 0; i < count; i++) {
       KeyIndex index = indexes[i];
       if (index != null) {
-        index.expectRow(keys[i], besides[i]);
+        index.expectRow(keys[i], lengths[i], besides[i]);
       }
     }
     memory.fetchExpected();

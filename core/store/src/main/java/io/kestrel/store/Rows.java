@@ -53,11 +53,22 @@ public final class Rows {
     }
   }
 
-  /** Has {@link Memory#fetchExpected} read a row, if there is such a row. */
-  void expect(int row) {
+  /** Has {@link Memory#fetchExpected} read the start of a row, if there is such a row. */
+  void expect(int row, int bytes) {
     if (row >= 0 && row < size) {
-      memory.expect(address(row, 0, rowBytes), rowBytes);
+      memory.expect(address(row, 0, rowBytes), Math.min(bytes, rowBytes));
     }
+  }
+
+  public long get(int row, Column column) {
+    return getLong(row, column.offset()) >>> column.shift() & column.max();
+  }
+
+  /** Stores as many of the value's low bits as the column has. */
+  public void put(int row, Column column, long value) {
+    long address = writable(row, column.offset(), Long.BYTES);
+    long mask = column.max() << column.shift();
+    memory.putLong(address, memory.getLong(address) & ~mask | value << column.shift() & mask);
   }
 
   public long getLong(int row, int offset) {

@@ -53,13 +53,13 @@ class RowsTest {
 
   @Test
   void theIndexFindsEveryKeyInUnderElevenBytesARow() {
-    KeyIndex index = new KeyIndex(rows, memory);
+    KeyIndex index = new KeyIndex(rows, Column.FIRST_LONG, memory);
     int count = 200_000;
     assertThat(IntStream.range(0, count)).allMatch(row -> index.add(3L * row) == row);
     assertThat(index.bytes()).isLessThan(11L * count);
 
     Rows copy = new Rows(112, memory);
-    KeyIndex rebuilt = new KeyIndex(copy, memory);
+    KeyIndex rebuilt = new KeyIndex(copy, Column.FIRST_LONG, memory);
     load(rows.image(), copy);
     rebuilt.addLoaded();
     assertThat(IntStream.range(0, count))

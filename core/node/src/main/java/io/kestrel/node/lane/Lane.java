@@ -1,5 +1,7 @@
 package io.kestrel.node.lane;
 
+import java.util.function.Consumer;
+import io.kestrel.store.Column;
 import static io.kestrel.codec.Invariant.check;
 import static io.kestrel.protocol.ReplicaStatus.RESTART_EPOCHS;
 
@@ -37,6 +39,11 @@ public final class Lane {
   /** With both halves in use, the records of this many rows just fit one message. */
   private static final int MAX_HANDOVER_ROWS = 500_000;
 
+  private static final Column LAST_SEQ = Column.at(0, 48);
+
+  /** Opens a checkpoint from format 5 on. Earlier ones open with a record, whose tag is not 0. */
+  private static final int PACKED_ROWS = 0;
+
   private static final int MAX_WAITING = 4096;
 
   private final Context context;
@@ -59,8 +66,8 @@ public final class Lane {
   public Lane(Context context, Memory memory, LaneDisk disk) {
     this.context = context;
     this.disk = disk;
-    rows = new Rows(Long.BYTES + IndSlots.BYTES, memory);
-    slots = new IndSlots(rows, Long.BYTES, disk, context.hostKeys);
+    rows = new Rows(LAST_SEQ.end() + IndSlots.BYTES, memory);
+    slots = new IndSlots(rows, LAST_SEQ.end(), disk, context.hostKeys);
   }
 
   /** Whether the lane has an epoch of this run on disk. */
@@ -152,7 +159,7 @@ public final class Lane {
   }
 
   public long nextSeq(int row, long offset, Epochs epochs) {
-    long last = row < rows.size() ? rows.getLong(row, 0) : 0;
+    long last = row < rows.size() ? rows.get(row, LAST_SEQ) : 0;
     return Math.max(last + 1, windowEnd(offset, epochs) - epochs.windowSeqs());
   }
 
@@ -169,7 +176,7 @@ public final class Lane {
             && firstSeq + count <= windowEnd(offset, epochs),
         "a SEQ is new, and inside a window that is on disk");
     coverRows(row + 1);
-    rows.putLong(row, 0, firstSeq + count - 1);
+    rows.put(row, LAST_SEQ, firstSeq + count - 1);
     int half = durable.restarts() & 1;
     boolean fromTop = (durable.restarts() & EMPTY_DISK_RESTARTS) != 0;
     return context.site() * 2 * IndSlots.HALF_SLOTS + slots.take(row, half, fromTop, hostKey);
@@ -177,7 +184,7 @@ public final class Lane {
 
   /** Adds all that a subscriber's AIR reads. */
   public void expect(SubscriberTable subscribers, long imsi, Lookahead lookahead) {
-    subscribers.expect(imsi, rows, lookahead);
+    subscribers.expectAir(imsi, rows, lookahead);
   }
 
   /** Makes room ahead of need, so that no AIR waits for it. */
@@ -211,23 +218,33 @@ public final class Lane {
 
   /** Writes all but the rows, and returns those as they are now. */
   public Image save(Encoder out) {
-    out.put(written);
+    out.putByte(PACKED_ROWS).put(written);
     slots.save(out);
     return rows.image();
   }
 
-  public void load(Decoder in) {
+  /** Reads what {@link #save} wrote, and returns the reader for the chunks of its rows. */
+  public Consumer<Decoder> load(Decoder in) {
+    boolean packed = in.getByte() == PACKED_ROWS;
+    if (!packed) {
+      in.rewind(in.position() - 1);
+    }
     replay(in);
     slots.load(in);
-  }
-
-  public void loadRows(Decoder chunk) {
-    rows.load(chunk);
+    return packed ? rows::load : this::loadEarlierRows;
   }
 
   public void close() {
     open = false;
     rows.close();
+  }
+
+  private void loadEarlierRows(Decoder chunk) {
+    while (chunk.remaining() > 0) {
+      int row = rows.append();
+      rows.put(row, LAST_SEQ, chunk.getLong());
+      rows.putBytes(row, LAST_SEQ.end(), chunk.getRaw(IndSlots.BYTES));
+    }
   }
 
   /** Lanes follow the log's epoch, which keeps the sites' SEQs close together. */

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Catalogue<T extends Encodable> {
   static final int NONE = 0;
+  static final int ID_BITS = 14;
 
   private final int capacity;
   private final ToLongFunction<T> fingerprint;
@@ -36,6 +37,7 @@ final class Catalogue<T extends Encodable> {
 
   /** Values with one 64-bit fingerprint count as one. {@code share} gives the copy to keep. */
   Catalogue(int capacity, ToLongFunction<T> fingerprint, UnaryOperator<T> share, PeerKeys keys) {
+    check(capacity < 1 << ID_BITS, "an id fits its column");
     ids = keys.newMap();
     this.capacity = capacity;
     this.fingerprint = fingerprint;

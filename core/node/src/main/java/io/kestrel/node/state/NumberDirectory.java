@@ -1,5 +1,7 @@
 package io.kestrel.node.state;
 
+import io.kestrel.codec.Decoder;
+import io.kestrel.store.Column;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
@@ -12,19 +14,19 @@ import io.kestrel.store.Rows;
  * Which subscriber last claimed each MSISDN of this partition. A claim is never released, and is
  * only a hint until the subscriber's record confirms it.
  *
- * <pre>0 MSISDN   8 IMSI   16 version</pre>
+ * <p>A version is only compared with one that was read a moment before, so it may wrap round.
  */
 public final class NumberDirectory {
-  private static final int IMSI = 8;
-  private static final int VERSION = 16;
-  private static final int ROW_BYTES = 20;
+  private static final Column MSISDN = Column.at(0, Digits.BITS);
+  private static final Column IMSI = MSISDN.next(Digits.BITS);
+  private static final Column VERSION = IMSI.next(26);
 
   final Rows rows;
   final KeyIndex index;
 
   NumberDirectory(Memory memory) {
-    rows = new Rows(ROW_BYTES, memory);
-    index = new KeyIndex(rows, memory);
+    rows = new Rows(VERSION.end(), memory);
+    index = new KeyIndex(rows, MSISDN, memory);
   }
 
   public Answer.Claim find(long msisdn) {
@@ -33,7 +35,7 @@ public final class NumberDirectory {
   }
 
   public void expect(long msisdn, Lookahead lookahead) {
-    lookahead.add(index, msisdn, null);
+    lookahead.add(index, msisdn, VERSION.end(), null);
   }
 
   Answer.Claim claim(Provision.ClaimNumber request) {
@@ -45,14 +47,23 @@ public final class NumberDirectory {
     if (held.imsi() == Digits.NONE
         || held.imsi() == request.imsi()
         || held.version() == request.takeOverVersion()) {
-      rows.putLong(row, IMSI, request.imsi());
+      rows.put(row, IMSI, request.imsi());
       // The holder's own claim raises it too: that defeats a takeover that began before.
-      rows.putInt(row, VERSION, held.version() + 1);
+      rows.put(row, VERSION, held.version() + 1);
     }
     return claimAt(row);
   }
 
+  /** Adds rows of formats 1 to 4: an MSISDN, an IMSI and a version of 32 bits. */
+  void loadEarlier(Decoder page) {
+    while (page.remaining() > 0) {
+      int row = index.add(page.getLong());
+      rows.put(row, IMSI, page.getLong());
+      rows.put(row, VERSION, page.getInt());
+    }
+  }
+
   private Answer.Claim claimAt(int row) {
-    return new Answer.Claim(rows.getLong(row, IMSI), rows.getInt(row, VERSION));
+    return new Answer.Claim(rows.get(row, IMSI), (int) rows.get(row, VERSION));
   }
 }

@@ -56,7 +56,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
     command.skip(Horizons.BYTES);
     long imsi = Command.Register.imsiOf(command);
     if (imsi != Digits.NONE) {
-      state.subscribers.expect(imsi, null, commons.lookahead);
+      state.subscribers.expectUlr(imsi, commons.lookahead);
     }
   }
 

@@ -74,15 +74,15 @@ public final class PartitionState {
   public long bytes() {
     return subscribers.rows.bytes()
         + subscribers.index.bytes()
+        + subscribers.extras.rows.bytes()
+        + subscribers.extras.index.bytes()
         + numbers.rows.bytes()
         + numbers.index.bytes()
         + notices.bytes();
   }
 
-  /** Adds a page of a snapshot, and what follows from its rows while the cache has them. */
-  void loadSubscribers(Decoder page) {
-    int first = subscribers.size();
-    subscribers.rows.load(page);
+  /** Works out what follows from a snapshot's latest rows, while the cache has them. */
+  void onSubscribersLoaded(int first) {
     subscribers.index.addLoaded();
     for (int row = first; row < subscribers.size(); row++) {
       mmes.hold(subscribers.mme(row));
@@ -95,6 +95,8 @@ public final class PartitionState {
   void close() {
     subscribers.index.close();
     subscribers.rows.close();
+    subscribers.extras.index.close();
+    subscribers.extras.rows.close();
     numbers.index.close();
     numbers.rows.close();
     notices.close();

@@ -18,6 +18,9 @@ final class Profiles {
   /** All of them travel in one message, and an operator's listing reads every partition's copy. */
   private static final int MAX_BYTES = 200_000;
 
+  /** Ids are reused, and the bytes above hold fewer than 6,300 of the shortest profiles. */
+  static final int ID_BITS = 13;
+
   /** A profile, under an id that its subscribers' rows hold. */
   static final class Slot {
     Profile profile;

@@ -17,22 +17,27 @@ final class Snapshot implements StateMachine.Source {
 
   private enum Kind {
     HEAD,
-    SUBSCRIBERS,
-    NUMBERS,
+    EARLIER_SUBSCRIBERS,
+    EARLIER_NUMBERS,
     NOTICES,
     ADDRESSES,
     WAIVER,
     UNLOCATED,
     COPIES,
-    SIZES
+    SIZES,
+    EXTRAS,
+    SUBSCRIBERS,
+    NUMBERS
   }
 
   private final ArrayDeque<Encodable> others = new ArrayDeque<>();
   private final Image subscribers;
+  private final Image extras;
   private final Image numbers;
 
   Snapshot(PartitionState state) {
     subscribers = state.subscribers.rows.image();
+    extras = state.subscribers.extras.rows.image();
     numbers = state.numbers.rows.image();
     Encoder head = new Encoder().putEnum(Kind.HEAD);
     head.putInt(state.provisioned)
@@ -63,6 +68,7 @@ final class Snapshot implements StateMachine.Source {
 
   /** Adds one chunk to a state that began empty. */
   static void load(PartitionState state, Decoder in) {
+    int firstRow = state.subscribers.size();
     switch (in.getEnum(Kind.values())) {
       case HEAD -> {
         state.provisioned = in.getInt();
@@ -80,7 +86,19 @@ final class Snapshot implements StateMachine.Source {
         state.subscribers.index.reserve(in.getInt());
         state.numbers.index.reserve(in.getInt());
       }
-      case SUBSCRIBERS -> state.loadSubscribers(in);
+      case EXTRAS -> {
+        state.subscribers.extras.rows.load(in);
+        state.subscribers.extras.index.addLoaded();
+      }
+      case SUBSCRIBERS -> {
+        state.subscribers.rows.load(in);
+        state.onSubscribersLoaded(firstRow);
+      }
+      case EARLIER_SUBSCRIBERS -> {
+        state.subscribers.loadEarlier(in);
+        state.onSubscribersLoaded(firstRow);
+      }
+      case EARLIER_NUMBERS -> state.numbers.loadEarlier(in);
       case NUMBERS -> {
         state.numbers.rows.load(in);
         state.numbers.index.addLoaded();
@@ -97,13 +115,15 @@ final class Snapshot implements StateMachine.Source {
 
   @Override
   public boolean hasNext() {
-    return !others.isEmpty() || subscribers.hasNext() || numbers.hasNext();
+    return !others.isEmpty() || extras.hasNext() || subscribers.hasNext() || numbers.hasNext();
   }
 
   @Override
   public void next(Encoder out) {
     if (!others.isEmpty()) {
       out.put(others.remove());
+    } else if (extras.hasNext()) {
+      extras.next(out.putEnum(Kind.EXTRAS));
     } else if (subscribers.hasNext()) {
       subscribers.next(out.putEnum(Kind.SUBSCRIBERS));
     } else {
@@ -114,6 +134,7 @@ final class Snapshot implements StateMachine.Source {
   @Override
   public void close() {
     subscribers.close();
+    extras.close();
     numbers.close();
   }
 

@@ -1,5 +1,8 @@
 package io.kestrel.node.state;
 
+import io.kestrel.protocol.Digits;
+import io.kestrel.codec.Decoder;
+import io.kestrel.store.Column;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.store.KeyIndex;
@@ -10,14 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The subscribers of a partition, off the heap. A row is never removed or moved, so it has one
- * number at every site. What an AIR reads comes first.
- *
- * <pre>
- *   0 IMSI       8 K, OPc    40 offset   48 AMF       50 flags      52 profile   54 walk count
- *  56 MSISDN    64 version   68 MME      70 its missing features, SMS denied, the phone's absence
- *  72 carrier   80 index of the last registration
- *  88 the keys of the last 3 ULRs, newest first      112 four waiting SMS centres
- * </pre>
+ * number at every site. What an AIR reads comes first, then what an SRR reads.
  */
 public final class SubscriberTable {
   public static final int NO_ROW = -1;
@@ -35,38 +31,46 @@ public final class SubscriberTable {
     MEMORY_FULL,
     STATIC_ADDRESSES,
     /** The last ULR came from another network. */
-    ROAMING
+    ROAMING,
+    /** It has a row among the {@link Extras}. */
+    EXTRAS
   }
 
-  private static final int KEYS = 8;
-  private static final int OFFSET = 40;
-  private static final int AMF = 48;
-  private static final int FLAGS = 50;
-  private static final int PROFILE = 52;
-  private static final int WALKS = 54;
-  private static final int MSISDN = 56;
-  private static final int VERSION = 64;
-  private static final int MME = 68;
-  private static final int DETAILS = 70;
-  private static final int CARRIER = 72;
-  private static final int REGISTERED = 80;
-  private static final int REQUESTS = 88;
-  private static final int WAITING = 112;
-  private static final int ROW_BYTES = 120;
+  private static final Column IMSI = Column.at(0, Digits.BITS);
+  private static final Column FLAGS = IMSI.next(Flag.values().length);
+  private static final Column MISSING_FEATURES = FLAGS.next(4);
+  private static final Column SMS_DENIED = MISSING_FEATURES.next(1);
+  private static final int KEYS = SMS_DENIED.end();
+  private static final Column OFFSET = Column.at((KEYS + Subscriber.KEYS_BYTES) * Byte.SIZE, 46);
+  private static final Column AMF = OFFSET.next(16);
+  private static final Column PROFILE = AMF.next(Profiles.ID_BITS);
+  private static final Column MSISDN = PROFILE.next(Digits.BITS);
+  private static final Column ABSENCE = MSISDN.next(8);
+  private static final Column MME = ABSENCE.next(Catalogue.ID_BITS);
+  private static final Column FIRST_WAITING = MME.next(Catalogue.ID_BITS);
+  private static final Column VERSION = FIRST_WAITING.next(32);
+  private static final Column REGISTERED = VERSION.next(46);
+  private static final int CARRIER = REGISTERED.end();
 
-  private static final int FEATURES_MASK = 0xf;
-  private static final int SMS_DENIED = 1 << 4;
-  private static final int ABSENCE_SHIFT = 8;
+  /** The keys of the last three ULRs, newest first. */
+  private static final int REQUESTS = CARRIER + Long.BYTES;
+
+  private static final int ROW_BYTES = REQUESTS + 3 * Long.BYTES;
+
+  /** An offset is a SEQ less some windows, so it may be negative. The lowest stands for none. */
+  private static final long NO_OFFSET = -1L << OFFSET.bits() - 1;
 
   /** The low bits of a ULR's key give way to those of the index of the registration before it. */
   private static final long INDEX_MASK = (1 << 20) - 1;
 
   final Rows rows;
   final KeyIndex index;
+  final Extras extras;
 
   SubscriberTable(Memory memory) {
     rows = new Rows(ROW_BYTES, memory);
-    index = new KeyIndex(rows, memory);
+    index = new KeyIndex(rows, IMSI, memory);
+    extras = new Extras(memory);
   }
 
   public int size() {
@@ -79,23 +83,27 @@ public final class SubscriberTable {
     return row != NO_ROW && has(row, Flag.PROVISIONED) ? row : NO_ROW;
   }
 
-  /** Adds a subscriber's row, and the same row of another table. */
-  public void expect(long imsi, @Nullable Rows beside, Lookahead lookahead) {
-    lookahead.add(index, imsi, beside);
+  /** Adds what an AIR reads of a subscriber's row, and the same row of the lane's table. */
+  public void expectAir(long imsi, Rows lane, Lookahead lookahead) {
+    lookahead.add(index, imsi, PROFILE.end(), lane);
+  }
+
+  public void expectSrr(long imsi, Lookahead lookahead) {
+    lookahead.add(index, imsi, FIRST_WAITING.end(), null);
+  }
+
+  void expectUlr(long imsi, Lookahead lookahead) {
+    lookahead.add(index, imsi, ROW_BYTES, null);
   }
 
   /** The row of an IMSI, which is added as a tombstone of version 0 if there is none. */
   int findOrAdd(long imsi) {
     int row = index.find(imsi);
-    if (row == NO_ROW) {
-      row = index.add(imsi);
-      setOffset(row, Long.MIN_VALUE);
-    }
-    return row;
+    return row == NO_ROW ? index.add(imsi) : row;
   }
 
   long imsi(int row) {
-    return rows.getLong(row, 0);
+    return rows.get(row, IMSI);
   }
 
   public void readKeys(int row, byte[] into) {
@@ -107,109 +115,101 @@ public final class SubscriberTable {
   }
 
   public long offset(int row) {
-    return rows.getLong(row, OFFSET);
+    return rows.get(row, OFFSET) + NO_OFFSET;
   }
 
   /** Whether the IMSI was ever provisioned. */
   boolean hasOffset(int row) {
-    return offset(row) != Long.MIN_VALUE;
+    return offset(row) != NO_OFFSET;
   }
 
   /** Nothing lowers an offset. */
   void raiseOffset(int row, long offset) {
-    setOffset(row, Math.max(offset(row), offset));
-  }
-
-  private void setOffset(int row, long offset) {
-    rows.putLong(row, OFFSET, offset);
+    rows.put(row, OFFSET, Math.clamp(offset, offset(row), ~NO_OFFSET) - NO_OFFSET);
   }
 
   public int amf(int row) {
-    return rows.getShort(row, AMF);
+    return (int) rows.get(row, AMF);
   }
 
   void setAmf(int row, int amf) {
-    rows.putShort(row, AMF, amf);
+    rows.put(row, AMF, amf);
   }
 
   boolean has(int row, Flag flag) {
-    return (rows.getShort(row, FLAGS) & 1 << flag.ordinal()) != 0;
+    return (rows.get(row, FLAGS) & 1 << flag.ordinal()) != 0;
   }
 
   void set(int row, Flag flag, boolean value) {
-    int others = rows.getShort(row, FLAGS) & ~(1 << flag.ordinal());
-    rows.putShort(row, FLAGS, value ? others | 1 << flag.ordinal() : others);
+    long others = rows.get(row, FLAGS) & ~(1 << flag.ordinal());
+    rows.put(row, FLAGS, value ? others | 1 << flag.ordinal() : others);
   }
 
   int profile(int row) {
-    return rows.getShort(row, PROFILE);
+    return (int) rows.get(row, PROFILE);
   }
 
   void setProfile(int row, int id) {
-    rows.putShort(row, PROFILE, id);
+    rows.put(row, PROFILE, id);
   }
 
   /** How many SEQs were ever reserved on the spare IND. */
   public int walks(int row) {
-    return rows.getShort(row, WALKS);
+    return extra(row, Extras.WALKS);
   }
 
   void setWalks(int row, int walks) {
-    rows.putShort(row, WALKS, walks);
+    setExtra(row, Extras.WALKS, walks);
   }
 
   long msisdn(int row) {
-    return rows.getLong(row, MSISDN);
+    return rows.get(row, MSISDN);
   }
 
   void setMsisdn(int row, long msisdn) {
-    rows.putLong(row, MSISDN, msisdn);
+    rows.put(row, MSISDN, msisdn);
   }
 
   int version(int row) {
-    return rows.getInt(row, VERSION);
+    return (int) rows.get(row, VERSION);
   }
 
   void raiseVersion(int row) {
-    rows.putInt(row, VERSION, version(row) + 1);
+    rows.put(row, VERSION, version(row) + 1);
   }
 
   int mme(int row) {
-    return rows.getShort(row, MME);
+    return (int) rows.get(row, MME);
   }
 
   void setMme(int row, int id) {
-    rows.putShort(row, MME, id);
+    rows.put(row, MME, id);
   }
 
   int missingFeatures(int row) {
-    return rows.getShort(row, DETAILS) & FEATURES_MASK;
+    return (int) rows.get(row, MISSING_FEATURES);
   }
 
   void setMissingFeatures(int row, int features) {
-    setDetails(row, FEATURES_MASK, features);
+    rows.put(row, MISSING_FEATURES, features);
   }
 
   /** Whether the MME's number for SMS does not count. */
   boolean isSmsDenied(int row) {
-    return (rows.getShort(row, DETAILS) & SMS_DENIED) != 0;
+    return rows.get(row, SMS_DENIED) != 0;
   }
 
   void setSmsDenied(int row, boolean denied) {
-    setDetails(row, SMS_DENIED, denied ? SMS_DENIED : 0);
+    rows.put(row, SMS_DENIED, denied ? 1 : 0);
   }
 
   /** The {@link Absence} that was last reported: MNRR (TS 23.040 3.2.6). A new row has none. */
   int absence(int row) {
-    return rows.getShort(row, DETAILS) >> ABSENCE_SHIFT ^ Absence.UNEXPLAINED;
+    return (int) rows.get(row, ABSENCE) ^ Absence.UNEXPLAINED;
   }
 
   void setAbsence(int row, int absence) {
-    setDetails(row, 0xff << ABSENCE_SHIFT, (absence ^ Absence.UNEXPLAINED) << ABSENCE_SHIFT);
-  }
-
-  private void setDetails(int row, int mask, int bits) {
-    rows.putShort(row, DETAILS, rows.getShort(row, DETAILS) & ~mask | bits);
+    rows.put(row, ABSENCE, absence ^ Absence.UNEXPLAINED);
   }
 
   long carrier(int row) {
@@ -222,16 +222,16 @@ public final class SubscriberTable {
 
   /** The last entry that changed the registration, or reported the phone reachable. */
   long registeredIndex(int row) {
-    return rows.getLong(row, REGISTERED);
+    return rows.get(row, REGISTERED);
   }
 
   void setRegisteredIndex(int row, long logIndex) {
-    rows.putLong(row, REGISTERED, logIndex);
+    rows.put(row, REGISTERED, logIndex);
   }
 
   /** How many ULRs have come after this one, or -1 if it is not remembered. */
   int requestAge(int row, long requestKey) {
-    for (int at = REQUESTS; at < WAITING; at += Long.BYTES) {
+    for (int at = REQUESTS; at < ROW_BYTES; at += Long.BYTES) {
       if (((rows.getLong(row, at) ^ requestKey) & ~INDEX_MASK) == 0) {
         return (at - REQUESTS) / Long.BYTES;
       }
@@ -249,12 +249,12 @@ public final class SubscriberTable {
 
   /** No ULR that has been forgotten was applied after this entry. */
   long forgottenIndex(int row) {
-    return requestIndex(row, (WAITING - REQUESTS) / Long.BYTES);
+    return requestIndex(row, (ROW_BYTES - REQUESTS) / Long.BYTES);
   }
 
   /** Call it before the registration's index is set. */
   void rememberRequest(int row, long requestKey) {
-    for (int at = WAITING - Long.BYTES; at > REQUESTS; at -= Long.BYTES) {
+    for (int at = ROW_BYTES - Long.BYTES; at > REQUESTS; at -= Long.BYTES) {
       rows.putLong(row, at, rows.getLong(row, at - Long.BYTES));
     }
     rows.putLong(row, REQUESTS, requestKey & ~INDEX_MASK | registeredIndex(row) & INDEX_MASK);
@@ -262,10 +262,48 @@ public final class SubscriberTable {
 
   /** The id of a waiting SMS centre, or 0. */
   int waiting(int row, int place) {
-    return rows.getShort(row, WAITING + place * Short.BYTES);
+    return place == 0 ? (int) rows.get(row, FIRST_WAITING) : extra(row, Extras.waiting(place));
   }
 
   void setWaiting(int row, int place, int id) {
-    rows.putShort(row, WAITING + place * Short.BYTES, id);
+    if (place == 0) {
+      rows.put(row, FIRST_WAITING, id);
+    } else {
+      setExtra(row, Extras.waiting(place), id);
+    }
+  }
+
+  /** Adds rows of formats 1 to 4, which had 120 bytes. */
+  void loadEarlier(Decoder page) {
+    while (page.remaining() > 0) {
+      int row = index.add(page.getLong());
+      setKeys(row, page.getRaw(Subscriber.KEYS_BYTES));
+      raiseOffset(row, page.getLong());
+      setAmf(row, page.getShort());
+      rows.put(row, FLAGS, page.getShort());
+      setProfile(row, page.getShort());
+      setWalks(row, page.getShort());
+      setMsisdn(row, page.getLong());
+      rows.put(row, VERSION, page.getInt());
+      setMme(row, page.getShort());
+      page.skip(Short.BYTES);
+      setCarrier(row, page.getLong());
+      setRegisteredIndex(row, page.getLong());
+      rows.putBytes(row, REQUESTS, page.getRaw(ROW_BYTES - REQUESTS));
+      for (int place = 0; place < MAX_WAITING; place++) {
+        setWaiting(row, place, page.getShort());
+      }
+    }
+  }
+
+  private int extra(int row, Column column) {
+    return has(row, Flag.EXTRAS) ? extras.get(row, column) : 0;
+  }
+
+  private void setExtra(int row, Column column, int value) {
+    if (value != extra(row, column)) {
+      set(row, Flag.EXTRAS, true);
+      extras.put(row, column, value);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.experiments.rocksdb;
 
+import io.kestrel.store.Column;
 import io.kestrel.codec.Encoder;
 
 import io.kestrel.store.Image;
@@ -14,7 +15,7 @@ import java.nio.file.Path;
 final class KestrelTable implements Table {
   private final Memory memory = new Memory();
   private final Rows rows = new Rows(Long.BYTES + Values.BYTES, memory);
-  private final KeyIndex index = new KeyIndex(rows, memory);
+  private final KeyIndex index = new KeyIndex(rows, Column.FIRST_LONG, memory);
   private final Path folder;
 
   KestrelTable(Path folder) {
