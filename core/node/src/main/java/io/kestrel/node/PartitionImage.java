@@ -1,11 +1,11 @@
 package io.kestrel.node;
 
-import java.util.function.Consumer;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.raft.StateMachine;
 import io.kestrel.store.Image;
 import java.util.Iterator;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A checkpoint of one partition: the replica's ledger and the lane, then the replicated state. */

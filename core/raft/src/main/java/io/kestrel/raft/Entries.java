@@ -17,6 +17,11 @@ record Entries(byte[] bytes, int start, int end, int count) implements Encodable
     return new Entries(in.array(), start, in.position(), count);
   }
 
+  /** Nearly always that of the entry before, too. It is 0 if there are none. */
+  long firstTerm() {
+    return count == 0 ? 0 : new Entry(bytes, start).term();
+  }
+
   @Override
   public void encode(Encoder out) {
     out.putByte(count).putRaw(bytes, start, end - start);

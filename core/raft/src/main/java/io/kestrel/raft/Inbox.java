@@ -1,6 +1,5 @@
 package io.kestrel.raft;
 
-import static io.kestrel.codec.Invariant.check;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,20 @@ final class Inbox<R> {
   private final Election election;
   private final Standings<R> standings;
 
-  Inbox(Environment env, Pace pace, HardState hardState, Peers peers, Proposals<R> proposals, Queries queries, SnapshotReceiver snapshotReceiver, Silence silence, Recovery recovery, Waiver waiver, Founding founding, Election election, Standings<R> standings) {
+  Inbox(
+      Environment env,
+      Pace pace,
+      HardState hardState,
+      Peers peers,
+      Proposals<R> proposals,
+      Queries queries,
+      SnapshotReceiver snapshotReceiver,
+      Silence silence,
+      Recovery recovery,
+      Waiver waiver,
+      Founding founding,
+      Election election,
+      Standings<R> standings) {
     this.env = env;
     this.pace = pace;
     this.hardState = hardState;
@@ -69,7 +81,7 @@ final class Inbox<R> {
         peers.reply(site, new Message.Outdated(), sender);
       }
     }
-      return false;
+    return false;
   }
 
   private void onLaterGeneration(Envelope envelope) {
@@ -124,7 +136,8 @@ final class Inbox<R> {
       case Message.Resigned _ -> standings.onResigned(site);
       case Message.Orphaned word -> standings.onOrphaned(site, word);
       case Message.Outdated _ -> {} // Its envelope has said all.
-      case Message.Ask _, Message.Report _, Message.Waive _, Message.Waived _ -> throw new IllegalStateException("it belongs to no term");
+      case Message.Ask _, Message.Report _, Message.Waive _, Message.Waived _ ->
+          throw new IllegalStateException("it belongs to no term");
     }
   }
 
@@ -172,5 +185,4 @@ final class Inbox<R> {
       election.onRequestVote(site, request, ownerAlive);
     }
   }
-
 }

@@ -27,7 +27,7 @@ sealed interface LogRecord extends Encodable {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(2).putLong(index).put(entry);
+      out.putByte(8).putVarLong(index).put(entry);
     }
   }
 
@@ -35,7 +35,7 @@ sealed interface LogRecord extends Encodable {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(3).putLong(index);
+      out.putByte(9).putVarLong(index);
     }
   }
 
@@ -82,6 +82,9 @@ sealed interface LogRecord extends Encodable {
     int tag = in.getByte();
     return switch (tag) {
       case 1 -> new Ballot(in.getLong(), in.getInt(), in.getAll(Decoder::getLong), in.getBoolean());
+      case 8 -> new Appended(in.getVarLong(), Entry.decode(in));
+      case 9 -> new Committed(in.getVarLong());
+      // Up to format 4, an index took 8 bytes.
       case 2 -> new Appended(in.getLong(), Entry.decode(in));
       case 3 -> new Committed(in.getLong());
       // Up to format 4, no site was ever suspended.

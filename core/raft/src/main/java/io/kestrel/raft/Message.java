@@ -14,7 +14,6 @@ public sealed interface Message extends Encodable {
   /** A message that only the owner acts on. */
   sealed interface ToLeader extends Message {}
 
-
   /**
    * Entries that the owner already has on disk, or a heartbeat.
    *
@@ -35,8 +34,8 @@ public sealed interface Message extends Encodable {
     @Override
     public void encode(Encoder out) {
       long lastIndex = previous.index() + entries.count();
-      out.putByte(1).putVarLong(round).putLong(previous.term()).putVarLong(previous.index());
-      entries.encode(out);
+      out.putByte(1).putVarLong(round).putVarLong(previous.index()).put(entries);
+      out.putVarLong(previous.term() ^ entries.firstTerm());
       // Distances, which are short unless the follower lags.
       out.putVarLong(lastIndex - commitIndex)
           .putVarLong(commitIndex - trimIndex)
@@ -46,8 +45,9 @@ public sealed interface Message extends Encodable {
 
     private static AppendEntries decode(Decoder in) {
       int round = (int) in.getVarLong();
-      var previous = new Position(in.getLong(), in.getVarLong());
+      long previousIndex = in.getVarLong();
       Entries entries = Entries.decode(in);
+      var previous = new Position(in.getVarLong() ^ entries.firstTerm(), previousIndex);
       long commitIndex = previous.index() + entries.count() - in.getVarLong();
       return new AppendEntries(
           round,

@@ -1,12 +1,9 @@
 package io.kestrel.raft;
 
-import static io.kestrel.codec.Invariant.check;
-
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One site's member of a partition's Raft group. It is replayed from disk, started, and then either
@@ -47,8 +44,33 @@ public final class Replica<R> {
     waiver = new Waiver(env, pace, hardState, peers, silence, recovery);
     var founding = new Founding(env, hardState, peers);
     election = new Election(env, pace, hardState, peers, recovery, founding);
-    standings = new Standings<>(env, pace, hardState, peers, proposals, queries, applier, snapshotReceiver, silence, election);
-    inbox = new Inbox<>(env, pace, hardState, peers, proposals, queries, snapshotReceiver, silence, recovery, waiver, founding, election, standings);
+    standings =
+        new Standings<>(
+            env,
+            pace,
+            hardState,
+            peers,
+            proposals,
+            queries,
+            applier,
+            snapshotReceiver,
+            silence,
+            election);
+    inbox =
+        new Inbox<>(
+            env,
+            pace,
+            hardState,
+            peers,
+            proposals,
+            queries,
+            snapshotReceiver,
+            silence,
+            recovery,
+            waiver,
+            founding,
+            election,
+            standings);
   }
 
   /** Begins a checkpoint: writes what it needs beside the machine's state, and returns that. */
@@ -283,7 +305,8 @@ public final class Replica<R> {
 
   /** Whether this replica must catch up with its owner before it can answer in one round trip. */
   public boolean isBehind() {
-    return standings.current() instanceof Follower follower && (!follower.isInStep() || hardState.uncountedSite() == peers.self);
+    return standings.current() instanceof Follower follower
+        && (!follower.isInStep() || hardState.uncountedSite() == peers.self);
   }
 
   /** Every site that is in touch with the owner has the entries up to here. */
@@ -334,7 +357,8 @@ public final class Replica<R> {
     for (Proposal<R> next = proposals.takeFor(term); next != null; next = proposals.takeFor(term)) {
       if (standings.current() instanceof Follower follower) {
         follower.forward(next);
-      } else if (standings.current() instanceof Leader leader && !leader.order(next.entry(), next.bornNanos)) {
+      } else if (standings.current() instanceof Leader leader
+          && !leader.order(next.entry(), next.bornNanos)) {
         proposals.onDeclined(next.id, term);
       }
     }

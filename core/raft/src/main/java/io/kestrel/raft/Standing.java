@@ -1,6 +1,5 @@
 package io.kestrel.raft;
 
-
 /**
  * What a replica is in its term. {@link Standings} makes every transition, and these are all:
  *

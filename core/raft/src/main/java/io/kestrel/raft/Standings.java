@@ -1,7 +1,7 @@
 package io.kestrel.raft;
 
 import static io.kestrel.codec.Invariant.check;
-import java.util.function.Consumer;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,17 @@ final class Standings<R> {
   private final Election election;
   private Standing current = Standing.LOOKING;
 
-  Standings(Environment env, Pace pace, HardState hardState, Peers peers, Proposals<R> proposals, Queries queries, Applier<R> applier, SnapshotReceiver snapshotReceiver, Silence silence, Election election) {
+  Standings(
+      Environment env,
+      Pace pace,
+      HardState hardState,
+      Peers peers,
+      Proposals<R> proposals,
+      Queries queries,
+      Applier<R> applier,
+      SnapshotReceiver snapshotReceiver,
+      Silence silence,
+      Election election) {
     this.env = env;
     this.pace = pace;
     this.hardState = hardState;
@@ -43,7 +53,10 @@ final class Standings<R> {
   int owner() {
     return switch (current) {
       case Leader _ -> peers.self;
-      case Follower follower -> follower.ownerClock.heardWithin(pace.electionNanos(), env.nowNanos()) ? follower.ownerSite : HardState.NOBODY;
+      case Follower follower ->
+          follower.ownerClock.heardWithin(pace.electionNanos(), env.nowNanos())
+              ? follower.ownerSite
+              : HardState.NOBODY;
       case Standing.Orphan _, Standing.Looking _ -> HardState.NOBODY;
     };
   }
@@ -81,7 +94,6 @@ final class Standings<R> {
       forgetOwner(Standing.LOOKING);
     }
   }
-
 
   void onResigned(int site) {
     if (current instanceof Follower follower && !snapshotReceiver.isComplete()) {
@@ -126,7 +138,6 @@ final class Standings<R> {
       peers.send(site, queries.probe(0));
     }
   }
-
 
   void onNewGeneration(int site) {
     if (current instanceof Leader leader) {

@@ -4,8 +4,8 @@ import io.kestrel.codec.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds {@link Rows} by the column with which they begin, with linear probing in a table that is 3/8 to
- * 3/4 full.
+ * Finds {@link Rows} by the column with which they begin, with linear probing in a table that is
+ * 3/8 to 3/4 full.
  *
  * <p>A slot has 4 bytes: the row + 1 in as many low bits as the slot's own number needs, and hash
  * bits above them, so that a probe almost never reads a row in vain. An empty slot is 0.

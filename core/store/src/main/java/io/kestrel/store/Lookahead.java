@@ -23,7 +23,10 @@ public final class Lookahead {
     this.memory = memory;
   }
 
-  /** Only the first {@code bytes} of the row are fetched. {@code beside} is another table with the same row numbers. */
+  /**
+   * Only the first {@code bytes} of the row are fetched. {@code beside} is another table with the
+   * same row numbers.
+   */
   public void add(KeyIndex index, long key, int bytes, @Nullable Rows beside) {
     if (count == CAPACITY) {
       fetch();

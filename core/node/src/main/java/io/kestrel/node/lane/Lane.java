@@ -1,7 +1,5 @@
 package io.kestrel.node.lane;
 
-import java.util.function.Consumer;
-import io.kestrel.store.Column;
 import static io.kestrel.codec.Invariant.check;
 import static io.kestrel.protocol.ReplicaStatus.RESTART_EPOCHS;
 
@@ -12,12 +10,14 @@ import io.kestrel.node.context.Stat;
 import io.kestrel.node.state.Command;
 import io.kestrel.node.state.Epochs;
 import io.kestrel.node.state.SubscriberTable;
+import io.kestrel.store.Column;
 import io.kestrel.store.Image;
 import io.kestrel.store.Lookahead;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

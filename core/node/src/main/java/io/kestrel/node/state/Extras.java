@@ -1,10 +1,10 @@
 package io.kestrel.node.state;
 
-import java.util.List;
 import io.kestrel.store.Column;
 import io.kestrel.store.KeyIndex;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
+import java.util.List;
 
 /** The fields that few subscribers ever need, by the number of the subscriber's row. */
 final class Extras {
@@ -13,7 +13,8 @@ final class Extras {
   private static final Column SECOND_WAITING = WALKS.next(Catalogue.ID_BITS);
   private static final Column THIRD_WAITING = SECOND_WAITING.next(Catalogue.ID_BITS);
   private static final Column FOURTH_WAITING = THIRD_WAITING.next(Catalogue.ID_BITS);
-  private static final List<Column> WAITING = List.of(SECOND_WAITING, THIRD_WAITING, FOURTH_WAITING);
+  private static final List<Column> WAITING =
+      List.of(SECOND_WAITING, THIRD_WAITING, FOURTH_WAITING);
 
   final Rows rows;
   final KeyIndex index;

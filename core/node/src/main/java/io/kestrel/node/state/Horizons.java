@@ -30,35 +30,26 @@ record Horizons(
     boolean guardsReports,
     boolean format5,
     int servingSites) {
-  static final int BYTES = 3 * Long.BYTES + 1;
   private static final int STALE = 1;
   private static final int GUARDS_REPORTS = 1 << 1;
   private static final int FORMAT_5 = 1 << 2;
   private static final long NOTHING_EXPIRES = Long.MIN_VALUE;
-  private static final int FROM_THE_START = Integer.MAX_VALUE;
   private static final int SITES_SHIFT = 5;
-  private static final int SENT_INDEX = Long.BYTES + 1;
+
+  // The arrival index and the flags are followed by three distances below that index. Before format
+  // 5 they were followed by the retransmission and quiet indexes.
+  private static final int FLAGS = Long.BYTES;
+  private static final int DISTANCES = FLAGS + 1;
+  private static final int DISTANCE_BITS = 24;
+
+  /** A distance's lowest bit says that it counts in these steps. */
+  private static final int COARSE_STEP = 1 << 10;
+
+  private static final int MAX_STEPS = (1 << DISTANCE_BITS - 2) - 1;
+  private static final int FROM_THE_START = MAX_STEPS << 1 | 1;
 
   Horizons(long arrivalIndex, boolean stale, long retransmissionIndex, long quietIndex) {
     this(arrivalIndex, stale, retransmissionIndex, quietIndex, 0, true, true, 0b111);
-  }
-
-  /** Of an entry in an earlier format. */
-  Horizons(
-      long arrivalIndex,
-      boolean stale,
-      long retransmissionIndex,
-      long quietIndex,
-      boolean guardsReports) {
-    this(
-        arrivalIndex,
-        stale,
-        retransmissionIndex,
-        quietIndex,
-        NOTHING_EXPIRES,
-        guardsReports,
-        false,
-        0);
   }
 
   static Horizons decode(Decoder in) {
@@ -68,12 +59,23 @@ record Horizons(
     return new Horizons(
         arrivalIndex,
         (flags & STALE) != 0,
-        in.getLong(),
-        format5 ? indexBelow(arrivalIndex, in.getInt()) : in.getLong(),
-        format5 ? indexBelow(arrivalIndex, in.getInt()) : NOTHING_EXPIRES,
+        format5
+            ? indexBelow(arrivalIndex, in.getShort() | in.getByte() << Short.SIZE)
+            : in.getLong(),
+        format5
+            ? indexBelow(arrivalIndex, in.getShort() | in.getByte() << Short.SIZE)
+            : in.getLong(),
+        format5
+            ? indexBelow(arrivalIndex, in.getShort() | in.getByte() << Short.SIZE)
+            : NOTHING_EXPIRES,
         (flags & GUARDS_REPORTS) != 0,
         format5,
         flags >>> SITES_SHIFT);
+  }
+
+  static void skip(Decoder in) {
+    in.skip(FLAGS);
+    in.skip((in.getByte() & FORMAT_5) != 0 ? 3 * DISTANCE_BITS / Byte.SIZE : 2 * Long.BYTES);
   }
 
   /** For a request that may be as old as any retransmission. */
@@ -95,7 +97,7 @@ record Horizons(
 
   /** Makes the room at the head of a command, with what its proposer knows. */
   static Encoder reserve(Encoder out, long arrivalIndex, long sentIndex) {
-    return out.putLong(arrivalIndex).putByte(0).putLong(sentIndex).putLong(0);
+    return out.putLong(arrivalIndex).putByte(0).putLong(sentIndex).putByte(0);
   }
 
   /** The request may not undo a registration made after this entry. */
@@ -105,28 +107,40 @@ record Horizons(
 
   /** Fills the room at the head of a command. Its proposer may have known its age better. */
   void writeInto(byte[] bytes, int offset) {
-    long arrival = Math.max(arrivalIndex, getLong(bytes, offset));
+    long knownArrival = getLong(bytes, offset);
+    long knownSent = getLong(bytes, offset + DISTANCES);
+    if (bytes[offset + FLAGS] != 0) {
+      // An earlier term has filled it in.
+      knownSent = indexBelow(knownArrival, (int) knownSent);
+    }
+    long arrival = Math.max(arrivalIndex, knownArrival);
     putLong(bytes, offset, arrival);
-    bytes[offset + Long.BYTES] =
-        (byte)
-            ((stale ? STALE : 0)
-                | (guardsReports ? GUARDS_REPORTS : 0)
-                | (format5 ? FORMAT_5 : 0)
-                | servingSites << SITES_SHIFT);
-    int sentAt = offset + SENT_INDEX;
-    putLong(bytes, sentAt, Math.max(retransmissionIndex, getLong(bytes, sentAt)));
-    long distances =
-        Integer.toUnsignedLong(distance(arrival, quietIndex))
-            | (long) distance(arrival, expiredIndex) << Integer.SIZE;
-    putLong(bytes, sentAt + Long.BYTES, format5 ? distances : quietIndex);
+    bytes[offset + FLAGS] =
+        (byte) ((stale ? STALE : 0) | GUARDS_REPORTS | FORMAT_5 | servingSites << SITES_SHIFT);
+    long expired = distance(arrival, expiredIndex);
+    putLong(
+        bytes,
+        offset + DISTANCES,
+        distance(arrival, Math.max(retransmissionIndex, knownSent))
+            | distance(arrival, quietIndex) << DISTANCE_BITS
+            | expired << 2 * DISTANCE_BITS);
+    bytes[offset + DISTANCES + Long.BYTES] = (byte) (expired >>> Short.SIZE);
   }
 
-  /** One that does not fit is read back as a lower index, which is safe. */
-  private static int distance(long arrivalIndex, long index) {
-    return Math.clamp(arrivalIndex - index, Integer.MIN_VALUE, FROM_THE_START);
+  /** One of over four million entries is read back as a slightly lower index, which is safe. */
+  private static long distance(long arrivalIndex, long index) {
+    long distance = arrivalIndex - index;
+    long coded =
+        Math.abs(distance) <= MAX_STEPS
+            ? distance << 1
+            : Math.clamp(Math.ceilDiv(distance, COARSE_STEP), -MAX_STEPS, MAX_STEPS) << 1 | 1;
+    return coded & (1 << DISTANCE_BITS) - 1;
   }
 
-  private static long indexBelow(long arrivalIndex, int distance) {
-    return distance == FROM_THE_START ? 0 : arrivalIndex - distance;
+  /** Reads the distance in the low bits of {@code bits}. */
+  private static long indexBelow(long arrivalIndex, int bits) {
+    int coded = bits << Integer.SIZE - DISTANCE_BITS >> Integer.SIZE - DISTANCE_BITS;
+    long distance = (long) (coded >> 1) * ((coded & 1) == 0 ? 1 : COARSE_STEP);
+    return coded == FROM_THE_START ? 0 : Math.max(0, arrivalIndex - distance);
   }
 }

@@ -1,10 +1,10 @@
 package io.kestrel.node.state;
 
 import io.kestrel.codec.Decoder;
-import io.kestrel.store.Column;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
+import io.kestrel.store.Column;
 import io.kestrel.store.KeyIndex;
 import io.kestrel.store.Lookahead;
 import io.kestrel.store.Memory;

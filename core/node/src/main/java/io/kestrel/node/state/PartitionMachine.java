@@ -53,7 +53,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
 
   @Override
   public void expect(Decoder command) {
-    command.skip(Horizons.BYTES);
+    Horizons.skip(command);
     long imsi = Command.Register.imsiOf(command);
     if (imsi != Digits.NONE) {
       state.subscribers.expectUlr(imsi, commons.lookahead);

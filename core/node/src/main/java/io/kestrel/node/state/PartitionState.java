@@ -1,6 +1,5 @@
 package io.kestrel.node.state;
 
-import io.kestrel.codec.Decoder;
 import io.kestrel.node.context.PeerKeys;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.ServiceCentre;

@@ -43,8 +43,8 @@ public final class Settlement implements Encodable {
   }
 
   static Settlement decode(Decoder in) {
-    int count = in.getInt();
-    Settlement settlement = new Settlement(Math.min(count, in.remaining()));
+    int count = (int) in.getVarLong();
+    Settlement settlement = new Settlement(Math.clamp(count, 0, in.remaining()));
     for (int i = 0; i < count; i++) {
       int end = in.getInt();
       if ((end & (1 << OUTCOME_BITS) - 1) >= OUTCOMES.length) {
@@ -52,7 +52,9 @@ public final class Settlement implements Encodable {
       }
       settlement.ends.addInt(end);
     }
-    settlement.claims.addAll(in.getAll(Claim::decode));
+    for (long left = in.getVarLong(); left > 0; left--) {
+      settlement.claims.add(Claim.decode(in));
+    }
     return settlement;
   }
 
@@ -75,10 +77,13 @@ public final class Settlement implements Encodable {
 
   @Override
   public void encode(Encoder out) {
-    out.putInt(ends.size());
+    out.putVarLong(ends.size());
     for (int i = 0; i < ends.size(); i++) {
       out.putInt(ends.getInt(i));
     }
-    out.putAll(claims, out::put);
+    out.putVarLong(claims.size());
+    for (int i = 0; i < claims.size(); i++) {
+      out.put(claims.get(i));
+    }
   }
 }

@@ -1,15 +1,14 @@
 package io.kestrel.node.state;
 
-import io.kestrel.protocol.Digits;
 import io.kestrel.codec.Decoder;
-import io.kestrel.store.Column;
 import io.kestrel.protocol.Absence;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.store.Column;
 import io.kestrel.store.KeyIndex;
 import io.kestrel.store.Lookahead;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The subscribers of a partition, off the heap. A row is never removed or moved, so it has one

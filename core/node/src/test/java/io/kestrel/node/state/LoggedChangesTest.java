@@ -48,10 +48,14 @@ class LoggedChangesTest {
   void everyChangeComesBackFromTheLogAsItCameFromTheLink() {
     for (Request.Change change : ONE_OF_EACH) {
       var logged = new Decoder(LoggedChanges.write(change, new Encoder()).toBytes());
-      assertThat(LoggedChanges.read(logged)).usingRecursiveComparison().isEqualTo(change);
+      assertThat(LoggedChanges.read(logged))
+          .usingRecursiveComparison()
+          .withEqualsForType(Host::equals, Host.class)
+          .isEqualTo(change);
       assertThat(logged.remaining()).isZero();
       assertThat(Request.decode(new Decoder(Encoder.bytesOf(change))))
           .usingRecursiveComparison()
+          .withEqualsForType(Host::equals, Host.class)
           .isEqualTo(change);
     }
   }

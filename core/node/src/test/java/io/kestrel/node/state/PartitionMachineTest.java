@@ -120,7 +120,7 @@ class PartitionMachineTest {
     provision(ALICE);
     var centre = new ServiceCentre(host(1), BOB);
     report(ALICE, centre, PeerReport.DeliveryCause.ABSENT);
-    call(
+    callAsEarlier(
         new PeerReport.ReportDelivery(
             ALICE,
             Digits.NONE,
@@ -128,7 +128,9 @@ class PartitionMachineTest {
             PeerReport.DeliveryCause.DELIVERED,
             false,
             Absence.UNEXPLAINED),
-        new Horizons(index, stale, index, index, guardsReports));
+        index,
+        stale,
+        guardsReports);
     assertThat(machine.state().messageWaiting.waiting(row(ALICE))).isEmpty();
     assertThat(machine.state().notices.of(ALICE)).hasSize(alerts);
   }
@@ -137,9 +139,17 @@ class PartitionMachineTest {
   void anEarlierReleasesNotificationDoesNotUndoAUlrOnReplay() {
     provision(ALICE);
     register(ALICE, mme(1));
-    var earlier = new Horizons(index, true, index, index, false);
-    call(new PeerReport.Notify(ALICE, host(1).key(), true, false, false, "", 0), earlier);
-    call(new Request.UpdateLocation(ALICE, mme(2), Hashes.mix(-1), 1, true, 0, 0), earlier);
+    long arrival = index;
+    callAsEarlier(
+        new PeerReport.Notify(ALICE, host(1).key(), true, false, false, "", 0),
+        arrival,
+        true,
+        false);
+    callAsEarlier(
+        new Request.UpdateLocation(ALICE, mme(2), Hashes.mix(-1), 1, true, 0, 0),
+        arrival,
+        true,
+        false);
     assertThat(servingNode(ALICE)).isEqualTo(mme(2));
   }
 
@@ -197,7 +207,10 @@ class PartitionMachineTest {
         register(ALICE, mme(i));
       }
       var late = new Request.UpdateLocation(ALICE, mme(9), Hashes.mix(index), 1, false, 0, 0);
-      assertThat(applyAt(++index, encode(new Command.Call(0, late), arrivalIndex, 0)))
+      assertThat(
+              applyAt(
+                  ++index,
+                  HorizonsTest.earlierEntry(arrivalIndex, false, false, new Command.Call(0, late))))
           .isEqualTo(others == 3 ? Answer.DONE : Refusal.STRAGGLER.answer());
     }
   }
@@ -212,7 +225,7 @@ class PartitionMachineTest {
     assertThat(command).isInstanceOf(Command.Register.class);
 
     register(ALICE, mme(2));
-    byte[] entry = encode(command, index, 0);
+    byte[] entry = HorizonsTest.earlierEntry(index, false, false, command);
     assertThat(applyAt(++index, entry)).isEqualTo(Refusal.CONFLICT.answer());
     register(ALICE, mme(1));
     assertThat(applyAt(++index, entry)).isEqualTo(Answer.DONE);
@@ -231,7 +244,8 @@ class PartitionMachineTest {
   @Test
   void anUnreadableEntryIsNotTakenForTheFaultOfALink() {
     byte[] entry = encode(new Command.Sweep(), 0, 0);
-    entry[Horizons.BYTES] = 99;
+    new Horizons(0, false, 0, 0).writeInto(entry, 0);
+    entry[entry.length - 1] = 99;
     assertThatIllegalStateException().isThrownBy(() -> applyAt(1, entry));
   }
 
@@ -253,7 +267,8 @@ class PartitionMachineTest {
 
   private long epochsSpentOnRecovery(long waiver) {
     long before = machine.state().epochs.epoch();
-    applyAt(++index, encode(new Command.RecoverLane(0, 0, waiver), 0, 0));
+    applyAt(
+        ++index, HorizonsTest.earlierEntry(0, false, false, new Command.RecoverLane(0, 0, waiver)));
     return machine.state().epochs.epoch() - before;
   }
 
@@ -282,6 +297,13 @@ class PartitionMachineTest {
     byte[] entry = encode(new Command.Call(0, request), 0, 0);
     horizons.writeInto(entry, 0);
     return applyAt(++index, entry);
+  }
+
+  private void callAsEarlier(
+      Request.Change request, long arrival, boolean stale, boolean guardsReports) {
+    applyAt(
+        ++index,
+        HorizonsTest.earlierEntry(arrival, stale, guardsReports, new Command.Call(0, request)));
   }
 
   private int row(long imsi) {

@@ -208,11 +208,10 @@ class SmsRegistrationsTest {
 
   private Answer apply(Command command) {
     byte[] entry = Horizons.reserve(new Encoder(), 0, 0).put(command).toBytes();
-    Horizons horizons =
-        earlierRelease
-            ? new Horizons(index, false, index, index, true)
-            : new Horizons(index, false, index, index);
-    horizons.writeInto(entry, 0);
+    new Horizons(index, false, index, index).writeInto(entry, 0);
+    if (earlierRelease) {
+      entry = HorizonsTest.earlierEntry(index, false, true, command);
+    }
     return machine.apply(++index, new Decoder(entry));
   }
 }
