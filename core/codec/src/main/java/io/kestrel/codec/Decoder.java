@@ -14,6 +14,7 @@ public final class Decoder {
   private byte[] bytes;
   private int end;
   private int position;
+  private byte[] lastShared = NOTHING;
 
   /** Reads nothing until it is {@linkplain #wrap wrapped} round some bytes. */
   public Decoder() {
@@ -86,6 +87,15 @@ public final class Decoder {
 
   public byte[] getBytes() {
     return getRaw(getInt());
+  }
+
+  /** Like {@link #getBytes}, for bytes that messages keep repeating. Do not change the array. */
+  public byte[] getSharedBytes() {
+    int at = take(getInt());
+    if (!hasRead(at, lastShared)) {
+      lastShared = Arrays.copyOfRange(bytes, at, position);
+    }
+    return lastShared;
   }
 
   public byte[] getRaw(int length) {

@@ -34,7 +34,7 @@ public record Subscription(
         in.getLong(),
         in.getBoolean(),
         in.getBoolean(),
-        in.getBytes(),
+        in.getSharedBytes(),
         in.getAll(StaticAddress::decode),
         in.getByte());
   }

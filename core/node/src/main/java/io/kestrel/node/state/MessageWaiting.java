@@ -120,8 +120,11 @@ public final class MessageWaiting {
     if (table.has(row, Flag.MEMORY_FULL) && !memoryAvailable) {
       return;
     }
-    for (ServiceCentre centre : waiting(row)) {
-      state.notices.oweAlert(table.imsi(row), centre, site);
+    for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
+      int id = table.waiting(row, place);
+      if (id != Catalogue.NONE) {
+        state.notices.oweAlert(table.imsi(row), state.centres.get(id), site);
+      }
     }
     clear(row);
   }

@@ -347,7 +347,9 @@ public final class Registrations {
 
   /** Removes the update that is owed, if any, and returns what it would have withdrawn. */
   private Withdrawn dropUpdate(int row) {
-    for (Owed owed : state.notices.of(state.subscribers.imsi(row))) {
+    List<Owed> debts = state.notices.of(state.subscribers.imsi(row));
+    for (int i = 0; i < debts.size(); i++) {
+      Owed owed = debts.get(i);
       if (owed.kind() == Owed.Kind.UPDATE) {
         state.notices.remove(owed.imsi(), owed.id());
         return owed.withdrawn();
