@@ -37,8 +37,8 @@ def write(lab: Lab, out: Path) -> None:
     shutil.copyfile(authority / "backup.key", out / "backup.key")
     shutil.copyfile(next(authority.glob("master-2*.key")), out / "master.key")
     with zipfile.ZipFile(out / "data.zip", "w", zipfile.ZIP_DEFLATED) as archive:
-        # Beside the shards' folders lie only the reserve and the audit log.
-        for file in sorted(data.glob("*/*/*")):
+        # This leaves out the locks, the reserve and the audit log.
+        for file in sorted(data.glob("*/*/*-*")):
             archive.write(file, file.relative_to(data))
 
 

@@ -66,4 +66,4 @@ class Mme:
                     continue
                 if message.command == d.CLR:
                     self.cancelled.add(message.text(d.USER_NAME))
-                self._socket.sendall(d.success(self.host, message))
+                self._socket.sendall(d.success(self.host, message, b""))

@@ -11,15 +11,19 @@ import static io.kestrel.interop.rig.TestLab.HSS;
 import static io.kestrel.interop.rig.TestLab.REALM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Message;
 import io.kestrel.interop.rig.Avps;
 import io.kestrel.interop.rig.Credentials;
 import io.kestrel.interop.rig.LabTest;
 import io.kestrel.interop.rig.Needs;
 import io.kestrel.interop.rig.OtpPeer;
 import io.kestrel.interop.rig.Phone;
+import io.kestrel.interop.rig.RawPeer;
 import io.kestrel.interop.rig.Request;
 import io.kestrel.interop.rig.TestLab;
 import io.kestrel.lab.LabShape;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -110,6 +114,27 @@ class RoutingTest extends LabTest {
 
     OtpPeer back = closedLater(new OtpPeer("old-hss", REALM)).listen(port);
     assertThat(answerer(mme, request)).isEqualTo(back.host());
+  }
+
+  @Test
+  void aRequestWhoseHssClosesWithoutAnAnswerGoesToTheNext() throws Exception {
+    int port = lab.sparePort();
+    OtpPeer spare = closedLater(new OtpPeer("spare-hss", REALM)).listen(port);
+    configure(
+        DIAL.formatted(spare.host(), port),
+        RANGE.formatted("old-hss." + REALM + ", " + spare.host()));
+    spare.awaitConnections(AGENTS);
+    RawPeer first = rawPeer("old-hss", "a");
+    OtpPeer mme = peer("resent", "a");
+
+    var answer = CompletableFuture.supplyAsync(() -> mme.askOnce(air(UNMOVED, 1)));
+    Message pending = first.read();
+    while (pending.commandCode() != Command.AUTHENTICATION_INFORMATION.code()) {
+      pending = first.read();
+    }
+    first.close();
+    assertThat(answer.get().result()).isEqualTo("2001");
+    assertThat(answer.get().text("Origin-Host")).isEqualTo(spare.host());
   }
 
   @Test

@@ -26,17 +26,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Opens the files that each release wrote. Their README says what is in them. */
 @ParameterizedClass
 @CsvSource({
-  "0.1.0, 27, mme-0, 001010000000097",
-  "0.2.0, 20, mme-0, 001010000000097",
-  "0.3.0, 27, mme-0, 001010000000097",
-  "0.4.0, 43, mme-2, 001010000000097",
-  "0.5.0, 52, mme-1, 001010000000002",
-  "0.6.0, 41, mme-0, 001010000000002"
+  "0.1.0, 27, mme-0, 001010000000097, 0",
+  "0.2.0, 20, mme-0, 001010000000097, 0",
+  "0.3.0, 27, mme-0, 001010000000097, 0",
+  "0.4.0, 43, mme-2, 001010000000097, 0",
+  "0.5.0, 52, mme-1, 001010000000002, 0",
+  "0.6.0, 41, mme-0, 001010000000002, 0"
 })
 @Timeout(value = 4, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EarlierReleaseTest {
 
   private static final String ATTACHED = "001010000000000";
+  private static final String CANCELLED = "001010000000003";
   private static final String DELETED = "001010000000098";
   private static final String CHANGED = "001010000000099";
 
@@ -44,10 +45,13 @@ class EarlierReleaseTest {
   private final long highestSeqIssued;
   private final String mme;
   private final String unregistered;
+  private final int cancelsOwed;
 
   @TempDir Path work;
 
-  EarlierReleaseTest(String release, long highestSeqIssued, String mme, String unregistered) {
+  EarlierReleaseTest(
+      String release, long highestSeqIssued, String mme, String unregistered, int cancelsOwed) {
+    this.cancelsOwed = cancelsOwed;
     this.mme = mme;
     this.unregistered = unregistered;
     files = Path.of("src/test/fixtures", release);
@@ -68,6 +72,7 @@ class EarlierReleaseTest {
         assertThat(api.get(ATTACHED).state().mme()).startsWith(mme + ".");
         assertThat(api.get(ATTACHED).state().nextSeq()).isGreaterThan(highestSeqIssued);
         assertThat(api.get(unregistered).state().mme()).isNull();
+        assertThat(api.get(CANCELLED).state().noticesOwed()).hasSize(cancelsOwed);
         assertThat(api.get(CHANGED))
             .extracting(SubscriberView::msisdn, SubscriberView::profile, SubscriberView::barred)
             .containsExactly("4477", "gold", true);

@@ -33,8 +33,10 @@ public final class Metrics implements AutoCloseable {
   }
 
   public void setCertificateExpiry(Instant expiry) {
-    certificateExpirySeconds.set(expiry.getEpochSecond());
-    registry.gauge("hss_agent_certificate_expiry_seconds", certificateExpirySeconds);
+    // Not before there is a value, which would raise an alert; and not twice, which logs a warning.
+    if (certificateExpirySeconds.getAndSet(expiry.getEpochSecond()) == 0) {
+      registry.gauge("hss_agent_certificate_expiry_seconds", certificateExpirySeconds);
+    }
   }
 
   @Override
