@@ -24,7 +24,8 @@ class CutOffTest {
   private static final String CHOOSY = "choosy." + Rig.REALM;
   private static final List<PeerRule> RULES =
       List.of(
-          new PeerRule(CHOOSY, Set.of(Role.MME), 3004, 3002, false, false, 0, List.of(), true),
+          new PeerRule(
+              CHOOSY, Set.of(Role.MME), 3004, 3002, false, false, 0, List.of(), true, false),
           Rig.ANYONE);
 
   private final Rig rig =

@@ -143,7 +143,8 @@ class NoticesTest {
   void aStrictPeerGetsNoDwrForSixSecondsAndItsUlrsAreOfUnknownAge() {
     Rig strict =
         new Rig(
-            new PeerRule(mme.host, Set.of(Role.MME), 3004, 3002, false, true, 0, List.of(), false));
+            new PeerRule(
+                mme.host, Set.of(Role.MME), 3004, 3002, false, true, 0, List.of(), false, false));
     TestPeer peer = strict.open("mme1");
     strict.advance(5900 * MS);
     assertThat(peer.inbox).isEmpty();

@@ -304,6 +304,7 @@ class OverloadTest {
                 false,
                 1000,
                 List.of(),
+                false,
                 false)));
     run(1000, () -> repeat(5, () -> mme(0).write(mme(0).air(imsi()))));
     assertThat(total("2001")).isBetween(1000, 1110);

@@ -39,7 +39,16 @@ class RoutingTest {
           PeerRule.of("smsc.epc.example", Role.SMS_CENTRE),
           PeerRule.of("dra.epc.example", Role.RELAY, Role.MME, Role.SMS_CENTRE),
           new PeerRule(
-              "*.secure.example", Set.of(Role.MME), 3004, 3002, true, false, 0, List.of(), false),
+              "*.secure.example",
+              Set.of(Role.MME),
+              3004,
+              3002,
+              true,
+              false,
+              0,
+              List.of(),
+              false,
+              false),
           PeerRule.of("*.epc.example", Role.MME));
   private static final AgentSettings SETTINGS =
       Rig.settings(
@@ -252,7 +261,8 @@ class RoutingTest {
     assertThatThrownBy(() -> Rig.settings(List.of(Rig.ANYONE), List.of(), SETTINGS.routes()))
         .hasMessageContaining("role hss");
     assertThatThrownBy(() ->
-            new PeerRule("mme", Set.of(Role.MME), 5001, 3002, false, false, 0, List.of(), false))
+            new PeerRule(
+                "mme", Set.of(Role.MME), 5001, 3002, false, false, 0, List.of(), false, false))
         .hasMessageContaining("not 5001");
   }
 }

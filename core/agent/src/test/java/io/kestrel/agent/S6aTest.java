@@ -109,7 +109,8 @@ class S6aTest {
   @Test
   void theBusyCodeIsSetForEachPeerAndReloads() {
     PeerRule mild =
-        new PeerRule(mme.host, Set.of(Role.MME), 5012, 3002, false, false, 0, List.of(), false);
+        new PeerRule(
+            mme.host, Set.of(Role.MME), 5012, 3002, false, false, 0, List.of(), false, false);
     rig.agent.reconfigure(Rig.settings(List.of(mild, Rig.ANYONE), List.of(), List.of()));
     assertThat(resultOf(mme.ulr(IMSI), Refusal.BUSY).code()).isEqualTo(5012);
   }

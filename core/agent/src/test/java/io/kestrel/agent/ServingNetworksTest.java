@@ -89,6 +89,7 @@ class ServingNetworksTest {
   }
 
   private static PeerRule limitedTo(String host, String... plmns) {
-    return new PeerRule(host, Set.of(Role.MME), 3004, 3002, false, false, 0, List.of(plmns), false);
+    return new PeerRule(
+        host, Set.of(Role.MME), 3004, 3002, false, false, 0, List.of(plmns), false, false);
   }
 }

@@ -42,6 +42,7 @@ public record DiameterConfig(
             false,
             0,
             List.of(),
+            false,
             false);
     var limits = new LimitsEntry(null, null, null, null, null, null);
     return new DiameterConfig(List.of(peer), List.of(), List.of(), List.of(), List.of(), limits);
@@ -57,7 +58,8 @@ public record DiameterConfig(
       @Default("false") boolean strictWatchdog,
       @Default("0") int maxRequestsPerSecond,
       @Default("[]") List<String> plmns,
-      @Default("false") boolean disconnectWhenCutOff)
+      @Default("false") boolean disconnectWhenCutOff,
+      @Default("false") boolean oneIdCounter)
       implements Entry<PeerRule> {
     @Override
     public PeerRule toSetting() {
@@ -70,7 +72,8 @@ public record DiameterConfig(
           strictWatchdog,
           maxRequestsPerSecond,
           plmns,
-          disconnectWhenCutOff);
+          disconnectWhenCutOff,
+          oneIdCounter);
     }
   }
 

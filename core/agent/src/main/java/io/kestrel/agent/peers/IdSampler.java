@@ -4,14 +4,16 @@ package io.kestrel.agent.peers;
 public final class IdSampler {
   private static final long GAP_NANOS = 200_000_000;
 
+  private final boolean wanted;
   private long sampledNanos;
 
-  IdSampler(long nowNanos) {
+  IdSampler(boolean wanted, long nowNanos) {
+    this.wanted = wanted;
     sampledNanos = nowNanos - GAP_NANOS;
   }
 
   public boolean takes(long nowNanos) {
-    boolean due = nowNanos - sampledNanos >= GAP_NANOS;
+    boolean due = wanted && nowNanos - sampledNanos >= GAP_NANOS;
     sampledNanos = due ? nowNanos : sampledNanos;
     return due;
   }

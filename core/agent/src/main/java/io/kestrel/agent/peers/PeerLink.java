@@ -414,7 +414,7 @@ public final class PeerLink implements Peer.Handler {
     Origin known = origins.get(key);
     if (known == null && origins.size() >= MAX_ORIGINS) {
       peers.client().reaches(id, ToNode.Reaches.ANY_HOST);
-      return new Origin(host, key, rule, opened().origin.sender(), opened().origin.sampler());
+      return new Origin(host, key, rule, opened().origin.sender(), new IdSampler(false, 0));
     }
     if (known == null) {
       peers.client().reaches(id, key);
@@ -426,7 +426,7 @@ public final class PeerLink implements Peer.Handler {
             key,
             rule,
             known == null ? new Sender(id, peers.nowNanos()) : known.sender(),
-            new IdSampler(peers.nowNanos()));
+            new IdSampler(rule.oneIdCounter(), peers.nowNanos()));
     origins.put(key, origin);
     if (peerHost == null || peerHost.key() == key) {
       peerHost = host;

@@ -17,6 +17,9 @@ import java.util.Set;
  * @param disconnectWhenCutOff whether a site that can register nobody sends the peer away, so that
  *     it attaches its phones elsewhere. It is off by default, since a peer with no other way would
  *     lose authentication too. Set it for one that reaches several sites (journal/lone-site.md).
+ * @param oneIdCounter whether it draws all its End-to-End ids from one counter. They then date a
+ *     retransmitted ULR, which spares nearly all 3002s at a failover. It is off by default, since a
+ *     host with two counters could so take a phone back (journal/narrow-refusals.md).
  */
 public record PeerRule(
     String host,
@@ -27,7 +30,8 @@ public record PeerRule(
     boolean strictWatchdog,
     int maxRequestsPerSecond,
     List<String> plmns,
-    boolean disconnectWhenCutOff) {
+    boolean disconnectWhenCutOff,
+    boolean oneIdCounter) {
   public static final String ANY_PLMN = "*";
   public static final int DEFAULT_BUSY_CODE = 3004;
   public static final int DEFAULT_FATE_UNKNOWN_CODE = 3002;
@@ -54,6 +58,7 @@ public record PeerRule(
         false,
         0,
         List.of(),
+        false,
         false);
   }
 

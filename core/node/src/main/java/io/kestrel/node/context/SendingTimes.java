@@ -7,9 +7,9 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayQueue;
 
 /**
- * Dates a retransmission by its End-to-End id. Most hosts draw those from a counter, so the
- * original was sent after any request with a slightly lower id, and agents sample when those were.
- * RFC 6733 3 does not demand a counter, so a host's own samples must show one.
+ * Dates a retransmission by its End-to-End id. If a host draws those from one counter, the original
+ * was sent after any request with a slightly lower id, and agents sample when those were. RFC 6733
+ * 3 does not demand a counter, so the operator must vouch for it, and the samples must bear it out.
  */
 public final class SendingTimes {
   /** More ids than a host uses while its samples are kept, and a 512th of all that there are. */

@@ -108,7 +108,9 @@ final class LocationUpdates {
     }
 
     private void submit(Command command) {
-      log.submit(command, arrivedNanos, blockedIndex, sentIndex(), this);
+      // The owner would place the arrival up to 0.15 s earlier, in which a busy phone moves often.
+      long arrivalIndex = blockedIndex > 0 ? blockedIndex : log.indexAt(arrivedNanos);
+      log.submit(command, arrivedNanos, arrivalIndex, sentIndex(), this);
     }
 
     private long sentIndex() {

@@ -100,6 +100,8 @@ public final class Registrations {
     boolean copy = overtaken || isCopy(row, horizons, request);
     if (!copy) {
       table.rememberRequest(row, request.requestKey());
+    } else if (overtaken) {
+      rememberOnce(row, request);
     }
     table.setCarrier(row, otherCarrier ? Carrier.of(Carrier.ANY_ROUTE, site) : carrier);
     table.setRegisteredIndex(row, index);
@@ -139,6 +141,7 @@ public final class Registrations {
     if (isAttachedAt(row, host)) {
       return accept(row, index, horizons, site, request, true);
     }
+    rememberOnce(row, request);
     long carrier = Carrier.of(request.connection(), site);
     if (state.notices.onReturn(request.imsi(), host.key(), carrier, horizons.quietIndex())) {
       carrier = Carrier.of(Carrier.ANY_ROUTE, site);
@@ -272,6 +275,13 @@ public final class Registrations {
       return byProfile;
     }
     return state.mmes.hasRoomFor(request.mme()) ? null : Refusal.BUSY;
+  }
+
+  /** Its agent may have sent another copy, which must not take effect after the ULA. */
+  private void rememberOnce(int row, Request.UpdateLocation overtaken) {
+    if (state.subscribers.requestAge(row, overtaken.requestKey()) < 0) {
+      state.subscribers.rememberRequest(row, overtaken.requestKey());
+    }
   }
 
   /** Tells each waiting ULR that would have left no trace, had it come just before this one. */

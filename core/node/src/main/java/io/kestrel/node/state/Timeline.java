@@ -7,6 +7,7 @@ final class Timeline {
   private final Timings timings;
   private final Marks fine;
   private final Marks coarse;
+  private final Marks latest;
   private long retransmissionIndex;
   private long quietIndex;
   private long expiredIndex;
@@ -14,10 +15,12 @@ final class Timeline {
   Timeline(Timings timings) {
     this.timings = timings;
     fine = new Marks(1200, timings.retransmissionNanos() + 2 * timings.callNanos());
+    latest = new Marks(32, 16 * Timings.TICK_NANOS);
     coarse = new Marks(128, timings.duplicateNanos() * 11 / 10);
   }
 
   void mark(long nowNanos, long appliedIndex) {
+    latest.mark(nowNanos, appliedIndex);
     if (fine.mark(nowNanos, appliedIndex)) {
       retransmissionIndex = fine.indexAt(nowNanos - timings.retransmissionNanos());
       quietIndex = fine.indexAt(nowNanos - timings.quietNanos());
@@ -45,7 +48,8 @@ final class Timeline {
   }
 
   long indexAt(long nanos) {
-    return fine.indexAt(nanos);
+    long index = latest.indexAt(nanos);
+    return index > 0 ? index : fine.indexAt(nanos);
   }
 
   /** A ring of times and indexes, evenly spread over a span. */

@@ -20,6 +20,7 @@ import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -35,7 +36,9 @@ public final class AgentHost extends Host {
       AgentSettings.of(
           "hss." + REALM,
           REALM,
-          List.of(PeerRule.of("*." + REALM, Role.MME, Role.SMS_CENTRE, Role.RELAY)));
+          List.of(
+              withOneIdCounter("mme1." + REALM),
+              PeerRule.of("*." + REALM, Role.MME, Role.SMS_CENTRE, Role.RELAY)));
 
   private record Front(Agent agent, Loop loop, Station station) {}
 
@@ -143,6 +146,20 @@ public final class AgentHost extends Host {
         operator.station.dial(next.endpoints());
       });
     }
+  }
+
+  private static PeerRule withOneIdCounter(String host) {
+    return new PeerRule(
+        host,
+        Set.of(Role.MME),
+        PeerRule.DEFAULT_BUSY_CODE,
+        PeerRule.DEFAULT_FATE_UNKNOWN_CODE,
+        false,
+        false,
+        0,
+        List.of(),
+        false,
+        true);
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.kestrel.simulator.traffic.Mme;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.Unchecked;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +44,24 @@ class NarrowRefusalsTest {
       s.succeed(back);
       s.assertServedOnlyBy(third(s));
       assertThat(s.cluster.total("updates_overtaken_total")).isOne();
+    });
+  }
+
+  /** Its agent gave up on a paused node, which then submits the call too. */
+  @Test
+  void anotherCopyOfAReturnThatWasOvertakenTakesNoEffect() {
+    tell(s -> {
+      leaveBehindAStall(s);
+      s.node(C).pause();
+      s.run(170);
+      Reply back = s.first.register(ALICE, C);
+      s.run(100);
+      s.succeed(third(s).register(ALICE, A));
+      endStall(s);
+      s.succeed(back);
+      s.node(C).resume();
+      s.run(500);
+      s.assertServedOnlyBy(third(s));
     });
   }
 
@@ -86,6 +105,23 @@ class NarrowRefusalsTest {
           .isEqualTo("3002");
       s.assertServedOnlyBy(s.second);
       assertThat(s.cluster.total("updates_refused_retransmitted_total")).isOne();
+    });
+  }
+
+  /** Only the first MME has the setting. This one's two processes began a few ids apart. */
+  @Test
+  void theIdsOfAnMmeDateNothingUnlessItIsKnownToHaveOneCounter() {
+    tell(s -> {
+      var ofOneProcess = Stream.generate(() -> Unchecked.pur(s.second, BOB)).limit(20).toList();
+      MessageWriter lost = Unchecked.ulr(s.second, ALICE).markRetransmitted();
+      s.succeed(s.first.register(ALICE, A));
+      for (MessageWriter request : ofOneProcess) {
+        Unchecked.send(s.second.port(), B, request);
+        s.run(250);
+      }
+      assertThat(Unchecked.summary(s.await(Unchecked.send(s.second.port(), C, lost))))
+          .isEqualTo("3002");
+      s.assertServedOnlyBy(s.first);
     });
   }
 
