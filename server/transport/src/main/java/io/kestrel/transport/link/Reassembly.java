@@ -28,7 +28,7 @@ final class Reassembly {
   private long next;
   private long highest = -1;
 
-  /** A piece is overdue once a later one has been here this long, and again at each half of it. */
+  /** A piece is overdue once a later one has been here this long, and again after twice that. */
   Reassembly(Consumer<Decoder> stream, long patienceNanos) {
     this.stream = stream;
     this.patienceNanos = patienceNanos;
@@ -67,7 +67,7 @@ final class Reassembly {
       Gap gap = gaps.remove();
       if (gap.asks < MOST_ASKS && isMissing(gap.number)) {
         ask.accept(gap.number);
-        asked.add(new Gap(gap.number, nowNanos + patienceNanos / 2, gap.asks + 1));
+        asked.add(new Gap(gap.number, nowNanos + 2 * patienceNanos, gap.asks + 1));
       }
     }
   }

@@ -109,8 +109,8 @@ final class Strands {
         room = Math.min(room - bytes, strand.room(false));
       }
     }
-    // More are dialled while one is still spare, since that takes three round trips.
-    if (far && used == usable.size() && (left > 0 || used > 1) && all.size() < MOST) {
+    // Dialling takes three round trips, so most are kept spare, for the burst after a pause.
+    if (far && 3 * used > usable.size() && (left > 0 || used > 1) && all.size() < MOST) {
       wantMore();
     }
     return left == 0;

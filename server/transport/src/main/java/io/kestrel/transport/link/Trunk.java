@@ -32,8 +32,8 @@ final class Trunk {
     this.thread = thread;
     this.id = id;
     this.peer = peer;
-    // A copy that is asked for then comes soon after TCP's first repair, should that fail.
-    var received = new Reassembly(this::receive, thread.settings.roundTripNanos() * 3 / 4);
+    // A copy that is asked for then comes soon after TCP's first repair, should that be late.
+    var received = new Reassembly(this::receive, thread.settings.roundTripNanos() / 3);
     strands = new Strands(far, dialler == null ? null : dialler::widen, received);
     Pacer pacer = thread.pacer(far);
     awaitWrite = () -> pacer.add(this);

@@ -1,4 +1,4 @@
-/** Links between processes: mutual TLS, a hello, then length-prefixed messages. */
+/** Links between processes, which share trunks of one or more connections under mutual TLS. */
 @NullMarked
 package io.kestrel.transport.link;
 

@@ -30,6 +30,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,24 @@ class LinksTest {
     }
     for (String expected : sent) {
       assertThat(node.next()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void aBusyTrunkBetweenSitesWidensFromEitherEndAndKeepsItsOrder() throws Exception {
+    for (boolean fromDialler : new boolean[] {true, false}) {
+      Peer node = new Peer(SHARD);
+      Peer agent = connect(node);
+      Peer sender = fromDialler ? agent : node;
+      Random random = new Random(1);
+      for (int wideRounds = 0; wideRounds < 5; ) {
+        wideRounds += node.connections.get() > 1 ? 1 : 0;
+        byte[] body = new byte[4 << 20];
+        random.nextBytes(body);
+        sender.send(out -> out.putBytes(body));
+        assertThat((fromDialler ? node : agent).next())
+            .isEqualTo("message " + Arrays.hashCode(body));
+      }
     }
   }
 
@@ -414,6 +433,7 @@ class LinksTest {
     final BlockingQueue<String> complaints = new LinkedBlockingQueue<>();
     final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     final Reactor reactor = new Reactor("peer", failures::add);
+    final AtomicInteger connections = new AtomicInteger();
     final Links links;
     final Endpoint self;
     InetSocketAddress address;
@@ -436,7 +456,10 @@ class LinksTest {
           new LinkSettings(
               partitions,
               roundTripNanos,
-              () -> tls,
+              () -> {
+                connections.incrementAndGet();
+                return tls;
+              },
               _ -> welcoming,
               new Complaints(complaints::add));
       this.self = self;
