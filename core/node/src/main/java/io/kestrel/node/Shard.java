@@ -137,7 +137,7 @@ public final class Shard implements Core {
     if (link.peer().role() == Endpoint.Role.AGENT) {
       fromAgent(link, ToNode.decode(message));
     } else {
-      fromShard(link, ToShard.decode(message));
+      fromShard(services.neighbours.at(link), message);
     }
   }
 
@@ -248,9 +248,8 @@ public final class Shard implements Core {
     }
   }
 
-  private void fromShard(Link link, ToShard message) {
-    Neighbour sender = services.neighbours.onMessage(link, message);
-    switch (message) {
+  private void fromShard(Neighbour sender, Decoder message) {
+    switch (services.neighbours.read(sender, message)) {
       case ToShard.Replication replication -> receive(sender, replication);
 
       case ToShard.Release release -> partitions.onRelease(release);
@@ -260,7 +259,7 @@ public final class Shard implements Core {
           partition.move.onWant(sender);
         }
       }
-      default -> {}
+      case ToShard.Heartbeat _, ToShard.Hosting _, ToShard.Dropped _, ToShard.Listed _ -> {}
     }
   }
 

@@ -1,5 +1,8 @@
 package io.kestrel.node.link;
 
+import io.kestrel.raft.Envelope;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
 import io.kestrel.protocol.Contact;
@@ -12,6 +15,30 @@ public final class Neighbour {
   final Contact contact;
   boolean flushesQuickly;
   boolean listed;
+  final LastEnvelopes received;
+  private final Outgoing outgoing;
+
+  /** A link encodes a message at once, so one of these serves for all. */
+  @SuppressWarnings("NullAway.Init")
+  private static final class Outgoing implements Encodable {
+    final LastEnvelopes sent;
+    int partition;
+    Envelope envelope;
+
+    Outgoing(int partitions) {
+      sent = new LastEnvelopes(partitions);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      sent.write(partition, envelope, out);
+    }
+
+    @Override
+    public String toString() {
+      return new ToShard.Replication(partition, envelope).toString();
+    }
+  }
 
   /** Whether it has been found to hold a replica of one of ours since its last heartbeat. */
   boolean partner;
@@ -22,6 +49,8 @@ public final class Neighbour {
     this.link = link;
     hosted = new ToShard.Hosting[partitions];
     this.contact = contact;
+    received = new LastEnvelopes(partitions);
+    outgoing = new Outgoing(partitions);
   }
 
   public Endpoint endpoint() {
@@ -29,7 +58,13 @@ public final class Neighbour {
   }
 
   public void send(ToShard message) {
-    link.send(message);
+    if (message instanceof ToShard.Replication(int partition, Envelope envelope)) {
+      outgoing.partition = partition;
+      outgoing.envelope = envelope;
+      link.send(outgoing);
+    } else {
+      link.send(message);
+    }
   }
 
   public boolean isWritable() {

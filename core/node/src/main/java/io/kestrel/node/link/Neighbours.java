@@ -1,5 +1,6 @@
 package io.kestrel.node.link;
 
+import io.kestrel.codec.Decoder;
 import static io.kestrel.codec.Endpoint.SITES;
 
 import io.kestrel.codec.Endpoint;
@@ -48,9 +49,17 @@ public final class Neighbours {
     }
   }
 
-  /** Notes a message, and acts on it if it is about the links themselves. Returns its sender. */
-  public Neighbour onMessage(Link link, ToShard message) {
-    Neighbour from = Objects.requireNonNull(neighbours.get(link));
+  public Neighbour at(Link link) {
+    return Objects.requireNonNull(neighbours.get(link));
+  }
+
+  /** Reads a message, and acts on it if it is about the links themselves. */
+  public ToShard read(Neighbour from, Decoder in) {
+    int site = from.endpoint().site();
+    if (site != context.site()) {
+      context.count(Stat.BYTES_FROM_SITES, Integer.BYTES + in.remaining());
+    }
+    ToShard message = from.received.read(in);
     from.contact.onMessage();
     switch (message) {
       case ToShard.Heartbeat heartbeat -> {
@@ -60,15 +69,15 @@ public final class Neighbours {
       case ToShard.Listed _ -> from.listed = true;
       case ToShard.Hosting hosting -> {
         from.hosted[hosting.partition()] = hosting;
-        chooseHost(link.peer().site(), hosting.partition());
+        chooseHost(site, hosting.partition());
       }
       case ToShard.Dropped dropped -> {
         from.hosted[dropped.partition()] = null;
-        chooseHost(link.peer().site(), dropped.partition());
+        chooseHost(site, dropped.partition());
       }
-      default -> {}
+      case ToShard.Replication _, ToShard.Want _, ToShard.Release _ -> {}
     }
-    return from;
+    return message;
   }
 
   /** Only a shard that may have to take a partition over from us needs one at every pulse. */

@@ -75,8 +75,8 @@ public sealed interface ToShard extends Encodable {
     }
   }
 
-  static ToShard decode(Decoder in) {
-    int tag = in.getByte();
+  /** Tag 0 is {@link LastEnvelopes}' own. */
+  static ToShard decode(int tag, Decoder in) {
     return switch (tag) {
       case 1 -> new Heartbeat(in.getBoolean(), in.getBoolean());
       case 2 -> new Replication(in.getShort(), Envelope.decode(in));

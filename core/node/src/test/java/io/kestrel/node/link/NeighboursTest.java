@@ -97,7 +97,8 @@ class NeighboursTest {
           public void close() {}
         };
     neighbours.onOpen(link);
-    neighbours.onMessage(link, new ToShard.Hosting(0, generation, Readiness.RECOVERING));
+    var hosting = new ToShard.Hosting(0, generation, Readiness.RECOVERING);
+    neighbours.read(neighbours.at(link), new Decoder(Encoder.bytesOf(hosting)));
     return peer;
   }
 }
