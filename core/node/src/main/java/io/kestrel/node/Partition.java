@@ -1,5 +1,7 @@
 package io.kestrel.node;
 
+import static io.kestrel.codec.Invariant.check;
+
 import io.kestrel.codec.Endpoint;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
@@ -34,7 +36,6 @@ final class Partition implements Checkpoints.Subject {
   final Move move;
   final Deliveries deliveries;
 
-  boolean superseded;
   boolean appliesSoon;
   private final int id;
   private final Services shard;
@@ -44,8 +45,7 @@ final class Partition implements Checkpoints.Subject {
   private final Chore sweepChore;
   private Checkpoints.Mark mark;
   private ToShard.Hosting announced;
-  private boolean recovering;
-  private boolean closed;
+  private Phase phase = Phase.RECOVERING;
   private long ownedNanos;
   private long inTouchNanos;
 
@@ -77,7 +77,9 @@ final class Partition implements Checkpoints.Subject {
     replica.start(vouched);
     deliveries.start(log);
     move.start();
-    recovering = replica.isRecovering();
+    if (!replica.isRecovering()) {
+      enter(Phase.RUNNING);
+    }
 
     ownedNanos = context.nowNanos() - context.timings.callNanos();
     inTouchNanos = ownedNanos;
@@ -97,7 +99,7 @@ final class Partition implements Checkpoints.Subject {
   }
 
   void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
-    if (recovering || superseded || announced.readiness() == Readiness.GONE) {
+    if (phase != Phase.RUNNING || announced.readiness() == Readiness.GONE) {
       reply.accept(Refusal.NOT_HERE.answer());
     } else if (isApart() && isBetterServedElsewhere(request)) {
       reply.accept(Refusal.NOT_HERE.answer());
@@ -116,10 +118,13 @@ final class Partition implements Checkpoints.Subject {
     deliveries.tick(announced.readiness());
     doChores();
 
-    move.tick(recovering);
+    move.tick(phase != Phase.RUNNING);
     // Its own generation may be above any that a peer reports, if it once asked in vain.
-    superseded |=
-        recovering && !shard.placement.isHere(id) && shard.neighbours.servesAt(context.site(), id);
+    if (isRecovering()
+        && !shard.placement.isHere(id)
+        && shard.neighbours.servesAt(context.site(), id)) {
+      enter(Phase.SUPERSEDED);
+    }
     Readiness readiness = readiness();
     long generation = replica.generation();
     if (readiness != announced.readiness() || generation != announced.generation()) {
@@ -132,7 +137,16 @@ final class Partition implements Checkpoints.Subject {
   }
 
   boolean isRecovering() {
-    return recovering;
+    return phase == Phase.RECOVERING;
+  }
+
+  boolean isSuperseded() {
+    return phase == Phase.SUPERSEDED;
+  }
+
+  void enter(Phase next) {
+    check(next.compareTo(phase) >= 0, "a replica never goes back to an earlier phase");
+    phase = next;
   }
 
   /** Whether it acts as if cut off from the other sites, so that its log stands still. */
@@ -141,7 +155,7 @@ final class Partition implements Checkpoints.Subject {
   }
 
   boolean isFit() {
-    return !recovering
+    return phase == Phase.RUNNING
         && !shard.stopping
         && !move.isLeaving()
         && !shard.log.isStalled()
@@ -176,7 +190,7 @@ final class Partition implements Checkpoints.Subject {
   }
 
   void close() {
-    closed = true;
+    enter(Phase.CLOSED);
     deliveries.close();
     log.setRefusing(true);
     replica.close();
@@ -212,7 +226,7 @@ final class Partition implements Checkpoints.Subject {
 
   @Override
   public boolean isClosed() {
-    return closed;
+    return phase == Phase.CLOSED;
   }
 
   @Override
@@ -271,7 +285,7 @@ final class Partition implements Checkpoints.Subject {
     if (shard.stopping || move.isLeaving()) {
       return Readiness.GONE;
     }
-    if (recovering) {
+    if (phase != Phase.RUNNING) {
       return Readiness.RECOVERING;
     }
     boolean ownerless = context.nanosSince(ownedNanos) >= context.timings.callNanos();
@@ -283,8 +297,8 @@ final class Partition implements Checkpoints.Subject {
   private void doChores() {
     PartitionState state = log.state();
     lane.coverRows(state.subscribers.size());
-    if (recovering && lane.isOpen()) {
-      recovering = false;
+    if (isRecovering() && lane.isOpen()) {
+      enter(Phase.RUNNING);
       context.count(Stat.RECOVERIES_FINISHED);
     }
     if (replica.owner() == Replica.NO_OWNER || replica.isBehind()) {

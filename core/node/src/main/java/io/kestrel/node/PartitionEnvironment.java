@@ -163,7 +163,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
     if (!moved) {
       throw SupersededException.byProcess(partition.id());
     }
-    partition.superseded = true;
+    partition.enter(Phase.SUPERSEDED);
   }
 
   @Override
@@ -171,7 +171,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
     if (partition.replica.lastIndex() > 0) {
       throw SupersededException.byWaiver(partition.id());
     }
-    partition.superseded = true;
+    partition.enter(Phase.SUPERSEDED);
   }
 
   @Override

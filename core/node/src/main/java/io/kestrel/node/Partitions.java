@@ -91,7 +91,7 @@ final class Partitions implements Replay {
   void tick() {
     for (int i = hosted.size() - 1; i >= 0; i--) {
       Partition partition = hosted.get(i);
-      if (partition.superseded) {
+      if (partition.isSuperseded()) {
         drop(partition);
       } else {
         partition.tick();

@@ -267,7 +267,7 @@ public final class Shard implements Core {
     Partition partition = partitions.get(message.partition());
     if (message.envelope().to() != context.site()) {
       services.neighbours.relay(message);
-    } else if (partition != null && !partition.superseded && !partition.isApart()) {
+    } else if (partition != null && !partition.isSuperseded() && !partition.isApart()) {
       partition.replica.receive(
           message.envelope(),
           answer -> sender.send(new ToShard.Replication(message.partition(), answer)));

@@ -50,17 +50,25 @@ final class LastEnvelopes {
     if (sites == 0) {
       throw new MalformedException("partition " + partition + " has had no envelope");
     }
-    return new ToShard.Replication(partition, new Envelope(sites >> Byte.SIZE, sites & 0xff,
-        fields[at + FROM_GENERATION], fields[at + TO_GENERATION], fields[at + TERM], Message.decode(in)));
+    return new ToShard.Replication(
+        partition,
+        new Envelope(
+            sites >> Byte.SIZE,
+            sites & 0xff,
+            fields[at + FROM_GENERATION],
+            fields[at + TO_GENERATION],
+            fields[at + TERM],
+            Message.decode(in)));
   }
 
   /** Returns whether the last one was the same. */
   private boolean keep(int partition, Envelope envelope) {
     int at = placeOf(partition);
     return (swap(at + SITES, envelope.from() << Byte.SIZE | envelope.to())
-        | swap(at + FROM_GENERATION, envelope.fromGeneration())
-        | swap(at + TO_GENERATION, envelope.toGeneration())
-        | swap(at + TERM, envelope.term())) == 0;
+            | swap(at + FROM_GENERATION, envelope.fromGeneration())
+            | swap(at + TO_GENERATION, envelope.toGeneration())
+            | swap(at + TERM, envelope.term()))
+        == 0;
   }
 
   /** Stores a value, and returns the bits that it changed. */

@@ -1,11 +1,11 @@
 package io.kestrel.node.link;
 
-import io.kestrel.raft.Envelope;
-import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
 import io.kestrel.protocol.Contact;
+import io.kestrel.raft.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /** Another shard at the far end of an open link, and what it has said that it hosts. */

@@ -1,8 +1,8 @@
 package io.kestrel.node.link;
 
-import io.kestrel.codec.Decoder;
 import static io.kestrel.codec.Endpoint.SITES;
 
+import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
 import io.kestrel.node.context.Context;

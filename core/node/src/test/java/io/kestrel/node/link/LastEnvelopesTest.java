@@ -2,13 +2,14 @@ package io.kestrel.node.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
-import java.util.SplittableRandom;
+
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.raft.Envelope;
 import io.kestrel.raft.Message;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 
 class LastEnvelopesTest {
   private final LastEnvelopes sender = new LastEnvelopes(2);
@@ -19,9 +20,17 @@ class LastEnvelopesTest {
     var random = new SplittableRandom(1);
     for (int i = 0; i < 2000; i++) {
       int from = random.nextInt(3);
-      var envelope = new Envelope(from, (from + random.nextInt(1, 3)) % 3, random.nextInt(2), random.nextInt(2), random.nextInt(2), new Message.Probe(i));
+      var envelope =
+          new Envelope(
+              from,
+              (from + random.nextInt(1, 3)) % 3,
+              random.nextInt(2),
+              random.nextInt(2),
+              random.nextInt(2),
+              new Message.Probe(i));
       int partition = random.nextInt(2);
-      assertThat(receiver.read(send(partition, envelope))).isEqualTo(new ToShard.Replication(partition, envelope));
+      assertThat(receiver.read(send(partition, envelope)))
+          .isEqualTo(new ToShard.Replication(partition, envelope));
     }
   }
 

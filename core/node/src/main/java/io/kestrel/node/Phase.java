@@ -1,0 +1,14 @@
+package io.kestrel.node;
+
+/**
+ * The life of a {@link Partition} in one process. It passes through these in order, and may skip
+ * any.
+ */
+enum Phase {
+  /** Its disk cannot be trusted, until it has caught up and its lane has a new epoch. */
+  RECOVERING,
+  RUNNING,
+  /** Another replica has its place at this site. It is dropped at the next tick. */
+  SUPERSEDED,
+  CLOSED
+}
