@@ -13,21 +13,12 @@ import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
-import java.util.EnumSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a request is served here, relayed or rejected (RFC 6733 6.1). */
 final class Router {
   private static final int NO_ROUTE = -1;
-  private static final EnumSet<Command> FROM_AN_HSS =
-      EnumSet.of(
-          Command.CANCEL_LOCATION,
-          Command.INSERT_SUBSCRIBER_DATA,
-          Command.DELETE_SUBSCRIBER_DATA,
-          Command.RESET,
-          Command.ALERT_SERVICE_CENTRE);
-
   private final Arrival latest = new Arrival();
   private final Peers peers;
   private final Transactions transactions;
@@ -82,7 +73,7 @@ final class Router {
         throw new DiameterException(Result.LOOP_DETECTED);
       }
     }
-    if (FROM_AN_HSS.contains(request.command())) {
+    if (request.command().isFromHss()) {
       String target = targetOfOtherHss(link, fields);
       relay.forward(relay.prepare(link, proxiable(request)), List.of(target));
       return;

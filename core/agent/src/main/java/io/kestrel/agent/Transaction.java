@@ -1,9 +1,8 @@
 package io.kestrel.agent;
 
 import io.kestrel.agent.messages.Asked;
-import io.kestrel.agent.messages.NodeRequests;
+import io.kestrel.agent.messages.Handler;
 import io.kestrel.agent.messages.RequestFields;
-import io.kestrel.agent.messages.Results;
 import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
@@ -16,15 +15,17 @@ import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
-import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A request that we serve, from its arrival to its answer. The record is then used for another. */
 // Only a record that has been opened is read.
 @SuppressWarnings("NullAway.Init")
-final class Transaction extends Call {
+final class Transaction extends Call implements Handler.Caller {
   /** Relays a request that names a number, if its holder is another HSS's. */
   interface Elsewhere {
     /** {@code imsi} is {@link Digits#NONE} if none of our subscribers has the number. */
@@ -34,7 +35,7 @@ final class Transaction extends Call {
   PeerLink link;
   Origin origin;
   final Envelope envelope = new Envelope();
-  private final BiConsumer<Transaction, Answer> finish;
+  private final Transactions transactions;
   Asked asked;
   long subscriber;
 
@@ -59,28 +60,34 @@ final class Transaction extends Call {
   /** The last subscriber that was asked because it seemed to have the request's number. */
   long holder = Digits.NONE;
 
-  Transaction(BiConsumer<Transaction, Answer> finish) {
-    this.finish = finish;
+  Transaction(Transactions transactions) {
+    this.transactions = transactions;
   }
 
   @Override
   protected void onAnswer(Answer answer) {
-    finish.accept(this, answer);
+    transactions.finish(this, answer);
   }
 
   /** Takes the request whose fields the link holds, and whose AVPs {@link #envelope} has kept. */
-  void open(PeerLink link, Origin origin, Message request, Arrival arrival, long nowNanos) {
+  void open(
+      PeerLink link,
+      Origin origin,
+      Handler handler,
+      Message request,
+      Arrival arrival,
+      long nowNanos) {
     retry = null;
     holder = Digits.NONE;
     RequestFields fields = link.fields();
     this.link = link;
     this.origin = origin;
 
-    this.asked = Asked.of(request.command(), fields);
+    this.asked = Asked.of(handler, fields);
     this.subscriber = fields.subscriber();
     // Vectors are as good late as early, so an AIR's wait does not count against its call.
     this.arrivedNanos =
-        request.command() == Command.AUTHENTICATION_INFORMATION ? nowNanos : arrival.arrivedNanos();
+        handler.work() == Handler.Work.AUTHENTICATION ? nowNanos : arrival.arrivedNanos();
     this.retransmitted = request.isRetransmitted() || arrival.isHeldUp();
     this.heldUpNanos =
         retransmitted && !request.isRetransmitted()
@@ -91,10 +98,37 @@ final class Transaction extends Call {
   }
 
   Command command() {
-    return asked.command();
+    return asked.handler().command();
   }
 
-  long requestKey() {
+  @Override
+  public Host host() {
+    return origin.host();
+  }
+
+  @Override
+  public long mmeConnection() {
+    link.noteMme(origin);
+    return link.id();
+  }
+
+  @Override
+  public boolean isRetransmitted() {
+    return retransmitted;
+  }
+
+  @Override
+  public void ask(Request request) {
+    transactions.call(this, request);
+  }
+
+  @Override
+  public void askForHolder(long msisdn, LongFunction<Request> request) {
+    transactions.callForHolder(this, msisdn, request);
+  }
+
+  @Override
+  public long requestKey() {
     return Hashes.requestKey(origin.hostKey(), envelope.endToEndId());
   }
 
@@ -102,13 +136,13 @@ final class Transaction extends Call {
     if (heldUpNanos >= 0 && request instanceof Request.UpdateLocation update) {
       return new Request.HeldUp(heldUpNanos, update);
     }
-    return retransmitted ? NodeRequests.retransmitted(request) : request;
+    return retransmitted && request instanceof PeerReport report && report.mayUndoLaterNews()
+        ? new Request.Retransmitted(report)
+        : request;
   }
 
-  /** Whether it reports a change, so that its original may have made one. */
   boolean isUpdate() {
-    return command() != Command.AUTHENTICATION_INFORMATION
-        && command() != Command.SEND_ROUTING_INFO_FOR_SM;
+    return asked.handler().work() == Handler.Work.UPDATE;
   }
 
   /** Busy says that nothing happened, which we cannot know of a retransmitted update. */
@@ -124,8 +158,8 @@ final class Transaction extends Call {
 
   Result resultOf(Answer answer) {
     return answer instanceof Answer.Refused(Refusal reason)
-        ? Results.of(command(), reason, busy(), fateUnknown())
-        : Results.of(asked, answer);
+        ? asked.handler().resultOf(reason, busy(), fateUnknown())
+        : asked.handler().resultOf(asked, answer);
   }
 
   Result fateUnknown() {

@@ -1,9 +1,8 @@
 package io.kestrel.agent;
 
 import io.kestrel.agent.messages.AnswerEncoder;
-import io.kestrel.agent.messages.NodeRequests;
+import io.kestrel.agent.messages.Handler;
 import io.kestrel.agent.messages.RequestFields;
-import io.kestrel.agent.messages.ServingNetworks;
 import io.kestrel.agent.overload.Admission;
 import io.kestrel.agent.overload.Admission.Verdict;
 import io.kestrel.agent.overload.Arrival;
@@ -26,7 +25,6 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
 import java.util.ArrayDeque;
-import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +40,6 @@ final class Transactions {
   private final MessageWriter out = new MessageWriter();
   private final Long2ObjectHashMap<Transaction> updates = new Long2ObjectHashMap<>();
   private final ArrayDeque<Transaction> spare = new ArrayDeque<>();
-  private final BiConsumer<Transaction, Answer> finisher = this::finish;
   private final Peers peers;
   private final NodeClient client;
 
@@ -66,7 +63,7 @@ final class Transactions {
    */
   Transaction next() {
     if (spare.isEmpty()) {
-      spare.push(new Transaction(finisher));
+      spare.push(new Transaction(this));
     }
     return spare.getFirst();
   }
@@ -77,11 +74,12 @@ final class Transactions {
     Origin origin = link.origin();
     Command command = request.command();
     RequestFields fields = link.fields();
-    NodeRequests.validate(command, fields);
+    Handler handler = Handler.of(command);
+    handler.validate(fields);
     link.authorise(origin, command.application());
-    if (command == Command.AUTHENTICATION_INFORMATION
-        && !ServingNetworks.allow(fields, origin.rule(), peers.settings())) {
-      peers.log().add(ServingNetworks.describeRefusal(fields));
+    String objection = handler.objection(fields, origin.rule(), peers.settings());
+    if (objection != null) {
+      peers.log().add(objection);
       throw new DiameterException(Result.AUTHORIZATION_REJECTED);
     }
     if (next().envelope.heldBytes() > MAX_HELD_BYTES) {
@@ -91,7 +89,7 @@ final class Transactions {
       client.sample(origin.hostKey(), request.endToEndId(), arrival.echoNanos());
     }
     Transaction transaction = spare.pop();
-    transaction.open(link, origin, request, arrival, client.nowNanos());
+    transaction.open(link, origin, handler, request, arrival, client.nowNanos());
     transaction.elsewhere = elsewhere;
     if (transaction.retransmitted && joinOriginal(transaction)) {
       peers.metrics().count(AgentMetrics.Event.RETRY_JOINED);
@@ -130,7 +128,6 @@ final class Transactions {
   }
 
   private void start(Transaction transaction, RequestFields fields) {
-    Origin origin = transaction.origin;
     transaction.place = admission.enter(transaction.command());
     transaction.link.begin();
     if (transaction.isUpdate()) {
@@ -139,53 +136,26 @@ final class Transactions {
     if (fields.has(Avp.RE_SYNCHRONIZATION_INFO)) {
       peers.metrics().count(AgentMetrics.Event.RESYNCHRONISATION);
     }
-    switch (transaction.command()) {
-      case AUTHENTICATION_INFORMATION ->
-          call(transaction, NodeRequests.authenticate(fields, origin.hostKey()));
-      case UPDATE_LOCATION -> {
-        transaction.link.noteMme(origin);
-        call(
-            transaction,
-            NodeRequests.updateLocation(
-                fields,
-                origin.host(),
-                transaction.requestKey(),
-                transaction.link.id(),
-                transaction.retransmitted,
-                peers.settings().homePlmns()));
-      }
-      case PURGE_UE -> call(transaction, NodeRequests.purge(fields, origin.hostKey()));
-      case NOTIFY -> call(transaction, NodeRequests.notification(fields, origin.hostKey()));
-      case SEND_ROUTING_INFO_FOR_SM ->
-          callForUser(transaction, fields, NodeRequests.routeSms(fields, origin.host()));
-      case REPORT_SM_DELIVERY_STATUS ->
-          callForUser(transaction, fields, NodeRequests.reportDelivery(fields, origin.host()));
-      default -> throw new IllegalStateException(transaction.command() + " passed validation");
-    }
+    transaction.asked.handler().start(fields, peers.settings(), transaction);
   }
 
-  private void call(Transaction transaction, Request request) {
+  void call(Transaction transaction, Request request) {
     client.call(transaction, transaction.marked(request), transaction.arrivedNanos);
   }
 
-  private void callForUser(
-      Transaction transaction, RequestFields fields, LongFunction<Request> request) {
-    if (fields.imsi() == Digits.NONE) {
-      new NumberedCall(client, fields.msisdn()) {
-        @Override
-        protected Request requestFor(long imsi) {
-          transaction.holder = imsi;
-          return transaction.marked(request.apply(imsi));
-        }
+  void callForHolder(Transaction transaction, long msisdn, LongFunction<Request> request) {
+    new NumberedCall(client, msisdn) {
+      @Override
+      protected Request requestFor(long imsi) {
+        transaction.holder = imsi;
+        return transaction.marked(request.apply(imsi));
+      }
 
-        @Override
-        protected void onResult(Answer answer) {
-          finish(transaction, answer);
-        }
-      }.start(transaction.arrivedNanos);
-    } else {
-      call(transaction, request.apply(fields.imsi()));
-    }
+      @Override
+      protected void onResult(Answer answer) {
+        finish(transaction, answer);
+      }
+    }.start(transaction.arrivedNanos);
   }
 
   /**
@@ -209,7 +179,7 @@ final class Transactions {
     return true;
   }
 
-  private void finish(Transaction original, Answer answer) {
+  void finish(Transaction original, Answer answer) {
     long nowNanos = client.nowNanos();
     admission.release(original.command(), original.place);
     original.link.end();

@@ -44,6 +44,29 @@ public enum Command {
     return abbreviation;
   }
 
+  /** Whether it is an HSS that sends the request. */
+  public boolean isFromHss() {
+    return switch (this) {
+      case CANCEL_LOCATION,
+          INSERT_SUBSCRIBER_DATA,
+          DELETE_SUBSCRIBER_DATA,
+          RESET,
+          ALERT_SERVICE_CENTRE ->
+          true;
+      case UPDATE_LOCATION,
+          AUTHENTICATION_INFORMATION,
+          PURGE_UE,
+          NOTIFY,
+          SEND_ROUTING_INFO_FOR_SM,
+          REPORT_SM_DELIVERY_STATUS,
+          CAPABILITIES_EXCHANGE,
+          DEVICE_WATCHDOG,
+          DISCONNECT_PEER,
+          UNKNOWN ->
+          false;
+    };
+  }
+
   static Command find(int code, int applicationId) {
     for (Command command : ALL) {
       if (command.code == code && command.application.id() == applicationId) {

@@ -6,6 +6,15 @@ import io.kestrel.codec.MalformedException;
 
 /** A peer's news of a phone, which a later registration may have outdated. */
 public sealed interface PeerReport extends Request.Keyed, Request.Change {
+  /** Whether a late copy could do harm. */
+  default boolean mayUndoLaterNews() {
+    return switch (this) {
+      case Purge _, ReportDelivery _ -> true;
+      // A repeated "ready for SM" can at worst alert an SMS centre once more.
+      case Notify notify -> notify.removeSmsRegistration();
+    };
+  }
+
   /** SM-Delivery-Cause (TS 29.338 5.3.3.19), in the order of its values. */
   enum DeliveryCause {
     MEMORY_FULL,

@@ -157,7 +157,20 @@ public final class RequestFields {
     return originRealm.network;
   }
 
-  void require(Avp avp) {
+  /** Checks the AVPs that every request about a subscriber needs, and those given. */
+  void requireForSubscriber(Avp[] required) {
+    requireValid();
+    require(Avp.SESSION_ID);
+    require(Avp.AUTH_SESSION_STATE);
+    for (Avp avp : required) {
+      require(avp);
+    }
+    if (subscriber() == Digits.NONE) {
+      throw DiameterException.missing(Avp.MSISDN);
+    }
+  }
+
+  private void require(Avp avp) {
     if (!has(avp)) {
       throw DiameterException.missing(avp);
     }

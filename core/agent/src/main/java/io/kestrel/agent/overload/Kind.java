@@ -1,5 +1,6 @@
 package io.kestrel.agent.overload;
 
+import io.kestrel.agent.messages.Handler;
 import io.kestrel.diameter.Command;
 import io.kestrel.protocol.Timings;
 
@@ -28,9 +29,11 @@ enum Kind {
   }
 
   static Kind of(Command command) {
-    return command == Command.AUTHENTICATION_INFORMATION
-        ? AUTHENTICATION
-        : command == Command.SEND_ROUTING_INFO_FOR_SM ? QUERY : UPDATE;
+    return switch (Handler.of(command).work()) {
+      case AUTHENTICATION -> AUTHENTICATION;
+      case QUERY -> QUERY;
+      case UPDATE -> UPDATE;
+    };
   }
 
   /**
