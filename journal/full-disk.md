@@ -41,4 +41,7 @@ That makes it rare, but a rival can still fill the disk while the log holds giga
 |---|---|
 | From the 32 MiB | One snapshot is 26 MB. A rival takes what the first frees, the second empties the reserve, and a restart in a split finds no room for its epoch. |
 | Overwrite a spare file in place, and swap names | No new blocks on ext4, but none saved on a copy-on-write file system, and the spare keeps data under an old key. |
-| **Further pieces, for one snapshot of each shard** | Chosen. A snapshot that has used them up waits, and leaves the 32 alone. |
+| **Further pieces, for one snapshot of each shard** | Chosen. A snapshot that has used them up waits, and leaves the last 16 alone. |
+
+The first version passed in the simulator, whose writes always succeed, and stayed full on a 40 MB tmpfs. The logs had spent the snapshots' pieces before they stood still, and
+the least log of 64 MiB a shard had left most partitions without a first snapshot. Snapshots now get half of the 32 too, and the room overrules both that minimum and the segments' size.

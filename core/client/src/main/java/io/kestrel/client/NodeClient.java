@@ -109,6 +109,11 @@ public final class NodeClient implements Core {
     return replicas.isServingAtHome();
   }
 
+  /** How many have none. */
+  public int unservedAtHome() {
+    return replicas.unservedAtHome();
+  }
+
   /** Whether every partition has a SERVING replica within reach, at any site. */
   public boolean reachesEveryOwner() {
     return replicas.isServingSomewhere();

@@ -80,6 +80,13 @@ final class ReplicaMap {
     return true;
   }
 
+  int unservedAtHome() {
+    return (int)
+        IntStream.range(0, partitions)
+            .filter(partition -> offer(partition, homeSite, Readiness.SERVING, 0) == null)
+            .count();
+  }
+
   boolean isServingSomewhere() {
     return IntStream.range(0, partitions)
         .allMatch(partition -> nearest(partition, Readiness.SERVING, 0) != null);

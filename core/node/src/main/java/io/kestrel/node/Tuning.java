@@ -8,7 +8,7 @@ package io.kestrel.node;
  * @param retainedEntries how far an absent follower may fall behind before it needs a partition's
  *     state
  * @param windowEntries the most entries, proposals or queries under way in one partition
- * @param minLogBytes checkpoints keep the write-ahead log no shorter than this
+ * @param minLogBytes checkpoints keep the write-ahead log no shorter than this, if it has room
  * @param maxLogBytes and no longer than this; in between, its length follows the state's size
  * @param settleNanos how long a site must be fit before ownership begins to return to it
  * @param suspendNanos how long a site's replica must be silent before it is suspended; the cluster

@@ -31,7 +31,9 @@ public final class Transfers {
   /** The transfers to one site. Only the last has chunks left to send. */
   private final class Way {
     final List<SnapshotSender> senders = new ArrayList<>();
-    double windowChunks;
+    int windowChunks;
+    int confirmedChunks;
+    boolean anyWasPrompt;
     long leastTripNanos;
     long dueNanos;
 
@@ -46,19 +48,27 @@ public final class Transfers {
     }
 
     void proceed(long nowNanos) {
+      if (senders.isEmpty()) {
+        return;
+      }
       long tripNanos = Math.min(leastTripNanos, pace.roundTripNanos());
-      long gapNanos = Math.max(MIN_GAP_NANOS, (long) (tripNanos / windowChunks));
+      long gapNanos = Math.max(MIN_GAP_NANOS, tripNanos / windowChunks);
       for (int i = 0; i < CHUNKS_PER_TURN && nowNanos - dueNanos >= 0 && hasRoom(); i++) {
         senders.getLast().sendNext(scratch);
         dueNanos = nowNanos - Math.min(nowNanos - dueNanos, CHUNKS_PER_TURN * gapNanos) + gapNanos;
       }
     }
 
+    /** A pause at either end delays some chunks of a window, and a queue delays them all. */
     void onConfirmed(long tripNanos) {
       leastTripNanos = Math.min(leastTripNanos, tripNanos);
-      boolean queued = tripNanos - leastTripNanos > pace.roundTripNanos() / 3;
-      windowChunks =
-          Math.clamp(windowChunks + (queued ? -0.25 : 0.5), MIN_WINDOW_CHUNKS, MAX_WINDOW_CHUNKS);
+      anyWasPrompt |= tripNanos - leastTripNanos < pace.roundTripNanos() / 3;
+      if (++confirmedChunks >= windowChunks) {
+        int wanted = anyWasPrompt ? windowChunks * 3 / 2 : windowChunks * 2 / 3;
+        windowChunks = Math.clamp(wanted, MIN_WINDOW_CHUNKS, MAX_WINDOW_CHUNKS);
+        confirmedChunks = 0;
+        anyWasPrompt = false;
+      }
     }
 
     private boolean hasRoom() {
@@ -66,7 +76,7 @@ public final class Transfers {
       for (int i = 0; i < senders.size(); i++) {
         unconfirmed += senders.get(i).unconfirmed();
       }
-      return unconfirmed < windowChunks && !senders.isEmpty() && senders.getLast().canSend();
+      return unconfirmed < windowChunks && senders.getLast().canSend();
     }
   }
 

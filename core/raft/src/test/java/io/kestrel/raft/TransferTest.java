@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +66,19 @@ class TransferTest {
     trio.sites[2].logTooLong = true;
     trio.cutOff[1] = true;
     assertThat(trio.change(0).applied).isTrue();
+  }
+
+  @Test
+  void aStateThatAnEarlierReleaseWroteToItsLogIsReplayed() {
+    var position = new Position(trio.sites[2].replica.term(), 1000);
+    byte[] head = new Encoder().putLong(0).putLong(7).toBytes();
+    byte[] tail = new Encoder().putLong(8).toBytes();
+    List<byte[]> disk = new ArrayList<>(trio.sites[2].disk);
+    disk.add(Encoder.bytesOf(new LogRecord.Received(0, false, position, HardState.NOBODY, head)));
+    disk.add(Encoder.bytesOf(new LogRecord.Received(1, true, position, HardState.NOBODY, tail)));
+    trio.insert(2, disk, true);
+    assertThat(trio.sites[2].values).containsExactly(7L, 8L);
+    assertThat(trio.sites[2].replica.appliedIndex()).isEqualTo(1000);
   }
 
   private int checkpointAt() {

@@ -100,6 +100,11 @@ public final class AdminServer implements AutoCloseable {
     metrics.setCertificateExpiry(expiry);
   }
 
+  /** Whether the agent has yet to listen for Diameter, which {@code /readyz} then says. */
+  public void setStarting(boolean starting) {
+    cluster.setStarting(starting);
+  }
+
   /** Whether the agent keeps its peers out for a restore, which the status then shows. */
   public void setRestoring(boolean restoring) {
     cluster.setRestoring(restoring);

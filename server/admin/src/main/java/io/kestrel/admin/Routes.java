@@ -140,6 +140,10 @@ final class Routes {
       throw new ApiException(
           ApiException.UNAVAILABLE, "some partitions are served at no site within reach");
     }
+    if (cluster.isStarting()) {
+      throw new ApiException(
+          ApiException.UNAVAILABLE, "no peer is admitted until this site has caught up");
+    }
     if (cluster.isRestoring()) {
       throw new ApiException(ApiException.UNAVAILABLE, "no peer is admitted during a restore");
     }

@@ -16,15 +16,20 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
 /** An agent's admin API, on a reactor and links of its own so that it never delays Diameter. */
 final class AdminEndpoint implements Closeable {
+  private static final Duration POLL = Duration.ofMillis(50);
+
   private final Reactor reactor = new Reactor("admin");
   private final NodeClient client;
   private final AdminServer server;
@@ -50,8 +55,28 @@ final class AdminEndpoint implements Closeable {
     List<AgentThread> threads = new ArrayList<>();
     agents.forEach((thread, agent) -> threads.add(new AgentThread(agent, thread)));
     server = new AdminServer(settings, reactor, client, threads);
+    server.setStarting(true);
     server.reportCertificateExpiry(configuration.certificateExpiry());
     server.setRestoring(configuration.process().awaitsRestore());
+  }
+
+  /** Blocks until the agent should take Diameter peers, as this API's links see the cluster. */
+  void awaitOpening() throws InterruptedException {
+    var opening = new Opening();
+    long startNanos = System.nanoTime();
+    Supplier<Boolean> isDue =
+        () ->
+            opening.isDue(
+                Duration.ofNanos(System.nanoTime() - startNanos),
+                client.unservedAtHome(),
+                client.reachesAnOwner());
+    while (!CompletableFuture.supplyAsync(isDue, reactor).join()) {
+      Thread.sleep(POLL);
+    }
+  }
+
+  void onOpened() {
+    server.setStarting(false);
   }
 
   /** Reads all that a reload needs, and returns the step that applies it. */

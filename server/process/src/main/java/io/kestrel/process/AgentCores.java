@@ -24,8 +24,9 @@ final class AgentCores {
   private final DiameterEndpoint diameter;
   private final AdminEndpoint admin;
 
+  /** Opens the links, and returns once Diameter listens, which waits for the site to catch up. */
   AgentCores(Configuration configuration, ClusterLinks links, List<Reactor> reactors)
-      throws IOException {
+      throws IOException, InterruptedException {
     started = configuration;
     ClusterConfig cluster = configuration.cluster();
     List<Switchboard.Line> lines = new ArrayList<>();
@@ -45,7 +46,10 @@ final class AgentCores {
       lines.add(new Switchboard.Line(agent, reactor));
     }
     admin = new AdminEndpoint(configuration, links, agents);
+    links.open();
+    admin.awaitOpening();
     diameter = new DiameterEndpoint(configuration, agents, new Switchboard(lines));
+    admin.onOpened();
   }
 
   /** Reads and checks all that a reload needs, and returns the step that applies it. */

@@ -14,7 +14,7 @@ final class AgentProcess implements Service {
   private final List<Reactor> reactors;
   private final AgentCores agent;
 
-  AgentProcess(Configuration configuration) throws IOException {
+  AgentProcess(Configuration configuration) throws IOException, InterruptedException {
     links = new ClusterLinks(configuration);
     PrivateFiles.createFolder(configuration.process().dataDir());
     WarmUp.run(configuration.process().dataDir().resolve("warm-up"), BufferedDrbg::new);
@@ -23,7 +23,6 @@ final class AgentProcess implements Service {
             .mapToObj(thread -> new Reactor("agent-" + thread))
             .toList();
     agent = new AgentCores(configuration, links, reactors);
-    links.open();
   }
 
   @Override

@@ -86,12 +86,16 @@ final class NodeProcess implements Service {
       shards.add(reactors.get(index), core);
       links.start(reactors.get(index), core, configuration.self().endpoint(index));
     }
-    agent = configuration.self().hasAgent() ? new AgentCores(configuration, links, reactors) : null;
-    links.open();
     if (!vitals.opensAll(currentKey)) {
       rewriteFiles();
     }
     var _ = measuring.scheduleWithFixedDelay(this::measure, 0, MEASURE_SECONDS, TimeUnit.SECONDS);
+    if (configuration.self().hasAgent()) {
+      agent = new AgentCores(configuration, links, reactors);
+    } else {
+      agent = null;
+      links.open();
+    }
   }
 
   @Override

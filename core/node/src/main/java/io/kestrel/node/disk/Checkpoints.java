@@ -84,6 +84,7 @@ public final class Checkpoints {
   private long logBytes;
   private long usualLogBytes;
 
+  private long segmentLogBytes;
   private long begunLogBytes;
   private long creditBytes;
   private long creditedLogBytes;
@@ -165,8 +166,13 @@ public final class Checkpoints {
     // At its limit the log takes half of the room that it could. The snapshots may need the rest.
     long affordable =
         Math.max(logBytes / 3 + store.freeBytes() / 3, stateBytes / MOST_STATE_PER_LOG);
-    usualLogBytes =
-        Math.clamp(Math.min(stateBytes / STATE_PER_LOG, affordable), minLogBytes, maxLogBytes);
+    long wanted = Math.clamp(stateBytes / STATE_PER_LOG, minLogBytes, maxLogBytes);
+    usualLogBytes = Math.clamp(affordable, 1, wanted);
+    // The log is deleted in whole segments, which such a disk may have no room for.
+    if (affordable < wanted && log.totalBytes() - segmentLogBytes > usualLogBytes / 2) {
+      segmentLogBytes = log.totalBytes();
+      store.endSegment();
+    }
   }
 
   private void begin(Job begun) {

@@ -20,8 +20,10 @@ import java.util.function.Consumer;
  * <p>Only snapshots can shorten a log, so there are further pieces for one snapshot of each shard.
  */
 public final class Reserve {
-  /** These are for the logs alone. */
   static final int PIECES = 32;
+
+  /** No snapshot takes these. The logs spend some of the others before they stand still. */
+  static final int LAST_PIECES = PIECES / 2;
 
   private static final int MAX_PIECE_BYTES = 1 << 20;
 
@@ -50,7 +52,7 @@ public final class Reserve {
 
     @Override
     public <T> T writeSnapshot(Write<T> write) throws IOException {
-      return repeat(write, PIECES);
+      return repeat(write, LAST_PIECES);
     }
 
     @Override

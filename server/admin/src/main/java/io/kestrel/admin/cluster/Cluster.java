@@ -40,6 +40,7 @@ public final class Cluster {
   private final int site;
   private volatile Topology topology;
   private volatile boolean restoring;
+  private volatile boolean starting;
   private volatile @Nullable SqnMark sqnMark;
 
   public Cluster(
@@ -54,6 +55,14 @@ public final class Cluster {
 
   public void reconfigure(Topology topology) {
     this.topology = topology;
+  }
+
+  public void setStarting(boolean starting) {
+    this.starting = starting;
+  }
+
+  public boolean isStarting() {
+    return starting;
   }
 
   public void setRestoring(boolean restoring) {

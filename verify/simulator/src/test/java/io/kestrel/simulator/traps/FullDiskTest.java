@@ -71,6 +71,20 @@ class FullDiskTest {
     });
   }
 
+  @Test
+  void theLogKeepsToTheRoomThatItHas() {
+    tell(s -> {
+      register(s, 40);
+      long bytesOf40 = bytesOnDisk(s);
+      disk(s).setCapacity(5 * bytesOf40);
+      for (int i = 0; i < 240; i++) {
+        register(s, 1);
+        assertThat(disk(s).isFull()).isFalse();
+      }
+      disk(s).setCapacity(Long.MAX_VALUE);
+    });
+  }
+
   private static void register(Story s, int times) {
     for (int i = 0; i < times; i++) {
       s.succeed(s.first.register(ALICE, B));
