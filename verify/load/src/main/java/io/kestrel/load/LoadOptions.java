@@ -45,6 +45,9 @@ public final class LoadOptions {
       description = "Transmissions of a request, each at another site (default: ${DEFAULT-VALUE}).")
   public int attempts = 3;
 
+  @Option(names = "--doic", description = "MMEs offer DOIC, and withhold AIRs when asked to.")
+  public boolean doic;
+
   @Option(
       names = "--pace-us",
       description = "The longest gap between a thread's turns (default: ${DEFAULT-VALUE}).")

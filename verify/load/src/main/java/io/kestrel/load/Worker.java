@@ -83,6 +83,7 @@ final class Worker implements Turns.Work, AutoCloseable {
             options.home == null || share.adversary() != null ? -1 : options.home - 1,
             1_000_000L * options.timeoutMillis,
             options.attempts,
+            options.doic,
             Instant.now().getEpochSecond(),
             turns.clock,
             new SplittableRandom(options.trafficSeed * 65_536 + share.mmes().first()),

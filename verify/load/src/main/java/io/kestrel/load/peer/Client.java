@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
@@ -31,6 +32,7 @@ public final class Client {
   private final Consumer<Message> requests;
   private final List<AgentLink> links = new ArrayList<>();
   private final MessageWriter out = new MessageWriter();
+  private final Abatement abatement = new Abatement();
   private final byte[] sessionId;
   private final UnsafeBuffer sessionNumber;
   private final byte[] origin;
@@ -100,10 +102,13 @@ public final class Client {
   /** Sends to this site first. */
   public void send(Transaction transaction, int site) {
     transaction.endToEndId = ++endToEndId;
-    if (links.get(site).isUsable()) {
+    boolean withheld =
+        transaction.command() == Command.AUTHENTICATION_INFORMATION
+            && abatement.withholds(network.random(), network.nowNanos());
+    if (!withheld && links.get(site).isUsable()) {
       transmit(transaction, site);
     } else {
-      transaction.transmissionFailed(Transaction.NO_CONNECTION);
+      transaction.transmissionFailed(withheld ? Transaction.WITHHELD : Transaction.NO_CONNECTION);
       transaction.onGivenUp();
     }
   }
@@ -144,6 +149,9 @@ public final class Client {
   }
 
   void onAnswer(Transaction transaction, Message answer, Result result) {
+    if (network.doic()) {
+      abatement.read(answer, network.nowNanos());
+    }
     if (result.equals(Result.TOO_BUSY) || result.equals(Result.UNABLE_TO_DELIVER)) {
       onFailed(transaction, result);
     } else {
@@ -183,6 +191,9 @@ public final class Client {
         .putEncoded(common);
     if (transaction.inDoubt) {
       out.markRetransmitted();
+    }
+    if (network.doic() && transaction.command().application() == Application.S6A) {
+      Abatement.offer(out);
     }
     transaction.write(out);
     link.send(out.end());

@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
  * @param home the site that all send to first, or -1 if they are spread over the sites
  * @param timeoutNanos how long a client waits for each transmission's answer
  * @param attempts how many transmissions a request may have
+ * @param doic whether MMEs offer DOIC, and withhold AIRs when they are asked to
  * @param startSeconds the wall-clock time of the start, which keeps ids apart between runs
  * @param foreseen hears of each transaction shortly before its answer is handled
  */
@@ -22,6 +23,7 @@ public record Network(
     int home,
     long timeoutNanos,
     int attempts,
+    boolean doic,
     long startSeconds,
     LongSupplier clock,
     RandomGenerator random,

@@ -19,6 +19,9 @@ public abstract class Transaction {
   /** In place of a result: the answer cannot be read, or is not this request's. */
   public static final Result MALFORMED = Result.base(4);
 
+  /** In place of a result: it was not sent, on an overload report. */
+  public static final Result WITHHELD = Result.base(5);
+
   int endToEndId;
   int attempts;
   int site;
@@ -55,6 +58,7 @@ public abstract class Transaction {
       case 2 -> "connection lost";
       case 3 -> "no connection";
       case 4 -> "malformed";
+      case 5 -> "withheld";
       default -> result.toString();
     };
   }
