@@ -59,7 +59,12 @@ final class Relay {
       case WAIT -> link.begin();
       case REFUSE, REFUSE_FOR_ALL -> {
         peers.metrics().count(AgentMetrics.Event.SHED);
-        throw undeliverable;
+        transactions.reject(
+            link,
+            transactions.next().envelope,
+            request.command(),
+            link.fields().subscriber(),
+            undeliverable);
       }
     }
   }

@@ -59,6 +59,24 @@ class RelayFailoverTest {
   }
 
   @Test
+  void aBurstWaitsForAStalledPeer() {
+    TestPeer first = rig.open(FIRST);
+    first.writable = false;
+    for (int i = 0; i < 30_000; i++) {
+      mme.write(mme.air(IMSI));
+    }
+    rig.advance(400 * MS);
+    assertThat(first.inbox).hasSizeBetween(10_000, 15_000);
+    while (!first.inbox.isEmpty()) {
+      while (!first.inbox.isEmpty()) {
+        first.write(first.answer(first.read(), Result.SUCCESS));
+      }
+      rig.advance(MS);
+    }
+    assertThat(mme.inbox).hasSize(30_000).allMatch(answer -> Result.of(answer).isSuccess());
+  }
+
+  @Test
   void aRequestThatKillsEachPeerIsNotSentForEver() {
     List<TestPeer> connections = Stream.generate(() -> rig.open(FIRST)).limit(4).toList();
     mme.write(mme.air(IMSI));

@@ -25,6 +25,7 @@ public final class Admission {
 
   private static final int ROUTE_WINDOWS = 3;
   private static final long ROUTE_STUCK_NANOS = 2_000_000_000;
+  private static final int UPDATE_LEAD = 20;
   private static final int FIRST_ROUTE = Kind.RELAYED.ordinal();
 
   /** What becomes of a request. */
@@ -107,15 +108,13 @@ public final class Admission {
   /** The same, for a request that is relayed along the route at this position in the settings. */
   public Verdict admitToRoute(
       Sender sender, int route, Message request, RequestFields fields, Arrival arrival) {
-    Verdict verdict = arrival.verdict;
-    return verdict != null
-        ? verdict
-        : routeGate(route)
-            .offer(
-                sender.backlog(FIRST_ROUTE + route),
-                request,
-                arrival,
-                fields.priorityOr(limits.defaultPriority()));
+    if (arrival.verdict != null) {
+      return arrival.verdict;
+    }
+    // All classes share this gate, and an attach that is under way comes before a new one.
+    int lead = Kind.of(request.command()) == Kind.UPDATE ? UPDATE_LEAD : 0;
+    int priority = fields.priorityOr(limits.defaultPriority()) - lead;
+    return routeGate(route).offer(sender.backlog(FIRST_ROUTE + route), request, arrival, priority);
   }
 
   public Gate routeGate(int route) {

@@ -4,7 +4,6 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Our open requests on one connection. Each ends exactly once: with its answer, or with null. */
@@ -22,9 +21,13 @@ final class AwaitedAnswers {
     private @Nullable Consumer<@Nullable Message> done;
     private Awaited older = this;
     private Awaited newer = this;
+    private @Nullable Awaited nextInSlot;
   }
 
-  private final Int2ObjectHashMap<Awaited> open = new Int2ObjectHashMap<>();
+  /** By the low bits of the Hop-by-Hop id. Ids rise by one, so neighbours share cache lines. */
+  private @Nullable Awaited[] slots = new Awaited[16];
+
+  private int open;
 
   /** Stands between the newest and the oldest, and ends the list of spare ones. */
   private final Awaited head = new Awaited();
@@ -33,11 +36,11 @@ final class AwaitedAnswers {
   private int spares;
 
   boolean isEmpty() {
-    return open.isEmpty();
+    return open == 0;
   }
 
   boolean isFull() {
-    return open.size() >= MAX_OPEN;
+    return open >= MAX_OPEN;
   }
 
   void add(Message request, long subscriber, long nowNanos, Consumer<@Nullable Message> done) {
@@ -51,18 +54,29 @@ final class AwaitedAnswers {
     awaited.older = head.older;
     head.older.newer = awaited;
     head.older = awaited;
-    open.put(awaited.hopByHopId, awaited);
+    if (++open <= slots.length) {
+      index(awaited);
+    } else {
+      slots = new Awaited[2 * slots.length];
+      for (Awaited each = head.newer; !each.equals(head); each = each.newer) {
+        index(each);
+      }
+    }
   }
 
   /** The request that this answers, if there is one. Others are dropped (RFC 6733 section 3). */
   @Nullable Awaited find(Message answer) {
-    Awaited awaited = open.get(answer.hopByHopId());
+    Awaited awaited = slots[answer.hopByHopId() & slots.length - 1];
+    while (awaited != null && awaited.hopByHopId != answer.hopByHopId()) {
+      awaited = awaited.nextInSlot;
+    }
     return awaited == null || awaited.command != answer.command() ? null : awaited;
   }
 
   void end(Awaited awaited, @Nullable Message answer) {
     Consumer<@Nullable Message> done = Objects.requireNonNull(awaited.done);
-    open.remove(awaited.hopByHopId);
+    unindex(awaited);
+    open--;
     awaited.older.newer = awaited.newer;
     awaited.newer.older = awaited.older;
     awaited.done = null;
@@ -83,9 +97,28 @@ final class AwaitedAnswers {
   }
 
   void abandon() {
-    while (!open.isEmpty()) {
+    while (open > 0) {
       end(head.newer, null);
     }
+  }
+
+  private void index(Awaited awaited) {
+    int slot = awaited.hopByHopId & slots.length - 1;
+    awaited.nextInSlot = slots[slot];
+    slots[slot] = awaited;
+  }
+
+  private void unindex(Awaited awaited) {
+    int slot = awaited.hopByHopId & slots.length - 1;
+    if (awaited.equals(slots[slot])) {
+      slots[slot] = awaited.nextInSlot;
+      return;
+    }
+    Awaited before = Objects.requireNonNull(slots[slot]);
+    while (!awaited.equals(before.nextInSlot)) {
+      before = Objects.requireNonNull(before.nextInSlot);
+    }
+    before.nextInSlot = awaited.nextInSlot;
   }
 
   private Awaited takeSpare() {
@@ -96,6 +129,6 @@ final class AwaitedAnswers {
   }
 
   private long longestWaitNanos(long nowNanos) {
-    return open.isEmpty() ? 0 : nowNanos - head.newer.sentNanos;
+    return open == 0 ? 0 : nowNanos - head.newer.sentNanos;
   }
 }

@@ -29,7 +29,7 @@ public record Route(String realm, String firstImsi, String lastImsi, List<String
   /** The IMSI is {@link Digits#NONE} if the request has none. */
   public boolean matches(String destinationRealm, long imsi) {
     if (!realm.isEmpty()) {
-      return realm.equalsIgnoreCase(destinationRealm);
+      return realm.equals(destinationRealm) || realm.equalsIgnoreCase(destinationRealm);
     }
     // Packed digits follow a leading 1.
     long lead = Math.powExact(10L, firstImsi.length());

@@ -23,7 +23,8 @@ public final class DiameterSockets {
 
   private final Reactor reactor;
   private final List<SocketConnection> connections = new ArrayList<>();
-  private final byte[] reads = new byte[SocketConnection.READ_BYTES];
+  private final byte[] reads = new byte[ReadBudget.READ_BYTES];
+  private final ReadBudget budget = new ReadBudget();
 
   public DiameterSockets(Reactor reactor) {
     this.reactor = reactor;
@@ -77,6 +78,10 @@ public final class DiameterSockets {
     connection.start(tls, opened);
   }
 
+  ReadBudget budget() {
+    return budget;
+  }
+
   Reactor reactor() {
     return reactor;
   }
@@ -86,6 +91,7 @@ public final class DiameterSockets {
   }
 
   private void endTurn() {
+    budget.endTurn();
     for (int i = connections.size() - 1; i >= 0; i--) {
       if (!connections.get(i).endTurn()) {
         connections.remove(i);

@@ -1,5 +1,7 @@
 package io.kestrel.transport.diameter;
 
+import static io.kestrel.transport.diameter.ReadBudget.READ_BYTES;
+
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.peer.Connection;
@@ -10,7 +12,6 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -27,9 +28,7 @@ import org.jspecify.annotations.Nullable;
  * so that even a killed process leaves nothing behind to arrive late.
  */
 final class SocketConnection implements Connection {
-  static final int READ_BYTES = 32 << 10;
-  private static final int LEAST_GATHER_BYTES = 4 << 10;
-  private static final int READS_PER_TURN = 4;
+  private static final int LEAST_GATHER_BYTES = 1 << 10;
   private static final WriteBufferWaterMark LONG_QUEUE =
       new WriteBufferWaterMark(256 << 10, 1 << 20);
   private static final long MAX_QUEUED_BYTES = 16 << 20;
@@ -71,10 +70,7 @@ final class SocketConnection implements Connection {
     setOption(ChannelOption.TCP_NODELAY, true);
     setOption(ChannelOption.SO_LINGER, 0);
     channel.config().setWriteBufferWaterMark(LONG_QUEUE);
-    channel
-        .config()
-        .setRecvByteBufAllocator(
-            new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(READS_PER_TURN));
+    channel.config().setRecvByteBufAllocator(sockets.budget().forConnection(accepted));
     channel.pipeline().addLast(new Meter());
     if (tls != null) {
       channel.pipeline().addLast(tls);
@@ -182,7 +178,7 @@ final class SocketConnection implements Connection {
       return;
     }
     gathered = null;
-    gatherBytes = Math.clamp(2L * bytes.readableBytes(), LEAST_GATHER_BYTES, READ_BYTES);
+    gatherBytes = Math.clamp(2L * bytes.readableBytes(), LEAST_GATHER_BYTES, LONG_QUEUE.high());
     // A fresh clock: the process may have been paused since these messages were judged.
     boolean late = System.nanoTime() - gatheredNanos > limitNanos;
     if (late || channel.bytesBeforeWritable() > MAX_QUEUED_BYTES) {
@@ -218,6 +214,7 @@ final class SocketConnection implements Connection {
   /** Sits next to the socket, below TLS: counts what is written and times what is read. */
   private final class Meter extends ChannelDuplexHandler {
     private boolean filled;
+    private int reads;
 
     @Override
     public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
@@ -229,6 +226,7 @@ final class SocketConnection implements Connection {
     public void channelRead(ChannelHandlerContext context, Object bytes) {
       reactor.tick();
       heard = true;
+      reads++;
       filled = ((ByteBuf) bytes).readableBytes() == READ_BYTES;
       arrivals.onRead(filled, reactor.lastPollNanos(), reactor.nowNanos());
       context.fireChannelRead(bytes);
@@ -236,7 +234,8 @@ final class SocketConnection implements Connection {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-
+      sockets.budget().count(accepted ? reads : 0);
+      reads = 0;
       if (filled) {
         arrivals.onBacklog(System.nanoTime());
       }
