@@ -28,10 +28,11 @@ import picocli.CommandLine.Option;
 public final class OverloadCommand implements Callable<Integer> {
   private static final double GROWTH = 1.15;
   private static final Duration STEP = Duration.ofSeconds(3);
+  private static final Duration REST = Duration.ofSeconds(5);
   private static final Duration CALM = Duration.ofSeconds(10);
 
   /** The search ends when so many steps in a row serve less than this share of their rates. */
-  private static final int SHORT_STEPS = 3;
+  private static final int SHORT_STEPS = 2;
 
   private static final double SERVED_SHARE = 0.95;
   private static final double BEHIND_MILLIS = 100;
@@ -83,22 +84,29 @@ public final class OverloadCommand implements Callable<Integer> {
 
   private void play(Trial trial, Rates first) throws InterruptedException {
     trial.warmUp(first, load.warmUp);
-    search(trial, first);
+    // The first search can end early, on code that has yet to be compiled for so much load.
+    search(trial, first, "first search");
+    rest(trial, first.times(0.5 * capacity / first.total()), "first rest");
+    search(trial, first.times(capacity / first.total()), "search");
     Rates full = first.times(capacity / first.total());
     Rates normal = full.times(0.5);
-    trial.phase("rest");
-    trial.load().setRates(normal);
-    trial.watch(CALM);
-    summary.measure(trial, "before", CALM);
+    rest(trial, normal, "rest");
+    summary.measure(trial, "before", REST);
     trial.load().setRates(full.times(factor));
     summary.measure(trial, "overload", duration);
     trial.load().setRates(normal);
     summary.measure(trial, "after", CALM);
   }
 
+  private static void rest(Trial trial, Rates rates, String phase) throws InterruptedException {
+    trial.phase(phase);
+    trial.load().setRates(rates);
+    trial.watch(REST);
+  }
+
   /** The capacity is the most that any step served, also beyond the first refusals. */
-  private void search(Trial trial, Rates first) throws InterruptedException {
-    trial.phase("search");
+  private void search(Trial trial, Rates first, String phase) throws InterruptedException {
+    trial.phase(phase);
     int shortSteps = 0;
     for (Rates rates = first; shortSteps < SHORT_STEPS; rates = rates.times(GROWTH)) {
       trial.load().setRates(rates);
