@@ -76,6 +76,19 @@ final class Queries {
     }
   }
 
+  boolean hasConfirmed() {
+    return !confirmed.isEmpty();
+  }
+
+  void expectConfirmed(long settledIndex) {
+    for (Waiting read : confirmed) {
+      if (read.readIndex > settledIndex) {
+        return;
+      }
+      read.query.expect();
+    }
+  }
+
   void onApplied(long appliedIndex) {
     while (!confirmed.isEmpty() && confirmed.getFirst().readIndex <= appliedIndex) {
       confirmed.remove().query.onDone(true);

@@ -183,6 +183,7 @@ public final class Replica<R> {
   /** Tells the machine of the commands that {@link #apply} will bring. */
   public void expect() {
     applier.expectCommitted();
+    queries.expectConfirmed(hardState.settledIndex());
   }
 
   /** Applies what is committed. The replicas of a shard do so together, once a turn. */
@@ -336,7 +337,7 @@ public final class Replica<R> {
   }
 
   private void advance() {
-    if (applier.hasWork()) {
+    if (applier.hasWork() || queries.hasConfirmed()) {
       env.requestApply();
     } else {
       serveWaiting();

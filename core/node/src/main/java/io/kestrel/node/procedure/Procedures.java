@@ -4,7 +4,6 @@ import io.kestrel.node.context.Context;
 import io.kestrel.node.lane.Lane;
 import io.kestrel.node.notice.Deliveries;
 import io.kestrel.node.state.Command;
-import io.kestrel.node.state.MessageWaiting;
 import io.kestrel.node.state.PartitionLog;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Maintenance;
@@ -29,6 +28,7 @@ public final class Procedures {
   private final Authentication authentication;
   private final Deliveries deliveries;
   private final LocationUpdates updates;
+  private final SmsRouting routing;
   private final IntToLongFunction nextSeq;
   private final List<Held> held = new ArrayList<>();
 
@@ -43,6 +43,7 @@ public final class Procedures {
     this.authentication = authentication;
     this.deliveries = deliveries;
     updates = new LocationUpdates(context, log);
+    routing = new SmsRouting(context, log);
     nextSeq = row -> lane.shownSeq(row, log.state().subscribers.offset(row), log.state().epochs);
   }
 
@@ -53,7 +54,7 @@ public final class Procedures {
       case Request.HeldUp(long ageNanos, Request.UpdateLocation ulr) ->
           register(ulr, log.indexAt(arrivedNanos - ageNanos), arrivedNanos, reply);
       case PeerReport.Purge pur -> purge(pur, arrivedNanos, reply);
-      case Request.RouteSms srr -> routeSms(srr, arrivedNanos, reply);
+      case Request.RouteSms srr -> routing.serve(srr, arrivedNanos, reply);
       case Request.FindNumber find ->
           read(find.fresh(), arrivedNanos, reply, () -> log.state().numbers.find(find.msisdn()));
       case Provision.Get get ->
@@ -122,25 +123,6 @@ public final class Procedures {
     } else {
       change(request, arrivedNanos, reply);
     }
-  }
-
-  /** An SRR for an absent subscriber is a write. The local copy guesses which kind this one is. */
-  private void routeSms(Request.RouteSms request, long arrivedNanos, Consumer<Answer> reply) {
-    if (MessageWaiting.mustStore(request, log.state().messageWaiting.route(request))) {
-      change(request, arrivedNanos, reply);
-      return;
-    }
-    log.query(
-        arrivedNanos,
-        current -> {
-          Answer answer =
-              current ? log.state().messageWaiting.route(request) : Refusal.BUSY.answer();
-          if (MessageWaiting.mustStore(request, answer)) {
-            change(request, arrivedNanos, reply);
-          } else {
-            reply.accept(answer);
-          }
-        });
   }
 
   /** Each site authenticates from its own copy, so a change waits briefly for the third as well. */

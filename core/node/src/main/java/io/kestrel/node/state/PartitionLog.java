@@ -139,22 +139,31 @@ public final class PartitionLog {
   }
 
   public void query(long bornNanos, Query query) {
-    if (refusing) {
-      query.onDone(false);
-      return;
-    }
-    long askedNanos = context.nowNanos();
-    replica.query(
-        current -> {
-          if (current) {
-            wasCurrentAt(askedNanos);
+    read(
+        bornNanos,
+        new Read(this) {
+          @Override
+          protected void onResult(boolean current) {
+            query.onDone(current);
           }
-          query.onDone(current);
-        },
-        bornNanos);
+        });
   }
 
-  private void wasCurrentAt(long nanos) {
+  public void read(long bornNanos, Read read) {
+    if (refusing) {
+      read.onResult(false);
+    } else {
+      read.askedNanos = context.nowNanos();
+      replica.query(read, bornNanos);
+    }
+  }
+
+  /** Has what an SRR reads fetched with the rows of the next entries. */
+  public void expectSrr(long imsi) {
+    state().subscribers.expectSrr(imsi, machine.commons.lookahead);
+  }
+
+  void wasCurrentAt(long nanos) {
     if (!everCurrent || nanos - currentNanos > 0) {
       everCurrent = true;
       currentNanos = nanos;

@@ -27,7 +27,7 @@ public final class PartitionState {
   final Provisioner provisioner = new Provisioner(this);
   final Unlocated unlocated = new Unlocated(this);
   final SmsRegistrations smsRegistrations = new SmsRegistrations(this);
-  final Profiles profiles = new Profiles();
+  final Profiles profiles;
   final Catalogue<ServingNode> mmes;
   final Catalogue<ServiceCentre> centres =
       new Catalogue<>(
@@ -44,6 +44,7 @@ public final class PartitionState {
     subscribers = new SubscriberTable(commons.memory);
     numbers = new NumberDirectory(commons.memory);
     epochs = new Epochs(commons.rules);
+    profiles = new Profiles(commons);
     mmes = new Catalogue<>(MAX_MMES, ServingNode::fingerprint, commons::share, commons.mmeKeys);
     notices = new OwedNotices(commons, listener);
   }

@@ -21,6 +21,10 @@ final class Profiles {
   /** Ids are reused, and the bytes above hold fewer than 6,300 of the shortest profiles. */
   static final int ID_BITS = 13;
 
+  /** A profile with its bytes, for all of a shard's partitions. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Shared(Profile profile, byte[] encoded) {}
+
   /** A profile, under an id that its subscribers' rows hold. */
   static final class Slot {
     Profile profile;
@@ -30,20 +34,22 @@ final class Profiles {
     /** Set while a sweep is spreading a change. */
     @Nullable Withdrawn change;
 
-    Slot(Profile profile) {
-      this.profile = profile;
-      encoded = Encoder.bytesOf(profile);
+    Slot(Shared shared) {
+      profile = shared.profile;
+      encoded = shared.encoded;
     }
   }
 
+  private final Commons commons;
   private final Int2ObjectHashMap<Slot> slots = new Int2ObjectHashMap<>();
   private final Map<String, Integer> ids = new TreeMap<>();
 
   /** The next row of the sweep, or {@link #NONE}. */
   int sweepRow = NONE;
 
-  Profiles() {
-    add(0, new Slot(Profile.DEFAULT));
+  Profiles(Commons commons) {
+    this.commons = commons;
+    add(0, new Slot(commons.share(Profile.DEFAULT)));
   }
 
   Slot get(int id) {
@@ -69,13 +75,14 @@ final class Profiles {
       while (slots.containsKey(free)) {
         free++;
       }
-      add(free, new Slot(profile));
+      add(free, new Slot(commons.share(profile)));
     } else if (!get(id).profile.equals(profile)) {
       Slot slot = get(id);
       Withdrawn withdrawn = Withdrawn.between(slot.profile, profile);
       slot.change = slot.change == null ? withdrawn : slot.change.and(withdrawn);
-      slot.profile = profile;
-      slot.encoded = Encoder.bytesOf(profile);
+      Shared shared = commons.share(profile);
+      slot.profile = shared.profile;
+      slot.encoded = shared.encoded;
       sweepRow = 0;
     }
     return Answer.DONE;
@@ -118,7 +125,7 @@ final class Profiles {
     sweepRow = in.getInt();
     for (int left = in.getInt(); left > 0; left--) {
       int id = in.getShort();
-      Slot slot = new Slot(Profile.decode(in));
+      Slot slot = new Slot(commons.share(Profile.decode(in)));
       slot.subscribers = in.getInt();
       slot.change = in.getBoolean() ? Withdrawn.decode(in) : null;
       add(id, slot);

@@ -1,0 +1,54 @@
+package io.kestrel.node.procedure;
+
+import io.kestrel.node.context.Context;
+import io.kestrel.node.state.Command;
+import io.kestrel.node.state.MessageWaiting;
+import io.kestrel.node.state.PartitionLog;
+import io.kestrel.node.state.Read;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import java.util.function.Consumer;
+
+/**
+ * Answers SRRs. One for an absent subscriber is a write, and the local copy guesses which it is.
+ */
+final class SmsRouting {
+  private final Context context;
+  private final PartitionLog log;
+
+  SmsRouting(Context context, PartitionLog log) {
+    this.context = context;
+    this.log = log;
+  }
+
+  void serve(Request.RouteSms request, long arrivedNanos, Consumer<Answer> reply) {
+    if (MessageWaiting.mustStore(request, log.state().messageWaiting.route(request))) {
+      store(request, arrivedNanos, reply);
+      return;
+    }
+    log.read(
+        arrivedNanos,
+        new Read(log) {
+          @Override
+          public void expect() {
+            log.expectSrr(request.imsi());
+          }
+
+          @Override
+          protected void onResult(boolean current) {
+            Answer answer =
+                current ? log.state().messageWaiting.route(request) : Refusal.BUSY.answer();
+            if (MessageWaiting.mustStore(request, answer)) {
+              store(request, arrivedNanos, reply);
+            } else {
+              reply.accept(answer);
+            }
+          }
+        });
+  }
+
+  private void store(Request.RouteSms request, long arrivedNanos, Consumer<Answer> reply) {
+    log.submit(new Command.Call(context.site(), request), arrivedNanos, reply);
+  }
+}
