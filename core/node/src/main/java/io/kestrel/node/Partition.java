@@ -159,7 +159,15 @@ final class Partition implements Checkpoints.Subject {
         && !shard.stopping
         && !move.isLeaving()
         && !shard.log.isStalled()
-        && (log.state().drainedSites() & 1 << context.site()) == 0;
+        && !isDrained();
+  }
+
+  /** A drain yields when no other site could own, or a move would wait for a successor for ever. */
+  private boolean isDrained() {
+    int drained = log.state().drainedSites();
+    int moving = log.state().movingSite();
+    int unable = moving == PartitionState.NO_SITE ? drained : drained | 1 << moving;
+    return (drained & 1 << context.site()) != 0 && Integer.bitCount(unable) < Endpoint.SITES;
   }
 
   /** Whether the shard could stop now without failing a request. */

@@ -234,14 +234,25 @@ class ServiceTest {
 
   @Test
   void movingToAnotherNodeFailsNoRequest() {
+    tell(ServiceTest::assertMovesAndServes);
+  }
+
+  @Test
+  void theOnlySiteThatIsNotDrainedCanStillMove() {
     tell(s -> {
-      NodeHost old = s.node(A);
-      s.cluster.markLeaving(old);
-      s.cluster.addNode(A).start();
-      s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
-      assertServesUntil(
-          s, () -> s.cluster.isServing() && old.status().getFirst().replicas().isEmpty());
+      s.succeed(s.operator.call(A, new Maintenance.Drain(0, B, true)));
+      s.succeed(s.operator.call(A, new Maintenance.Drain(0, C, true)));
+      assertMovesAndServes(s);
     });
+  }
+
+  private static void assertMovesAndServes(Story s) {
+    NodeHost old = s.node(A);
+    s.cluster.markLeaving(old);
+    s.cluster.addNode(A).start();
+    s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+    assertServesUntil(
+        s, () -> s.cluster.isServing() && old.status().getFirst().replicas().isEmpty());
   }
 
   private static void tellWithTwoSlowDisks(Consumer<Story> story) {
