@@ -45,6 +45,7 @@ public final class Nemesis {
       include(3, "one-way cuts", network::cutDirections);
       include(6, "stalled connection", network::stallConnection);
       include(8, "stalled MME", network::stallMme);
+      include(8, "stalled command", network::stallCommand);
       include(4, "reset connection", network::resetConnection);
       include(1, "absent client", network::disconnectClient);
       include(4, "killed node", hosts::killNode);

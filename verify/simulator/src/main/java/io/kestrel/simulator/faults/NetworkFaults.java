@@ -4,6 +4,7 @@ import static io.kestrel.codec.Endpoint.SITES;
 
 import io.kestrel.check.Fault;
 import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.Clients;
 import io.kestrel.simulator.traffic.History;
 import io.kestrel.simulator.traffic.Port;
@@ -90,6 +91,26 @@ final class NetworkFaults {
         stall(socket.peer());
       }
     }
+  }
+
+  /** A command or its answer is held up between an agent and its own nodes, and so is repeated. */
+  void stallCommand() {
+    clients.operator().beforeNextCommand(site -> outages.injectAfter(0, () -> stallAgent(site)));
+  }
+
+  private void stallAgent(int site) {
+    boolean answers = world.chance(0.5);
+    long nanos = world.roughly(300 * World.MS, 1200 * World.MS);
+    for (Socket end : cluster.network().sockets()) {
+      if (owns(cluster.firstAgent(site), end)
+          && cluster.nodes(site).stream().anyMatch(node -> owns(node, end.peer()))) {
+        stall(answers ? end.peer() : end, nanos);
+      }
+    }
+  }
+
+  private static boolean owns(Host host, Socket end) {
+    return host.isUp() && host.process().equals(end.owner());
   }
 
   void resetConnection() {

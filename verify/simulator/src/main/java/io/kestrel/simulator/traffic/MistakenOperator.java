@@ -44,6 +44,7 @@ public final class MistakenOperator extends Mix {
     include(2, () -> type("suspect", this::suspect));
     include(
         1, () -> type("end suspicion", site -> everywhere(site, Maintenance.EndSuspicion::new)));
+    include(2, () -> type("drain", site -> drain(site, true)));
     include(1, () -> type("undrain", site -> drain(site, false)));
   }
 

@@ -24,7 +24,9 @@ import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Provisions through a site's first agent. Ordinary subscribers keep their own numbers. The
@@ -42,6 +44,7 @@ public final class Operator {
   private final Phones phones;
   private final TestSubscribers rule = new TestSubscribers(Phones.KEY_SEED);
   private long lastOrderId;
+  private @Nullable IntConsumer ambush;
 
   Operator(Cluster cluster, History history, Phones phones) {
     this.cluster = cluster;
@@ -116,8 +119,18 @@ public final class Operator {
         .toList();
   }
 
+  /** Tells of the site of the next cancel or forget, whose repeat differs from its first copy. */
+  public void beforeNextCommand(IntConsumer fault) {
+    ambush = fault;
+  }
+
   /** Makes a call that the history does not record. */
   public Reply call(int site, Request request) {
+    if (ambush != null
+        && (request instanceof Maintenance.Cancel || request instanceof Maintenance.Forget)) {
+      ambush.accept(site);
+      ambush = null;
+    }
     return run(
         site, (client, done) -> client.call(request, client.nowNanos(), done), Operator::outcome);
   }
