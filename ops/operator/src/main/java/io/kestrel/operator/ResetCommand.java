@@ -73,7 +73,7 @@ public final class ResetCommand extends EveryAgentCommand {
     say(confirmed.size() + " MMEs confirmed the Reset, and " + failed.size() + " did not.");
     if (!failed.isEmpty()) {
       warn("Unless registered here already, their phones get no texts until they attach again.");
-    } else if (confirmed.isEmpty()) {
+    } else if (confirmed.isEmpty() && !results.isEmpty()) {
       warn("no MME is connected; run this again when they are");
     }
     if (confirmed.isEmpty() || !failed.isEmpty()) {

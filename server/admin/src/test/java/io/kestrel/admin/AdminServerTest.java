@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.kestrel.admin.access.Token;
+import io.kestrel.admin.cluster.AgentThread;
+import io.kestrel.agent.Agent;
+import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.client.NodeClient;
+import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
 import java.io.BufferedReader;
@@ -29,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -52,7 +57,7 @@ class AdminServerTest {
   private AdminServer server;
   private Future<?> ticks;
 
-  private AdminServer start(int port) throws IOException {
+  private AdminServer start(int port, AgentThread... threads) throws IOException {
     return new AdminServer(
         new AdminSettings(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
@@ -65,7 +70,7 @@ class AdminServerTest {
             Optional.empty()),
         reactor,
         client,
-        List.of());
+        List.of(threads));
   }
 
   @BeforeEach
@@ -141,6 +146,25 @@ class AdminServerTest {
           .contains("NO_OWNER", "SITE_UNREACHABLE");
       assertThat(new String(api.download("GET", "/metrics", null).readAllBytes(), UTF_8))
           .contains("hss_alarms{alarm=\"SITE_UNREACHABLE\"} 3");
+    }
+  }
+
+  @Test
+  void anAgentWithAFrozenDiameterThreadIsNotReady() throws IOException {
+    var agent =
+        new Agent(
+            new Endpoint(Endpoint.Role.AGENT, 0, 1, 0),
+            TOPOLOGY,
+            Timings.DEFAULT,
+            AgentSettings.of("hss.example.org", "example.org", List.of()),
+            new Random(1),
+            () -> 0,
+            _ -> {});
+    server.close();
+    server = start(0, new AgentThread(agent, _ -> {}));
+    try (AdminClient api = as("none")) {
+      assertThatThrownBy(() -> api.download("GET", "/readyz", null))
+          .hasMessageContaining("stood still");
     }
   }
 

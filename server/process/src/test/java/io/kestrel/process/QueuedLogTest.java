@@ -12,6 +12,7 @@ import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.slf4j.LoggerFactory;
 import org.slf4j.MDC;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -50,6 +51,15 @@ class QueuedLogTest {
     for (int i = 1; i < kept; i++) {
       assertThat(lines.take()).endsWith("line " + i + "\n");
     }
+  }
+
+  @Test
+  void aProcessLogsThroughNothingElse() {
+    var root = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
+    assertThat(root.iteratorForAppenders())
+        .toIterable()
+        .singleElement()
+        .isInstanceOf(QueuedLog.class);
   }
 
   @Test

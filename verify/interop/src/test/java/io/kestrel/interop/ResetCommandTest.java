@@ -1,0 +1,66 @@
+package io.kestrel.interop;
+
+import static io.kestrel.interop.rig.TestLab.PATIENCE;
+import static io.kestrel.interop.rig.TestLab.REALM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Envelope;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import io.kestrel.interop.rig.LabTest;
+import io.kestrel.interop.rig.RawPeer;
+import io.kestrel.operator.ResetCommand;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+class ResetCommandTest extends LabTest {
+  @Test
+  void anMmeThatDoesNotSupportResetIsNamedAndFailsTheCommand() throws Exception {
+    RawPeer willing = rawPeer("willing", "a");
+    RawPeer unable = rawPeer("unable", "a");
+    willing.ask(willing.air(lab.provision()));
+    unable.ask(unable.air(lab.provision()));
+
+    var text = new StringWriter();
+    var out = new PrintWriter(text);
+    String dir = lab.lab().folder().root().toString();
+    try (var mmes = Executors.newVirtualThreadPerTaskExecutor()) {
+      var answers =
+          List.of(
+              mmes.submit(() -> answerReset(willing, "willing", Result.SUCCESS)),
+              mmes.submit(() -> answerReset(unable, "unable", Result.COMMAND_UNSUPPORTED)));
+      var reset = new CommandLine(new ResetCommand()).setOut(out).setErr(out);
+      assertThat(reset.execute("--gap", "PT0.001S", "--dir", dir)).isOne();
+      assertThat(answers)
+          .as(text.toString())
+          .allSatisfy(answer -> assertThat(answer).succeedsWithin(PATIENCE));
+    }
+    assertThat(text.toString())
+        .contains("unable." + REALM + " did not confirm: 3001", "1 MMEs confirmed")
+        .doesNotContain("willing");
+    lab.admin("a", "DELETE", "/v1/unlocated", "");
+  }
+
+  private static Message answerReset(RawPeer mme, String name, Result result) throws IOException {
+    Message request = mme.read();
+    while (request.command() != Command.RESET) {
+      request = mme.read();
+    }
+    Envelope envelope = Envelope.of(request);
+    MessageWriter out =
+        envelope
+            .beginAnswer(new MessageWriter(), result)
+            .putText(Avp.ORIGIN_HOST, name + "." + REALM)
+            .putText(Avp.ORIGIN_REALM, REALM);
+    mme.write(envelope.endAnswer(out).end().toBytes());
+    return request;
+  }
+}
