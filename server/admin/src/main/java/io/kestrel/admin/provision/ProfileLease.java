@@ -41,7 +41,8 @@ final class ProfileLease implements AutoCloseable {
 
   /** Waits until no other request has it. */
   static ProfileLease take(Cluster cluster) {
-    long self = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    // The directory keeps it in the place of an IMSI.
+    long self = ThreadLocalRandom.current().nextLong(1, 1L << Digits.BITS);
     long callNanos = cluster.timings().callNanos();
     long beganNanos = cluster.nowNanos();
     int seenVersion = NO_TAKEOVER;
