@@ -36,8 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class OverloadTest {
   private static final int CAPACITY_PER_MS = 10;
-  private static final Answer VECTOR =
-      new Answer.Vectors(Rig.vectors(1), 0, Vector.BYTES, 0, false);
+  private static final Answer VECTOR = new Answer.Vectors(Rig.vectors(1), 0, Vector.BYTES, 0);
   private static final Answer REGISTERED = Rig.registered();
 
   private static final int MAX_IN_FLIGHT = Limits.DEFAULT.maxInFlight() / 10;

@@ -61,8 +61,7 @@ class S6aTest {
                         .toBytes(),
                     0,
                     5 * Vector.BYTES,
-                    Vector.BYTES,
-                    false)))
+                    Vector.BYTES)))
         .usingRecursiveComparison()
         .isEqualTo(
             new Request.Authenticate(
@@ -261,7 +260,7 @@ class S6aTest {
     rig.agent.trace(Digits.pack(IMSI), Digits.NONE, Duration.ofSeconds(1), traced::add);
     for (String imsi : List.of(IMSI, "001010000000002", IMSI)) {
       mme.write(mme.air(imsi));
-      rig.reply(new Answer.Vectors(Rig.vectors(1), 0, Vector.BYTES, 0, false));
+      rig.reply(new Answer.Vectors(Rig.vectors(1), 0, Vector.BYTES, 0));
       rig.advance(600 * MS);
     }
     Avp[] kasme = {Avp.AUTHENTICATION_INFO, Avp.E_UTRAN_VECTOR, Avp.KASME};

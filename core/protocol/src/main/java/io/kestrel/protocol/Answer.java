@@ -31,27 +31,23 @@ public sealed interface Answer extends Encodable {
    * In the order of issue, each as {@code io.kestrel.aka.Vector} lays it out: those for E-UTRAN,
    * then those for UTRAN. It is a view of bytes that last only as long as the call that it is given
    * to.
-   *
-   * @param waited for the log or the disk, so that its delay says nothing about load
    */
-  record Vectors(byte[] bytes, int start, int eutranBytes, int utranBytes, boolean waited)
-      implements Answer {
+  record Vectors(byte[] bytes, int start, int eutranBytes, int utranBytes) implements Answer {
     @Override
     public void encode(Encoder out) {
       out.putByte(3)
           .putShort(eutranBytes)
           .putShort(utranBytes)
-          .putBoolean(waited)
           .putRaw(bytes, start, eutranBytes + utranBytes);
     }
 
     private static Vectors decode(Decoder in) {
       int eutranBytes = in.getShort();
       int utranBytes = in.getShort();
-      boolean waited = in.getBoolean();
+
       int start = in.position();
       in.skip(eutranBytes + utranBytes);
-      return new Vectors(in.array(), start, eutranBytes, utranBytes, waited);
+      return new Vectors(in.array(), start, eutranBytes, utranBytes);
     }
   }
 

@@ -229,8 +229,7 @@ public final class Authentication {
 
   private void answer(Call call, long firstSeq, int ind) {
     context.count(Stat.VECTORS, call.vectors());
-    call.reply.accept(
-        maker.make(call.request, firstSeq, ind, call.tries > 1 || ind == Lane.SPARE_IND));
+    call.reply.accept(maker.make(call.request, firstSeq, ind));
   }
 
   private void retry(Call call) {
