@@ -36,11 +36,12 @@ final class Entry implements Encodable {
         0);
   }
 
-  /** The entry of a proposal, which has no term or id as yet. */
-  static Entry draft(boolean durableCommit, Encodable command, Encoder scratch) {
+  /** The entry of a proposal, which has no term as yet. It is a view of the scratch. */
+  static Entry draft(long proposalId, boolean durableCommit, Encodable command, Encoder scratch) {
     scratch.clear();
     return new Entry(
-        scratch.putLong(0).putLong(0).putBoolean(durableCommit).putSized(command).toBytes(), 0);
+        scratch.putLong(0).putLong(proposalId).putBoolean(durableCommit).putSized(command).array(),
+        0);
   }
 
   /** A view of the decoder's own array. */
@@ -65,10 +66,6 @@ final class Entry implements Encodable {
 
   long proposalId() {
     return LittleEndian.getLong(bytes, offset + PROPOSAL_ID);
-  }
-
-  void setProposalId(long id) {
-    LittleEndian.putLong(bytes, offset + PROPOSAL_ID, id);
   }
 
   /** Whether a replica may apply it only once its own disk says that it is committed. */

@@ -4,12 +4,14 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 
 /**
- * A command on its way into the log. Exactly one of its two methods is called.
+ * A command on its way into the log. It encodes as the same bytes each time, at least one. Each
+ * proposing ends in exactly one call, of {@link #onApplied} or {@link #onFailed}.
  *
  * @param <R> the result of a command
  */
-public abstract class Proposal<R> {
-  private final Entry entry;
+public abstract class Proposal<R> implements Encodable {
+  private final boolean durableCommit;
+  private final Encoder scratch;
   final long bornNanos;
   long id;
 
@@ -19,20 +21,21 @@ public abstract class Proposal<R> {
   long sentNanos;
 
   /**
-   * Takes a command of at least one byte.
+   * Nothing is encoded yet: an array for each proposal in flight would lengthen every collection.
    *
    * @param durableCommit whether its effect must outlast a restart at each replica that applied it
    * @param bornNanos when its request arrived; it expires {@link Pace#expiryNanos} later
-   * @param scratch is overwritten, and not kept
+   * @param scratch is overwritten whenever the proposal is sent
    */
-  protected Proposal(Encodable command, boolean durableCommit, long bornNanos, Encoder scratch) {
-    entry = Entry.draft(durableCommit, command, scratch);
+  protected Proposal(boolean durableCommit, long bornNanos, Encoder scratch) {
+    this.durableCommit = durableCommit;
     this.bornNanos = bornNanos;
+    this.scratch = scratch;
   }
 
+  /** It lasts until the next proposal with this scratch is sent. */
   Entry entry() {
-    entry.setProposalId(id);
-    return entry;
+    return Entry.draft(id, durableCommit, this, scratch);
   }
 
   /** It is on disk at two sites, and is the last entry that this replica has applied. */

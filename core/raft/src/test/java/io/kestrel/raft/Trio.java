@@ -141,7 +141,12 @@ final class Trio {
     Fate fate = new Fate(++lastValue);
     long start = now;
     sites[site].replica.propose(
-        new Proposal<>(out -> out.putLong(fate.value), false, now, new Encoder()) {
+        new Proposal<>(false, now, new Encoder()) {
+          @Override
+          public void encode(Encoder out) {
+            out.putLong(fate.value);
+          }
+
           @Override
           protected void onApplied(Long result) {
             fate.applied = true;
@@ -224,7 +229,12 @@ final class Trio {
       if (replica.isRecovering() && !finishing && replica.owner() != Replica.NO_OWNER) {
         finishing = true;
         replica.propose(
-            new Proposal<>(out -> out.putLong(0), true, now, new Encoder()) {
+            new Proposal<>(true, now, new Encoder()) {
+              @Override
+              public void encode(Encoder out) {
+                out.putLong(0);
+              }
+
               @Override
               protected void onApplied(Long result) {
                 replica.finishRecovery();

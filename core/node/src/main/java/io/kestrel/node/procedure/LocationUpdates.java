@@ -6,6 +6,7 @@ import io.kestrel.node.state.Command;
 import io.kestrel.node.state.Overtakings;
 import io.kestrel.node.state.PartitionLog;
 import io.kestrel.node.state.PartitionState;
+import io.kestrel.node.state.Submission;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Refusal;
@@ -73,7 +74,7 @@ final class LocationUpdates {
     blocked.clear();
   }
 
-  private final class Update implements Consumer<Answer> {
+  private final class Update extends Submission {
     private final Request.UpdateLocation request;
     private final long route;
     private final long heldUpIndex;
@@ -86,12 +87,16 @@ final class LocationUpdates {
     private Overtakings.@Nullable Watch overtaking;
     private boolean gaveWay;
 
+    /** Whether the command has the MME's names, and not just their fingerprint. */
+    private boolean named;
+
     Update(
         Request.UpdateLocation request,
         long route,
         long heldUpIndex,
         long arrivedNanos,
         Consumer<Answer> reply) {
+      super(log, false, arrivedNanos);
       this.request = request;
       this.route = route;
       this.heldUpIndex = heldUpIndex;
@@ -101,16 +106,22 @@ final class LocationUpdates {
 
     void submit() {
       gaveWay = isOvertaken();
-      submit(
-          gaveWay
-              ? new Command.Overtaken(context.site(), request.via(route))
-              : log.state().registrations.commandFor(context.site(), request, route));
+      submit(!log.state().registrations.holds(request.mme()));
     }
 
-    private void submit(Command command) {
-      // The owner would place the arrival up to 0.15 s earlier, in which a busy phone moves often.
-      long arrivalIndex = blockedIndex > 0 ? blockedIndex : log.indexAt(arrivedNanos);
-      log.submit(command, arrivedNanos, arrivalIndex, sentIndex(), this);
+    private void submit(boolean withNames) {
+      named = withNames;
+      log.submit(this, blockedIndex, sentIndex());
+    }
+
+    @Override
+    protected Command command() {
+      if (gaveWay) {
+        return new Command.Overtaken(context.site(), request.via(route));
+      }
+      return named
+          ? new Command.Call(context.site(), request.via(route))
+          : new Command.Register(context.site(), request, route);
     }
 
     private long sentIndex() {
@@ -134,13 +145,13 @@ final class LocationUpdates {
     }
 
     @Override
-    public void accept(Answer outcome) {
+    protected void onResult(Answer outcome) {
       if (!(outcome instanceof Answer.Refused(Refusal reason))) {
         stopWatching();
         reply.accept(new Answer.Registered(subscription()));
       } else if (reason == Refusal.CONFLICT) {
         context.count(Stat.MMES_NAMED_AGAIN);
-        submit(new Command.Call(context.site(), request.via(route)));
+        submit(true);
       } else if (reason == Refusal.NOTICE_IN_FLIGHT) {
         block();
       } else if (reason == Refusal.STRAGGLER && !gaveWay && isOvertaken()) {

@@ -44,7 +44,7 @@ public sealed interface Command extends Encodable {
       int ratRestriction,
       int flags)
       implements Command {
-    Register(int site, Request.UpdateLocation ulr, long route) {
+    public Register(int site, Request.UpdateLocation ulr, long route) {
       this(
           site,
           ulr.imsi(),

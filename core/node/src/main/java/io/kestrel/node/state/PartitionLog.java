@@ -1,9 +1,9 @@
 package io.kestrel.node.state;
 
+import io.kestrel.codec.Encoder;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
-import io.kestrel.raft.Proposal;
 import io.kestrel.raft.Query;
 import io.kestrel.raft.Replica;
 import java.util.function.Consumer;
@@ -98,12 +98,12 @@ public final class PartitionLog {
    * it, or else BUSY or FATE_UNKNOWN.
    */
   public void submit(Command command, long bornNanos, Consumer<Answer> done) {
-    submit(command, bornNanos, 0, 0, done);
+    submit(submission(command, bornNanos, done), 0, 0);
   }
 
   /** The same for a request that has only just arrived, and so follows all that our log holds. */
   public void submitFresh(Command command, long bornNanos, Consumer<Answer> done) {
-    submit(command, bornNanos, replica.lastIndex(), 0, done);
+    submit(submission(command, bornNanos, done), replica.lastIndex(), 0);
   }
 
   /**
@@ -112,30 +112,15 @@ public final class PartitionLog {
    * @param arrivalIndex it counts as having arrived after this entry
    * @param sentIndex even as a retransmission, it was sent after this entry
    */
-  public void submit(
-      Command command, long bornNanos, long arrivalIndex, long sentIndex, Consumer<Answer> done) {
+  public void submit(Submission submission, long arrivalIndex, long sentIndex) {
     if (refusing) {
-      done.accept(Refusal.BUSY.answer());
+      submission.onResult(Refusal.BUSY.answer());
       return;
     }
-    long askedNanos = context.nowNanos();
-    replica.propose(
-        new Proposal<>(
-            out -> command.encode(Horizons.reserve(out, arrivalIndex, sentIndex)),
-            command.needsDurableCommit(),
-            bornNanos,
-            machine.commons.scratch) {
-          @Override
-          protected void onApplied(Answer result) {
-            wasCurrentAt(askedNanos);
-            done.accept(result);
-          }
-
-          @Override
-          protected void onFailed(boolean mayTakeEffect) {
-            done.accept((mayTakeEffect ? Refusal.FATE_UNKNOWN : Refusal.BUSY).answer());
-          }
-        });
+    submission.arrivalIndex = arrivalIndex;
+    submission.sentIndex = sentIndex;
+    submission.askedNanos = context.nowNanos();
+    replica.propose(submission);
   }
 
   public void query(long bornNanos, Query query) {
@@ -161,6 +146,24 @@ public final class PartitionLog {
   /** Has what an SRR reads fetched with the rows of the next entries. */
   public void expectSrr(long imsi) {
     state().subscribers.expectSrr(imsi, machine.commons.lookahead);
+  }
+
+  private Submission submission(Command command, long bornNanos, Consumer<Answer> done) {
+    return new Submission(this, command.needsDurableCommit(), bornNanos) {
+      @Override
+      protected Command command() {
+        return command;
+      }
+
+      @Override
+      protected void onResult(Answer result) {
+        done.accept(result);
+      }
+    };
+  }
+
+  Encoder scratch() {
+    return machine.commons.scratch;
   }
 
   void wasCurrentAt(long nanos) {

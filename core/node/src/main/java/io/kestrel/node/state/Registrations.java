@@ -34,11 +34,9 @@ public final class Registrations {
     return request.ignoresBars() && state.subscribers.has(row, Flag.BARRED);
   }
 
-  /** The shortest command for a ULR that this site has taken. */
-  public Command commandFor(int site, Request.UpdateLocation request, long route) {
-    return state.mmes.held(request.mme().fingerprint()) == null
-        ? new Command.Call(site, request.via(route))
-        : new Command.Register(site, request, route);
+  /** Whether a fingerprint can stand for this MME in a command. */
+  public boolean holds(ServingNode mme) {
+    return state.mmes.held(mme.fingerprint()) != null;
   }
 
   /** The data for the ULA of a ULR that has just been applied as {@link Command.Overtaken}. */

@@ -221,8 +221,8 @@ class PartitionMachineTest {
     provision(BOB);
     register(ALICE, mme(1));
     var update = new Request.UpdateLocation(BOB, mme(1), Hashes.mix(index), 1, false, 0, 0);
-    Command command = machine.state().registrations.commandFor(0, update, 1);
-    assertThat(command).isInstanceOf(Command.Register.class);
+    assertThat(machine.state().registrations.holds(mme(1))).isTrue();
+    Command command = new Command.Register(0, update, 1);
 
     register(ALICE, mme(2));
     byte[] entry = HorizonsTest.earlierEntry(index, false, false, command);

@@ -1,0 +1,44 @@
+package io.kestrel.node.state;
+
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.raft.Proposal;
+
+/** The one record of a command on its way through a partition's log. */
+public abstract class Submission extends Proposal<Answer> {
+  private final PartitionLog log;
+  long arrivalIndex;
+  long sentIndex;
+  long askedNanos;
+
+  protected Submission(PartitionLog log, boolean durableCommit, long bornNanos) {
+    super(durableCommit, bornNanos, log.scratch());
+    this.log = log;
+  }
+
+  /** The same each time, until there is a result. */
+  protected abstract Command command();
+
+  /**
+   * The command's result, while the state is still as it left it, or else BUSY or FATE_UNKNOWN. The
+   * record may then be submitted again.
+   */
+  protected abstract void onResult(Answer result);
+
+  @Override
+  public final void encode(Encoder out) {
+    command().encode(Horizons.reserve(out, arrivalIndex, sentIndex));
+  }
+
+  @Override
+  protected final void onApplied(Answer result) {
+    log.wasCurrentAt(askedNanos);
+    onResult(result);
+  }
+
+  @Override
+  protected final void onFailed(boolean mayTakeEffect) {
+    onResult((mayTakeEffect ? Refusal.FATE_UNKNOWN : Refusal.BUSY).answer());
+  }
+}
