@@ -154,3 +154,47 @@ On 8ac1ec7, without the seal, both shapes ran again with `--faults wipe_and_cras
 no SQN, query, belief or change was wrong in 391,354 and 396,102 requests. Both runs still exited 1. Each had one refused held vector under the same
 wrong mark; judged again with the crash's true time, each falls under "two lost disks". And before any fault, 4 of 8,318 and 3 of 9,726 first transmissions got 3004,
 six of them ULRs after 0.6 to 0.9 s. That was on starved cores, and was not traced. The corrected mark has yet to run on a lab.
+
+## Widening the audit
+
+The corrected mark passed on 81b01c0. But the audit had sent only AIRs, ULRs and SRRs, over perfect paths, and it merely noted the refusals in a resize
+or a cut, where the manual says that there are none. [Coverage](../verify/audit/coverage.md) now lists the promises, which showed what was missing.
+
+### Bars, purges and reports
+
+| Option | Verdict |
+|---|---|
+| More registers for the linearizability check: one for the bar, one for the purge | An SRR's answer depends on all of them at once, and a PUR's effect on the MME. Separate orders could each fit while no common one does. |
+| One state machine, on long-lived subscribers | Every request with an unknown outcome stays open for ever and doubles the search. The trick that tames this for a register needs blind writes. |
+| **One state machine, on new subscribers with short lives** | Chosen. The first state is known, and a life ends after eight steps or three unknown outcomes. |
+
+The model was written from the manual and a digest of the standards, without reading the product's procedures. I expected to bend it on the first run, where
+the manual is silent. It needed no change in 113,253 steps. That could also mean that it checks nothing, so a real record of 14,822 steps was doctored:
+
+| Taken out of the record | Violations |
+|---|---|
+| IDRs; ALRs; CLRs | 45; 179; 510 |
+| PURs; NORs; RDRs; changes of the bar | 225; 126; 280; 276 |
+
+One doctored story did slip through at first. A PUR's copy with an unknown outcome excused a missing IDR for ever. The excuse now needs the HSS to show the phone as purged.
+
+### Bad paths without netem
+
+A proxy cannot drop a packet, but all that an application sees of a loss is a delay of everything behind it. So one delay line serves both for the MMEs' paths and between the
+sites. It acknowledges bytes at once, and so cannot test the reset after 8 unacknowledged seconds. For a dead path, the MME's own sockets therefore get a filter that drops every packet.
+
+A ULR that the audit's path holds for up to 1.5 s gets that much more allowance, since the manual says that an agent cannot notice it. One that is held longer gets none.
+
+### Narrower excuses for a held vector
+
+| Excuse | Was | Is | Why |
+|---|---|---|---|
+| A crash before the slot is written, promised for 20 ms | From 20 ms before `hss lab kill` was launched, which takes 1 to 5 s on busy cores | 20 ms before a SIGKILL that the audit sends itself, and only if the slot changed | Watching for the process to end would be late by its teardown, and so too strict. |
+| An old disk | All subscribers of the site, until its next wipe | Those of that node | The API does not name a subscriber's node. But a restart changes the half of the INDs, which shows in a vector. |
+| Further restarts and MMEs | Counted until the held vector was used | Until the card took the vector that spoiled it | A rarely visited MME holds a vector for minutes, by when something always excused it. |
+
+### A false alarm
+
+In `cut_and_kill`, a ULR that was sent 58 ms before the kill counted against the cut, and never succeeded, since its site was then alone. The check stayed
+as it was. The schedule now leaves a second between a split's mark and whatever follows.
+In `moving_split`, a site was marked as well at the instant of its heal, and refused 13 SRRs in the next 0.2 s. The mark now waits for the second that the promise allows.

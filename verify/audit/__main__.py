@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import gc
 import json
 import re
 import subprocess
@@ -77,6 +78,7 @@ def _histories(folder: Path, marks: Path | None) -> Iterator[tuple[str, History]
 
 
 def _check(folder: Path, marks: Path | None) -> int:
+    gc.disable()  # Millions of calls stay alive, and would be scanned again and again.
     verdicts = judge(_histories(folder, marks))
     if not verdicts.checked:
         raise RuntimeError(f"{folder} holds no recorded request")

@@ -28,6 +28,7 @@ class Call:
     imsi: str
     sent: float
     msisdn: str = ""
+    index: int = 0
     wanted: int = 0
     resynchronises: bool = False
     answered: float = math.inf
@@ -40,10 +41,6 @@ class Call:
     told: tuple[object, ...] = ()
     unnoticed_delay: float = 0
     """How long the audit's own path held it, if that was too short for an agent to notice."""
-
-    @property
-    def index(self) -> int:
-        return int(self.msisdn[3:] if self.msisdn else self.imsi[5:])
 
     def __str__(self) -> str:
         name = d.NAMES[self.command] + "+T" * self.copy
@@ -218,6 +215,7 @@ class History:
             copy, imsi = bool(message.flags & d.RETRANSMITTED), message.text(d.USER_NAME)
             call = Call(message.command, host, site, connection, message.end, copy, imsi, time)
             call.msisdn = _msisdn(message)
+            call.index = int(call.msisdn[3:] or imsi[5:])
             call.action, call.enforces = _action(message), d.SUPPORTED_FEATURES in message.avps
             wanted = message.group(d.REQUESTED_EUTRAN)
             call.wanted = int.from_bytes(wanted.get(d.NUMBER_OF_VECTORS, b""))

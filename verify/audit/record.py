@@ -1,5 +1,6 @@
 """The record of a run: gzipped lines of JSON, each `[kind, seconds, fields...]`. README.md lists them."""
 
+import functools
 import gzip
 import json
 import time
@@ -29,6 +30,10 @@ class Plan:
     """The first of the subscribers that the run creates itself."""
 
     def part(self, name: str) -> range:
+        return self._parts[name]
+
+    @functools.cached_property
+    def _parts(self) -> dict[str, range]:
         end = self.first + self.count
         middle = self.first + self.count * 2 // 5
         return {
@@ -42,7 +47,7 @@ class Plan:
             "behind": range(self.scratch + 10, self.scratch + 14),
             "created": range(self.scratch + 100, self.scratch + 70_000),
             "stories": range(self.scratch + 70_000, self.scratch + 100_000),
-        }[name]
+        }
 
 
 @dataclass

@@ -230,6 +230,10 @@ class Story:
             self.cancel(B, MOVER)
 
     def drain(self) -> None:
+        self.note("fault", asdict(Fault("waiver", self.time, self.time, self.time, stopped="bc")))
+        self.call(CENTRE, 0, d.SRR, d.srr(sim.msisdn_of(PHONE)), d.BUSY)
+        auts = b"" if self.flaw == "the last site refuses" else bytes(30)
+        self.call(A, 0, d.AIR, d.air(sim.imsi_of(PHONE), 1, auts), d.NO_VECTOR)
         self.note("repaired", ["a-node1"] if self.flaw == "a node ended" else [])
         self.time += 12
         self.update(A, 0, MOVER, d.BUSY)
@@ -286,6 +290,7 @@ FLAWS = {
     "a purge's copy": {"take_back"},
     "held ULR takes back": {"take_back"},
     "bystander refused": {"spared"},
+    "the last site refuses": {"spared"},
     "still refused": {"calm"},
     "refused in a drain": {"harmless"},
 }

@@ -55,6 +55,10 @@ def _failed(call: Call) -> bool:
     return call.result in (0, d.UNKNOWN_FATE, d.BUSY, d.NO_VECTOR)
 
 
+def _needs_no_other_site(call: Call) -> bool:
+    return call.command == d.AIR and not call.resynchronises
+
+
 def _ended(call: Call) -> float:
     return min(call.answered, call.sent + TIMEOUT_SECONDS)
 
@@ -87,7 +91,7 @@ def _check_spared(verdicts: Verdicts, fault: Fault, calls: list[Call]) -> None:
     for call in spared:
         if fault.harmless:
             verdicts.hold("harmless", not _failed(call), fault, call)
-        elif len(fault.out) <= 1 and call.command in (d.AIR, d.SRR):
+        elif call.command in (d.AIR, d.SRR) and (len(fault.out) <= 1 or _needs_no_other_site(call)):
             verdicts.hold("spared", not _failed(call), fault, call)
     if failed := [call for call in spared if _failed(call)]:
         when = f"sent {failed[0].sent - fault.start:.1f} to {failed[-1].sent - fault.start:.1f} s into it"

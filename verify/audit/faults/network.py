@@ -43,6 +43,7 @@ async def moving_split(s: Scene) -> None:
     """The site that has just come back is at once needed for the majority."""
     await isolate(s)
     await s.lab.do("heal")
+    await asyncio.sleep(1)  # What the promise gives that site to resume.
     await s.inject(f"split {s.second} {s.site},{s.third}", split=True, alone=s.second)
 
 
