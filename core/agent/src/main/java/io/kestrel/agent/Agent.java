@@ -5,7 +5,7 @@ import io.kestrel.agent.messages.RequestEncoder;
 import io.kestrel.agent.messages.SubscriptionEncoder;
 import io.kestrel.agent.overload.Admission;
 import io.kestrel.agent.overload.Arrival;
-import io.kestrel.agent.peers.Dialler;
+import io.kestrel.agent.peers.PeerDialler;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.peers.Redialler;
@@ -97,7 +97,7 @@ public final class Agent implements Core {
   /**
    * Joins the other threads of the process, and from now on opens the dialled peers' connections.
    */
-  public void join(Switchboard switchboard, Dialler dialler) {
+  public void join(Switchboard switchboard, PeerDialler dialler) {
     this.switchboard = switchboard;
     redialler = new Redialler(peers, dialler, host -> switchboard.dials(this, host));
   }

@@ -1,10 +1,10 @@
 package io.kestrel.agent;
 
 import io.kestrel.agent.messages.Features;
+import io.kestrel.agent.messages.Handler;
 import io.kestrel.agent.messages.RequestEncoder;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
-import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Link;
@@ -70,7 +70,7 @@ final class Notices {
 
   private boolean canSend(PeerLink link, Application application, ToAgent.Deliver deliver) {
     return link.takes(application)
-        && link.has(Role.toUse(application))
+        && link.has(Handler.roleFor(application))
         && !link.connection().isBehind()
         && deliver.deadlineNanos() - client.nowNanos() >= 0;
   }

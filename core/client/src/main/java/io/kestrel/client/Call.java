@@ -131,16 +131,27 @@ public abstract class Call {
   /** Whether an attempt was abandoned, and nodes cannot tell that it is a copy of this one. */
   boolean mayHappenTwice() {
     return abandoned
-        && (request instanceof PeerReport.Purge
-            || request instanceof Request.Retransmitted
-            || request instanceof PeerReport.Notify
-            || request instanceof PeerReport.ReportDelivery
-            || request instanceof Provision.PutProfile
-            || request instanceof Provision.DeleteProfile
-            || request instanceof Maintenance.Cancel
-            || request instanceof Maintenance.Suspect
-            || request instanceof Maintenance.EndSuspicion
-            || request instanceof Maintenance.Drain);
+        && request instanceof Request.Change change
+        && switch (change) {
+          case PeerReport _,
+              Request.Retransmitted _,
+              Provision.PutProfile _,
+              Provision.DeleteProfile _,
+              Maintenance.Cancel _,
+              Maintenance.Suspect _,
+              Maintenance.EndSuspicion _,
+              Maintenance.Drain _ ->
+              true;
+          case Request.UpdateLocation _,
+              Request.EnforceBar _,
+              Request.RouteSms _,
+              Provision.ClaimNumber _,
+              Provision.Disown _,
+              Provision.Put _,
+              Provision.Delete _,
+              Maintenance.Forget _ ->
+              false;
+        };
   }
 
   private boolean writes() {

@@ -130,10 +130,11 @@ public final class AdminClient implements AutoCloseable {
     return bulk(rows, Existing.REPLACE.word() + "&" + ServiceRules.VERBATIM + "=true");
   }
 
-  /** What each of up to {@link Standing#MAX_ROWS} rows would meet. Nothing changes. */
-  public List<Standing> check(List<SubscriberWrite> rows) {
+  /** What each of up to {@link RowStanding#MAX_ROWS} rows would meet. Nothing changes. */
+  public List<RowStanding> check(List<SubscriberWrite> rows) {
     return read(
-            open(request("POST", Standing.PATH, asLines(rows.iterator()))), Standing.OfRows.class)
+            open(request("POST", RowStanding.PATH, asLines(rows.iterator()))),
+            RowStanding.OfRows.class)
         .rows();
   }
 
@@ -236,11 +237,7 @@ public final class AdminClient implements AutoCloseable {
         return response.body();
       }
       String error = read(response.body(), ApiException.Body.class).error();
-      // Agents up to 0.3.0 say no more than this.
-      throw "Not Found".equals(error) || "Method Not Allowed".equals(error)
-          ? ApiException.noSuchCall(
-              response.statusCode(), response.request().method(), response.uri().getRawPath())
-          : new ApiException(response.statusCode(), error);
+      throw new ApiException(response.statusCode(), error);
     } catch (ConnectException | HttpConnectTimeoutException | SSLHandshakeException e) {
       throw unreachable(e);
     } catch (IOException e) {

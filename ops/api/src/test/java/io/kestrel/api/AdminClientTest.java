@@ -44,25 +44,4 @@ class AdminClientTest {
       agent.stop(0);
     }
   }
-
-  @Test
-  void aCallThatAnOlderAgentLacksIsExplained() throws IOException {
-    var agent = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    agent.createContext(
-        "/",
-        exchange -> {
-          try (exchange) {
-            exchange.sendResponseHeaders(ApiException.NOT_FOUND, 0);
-            exchange.getResponseBody().write(Json.bytes(new ApiException.Body("Not Found")));
-          }
-        });
-    agent.start();
-    try (var api =
-        new AdminClient(URI.create("http://127.0.0.1:" + agent.getAddress().getPort()), "token")) {
-      assertThatThrownBy(() -> api.listPartition(0, null, 1))
-          .hasMessageContainingAll("GET /v1/partitions/0/subscribers", "older release");
-    } finally {
-      agent.stop(0);
-    }
-  }
 }

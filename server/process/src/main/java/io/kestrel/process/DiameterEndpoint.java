@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.agent.Agent;
 import io.kestrel.agent.Switchboard;
-import io.kestrel.agent.peers.Dialler;
+import io.kestrel.agent.peers.PeerDialler;
 import io.kestrel.agent.settings.DialledPeer.Transport;
 import io.kestrel.config.Address;
 import io.kestrel.config.Configuration;
@@ -73,7 +73,7 @@ final class DiameterEndpoint implements AutoCloseable {
     sctp.stopAccepting();
   }
 
-  private Dialler dialler(Reactor reactor, DiameterSockets sockets) {
+  private PeerDialler dialler(Reactor reactor, DiameterSockets sockets) {
     // Looking a name up can block, so it is done off the reactor.
     return (peer, opened, failed) ->
         Thread.startVirtualThread(() -> {

@@ -26,7 +26,7 @@ public final class Admission {
   private static final int ROUTE_WINDOWS = 3;
   private static final long ROUTE_STUCK_NANOS = 2_000_000_000;
   private static final int UPDATE_LEAD = 20;
-  private static final int FIRST_ROUTE = Kind.RELAYED.ordinal();
+  private static final int FIRST_ROUTE = RequestClass.RELAYED.ordinal();
 
   /** What becomes of a request. */
   public enum Verdict {
@@ -61,7 +61,8 @@ public final class Admission {
       LongSupplier wallMillis,
       BooleanSupplier servedLocally,
       Waiters waiters) {
-    for (Kind kind : List.of(Kind.AUTHENTICATION, Kind.UPDATE, Kind.QUERY)) {
+    for (RequestClass kind :
+        List.of(RequestClass.AUTHENTICATION, RequestClass.UPDATE, RequestClass.QUERY)) {
       gates.add(new Gate(kind, timings, limits, waiters));
     }
     this.waiters = waiters;
@@ -81,7 +82,7 @@ public final class Admission {
   /** Judges a request when it is read, and again if it comes back from a wait. */
   public Verdict admit(
       Sender sender, int maxPerSecond, Message request, RequestFields fields, Arrival arrival) {
-    Kind kind = Kind.of(request.command());
+    RequestClass kind = RequestClass.of(request.command());
     Verdict verdict = arrival.verdict;
     if (verdict == null) {
       long nowNanos = arrival.readNanos;
@@ -112,25 +113,25 @@ public final class Admission {
       return arrival.verdict;
     }
     // All classes share this gate, and an attach that is under way comes before a new one.
-    int lead = Kind.of(request.command()) == Kind.UPDATE ? UPDATE_LEAD : 0;
+    int lead = RequestClass.of(request.command()) == RequestClass.UPDATE ? UPDATE_LEAD : 0;
     int priority = fields.priorityOr(limits.defaultPriority()) - lead;
     return routeGate(route).offer(sender.backlog(FIRST_ROUTE + route), request, arrival, priority);
   }
 
   public Gate routeGate(int route) {
     while (gates.size() <= FIRST_ROUTE + route) {
-      gates.add(new Gate(Kind.RELAYED, timings, limits, waiters));
+      gates.add(new Gate(RequestClass.RELAYED, timings, limits, waiters));
     }
     return gates.get(FIRST_ROUTE + route);
   }
 
   /** Takes a place for a request that is to be served. */
   public int enter(Command command) {
-    return gate(Kind.of(command)).enter();
+    return gate(RequestClass.of(command)).enter();
   }
 
   public void release(Command command, int place) {
-    gate(Kind.of(command)).leave(place);
+    gate(RequestClass.of(command)).leave(place);
   }
 
   /** RFC 7683 5.1.2: every answer to a request that offered DOIC says that we speak it. */
@@ -152,18 +153,21 @@ public final class Admission {
       windowStartNanos = nowNanos;
       wasServedLocally = servedLocally.getAsBoolean();
       // Calls that are slow while this site does not serve are waiting for an owner, not for us.
-      boolean farShedding = gate(Kind.UPDATE).isShedding() || gate(Kind.QUERY).isShedding();
+      boolean farShedding =
+          gate(RequestClass.UPDATE).isShedding() || gate(RequestClass.QUERY).isShedding();
       hotSubscribers.endWindow(
-          gate(Kind.AUTHENTICATION).isShedding() || (wasServedLocally && farShedding));
+          gate(RequestClass.AUTHENTICATION).isShedding() || (wasServedLocally && farShedding));
     }
     int farWindow = Math.ceilDiv(limits.maxInFlight(), FAR_WINDOWS);
     long farNanos = 4 * timings.roundTripNanos();
-    gate(Kind.UPDATE).endTurn(nowNanos, farWindow, farNanos);
-    gate(Kind.QUERY).endTurn(nowNanos, farWindow, farNanos);
-    gate(Kind.AUTHENTICATION)
+    gate(RequestClass.UPDATE).endTurn(nowNanos, farWindow, farNanos);
+    gate(RequestClass.QUERY).endTurn(nowNanos, farWindow, farNanos);
+    gate(RequestClass.AUTHENTICATION)
         .endTurn(
             nowNanos,
-            wasServedLocally ? Kind.AUTHENTICATION.callsPerTurn(limits.maxInFlight()) : farWindow,
+            wasServedLocally
+                ? RequestClass.AUTHENTICATION.callsPerTurn(limits.maxInFlight())
+                : farWindow,
             2 * timings.roundTripNanos());
     for (int i = FIRST_ROUTE; i < gates.size(); i++) {
       gates
@@ -172,7 +176,7 @@ public final class Admission {
     }
   }
 
-  private Gate gate(Kind kind) {
+  private Gate gate(RequestClass kind) {
     return gates.get(kind.ordinal());
   }
 }

@@ -34,12 +34,12 @@ public final class Gate {
   /** A sender may also start a call for each span of this length in the last turn. */
   private static final long SENDER_CALL_NANOS = 50_000;
 
-  private final Kind kind;
+  private final RequestClass kind;
   private final long patienceNanos;
   private final Admission.Waiters waiters;
   private final CallsInFlight inFlight = new CallsInFlight();
-  private final ArrayDeque<Backlog> backlogs = new ArrayDeque<>();
-  private final Backlog.Blocks memory = new Backlog.Blocks();
+  private final ArrayDeque<WaitingRequests> backlogs = new ArrayDeque<>();
+  private final WaitingRequests.Blocks memory = new WaitingRequests.Blocks();
   private final Message request = new Message();
   private final Arrival arrival = new Arrival();
   private Limits limits;
@@ -62,7 +62,7 @@ public final class Gate {
   /** How many more refusals may send an AIR on to another site, in halves. */
   private long referrals;
 
-  Gate(Kind kind, Timings timings, Limits limits, Admission.Waiters waiters) {
+  Gate(RequestClass kind, Timings timings, Limits limits, Admission.Waiters waiters) {
     this.kind = kind;
     patienceNanos = kind.patienceNanos(timings);
     this.limits = limits;
@@ -80,7 +80,7 @@ public final class Gate {
   }
 
   /** Starts a request that has just been read, keeps a copy of it, or refuses it. */
-  Verdict offer(Backlog backlog, Message request, Arrival arrival, int priority) {
+  Verdict offer(WaitingRequests backlog, Message request, Arrival arrival, int priority) {
     if (arrival.readNanos - arrival.arrivedNanos > patienceNanos) {
       return refusal();
     }
@@ -105,7 +105,7 @@ public final class Gate {
    * as there is room left, so the heaviest are refused first. Priority 0 sees half as much room
    * again as priority 10.
    */
-  private boolean refuses(Backlog backlog, int priority, long nowNanos) {
+  private boolean refuses(WaitingRequests backlog, int priority, long nowNanos) {
     long fillings = memory.usedBytes() / kind.waitingBytes(limits.maxInFlight());
     if (fillings > 0) {
       beginShedding(nowNanos);
@@ -164,7 +164,7 @@ public final class Gate {
     long longestNanos = 0;
     int refusals = REFUSALS_PER_CALL * callsPerTurn();
     for (int left = backlogs.size(); left > 0; left--) {
-      Backlog backlog = backlogs.remove();
+      WaitingRequests backlog = backlogs.remove();
       longestNanos = Math.max(longestNanos, nowNanos - backlog.oldestReadNanos());
       while (shedding
           && backlog.size() > 0
@@ -183,7 +183,7 @@ public final class Gate {
 
   private void startWaiting() {
     for (int idle = 0; idle < backlogs.size() && hasRoom(); ) {
-      Backlog backlog = backlogs.remove();
+      WaitingRequests backlog = backlogs.remove();
       int calls = 0;
       for (; calls < CALLS_IN_A_ROW && backlog.size() > 0 && mayStart(backlog); calls++) {
         countCall(backlog);
@@ -194,7 +194,7 @@ public final class Gate {
     }
   }
 
-  private void pass(Backlog backlog, Verdict verdict) {
+  private void pass(WaitingRequests backlog, Verdict verdict) {
     backlog.remove(request, arrival, memory);
     waiting--;
     arrival.verdict = verdict;
@@ -206,7 +206,7 @@ public final class Gate {
    * what this one serves. An AIR beyond that would only be refused by each of them in turn.
    */
   private Verdict refusal() {
-    if (kind == Kind.AUTHENTICATION && referrals < 2) {
+    if (kind == RequestClass.AUTHENTICATION && referrals < 2) {
       return Verdict.REFUSE_FOR_ALL;
     }
     referrals = Math.max(0, referrals - 2);
@@ -217,17 +217,17 @@ public final class Gate {
     return 4L * limits.maxInFlight();
   }
 
-  private void requeue(Backlog backlog) {
+  private void requeue(WaitingRequests backlog) {
     if (backlog.size() > 0) {
       backlogs.add(backlog);
     }
   }
 
-  private boolean mayPass(Backlog backlog) {
+  private boolean mayPass(WaitingRequests backlog) {
     return !crowded && backlog.size() == 0 && mayStart(backlog);
   }
 
-  private boolean mayStart(Backlog backlog) {
+  private boolean mayStart(WaitingRequests backlog) {
     return hasRoom() && (backlog.turn != turn || backlog.started < senderCalls);
   }
 
@@ -237,7 +237,7 @@ public final class Gate {
         && inFlight.all() < limits.maxInFlight();
   }
 
-  private void countCall(Backlog backlog) {
+  private void countCall(WaitingRequests backlog) {
     backlog.started = backlog.turn == turn ? backlog.started + 1 : 1;
     backlog.turn = turn;
     turnCalls++;

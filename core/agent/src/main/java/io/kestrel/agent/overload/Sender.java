@@ -9,7 +9,7 @@ public final class Sender {
   private static final long BURST_NANOS = SECOND_NANOS / 10;
 
   final OverloadReport report;
-  private final List<Backlog> backlogs = new ArrayList<>();
+  private final List<WaitingRequests> backlogs = new ArrayList<>();
   private final long connection;
   private long paidUntilNanos;
 
@@ -19,9 +19,9 @@ public final class Sender {
     report = new OverloadReport(nowNanos);
   }
 
-  Backlog backlog(int gate) {
+  WaitingRequests backlog(int gate) {
     while (backlogs.size() <= gate) {
-      backlogs.add(new Backlog(connection));
+      backlogs.add(new WaitingRequests(connection));
     }
     return backlogs.get(gate);
   }

@@ -1,7 +1,7 @@
 package io.kestrel.agent.peers;
 
+import io.kestrel.agent.messages.Handler;
 import io.kestrel.agent.messages.RequestFields;
-import io.kestrel.agent.overload.Sender;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.watch.AgentMetrics;
@@ -18,23 +18,15 @@ import io.kestrel.diameter.peer.Peer;
 import io.kestrel.diameter.peer.RemoteNode;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ToNode;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One Diameter connection: who is on it, what they may do, and what we await from them. */
 public final class PeerLink implements Peer.Handler {
-  /** Hosts beyond this many are served, but not remembered. */
-  private static final int MAX_ORIGINS = 1024;
-
   private static final long REFUSAL_LINE_NANOS = 60_000_000_000L;
 
   private final Peers peers;
@@ -45,17 +37,10 @@ public final class PeerLink implements Peer.Handler {
   private final String expectedHost;
   private final RequestFields fields = new RequestFields();
   private final AwaitedAnswers awaited = new AwaitedAnswers();
-  private final Map<Long, Origin> origins = new LinkedHashMap<>();
-
-  /** The origins that have passed the allow list as it is now. */
-  private final Map<String, Origin> approved = new HashMap<>();
-
-  private final Set<Long> mmes = new HashSet<>();
+  private final Origins origins;
   private @Nullable Opened opened;
   private @Nullable Origin lastOrigin;
-  private @Nullable Host peerHost;
   private long refusalLoggedNanos;
-  private long lastMmeKey;
   private int inFlight;
   private boolean wasHeldUp;
   private boolean refused;
@@ -72,6 +57,7 @@ public final class PeerLink implements Peer.Handler {
     this.id = id;
     this.connection = connection;
     this.expectedHost = expectedHost;
+    origins = new Origins(peers, id);
     peer = new Peer(connection, peers.localNode(), this, peers::nowNanos, random);
     delivery = new DeliveryWatch(connection, peers.nowNanos());
     refusalLoggedNanos = peers.nowNanos() - REFUSAL_LINE_NANOS;
@@ -88,7 +74,7 @@ public final class PeerLink implements Peer.Handler {
 
   /** The peer itself, in the realm that it last named. */
   public Host peerHost() {
-    return Objects.requireNonNull(peerHost);
+    return origins.peerHost();
   }
 
   public boolean has(Role role) {
@@ -106,13 +92,12 @@ public final class PeerLink implements Peer.Handler {
   /** The sender of the request in hand. The nodes learn that this connection leads there. */
   public Origin origin() {
     Origin origin = lastOrigin;
-    if (origin == null || !origin.host().name().equals(fields.originHost())) {
-      origin = approved.get(fields.originHost());
+    if (origin == null
+        || !origin.host().name().equals(fields.originHost())
+        || !origin.host().realm().equals(fields.originRealm())) {
+      origin = origins.of(fields, opened().origin, opened().description.tls());
+      lastOrigin = origin;
     }
-    if (origin == null || !origin.host().realm().equals(fields.originRealm())) {
-      origin = approve();
-    }
-    lastOrigin = origin;
     return origin;
   }
 
@@ -125,24 +110,9 @@ public final class PeerLink implements Peer.Handler {
     return gone;
   }
 
-  private Origin approve() {
-    Host host = new Host(fields.originHost(), fields.originRealm());
-    PeerRule rule =
-        Objects.requireNonNullElse(peers.settings().ruleFor(host.name()), opened().origin.rule());
-    boolean impersonates = host.key() != opened().origin.hostKey() && !has(Role.RELAY);
-    if (impersonates || (rule.requireTls() && !opened().description.tls())) {
-      throw new DiameterException(Result.AUTHORIZATION_REJECTED);
-    }
-    Origin origin = remember(host, rule);
-    if (approved.size() < 2 * MAX_ORIGINS) {
-      approved.put(host.name(), origin);
-    }
-    return origin;
-  }
-
   /** Checks that both the sender and any relay in between may use an application. */
   public void authorise(Origin origin, Application application) {
-    Role role = Role.toUse(application);
+    Role role = Handler.roleFor(application);
     if (!origin.rule().has(role) || !has(role)) {
       throw new DiameterException(Result.AUTHORIZATION_REJECTED);
     }
@@ -216,14 +186,11 @@ public final class PeerLink implements Peer.Handler {
 
   /** Whether the host is the peer, or has been seen behind it. */
   public boolean leadsTo(long hostKey) {
-    return origins.containsKey(hostKey);
+    return origins.has(hostKey);
   }
 
   public void noteMme(Origin origin) {
-    if (origin.hostKey() != lastMmeKey && mmes.size() < MAX_ORIGINS) {
-      lastMmeKey = origin.hostKey();
-      mmes.add(origin.hostKey());
-    }
+    origins.noteMme(origin);
   }
 
   /** The MMEs here: those that have sent a ULR, and the peer if it speaks S6a and is no relay. */
@@ -231,12 +198,7 @@ public final class PeerLink implements Peer.Handler {
     RemoteNode remote = opened().remote;
     boolean direct =
         has(Role.MME) && !remote.relay() && remote.applications().contains(Application.S6A);
-    return origins.values().stream()
-        .filter(origin ->
-            mmes.contains(origin.hostKey())
-                || (direct && origin.hostKey() == opened().origin.hostKey()))
-        .map(Origin::host)
-        .toList();
+    return origins.mmes(origin -> direct && origin.hostKey() == opened().origin.hostKey());
   }
 
   @Override
@@ -396,42 +358,16 @@ public final class PeerLink implements Peer.Handler {
 
   private void adopt(RemoteNode remote) {
     PeerRule rule = Objects.requireNonNull(peers.settings().ruleFor(remote.host()));
-    Origin origin = remember(new Host(remote.host(), remote.realm()), rule);
+    Origin origin = origins.adopt(new Host(remote.host(), remote.realm()), rule);
     boolean tls = !connection.certifiedNames().isEmpty();
     var description = new AgentMetrics.OpenPeer(remote.host(), remote.realm(), remote.relay(), tls);
     opened = new Opened(remote, origin, peers.metrics().forPeer(remote.host()), description);
     peer.setStrictWatchdog(rule.strictWatchdog());
     lastOrigin = null;
-    approved.clear();
     routeRecord = new MessageWriter().putText(Avp.ROUTE_RECORD, remote.host()).toBytes();
     if (remote.relay() && rule.has(Role.RELAY)) {
       peers.client().reaches(id, ToNode.Reaches.ANY_HOST);
     }
-  }
-
-  private Origin remember(Host host, PeerRule rule) {
-    long key = host.key();
-    Origin known = origins.get(key);
-    if (known == null && origins.size() >= MAX_ORIGINS) {
-      peers.client().reaches(id, ToNode.Reaches.ANY_HOST);
-      return new Origin(host, key, rule, opened().origin.sender(), new IdSampler(false, 0));
-    }
-    if (known == null) {
-      peers.client().reaches(id, key);
-      peers.forgetWays();
-    }
-    Origin origin =
-        new Origin(
-            host,
-            key,
-            rule,
-            known == null ? new Sender(id, peers.nowNanos()) : known.sender(),
-            new IdSampler(rule.oneIdCounter(), peers.nowNanos()));
-    origins.put(key, origin);
-    if (peerHost == null || peerHost.key() == key) {
-      peerHost = host;
-    }
-    return origin;
   }
 
   private Opened opened() {

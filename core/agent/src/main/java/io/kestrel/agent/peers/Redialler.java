@@ -20,11 +20,11 @@ public final class Redialler {
 
   private final Map<DialledPeer, Attempts> attempts = new HashMap<>();
   private final Peers peers;
-  private final Dialler dialler;
+  private final PeerDialler dialler;
   private final Predicate<String> ours;
 
   /** {@code ours} says which peers fall to this thread. */
-  public Redialler(Peers peers, Dialler dialler, Predicate<String> ours) {
+  public Redialler(Peers peers, PeerDialler dialler, Predicate<String> ours) {
     this.peers = peers;
     this.dialler = dialler;
     this.ours = ours;

@@ -1,7 +1,5 @@
 package io.kestrel.agent.settings;
 
-import io.kestrel.diameter.Application;
-
 /** What a peer may do. */
 public enum Role {
   /** Send S6a requests, and so get vectors. */
@@ -11,10 +9,5 @@ public enum Role {
   /** Carry other hosts' requests, of the kinds that its other roles allow. */
   RELAY,
   /** Take the requests that a route sends away, and send its own to our MMEs through us. */
-  HSS;
-
-  /** The role that an application's messages need, in either direction. */
-  public static Role toUse(Application application) {
-    return application == Application.S6A ? MME : SMS_CENTRE;
-  }
+  HSS
 }

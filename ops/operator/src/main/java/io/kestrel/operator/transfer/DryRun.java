@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Existing;
-import io.kestrel.api.Standing;
+import io.kestrel.api.RowStanding;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.importer.read.Row;
 import io.kestrel.protocol.Profile;
@@ -59,7 +59,7 @@ final class DryRun {
     try {
       for (Row row; (row = rows.next()) != null; ) {
         batch.add(row);
-        if (batch.size() == Standing.MAX_ROWS) {
+        if (batch.size() == RowStanding.MAX_ROWS) {
           play(batch);
           batch.clear();
         }
@@ -82,8 +82,8 @@ final class DryRun {
             .filter(Row.Good.class::isInstance)
             .map(row -> ((Row.Good) row).write())
             .toList();
-    Iterator<Standing> standings =
-        (api == null ? Collections.nCopies(writes.size(), Standing.NEW) : api.check(writes))
+    Iterator<RowStanding> standings =
+        (api == null ? Collections.nCopies(writes.size(), RowStanding.NEW) : api.check(writes))
             .iterator();
     for (Row row : batch) {
       switch (row) {
@@ -93,11 +93,11 @@ final class DryRun {
     }
   }
 
-  private void play(Row.Good row, Standing standing) {
+  private void play(Row.Good row, RowStanding standing) {
     if (row.profile() != null) {
       rehearsal.define(row.profile());
     }
-    Standing assumed = api == null ? assume(row) : standing;
+    RowStanding assumed = api == null ? assume(row) : standing;
     try {
       outcomes[rehearsal.play(row, assumed).ordinal()]++;
       taken.accept(row.write());
@@ -107,7 +107,7 @@ final class DryRun {
   }
 
   /** With no cluster to ask, what a row needs of one is taken to be there, and noted. */
-  private Standing assume(Row.Good row) {
+  private RowStanding assume(Row.Good row) {
     SubscriberWrite write = row.write();
     String profile = requireNonNullElse(write.profile(), Profile.DEFAULT.name());
     if (!rehearsal.knows(profile)) {
@@ -115,10 +115,10 @@ final class DryRun {
       rows.add(row.line(), "the cluster must have the profile that this row is the first to name");
     }
     if (write.k() != null || existing == Existing.KEEP) {
-      return Standing.NEW;
+      return RowStanding.NEW;
     }
     rows.add(row.line(), "the row has no keys, so the subscriber must exist");
-    return new Standing(
+    return new RowStanding(
         new SubscriberWrite(null, null, null, null, null, null, null, null, null, null, null),
         false,
         null);

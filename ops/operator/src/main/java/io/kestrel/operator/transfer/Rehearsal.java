@@ -4,8 +4,8 @@ import io.kestrel.api.ApiException;
 import io.kestrel.api.Existing;
 import io.kestrel.api.Fields;
 import io.kestrel.api.RowErrors;
+import io.kestrel.api.RowStanding;
 import io.kestrel.api.ServiceRules;
-import io.kestrel.api.Standing;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.importer.read.Row;
 import io.kestrel.protocol.Digits;
@@ -60,7 +60,7 @@ final class Rehearsal {
   }
 
   /** Throws the error that the row would get. */
-  Outcome play(Row.Good row, Standing standing) {
+  Outcome play(Row.Good row, RowStanding standing) {
     long imsi = Fields.imsi(row.write().imsi());
     Subscriber fresh = row.write().toSubscriber(imsi);
     Subscriber before = current(imsi, standing.stored());
@@ -93,7 +93,7 @@ final class Rehearsal {
     return stored == null ? null : stored.toSubscriber(imsi);
   }
 
-  private void write(Subscriber wanted, @Nullable Subscriber before, Standing standing) {
+  private void write(Subscriber wanted, @Nullable Subscriber before, RowStanding standing) {
     ServiceRules.check(wanted, before, profiles::get);
     long holder = holderOf(wanted.msisdn(), standing.numberHolder());
     if (holder != Digits.NONE && holder != wanted.imsi()) {

@@ -7,7 +7,7 @@ import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Fields;
 import io.kestrel.api.Json;
-import io.kestrel.api.Standing;
+import io.kestrel.api.RowStanding;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
@@ -31,11 +31,11 @@ public final class CheckRoute {
 
   public void post(Context http) throws IOException {
     List<Subscriber> rows = rowsOf(http);
-    http.json(new Standing.OfRows(standings(rows)));
+    http.json(new RowStanding.OfRows(standings(rows)));
   }
 
   /** One request at a time, which leaves room for changes among the client's calls. */
-  private synchronized List<Standing> standings(List<Subscriber> rows) {
+  private synchronized List<RowStanding> standings(List<Subscriber> rows) {
     List<Request.FindNumber> finds =
         rows.stream()
             .filter(row -> row.msisdn() != Digits.NONE)
@@ -62,11 +62,11 @@ public final class CheckRoute {
       }
     }
     holders.remove(Digits.NONE);
-    List<Standing> standings = new ArrayList<>();
+    List<RowStanding> standings = new ArrayList<>();
     for (Subscriber row : rows) {
       Subscriber stored = byImsi.get(row.imsi());
       standings.add(
-          new Standing(
+          new RowStanding(
               stored == null ? null : SubscriberWrite.withoutSecrets(stored),
               stored != null && BulkWrites.hasOtherKeys(row, stored),
               holders.get(row.msisdn())));
@@ -81,7 +81,7 @@ public final class CheckRoute {
         new Lines.Listener() {
           @Override
           public void onLine(long number, byte[] bytes, int offset, int length) {
-            if (rows.size() == Standing.MAX_ROWS) {
+            if (rows.size() == RowStanding.MAX_ROWS) {
               onTooLong(number);
             }
             SubscriberWrite row = Json.parse(bytes, offset, length, SubscriberWrite.class);
@@ -93,7 +93,7 @@ public final class CheckRoute {
             throw new ApiException(
                 HttpStatus.CONTENT_TOO_LARGE.getCode(),
                 "a check can have %d lines of %d bytes"
-                    .formatted(Standing.MAX_ROWS, Lines.MAX_LINE_BYTES));
+                    .formatted(RowStanding.MAX_ROWS, Lines.MAX_LINE_BYTES));
           }
         });
     return rows;

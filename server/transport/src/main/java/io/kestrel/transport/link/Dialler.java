@@ -30,7 +30,7 @@ final class Dialler {
   private final Trunks thread;
   private final TrunkPlan plan;
   private InetSocketAddress resolved;
-  private @Nullable Connection first;
+  private @Nullable TlsConnection first;
   private boolean busy;
   private boolean stopped;
   private long dueNanos;

@@ -41,10 +41,10 @@ final class Trunks {
   private final Map<TrunkPlan, Dialler> diallers = new HashMap<>();
 
   /** The accepted connections that have yet to show who they are, oldest first. */
-  private final SequencedSet<Connection> callers = new LinkedHashSet<>();
+  private final SequencedSet<TlsConnection> callers = new LinkedHashSet<>();
 
   /** The dialled ones that await a hello. */
-  private final Set<Connection> calling = new HashSet<>();
+  private final Set<TlsConnection> calling = new HashSet<>();
 
   private final Map<Long, Trunk> open = new HashMap<>();
   private final List<Trunk> paused = new ArrayList<>();
@@ -78,13 +78,13 @@ final class Trunks {
     }
   }
 
-  Connection call(EpollSocketChannel channel, Dialler dialler, Hello hello) {
+  TlsConnection call(EpollSocketChannel channel, Dialler dialler, Hello hello) {
     return adopt(channel, Handshake.dialling(dialler, hello, settings), calling);
   }
 
   /** Opens a trunk with these links on the connection, or with none adds it to an open one. */
   Trunk join(
-      Connection connection, Hello ours, List<TrunkPlan.Ends> links, @Nullable Dialler dialler) {
+      TlsConnection connection, Hello ours, List<TrunkPlan.Ends> links, @Nullable Dialler dialler) {
     callers.remove(connection);
     calling.remove(connection);
     Trunk trunk = open.get(ours.trunk());
@@ -127,8 +127,9 @@ final class Trunks {
     }
   }
 
-  private Connection adopt(EpollSocketChannel channel, Handshake handshake, Set<Connection> into) {
-    var connection = new Connection(this, channel, handshake);
+  private TlsConnection adopt(
+      EpollSocketChannel channel, Handshake handshake, Set<TlsConnection> into) {
+    var connection = new TlsConnection(this, channel, handshake);
     into.add(connection);
     var _ = channel.closeFuture().addListener(_ -> into.remove(connection));
     return connection;

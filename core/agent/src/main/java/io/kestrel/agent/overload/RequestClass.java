@@ -8,7 +8,7 @@ import io.kestrel.protocol.Timings;
  * The classes of request, each with a gate of its own. The sizes are shares of {@code maxInFlight},
  * whose default gives a busy thread turns of about 10 ms, and room for two seconds of its work.
  */
-enum Kind {
+enum RequestClass {
   AUTHENTICATION(32, 1, 1600),
   /** There are fewer of these than of AIRs, so an attach that has begun is not held back. */
   UPDATE(32, 5, 800),
@@ -22,13 +22,13 @@ enum Kind {
   final int delayFactor;
   private final long waitingBytesEach;
 
-  Kind(int turnsToFill, int delayFactor, long waitingBytesEach) {
+  RequestClass(int turnsToFill, int delayFactor, long waitingBytesEach) {
     this.turnsToFill = turnsToFill;
     this.delayFactor = delayFactor;
     this.waitingBytesEach = waitingBytesEach;
   }
 
-  static Kind of(Command command) {
+  static RequestClass of(Command command) {
     return switch (Handler.of(command).work()) {
       case AUTHENTICATION -> AUTHENTICATION;
       case QUERY -> QUERY;

@@ -8,7 +8,7 @@ import java.util.ArrayDeque;
  * One sender's waiting requests of one class, oldest first. They wait as bytes, in blocks that are
  * used again, so a long backlog gives the collector nothing to trace.
  */
-final class Backlog {
+final class WaitingRequests {
   private static final int BLOCK_BYTES = 8 << 10;
 
   /** A request follows its three times, and whether it was held up. */
@@ -51,7 +51,7 @@ final class Backlog {
   private int head;
   private int size;
 
-  Backlog(long connection) {
+  WaitingRequests(long connection) {
     this.connection = connection;
   }
 

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Opens connections for an agent. */
-public interface Dialler {
+public interface PeerDialler {
   /**
    * Exactly one callback follows, later and on the agent's thread. {@code failed} gets the reason.
    */

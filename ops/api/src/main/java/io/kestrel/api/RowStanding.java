@@ -10,14 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param otherKeys whether the row has keys, and they are not the stored ones
  * @param numberHolder the IMSI that has the row's number
  */
-public record Standing(
+public record RowStanding(
     @Nullable SubscriberWrite stored, boolean otherKeys, @Nullable String numberHolder) {
   public static final String PATH = "/v1/subscribers:check";
   public static final int MAX_ROWS = 10_000;
 
   /** That of every row in an empty cluster. */
-  public static final Standing NEW = new Standing(null, false, null);
+  public static final RowStanding NEW = new RowStanding(null, false, null);
 
   /** One for each row, in order. */
-  public record OfRows(List<Standing> rows) {}
+  public record OfRows(List<RowStanding> rows) {}
 }

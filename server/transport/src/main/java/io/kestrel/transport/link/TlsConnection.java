@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** One TCP connection of a trunk, from its TLS handshake and hello to its close. */
 // A failed write or close reaches exceptionCaught or channelInactive.
 @SuppressWarnings("FutureReturnValueIgnored")
-final class Connection extends ChannelInboundHandlerAdapter implements Strands.Strand {
+final class TlsConnection extends ChannelInboundHandlerAdapter implements Strands.Strand {
   private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
 
   /** What may wait here, unsent. The rest stays in the outbox, for whichever has room first. */
@@ -37,7 +37,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Strands.S
   private int sweeps;
 
   /** Takes over a connected channel. */
-  Connection(Trunks thread, EpollSocketChannel channel, Handshake handshake) {
+  TlsConnection(Trunks thread, EpollSocketChannel channel, Handshake handshake) {
     this.thread = thread;
     this.channel = channel;
     this.handshake = handshake;
@@ -165,7 +165,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Strands.S
     if (ours.from().site() != theirs.from().site()) {
       channel.config().setTcpNotSentLowAt(UNSENT_BYTES);
     }
-    if (links.stream().anyMatch(Connection::carriesCalls)) {
+    if (links.stream().anyMatch(TlsConnection::carriesCalls)) {
       // One read of up to 64 KiB a turn. A shard that took in all of a flood would fall silent.
       channel
           .config()
