@@ -36,7 +36,10 @@ final class Outage {
 
   void beginUnderLoad(Trial trial) throws IOException, InterruptedException {
     trial.killSite(HANDOVER, emptyDisk, silently);
+    // A failover makes the load compile much of its code again, which must not make it late.
+    trial.lendCoresOfSiteA(true);
     trial.watch(handover());
+    trial.lendCoresOfSiteA(false);
     trial.lab().processes().kill(trial.lab().processes().named("a"));
   }
 

@@ -157,6 +157,13 @@ public final class Trial {
     }
   }
 
+  /** Lets the load and the WAN use site a's cores too, or takes those back. */
+  void lendCoresOfSiteA(boolean lent) throws IOException, InterruptedException {
+    List<Integer> cores = toolCores(lab, lent);
+    Affinity.hold(lab.network().daemon().stat().orElseThrow().pid(), cores);
+    Affinity.hold(ProcessHandle.current().pid(), cores);
+  }
+
   /** Lets the traffic run, with a line of progress now and then. */
   public void watch(Duration duration) throws InterruptedException {
     long endNanos = System.nanoTime() + duration.toNanos();
@@ -182,13 +189,18 @@ public final class Trial {
   /** Keeps the load off the cores of the sites that will serve it. */
   private static void placeTools(Lab lab, boolean siteAStaysDead, LoadOptions traffic)
       throws IOException, InterruptedException {
-    Hosting hosting = lab.folder().hosting();
-    List<Integer> cores = new ArrayList<>(hosting.toolCores());
-    if (siteAStaysDead) {
-      cores.addAll(hosting.coresOf(0));
-    }
+    List<Integer> cores = toolCores(lab, siteAStaysDead);
     Affinity.hold(lab.network().daemon().stat().orElseThrow().pid(), cores);
     traffic.holdTo(cores);
+  }
+
+  private static List<Integer> toolCores(Lab lab, boolean withSiteA) throws IOException {
+    Hosting hosting = lab.folder().hosting();
+    List<Integer> cores = new ArrayList<>(hosting.toolCores());
+    if (withSiteA) {
+      cores.addAll(hosting.coresOf(0));
+    }
+    return cores;
   }
 
   private static LoadReport play(Lab lab, Target target, LoadOptions traffic, Script script)
