@@ -63,7 +63,7 @@ class Connection(asyncio.Protocol):
                 answer.set_result(message)
             return
         mme.requests[message.command] += 1
-        reply = d.success(mme.host, message)
+        reply = d.success(mme.host, message, b"")
         if message.command == DWR and mme.dwa_seconds:
             asyncio.get_running_loop().call_later(mme.dwa_seconds, self.transport.write, reply)
             return

@@ -44,6 +44,8 @@ class LimitTrapsTest {
       s.run(100);
       s.agent(A).pause();
       returnThrough(s, C);
+      s.network.sockets().forEach(socket -> socket.setStalled(false));
+      s.run(100); // The agent is still frozen.
       s.assertServedOnlyBy(s.first);
     });
   }
