@@ -129,7 +129,7 @@ public final class Timings {
 
   /** So does a wait this long, for one flush or two, while both other sites flush quickly. */
   public long loneStallNanos() {
-    return 250 * MS;
+    return 200 * MS;
   }
 
   /** An owner that was silent for this long is replaced, whatever its links say. */
