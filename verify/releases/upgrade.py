@@ -95,7 +95,9 @@ class Upgrade:
     @contextlib.contextmanager
     def traffic(self, seconds: int) -> Iterator[None]:
         rates = f"load --subscribers {LOADED} --air 1200 --ulr 500 --srr 200 --mmes 12 --threads 1 --warm-up 5"
-        load = subprocess.Popen(self.lab.command(f"{rates} --seconds {seconds}"), stdout=subprocess.PIPE, text=True)
+        output = self.work / "load.log"
+        with output.open("w") as log:
+            load = subprocess.Popen(self.lab.command(f"{rates} --seconds {seconds}"), stdout=log, stderr=log)
         done = threading.Event()
         threads = [threading.Thread(target=self.attach_until, args=(done, site)) for site in range(3)]
         for thread in threads:
@@ -104,7 +106,8 @@ class Upgrade:
             time.sleep(15)
             yield
             self.report(load.poll() is None, "the load outlasted the upgrade")
-            print(load.communicate()[0])
+            load.wait()
+            print(output.read_text())
             self.report(load.returncode == 0, "every promise that 'hss load' checks")
         finally:
             load.kill()
@@ -120,6 +123,10 @@ class Upgrade:
             return shards and row["recovering"] == 0 and row["state"] == ("SERVING" if site else "ISOLATED")
         return False
 
+    def has_suspended(self) -> bool:
+        """An operator may well take that long."""
+        return any(alarm["name"] == "SUSPENDED" for alarm in self.lab.api("status")["alarms"])
+
     def upgrade(self, load_seconds: int) -> None:
         self.lab.launcher = THIS_RELEASE
         if not load_seconds:
@@ -128,6 +135,8 @@ class Upgrade:
             return
         with self.traffic(load_seconds):
             for site, name in enumerate(SITES):
+                if name == SITES[-1]:
+                    wait_until("the last site is suspended", self.has_suspended)
                 began = time.monotonic()
                 self.lab.stop(name)
                 self.lab.hss("lab start", name)
@@ -198,7 +207,7 @@ class Upgrade:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("launcher", type=Path, help="the earlier release's bin/hss")
-    parser.add_argument("--load", type=int, default=120, help="seconds of load; 0 stops all sites at once instead")
+    parser.add_argument("--load", type=int, default=200, help="seconds of load; 0 stops all sites at once instead")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as work:
         upgrade = Upgrade(Path(work), arguments.launcher.resolve())
