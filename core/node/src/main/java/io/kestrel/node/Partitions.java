@@ -80,6 +80,7 @@ final class Partitions implements Replay {
         replay(id, partition, before);
       }
     }
+    shard.applies.run();
   }
 
   void start(boolean vouched) {

@@ -119,7 +119,7 @@ public final class Replica<R> {
         }
         hardState.commit(committed.index());
         hardState.onReplayed();
-        applier.applyCommitted();
+        env.requestApply();
         applier.trim(applier.appliedIndex() - pace.windowEntries() / 16);
       }
     }

@@ -19,9 +19,10 @@ public final class Transfers {
   private static final int MAX_WINDOW_CHUNKS = SnapshotSender.MAX_UNCONFIRMED;
 
   /** About 100 MB a second, which takes a tenth of the thread. */
-  private static final long MIN_GAP_NANOS = 600_000;
+  private static final long MIN_GAP_NANOS = 500_000;
 
-  private static final int CHUNKS_PER_TURN = 2;
+  /** Only a turn that follows a long one sends so many. */
+  private static final int CHUNKS_PER_TURN = 8;
 
   private final Pace pace;
   private final Encoder scratch = new Encoder();

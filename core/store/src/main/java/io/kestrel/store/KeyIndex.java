@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class KeyIndex {
   private static final int MIN_SLOTS = 16;
   private static final int MAX_SLOTS = 1 << 30;
+  private static final int FETCHED_SLOTS = 128;
   private static final int PAGE_SHIFT = 14;
   private static final int PAGE_SLOTS = 1 << PAGE_SHIFT;
 
@@ -81,8 +82,15 @@ public final class KeyIndex {
     if (!fits(rows.size(), mask + 1)) {
       reserve(rows.size());
     }
-    for (; indexedRows < rows.size(); indexedRows++) {
-      insert(keyOf(indexedRows), indexedRows);
+    while (indexedRows < rows.size()) {
+      int end = Math.min(rows.size(), indexedRows + FETCHED_SLOTS);
+      for (int row = indexedRows + 1; row < end; row++) {
+        expect(keyOf(row));
+      }
+      memory.fetchExpected();
+      for (; indexedRows < end; indexedRows++) {
+        insert(keyOf(indexedRows), indexedRows);
+      }
     }
   }
 

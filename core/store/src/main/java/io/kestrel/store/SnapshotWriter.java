@@ -10,10 +10,14 @@ public final class SnapshotWriter {
   /** Little is ever dirty, so the log's sync never queues behind a long write. */
   private static final int SYNC_EVERY_BYTES = 512 << 10;
 
+  /** Each sync waits for the file system's journal, so only fewer of them reach a disk's speed. */
+  private static final int HURRIED_SYNC_EVERY_BYTES = 4 << 20;
+
   private final StoredFile file;
   private final Worker worker;
   private final Snapshots snapshots;
   private boolean finished;
+  private volatile int syncEveryBytes = SYNC_EVERY_BYTES;
 
   // Only the snapshot thread touches these.
   private @Nullable RecordWriter writer;
@@ -30,6 +34,11 @@ public final class SnapshotWriter {
   public void write(byte[] chunk, int length, Runnable written) {
     Invariant.check(!finished, "a finished snapshot takes no more chunks");
     worker.submit(() -> append(chunk, length), written);
+  }
+
+  /** From now on, speed counts for more than the log's waits. */
+  public void hurry() {
+    syncEveryBytes = HURRIED_SYNC_EVERY_BYTES;
   }
 
   /** Runs {@code installed} once the snapshot is durable. */
@@ -51,7 +60,7 @@ public final class SnapshotWriter {
     RecordWriter out = Objects.requireNonNull(writer);
     out.write(chunk, length);
     unsyncedBytes += length;
-    if (unsyncedBytes >= SYNC_EVERY_BYTES) {
+    if (unsyncedBytes >= syncEveryBytes) {
       out.sync();
       unsyncedBytes = 0;
     }

@@ -25,8 +25,8 @@ public final class Checkpoints {
   /** With less to spare, the usual traffic could hold a catch-up back for good. */
   private static final long MIN_EXCESS_BYTES = 1 << 20;
 
-  private static final int CHUNKS_IN_FLIGHT = 16;
-  private static final int HURRIED_CHUNKS_PER_TURN = 4;
+  private static final int CHUNKS_IN_FLIGHT = 32;
+  private static final int HURRIED_CHUNKS_PER_TURN = 16;
   private static final long MAX_CREDIT_BYTES = 1 << 20;
 
   /** A checkpoint goes on at one byte in this many nanoseconds while the log stands still. */
@@ -190,6 +190,9 @@ public final class Checkpoints {
     earnCredit();
     if (writer == null) {
       return;
+    }
+    if (current.awaited) {
+      writer.hurry();
     }
     int chunks = isInHurry(current) ? HURRIED_CHUNKS_PER_TURN : creditBytes < 0 ? 0 : 1;
     for (; chunks > 0 && !idleChunks.isEmpty() && current.source.hasNext(); chunks--) {
