@@ -52,7 +52,7 @@ def check(history: History, verdicts: Verdicts) -> None:
 
 
 def _failed(call: Call) -> bool:
-    return call.result in (0, d.UNKNOWN_FATE, d.BUSY, d.NO_VECTOR)
+    return call.result in (0, d.UNKNOWN_FATE, d.BUSY, d.NO_VECTOR, d.SHED)
 
 
 def _needs_no_other_site(call: Call) -> bool:
