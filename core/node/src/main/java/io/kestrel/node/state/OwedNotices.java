@@ -79,6 +79,9 @@ public final class OwedNotices {
   private final Listener listener;
   long lastId;
 
+  /** The last ULA of any notice that was forgotten. Its MME may be alive after all. */
+  long forgottenIndex;
+
   OwedNotices(Commons commons, Listener listener) {
     this.commons = commons;
     this.listener = listener;
@@ -173,7 +176,7 @@ public final class OwedNotices {
   boolean onReturn(long imsi, long hostKey, long carrier, long quietIndex) {
     int row = findForMme(imsi, hostKey);
     if (row == NONE || !table.isOwed(row)) {
-      return false;
+      return forgottenIndex > quietIndex;
     }
     boolean elsewhere = table.answerIndex(row) > quietIndex && table.carrier(row) != carrier;
     clear(row);
@@ -191,10 +194,13 @@ public final class OwedNotices {
   /**
    * Drops all that is owed to a peer that will never return, and says how many notices that was.
    */
-  int forget(long hostKey) {
+  int forget(long hostKey, Horizons horizons) {
     int dropped = 0;
     for (int row = 1; row < table.end(); row++) {
       if (table.isOwed(row) && table.target(row).key() == hostKey) {
+        if (horizons.format5()) {
+          forgottenIndex = Math.max(forgottenIndex, table.answerIndex(row));
+        }
         clear(row);
         dropped++;
       }

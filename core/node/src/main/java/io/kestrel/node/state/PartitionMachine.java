@@ -160,7 +160,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
           apply(index, horizons.ofRetransmission(), site, copy.original());
       case Maintenance.Forget forget -> {
         state.unlocated.forget(forget.hostKey());
-        yield new Answer.Forgotten(state.notices.forget(forget.hostKey()));
+        yield new Answer.Forgotten(state.notices.forget(forget.hostKey(), horizons));
       }
       case Maintenance.Cancel cancel -> state.provisioner.cancel(index, horizons, cancel);
       case Maintenance.Suspect suspect -> state.unlocated.suspect(suspect.mmes());

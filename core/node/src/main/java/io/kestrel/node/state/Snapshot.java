@@ -27,7 +27,8 @@ final class Snapshot implements StateMachine.Source {
     SIZES,
     EXTRAS,
     SUBSCRIBERS,
-    NUMBERS
+    NUMBERS,
+    FORGOTTEN
   }
 
   private final ArrayDeque<Encodable> others = new ArrayDeque<>();
@@ -54,6 +55,8 @@ final class Snapshot implements StateMachine.Source {
     others.add(out -> out.putEnum(Kind.SIZES).putInt(subscriberRows).putInt(numberRows));
     long waiver = state.epochs.coveredWaiver;
     others.add(out -> out.putEnum(Kind.WAIVER).putLong(waiver));
+    long forgottenIndex = state.notices.forgottenIndex;
+    others.add(out -> out.putEnum(Kind.FORGOTTEN).putLong(forgottenIndex));
     Encoder unlocated = new Encoder().putEnum(Kind.UNLOCATED);
     state.unlocated.save(unlocated);
     others.add(out -> out.putRaw(unlocated.array(), 0, unlocated.size()));
@@ -81,6 +84,7 @@ final class Snapshot implements StateMachine.Source {
         state.centres.load(in, ServiceCentre::decode);
       }
       case WAIVER -> state.epochs.coveredWaiver = in.getLong();
+      case FORGOTTEN -> state.notices.forgottenIndex = in.getLong();
       case UNLOCATED -> state.unlocated.load(in);
       case SIZES -> {
         state.subscribers.index.reserve(in.getInt());

@@ -144,10 +144,20 @@ class OwedNoticesTest {
       Host mme = host(each % 2);
       apply(_ -> owe(notices, imsi, mme, ROUTE));
     }
-    assertThat(notices.forget(host(0).key())).isEqualTo(5000);
+    assertThat(notices.forget(host(0).key(), horizons())).isEqualTo(5000);
     assertThat(notices.all()).hasSize(5000).allMatch(one -> one.target().equals(host(1)));
-    assertThat(notices.forget(host(1).key())).isEqualTo(5000);
+    assertThat(notices.forget(host(1).key(), horizons())).isEqualTo(5000);
     assertThat(notices.bytes()).isZero();
+  }
+
+  @Test
+  void aForgottenMmeThatReturnsMayStillHaveAUlaOnItsWay() {
+    cancel(ROUTE | Carrier.RELAYED);
+    end(CopyOutcome.ACCEPTED);
+    assertThat(notices.forget(MME.key(), horizons())).isOne();
+    long carrier = Carrier.of(OTHER_ROUTE, 0);
+    assertThat(notices.onReturn(ALICE, MME.key(), carrier, quietIndex)).isTrue();
+    assertThat(notices.onReturn(ALICE, MME.key(), carrier, index)).isFalse();
   }
 
   private void cancel(long route) {
