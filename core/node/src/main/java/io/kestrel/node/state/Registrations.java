@@ -96,6 +96,7 @@ public final class Registrations {
           state.notices.onReturn(request.imsi(), host.key(), carrier, horizons.quietIndex());
     }
     boolean copy = overtaken || isCopy(row, horizons, request);
+    boolean uncheckable = isUncheckable(row, horizons);
     if (!copy) {
       table.rememberRequest(row, request.requestKey());
     } else if (overtaken) {
@@ -109,7 +110,10 @@ public final class Registrations {
     boolean keepsSms = state.smsRegistrations.outlasts(row, previous, request);
     if (!keepsSms) {
       setMme(row, state.mmes.acquire(request.mme()));
-      overtake(row, horizons, request);
+      // A copy that was not recognised may have been answered before a waiting ULR was sent.
+      if (!uncheckable) {
+        overtake(row, horizons, request);
+      }
     }
     boolean smsDenied = horizons.format5() && !state.profileOf(row).sms();
     table.setSmsDenied(row, smsDenied);
@@ -262,9 +266,7 @@ public final class Registrations {
     } else {
       boolean overtaken =
           request.retransmitted() && table.registeredIndex(row) > horizons.retransmissionIndex();
-      // An agent repeats a call whose link fails, and the other copy may have been forgotten.
-      boolean uncheckable = table.forgottenIndex(row) > horizons.arrivalIndex();
-      if ((uncheckable || overtaken) && !isAttachedAt(row, request.mme().host())) {
+      if ((isUncheckable(row, horizons) || overtaken) && !isAttachedAt(row, request.mme().host())) {
         return overtaken ? Refusal.OLD_COPY : Refusal.STRAGGLER;
       }
     }
@@ -273,6 +275,11 @@ public final class Registrations {
       return byProfile;
     }
     return state.mmes.hasRoomFor(request.mme()) ? null : Refusal.BUSY;
+  }
+
+  /** An agent repeats a call whose link fails, and the other copy may have been forgotten. */
+  private boolean isUncheckable(int row, Horizons horizons) {
+    return state.subscribers.forgottenIndex(row) > horizons.arrivalIndex();
   }
 
   /** Its agent may have sent another copy, which must not take effect after the ULA. */

@@ -216,6 +216,24 @@ class PartitionMachineTest {
   }
 
   @Test
+  void aLateCopyWhoseIdWasForgottenOvertakesNoUlrThatWaits() {
+    provision(ALICE);
+    long arrivalIndex = index;
+    var first = new Request.UpdateLocation(ALICE, mme(1), Hashes.mix(-1), 1, false, 0, 0);
+    call(first);
+    for (int other : List.of(2, 3, 1)) {
+      register(ALICE, mme(other));
+    }
+    var waiting = new Request.UpdateLocation(ALICE, mme(9), Hashes.mix(-2), 1, false, 0, 0);
+    var watch = machine.state().registrations.overtakings.watch(waiting);
+
+    assertThat(call(first, new Horizons(arrivalIndex, false, index, index))).isEqualTo(Answer.DONE);
+    assertThat(watch.hasFired()).isFalse();
+    register(ALICE, mme(2));
+    assertThat(watch.hasFired()).isTrue();
+  }
+
+  @Test
   void aFingerprintStandsForAnMmeOnlyWhileASubscriberHasIt() {
     provision(ALICE);
     provision(BOB);
