@@ -223,6 +223,9 @@ class LaneTrapsTest {
       s.restart(A);
       s.succeed(s.clients.mmes().getFirst().fetch(ALICE - 1, A, 1));
       s.restart(B);
+      // B may have become the owner, and then its lane opens only after a takeover.
+      s.succeed(s.first.fetch(ALICE, B, 1));
+      s.heal();
       s.seqFrom(B);
       s.run(1500);
       long held = s.succeed(s.first.fetch(ALICE, A, 1)).value();
