@@ -26,3 +26,29 @@ Old folders are not opened in-process. That would be quicker still, but the test
 - Labs chose ports at random, and a lab that is starting or down holds none. They now take ranges in turn, through one locked file.
 - Under a load average of 90 the warm-up made no attach at all. Its scratch cluster had refused all 4,000 subscribers as busy, and
   each refusal was counted as stored. A node on a busy host could have started cold in the same way.
+
+## Two cores
+
+On two cores the suite still took 21 minutes. We sampled the CPU time of every process that a run started, on a crowded machine.
+
+| Who | CPU seconds of 1,960 |
+|---|---|
+| 71 nodes and agents, of which 5 s each is the start, and 0.08 s a second is idling | 830 |
+| The simulator's tests | 285 |
+| `hss` commands and the labs' WAN | 350 |
+| 45 compilers, since Maven on Java 17 forks one for each compilation, and Maven itself | 200 |
+| All other tests | 295 |
+
+That run lacks the interop lab, which `-DforkCount=2` had broken. We had guessed that the sweeps were the most. It is the starts, and that everything ran in turn, with one core idle while a lab waited.
+
+| Change | Effect |
+|---|---|
+| One module for each core, not for every two | The unit tests keep both cores about 85% busy. The interop lab runs beside the others. |
+| The quick JIT for Maven and the compilers | A build from 370 CPU seconds to about 150 on the crowded machine. It takes 107 on two quiet cores. |
+| Commands in the test's JVM, `lab up` too | `CommandLineTest` from 51 CPU seconds to about 20, and about 90 fewer in the labs' tests |
+| No huge pages and a later JIT in the tests' labs | A node's start from 5.8 to about 5. Single runs differ by as much. |
+| The optimising compiler for `core/raft` | Its tests from 52 to 36, though the second figure is from quieter cores |
+| A class-data archive for the labs' processes | A node's start from 5.8 to 4.4. It needs a training run and a dump (18 s), and jars, which `mvn test` lacks. About 50 s of wall time in all, so not built. |
+| Keeping Netty from loading Bouncy Castle to read a key | Under a second of each start. Not built. |
+| Two JVMs for the process tests on two cores | Not tried: a chaos campaign would share two cores with two other labs, and checks that time a split would then test the scheduler. |
+
