@@ -182,6 +182,24 @@ class OverloadTest {
   }
 
   @Test
+  void srrsGiveWayOnlyWhileAirsAreShed() {
+    Runnable query =
+        () ->
+            mme(1)
+                .write(
+                    mme(1)
+                        .request(Command.SEND_ROUTING_INFO_FOR_SM, imsi())
+                        .putTbcd(Avp.SC_ADDRESS, "4477"));
+    repeat(30, query);
+    assertThat(rig.calls).hasSize(30);
+
+    run(2000, () -> repeat(30, () -> mme(0).write(mme(0).air(imsi()))));
+    rig.calls.clear();
+    repeat(30, query);
+    assertThat(rig.calls).hasSize(16);
+  }
+
+  @Test
   void aSlightOverloadDoesNotKeepEveryoneLate() {
     Runnable load = () -> repeat(11, () -> mme(0).write(mme(0).air(imsi())));
     run(12_000, load);

@@ -5,6 +5,7 @@ import static io.kestrel.agent.Rig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.settings.Limits;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
@@ -66,7 +67,7 @@ class RelayFailoverTest {
       mme.write(mme.air(IMSI));
     }
     rig.advance(400 * MS);
-    assertThat(first.inbox).hasSizeBetween(10_000, 15_000);
+    assertThat(first.inbox).hasSize(Limits.DEFAULT.maxInFlight() / 2);
     while (!first.inbox.isEmpty()) {
       while (!first.inbox.isEmpty()) {
         first.write(first.answer(first.read(), Result.SUCCESS));

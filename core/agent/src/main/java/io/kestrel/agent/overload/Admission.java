@@ -23,7 +23,7 @@ public final class Admission {
   /** Calls that cross to another site may take this share of {@code maxInFlight}. */
   private static final int FAR_WINDOWS = 5;
 
-  private static final int ROUTE_WINDOWS = 3;
+  private static final int ROUTE_WINDOWS = 2;
   private static final long ROUTE_STUCK_NANOS = 2_000_000_000;
   private static final int UPDATE_LEAD = 20;
   private static final int FIRST_ROUTE = RequestClass.RELAYED.ordinal();
@@ -161,6 +161,8 @@ public final class Admission {
     int farWindow = Math.ceilDiv(limits.maxInFlight(), FAR_WINDOWS);
     long farNanos = 4 * timings.roundTripNanos();
     gate(RequestClass.UPDATE).endTurn(nowNanos, farWindow, farNanos);
+    // Else SRRs, which are few, would all be served, at the cost of attaches.
+    gate(RequestClass.QUERY).giveWay(gate(RequestClass.AUTHENTICATION).isShedding());
     gate(RequestClass.QUERY).endTurn(nowNanos, farWindow, farNanos);
     gate(RequestClass.AUTHENTICATION)
         .endTurn(

@@ -28,6 +28,7 @@ public final class Gate {
   /** A refusal is this much cheaper than a call, so a turn has time for more of them. */
   private static final int REFUSALS_PER_CALL = 16;
 
+  private static final int GIVING_WAY = 8;
   private static final int CALLS_IN_A_ROW = 8;
   private static final int LEAST_SENDER_CALLS = 32;
 
@@ -53,6 +54,7 @@ public final class Gate {
   /** Whether requests wait for room, so that a new one may not pass them. */
   private boolean crowded;
 
+  private boolean givesWay;
   private boolean shedding;
   private long promptNanos;
   private long periodStartNanos;
@@ -73,6 +75,11 @@ public final class Gate {
 
   void reconfigure(Limits limits) {
     this.limits = limits;
+  }
+
+  /** While it gives way, it starts an eighth as many calls in a turn. */
+  void giveWay(boolean givesWay) {
+    this.givesWay = givesWay;
   }
 
   boolean isShedding() {
@@ -244,7 +251,7 @@ public final class Gate {
   }
 
   private int callsPerTurn() {
-    return kind.callsPerTurn(limits.maxInFlight());
+    return Math.ceilDiv(kind.callsPerTurn(limits.maxInFlight()), givesWay ? GIVING_WAY : 1);
   }
 
   private void beginShedding(long nowNanos) {

@@ -12,9 +12,9 @@ enum RequestClass {
   AUTHENTICATION(32, 1, 1600),
   /** There are fewer of these than of AIRs, so an attach that has begun is not held back. */
   UPDATE(32, 5, 800),
-  QUERY(256, 1, 200),
+  QUERY(32, 1, 200),
   /** Each route has a gate of this kind. */
-  RELAYED(16, 1, 1600);
+  RELAYED(8, 1, 1600);
 
   private static final long LEAST_WAITING_BYTES = 256 << 10;
 
