@@ -1,5 +1,7 @@
 # The garbage collector
 
+This is the choice up to release 0.6.0. Nodes and agents have since moved to [the parallel collector](request-path.md#the-collector).
+
 ## Problem
 
 An AIR should take under 5 ms at the 99th percentile. Subscribers are off the heap, but every request makes short-lived

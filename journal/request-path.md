@@ -65,9 +65,7 @@ We also dropped `-XX:PerMethodTrapLimit=0`, under which lambdas were allocated t
 | AES from OpenSSL through the foreign function API (`experiments/vectors`) | The key schedule falls from 365 to 101 ns, and 536 bytes of garbage to none. That is about 2% of the CPU, for a library that every host would need. |
 | A shorter scheduler slice for the log threads | One run, 64% on time against 11% for its neighbour, with ZGC and near saturation. Worth trying again on a quiet machine. |
 
-Not built: letting the reading thread serve an AIR from another thread's rows.
-
-## What limits it now
+## What limited it after the first pass
 
 On a quiet machine, alternately with 0.6.0, the highest rate with 99% on time went from 1.5 or 2 times the peak to 6 in two runs, and to 3 in one whose host was busy. Ten times was served with no failure, 81 and 89% on time.
 So a request costs under 8.4 µs there. We had read 11 µs off the busy machine, and had given up on ten times too early: what is missing is the tail, not the throughput. The dips at 4 and 7 times in one run are, we guess, recompilation.
@@ -91,3 +89,43 @@ Beyond capacity the path collapses rather than levels off: more calls in flight 
 With 40 million subscribers the storm had 98.7% on time on the shared machine, against 99.7 to 99.99% with 10 million on another host. We do not know how much is the size, the racing phones, the length of the run or the host.
 
 The relay was not rebuilt. Offered 200,000 transactions a second, it collapses to a tenth of that, as 0.6.0 does.
+
+## The second pass: the tail
+
+Ten times the peak was served, and 11 to 19% of attaches were late. Arithmetic put that on the pauses. An attach waits for about eight turns of 2.5 ms, which leaves 20 of its 40 ms. A pause of 12 ms
+and the backlog behind it use that up, and two sites each paused every 0.7 s.
+
+### Measuring on a busy machine
+
+The other half of the machine had a load average of 60 to 150 throughout, and the same build gave 85 to 99% on time from one six seconds to the next. A thread that never naps also always fills its core.
+So we compared builds side by side, on two labs of 2 cores a site, **with turns held to 3 ms**. CPU time then shows a request's cost at one batch size, and two runs of one build agreed within 2%.
+
+A profiler that is attached late blames the wrong inlined method unless the JVM has `-XX:+DebugNonSafepoints`. Our first profile had 2.7% in a method of one line.
+
+### Why a pause did not depend on the load
+
+The collector's log had 61 MB of survivors in every pause. Whatever lived a few seconds was copied seven times, and at a higher rate each pause just came sooner. Tenuring after one pause left 4 to 6 MB.
+
+What remains is in proportion to what is in flight: about 250 ns of a collector thread for each young object, and the dirty cards of the pooled records. A ULR had ten objects in flight, and an SRR eighteen.
+
+| Step | Gain by itself |
+|---|---|
+| Tenure after one pause | Pauses from 11 to 5.5 ms, at five times the peak. The old generation then grows by about 0.3 MB a second. |
+| AES from OpenSSL, which we had turned down | The key from 1.9 to 0.7% of the CPU, and 24% of the garbage. The load's SIMs gain as much. |
+| One record for a ULR at its shard, encoded when sent; one for an SRR's two calls; shared MMEs, centres and profiles; an SRR's row fetched with the others | Four objects for a ULR, and nine for an SRR. Together with the AES, 11.6 to 11.1 µs and 1.3 to 0.8 KB a request. **Pauses fell by a tenth at most**, where we had expected half: the pooled records' cards stayed. |
+| No limit on recompilation | One profile in five had 2% in `UncommonTrapBlob`, and as much in the interpreter behind it: a branch that deoptimised every time and was never compiled. We take that for the dips of the first pass. It has not been seen since, which proves little. |
+
+We turned OpenSSL down while garbage seemed only a cost in CPU. It is also the rate of the pauses. Its price is `libcrypto.so.3` on every host. Amazon's Corretto provider, which would have brought its own library, exports no AES function.
+
+### What lost
+
+| Option | Result |
+|---|---|
+| **The reading thread serves the AIR**, from any shard's rows, under a lock for each partition (`experiments/reading-thread`) | At 3 and 6 times the peak, AIR p50 went from 1.7 and 2.7 ms to 1.6 and 2.4, and ULR p50 from 68.1 and 71.7 to 70.7 and 73.2. One run each, in turn. Each thread then touches 256 partitions in place of 64. That is no gain for an attach, and it costs single ownership, so the rings stay. |
+| Each shard pinned to a core; the log threads with it; a slice of 0.1 ms for the log threads | Switched every 6 s under one load. Shards were already moving only 3 to 6 times a second. The short slice cut a log thread's wait for a core by a fifth, which is 10 µs. None showed in any wait. |
+| A gap between flushes that grows with the log's rate, to 4 ms | 11.7 against 11.5 µs, and the ULR's median rose by 4 ms. |
+| `O_DIRECT` for the log | 56 to 62 µs of CPU a flush against 78 to 83, in a C loop. That is 2% of a node, for aligned frames and a new format. |
+| `-XX:+UseCondCardMark`, against threads sharing lines of the card table | 12.1 against 12.0 µs, with two threads. |
+| 16 partitions a thread in place of 64 | **11.4 to 10.1 µs**, the largest gain that we found. We kept 256 as the default: the count is fixed for a cluster's life, and 16 nodes of 4 shards need them. The sizing table offers it. |
+
+That last row also says what the path spends its time on. A turn streams about 3 KB for each request through a cache of 1 MiB, most of it socket buffers. So each partition's objects are missed once a turn, however few requests it has.
