@@ -1,5 +1,7 @@
 # What an agent refuses in an overload
 
+[Gates](gates.md) have replaced this design.
+
 ## Problem
 
 At three times capacity, queues grow until every answer is too late. Yet a refusal is dear: some MMEs turn 3004 into hours
