@@ -30,7 +30,7 @@ FAULTS: list[tuple[str, str, list[Edit]]] = [
     ("lone-site-is-told-to-waive", "SurveyTest", [("Alarms.java", "each.waivable() && each.awaited()", "each.awaited()")]),
     ("forget-calls-its-count-exact", "NodeCallsTest", [("ForgetRoute.java", "exact.set(false);", "")]),
     ("doubt-is-called-busy", "NodeCallsTest", [("Refusals.java", "done > 0 || answers.stream().anyMatch(Refusal.FATE_UNKNOWN::matches)", "done < 0")]),
-    ("late-copy-of-a-cancel", "NodeClientTest", [("Call.java", "Maintenance.Cancel _,", "")]),
+    ("late-copy-of-a-cancel", "NodeClientTest", [("Call.java", "&& switch (change) {", "&& !(change instanceof Maintenance.Cancel) && switch (change) {")]),
     ("drains-block-a-move", "ServiceTest#theOnlySiteThatIsNotDrainedCanStillMove", [("Partition.java", " && Integer.bitCount(unable) < Endpoint.SITES", "")]),
     ("forgotten-copy-overtakes", "PartitionMachineTest", [("Registrations.java", "if (!uncheckable) {", "if (row >= 0) {")]),
     ("only-one-heading-is-a-sign", IMPORT, [("KeySigns.java", "if (!isSign(line)) {", 'if (!line.startsWith("Transport_key")) {')]),
