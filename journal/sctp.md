@@ -38,5 +38,5 @@ associations passed in it at once. A lab did not.
 CI does not build the guest. It would add minutes, and a 70 MB kernel to fetch. The bridge's logic also runs over TCP there.
 
 `SctpTest#peers` had passed only when its guest was started by hand, and no failure of it had been recorded. From Maven, with the documented command, both
-guests passed unchanged: 3 and 9 checks, in 32 minutes at a load average near 100, where QEMU got half a core. Nearly all of that was the start of five JVMs.
+guests passed unchanged: 3 and 9 checks, in 32 minutes at a load average near 100, where QEMU got half a core. Half of that was the start of five JVMs.
 The slow clock is what lets it pass there. A run that is cut short looks like a hang, since the logs stay empty for the first ten minutes.
