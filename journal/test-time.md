@@ -52,3 +52,5 @@ That run lacks the interop lab, which `-DforkCount=2` had broken. We had guessed
 | Keeping Netty from loading Bouncy Castle to read a key | Under a second of each start. Not built. |
 | Two JVMs for the process tests on two cores | Not tried: a chaos campaign would share two cores with two other labs, and checks that time a split would then test the scheduler. |
 
+On an idle virtual machine with two cores, `mvn clean verify` then took 16 min 29 s. About 330 s of that was the timeouts of nine tests, which a bug of that hour failed.
+The machine had no Erlang or Chromium. The console's tests add 72 s on two cores. So we expect about 11 minutes without the outside programs and 13 with them.
