@@ -81,3 +81,5 @@ length is limited by the window of chunks, not by CPU. An idle cluster took 43 s
 
 Not measured: a rebuild at ten times the peak, which these cores cannot carry, and a return after a long absence, which uses the
 same transfers.
+
+Transfers have since been rebuilt: see [a node's restart, and a site's return](return.md).

@@ -48,7 +48,18 @@ start until both other sites served, one run each, with the second way of counti
 | site | 0.3 | 1.2 | 2.0 | 1.8 |
 | node | 1.5 | 2.2 | 2.0 | 2.6 |
 
-The audit's `reboots_beside_dead_site` passed with the third. The run at the storm's rates was not repeated.
+The audit's `reboots_beside_dead_site` passed with the third.
+
+At the storm's rates, with the third way: `hss lab chaos --faults dead_site --scale 3 --subscribers 500000`, twice, on a busy machine. No recovery was blocked, no promise was broken, and the dead site was readmitted by itself.
+Seconds from the end of the warm-up, when links open, until both sites served:
+
+| Reboot | Old disk | Both reboot | Empty disk and a reboot, the copy included |
+|---|---|---|---|
+| 2.6, 2.0 | 3.9, 4.2 | 2.7, 2.7 | 5.2, 8.5 |
+
+So small a disk is read up to 3.3 s before the warm-up ends. `dead_node` was not run at these rates.
+
+A split that moved from c to b to a, for 35, 35 and 15 s, and then flapped four times, suspended nobody. Of 37,500 ULRs, 213 failed after their retries, and 214 on 0.6.0. No AIR or SRR failed on either.
 
 ## What the simulator can see
 

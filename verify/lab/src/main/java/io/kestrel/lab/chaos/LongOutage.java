@@ -64,13 +64,15 @@ final class LongOutage {
   }
 
   private void recover(String from, List<Member> nodes) throws IOException, InterruptedException {
-    faults.restart(nodes);
     long startNanos = System.nanoTime();
+    faults.restart(nodes);
     Waiting.until(
         "two sites to serve after " + from,
         RECOVERY_LIMIT,
         () -> lab.status().filter(this::survivorsServe).isPresent());
-    log.accept("  serving %.1f s after %s".formatted((System.nanoTime() - startNanos) / 1e9, from));
+    log.accept(
+        "  serving %.1f s after its start, from %s"
+            .formatted((System.nanoTime() - startNanos) / 1e9, from));
     faults.markServingWithout(dead.getFirst().site());
     Thread.sleep(SLACK);
   }
