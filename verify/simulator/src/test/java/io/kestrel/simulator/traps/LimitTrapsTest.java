@@ -25,10 +25,10 @@ class LimitTrapsTest {
   }
 
   @Test
-  void aReplicaThatThawsSendsNoOldCancel() {
+  void aReplicaThatCatchesUpSendsNoOldCancel() {
     tell(s -> {
       s.succeed(s.first.register(ALICE, B));
-      s.node(B).pause();
+      s.network.isolate(B);
       s.succeed(s.second.register(ALICE, A));
       returnThrough(s, C);
       s.assertServedOnlyBy(s.first);

@@ -37,7 +37,10 @@ class NarrowRefusalsTest {
   @Test
   void aReturnThatIsOvertakenSucceedsAndIsCancelled() {
     tell(s -> {
-      leaveBehindAStall(s);
+      s.succeed(s.first.register(ALICE, A));
+      s.first.port().sockets(A).forEach(socket -> socket.setStalled(true)); // The CLA.
+      s.succeed(s.second.register(ALICE, A));
+      s.awaitCancel(s.first);
       Reply back = s.first.register(ALICE, C);
       s.run(600);
       s.succeed(third(s).register(ALICE, B));

@@ -98,6 +98,17 @@ class TakeoverTest {
   }
 
   @Test
+  void aDeathOnLossyLinksFailsNoRequestAtTheOtherSites() {
+    for (Consumer<Host> death : List.<Consumer<Host>>of(Host::kill, Host::losePower)) {
+      tell(t -> {
+        t.story.network.degrade(0.01, 20 * MS);
+        t.endure(SURVIVORS, () -> t.story.cluster.hosts(A).forEach(death), 1000);
+        t.story.network.degrade(0, MS);
+      });
+    }
+  }
+
+  @Test
   void aTakeoverFromAnOwnerThatLivesFailsNoRequest() {
     tell(t -> {
       Story s = t.story;
