@@ -88,9 +88,12 @@ The refusals under stalls are the design at work: those phones return while thei
 
 The state's work for one notice, from owing it to its evidence, took 150 to 190 ns in a loop over 128 partitions. It allocated 25 bytes, all for the batch. That leaves out the link and the agent.
 
+[Narrow refusals](narrow-refusals.md) traces the failures that were left, and has later runs.
+
 ## Planted bugs
 
-Random runs catch nine planted bugs in these rules within 80 seeds. Three more escaped about two minutes of seeds each, so they are not in `planted-bugs`. Each fails a story of `EvidenceTrapsTest`:
+Random runs catch nine planted bugs in these rules within 80 seeds. Three more escaped about two minutes of seeds each, so their patches name a story of `EvidenceTrapsTest` instead. So do five in the limits of 2 s and 8 s, since random
+runs never freeze a process for 12 s. Two of those at first passed the stories written for them.
 
 | Bug | Story |
 |---|---|

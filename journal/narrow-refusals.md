@@ -28,11 +28,12 @@ Every cause came back from the log as the same `BUSY`. So we first gave each its
 | Let it take effect whenever the newer one came within 0.5 s | That weakens the rule against stragglers, for any delay. |
 | **Answer it as if it had come just before the newer one** | Chosen. The two overlap, since the newer one is behind its first entry in the log. It changes no registration, so it need not even wait. |
 
-It took three tries, and the simulator found each fault within 300 seeds.
+It went wrong in four ways, and the simulator found each. The last two had passed a sweep of 300 seeds, and reached the main branch.
 
 1. Any ULR counted as newer. A retransmission that took effect meanwhile was a second older. Only a fresh first transmission counts now.
 2. The ULR must leave no trace in the place that it claims. Before one that keeps its MME's registration for SMS, it would have ended that.
 3. Its id was not remembered. The agent had also sent it to a paused node, and that copy took effect after the ULA.
+4. A late copy of an answered ULR, whose id the row had forgotten, counted as newer.
 
 A straggler that never waited has no entry to prove the overlap, and still gets 3004.
 
@@ -60,6 +61,35 @@ A copy is in doubt from the entry that gives it to a site until its evidence is 
 | An agent that outlives its node sends its last answers to another replica | Sound, but it helps only where they are apart, and not with the copies that never reached it. Not built. |
 
 So some phones are still refused. They are counted as `notice_in_flight`.
+
+## Measured
+
+The [manual](../docs/performance.md#a-sites-death) has a site's death beside 0.6.0. Two kills at three times the peak show what dating does, though their builds and labs differ: without it 159 ordinary
+ULRs from the dead site failed, and with it none.
+
+`experiments/cancel-order/measure.py` ran twice over TCP and in part over TLS, on 16 cores with a load average of about 100. No case had a reset or a wrong belief.
+
+| Case | Result |
+|---|---|
+| Races and returns, 6,300 ULRs over TCP | None failed. The p99 was 98 to 154 ms, but **322** for a return through another site. |
+| The same over TLS | **10 got 3002**, all in the first case on a cold lab. The p99 was 84 to 230 ms, and a return after 250 ms took at most 88. |
+| An MME reads nothing, or loses everything, for 2 or 5 s | 81 to 368 of 1,200 ULRs refused |
+| Packets held for 5 s; with the agent frozen too | 104 to 108; 24 to 28 refused, over TCP and TLS alike |
+| 400 ms away, 1% loss, 5,000 cancels owed | All came in 5.4 and 7.0 s. None of 2,000 attaches failed. |
+| DWAs take 0.6 s | None failed. The busy MME got 5 DWRs beside 1,000 CLRs. |
+| A site is dead | None failed; p50 70 ms |
+
+The audit is not clean on starved cores. One run at a load of 135, which stalled its own client for up to 2.4 s, had 6 of 12,259 first transmissions fail with no fault, and 239 in planned work.
+Most were 3002s, and the counters that we read showed held-up requests and stragglers. Both take a stall of over half a second, after which a request's age is unknown. No promise of order or belief was broken.
+It was not run on quiet cores. A PUR that closely follows its own ULA through a lagging site still gets 3004.
+
+Scratch counters in both releases gave the cost of a ULR, at 5,000 a second with 32 partitions and separate agents. Heartbeats and cancels are included.
+
+| For each ULR | 0.6.0 | Now |
+|---|---|---|
+| Log entries | 1.21 | 1.20 |
+| Messages between agents and shards | 3.3 | 3.2 |
+| Messages between shards, by the second | 3.5 to 4.9 | 3.8 to 4.5 |
 
 ## Size
 
