@@ -22,3 +22,5 @@ From 0.6.0, with 25,160 subscribers, 1,200 AIR + 500 ULR + 200 SRR a second, and
 
 - No AIR of the load failed. Every ULR and SRR failed for about 30 s, while the second site restarted and no two sites had one release.
 - The first run missed 45 of 90 cancels. The script was wrong: their MME had come back for the second half of the history, and had got them then.
+- A later run reported one vector of other keys. That was the script too: three threads shared one SIM's AES buffer. With no server involved, a shared SIM got 28 of 6,000 vectors wrong, and
+  separate ones none. The thread's failure had not failed the run either, and now does.

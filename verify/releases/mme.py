@@ -33,7 +33,7 @@ class Mme:
     def sqns(self, index: int) -> list[int]:
         """Those of three new vectors, or none after a refusal."""
         imsi = sim.imsi_of(index)
-        card = sim.milenage_of(1, imsi)
+        card = sim.Milenage(*sim.keys_of(1, imsi))  # Not the cached one, whose buffer threads would share.
         vectors = self._ask(d.AIR, d.air(imsi, 3)).vectors()
         sqns = [card.sqn(vector.rand, vector.autn) for vector in vectors]
         if vectors != [card.vector(vector.rand, sqn) for vector, sqn in zip(vectors, sqns)]:

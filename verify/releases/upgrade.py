@@ -10,6 +10,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -99,9 +100,8 @@ class Upgrade:
         with output.open("w") as log:
             load = subprocess.Popen(self.lab.command(f"{rates} --seconds {seconds}"), stdout=log, stderr=log)
         done = threading.Event()
-        threads = [threading.Thread(target=self.attach_until, args=(done, site)) for site in range(3)]
-        for thread in threads:
-            thread.start()
+        threads = ThreadPoolExecutor(3)
+        mmes = [threads.submit(self.attach_until, done, site) for site in range(3)]
         try:
             time.sleep(15)
             yield
@@ -112,8 +112,9 @@ class Upgrade:
         finally:
             load.kill()
             done.set()
-            for thread in threads:
-                thread.join()
+            threads.shutdown()
+        for mme in mmes:
+            mme.result()
 
     def is_ready(self, site: int) -> bool:
         """The changelog's test for going on to the next site."""
