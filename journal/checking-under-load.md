@@ -198,3 +198,31 @@ A ULR that the audit's path holds for up to 1.5 s gets that much more allowance,
 In `cut_and_kill`, a ULR that was sent 58 ms before the kill counted against the cut, and never succeeded, since its site was then alone. The check stayed
 as it was. The schedule now leaves a second between a split's mark and whatever follows.
 In `moving_split`, a site was marked as well at the instant of its heal, and refused 13 SRRs in the next 0.2 s. The mark now waits for the second that the promise allows.
+
+## The wider audit's runs
+
+On e8ac5b4, `audit lab --seconds 1080` ran with agents inside (seed 1) and separate (seed 2) at once, each beside 30,000 requests a second. They shared 16 cores with other
+work, at a load average of 46 to 100. That was more load than the cores carried: a restart took 40 s, and each run skipped a third to a half of the kinds. A third run, beside 10,000
+a second, played the six that neither had reached.
+
+| | Inside | Separate | The rest, separate |
+|---|---|---|---|
+| Kinds of fault | 21 of 32 | 17 of 34 | 6 |
+| Exit status | 1 | 1 | 0 |
+| First transmissions that failed, nearly all at sites that were down, alone or without a majority | 123,089 of 1,310,011 | 190,696 of 1,268,052 | 8,320 of 262,043 |
+| Repeated SQNs, wrong queries, beliefs, bars or alerts, lost changes | 0 | 0 | 0 |
+| Vectors that the card refused without an excuse | 0 | 28 | 0 |
+| Failed with no fault | 10 of 14,791 | 1 of 11,783 | 0 |
+| Failed in a cut, on lossy links, in a rolling restart or beside mistaken commands | 22 | Not played | Not played |
+| Failed in a drain or a resize | 0 | Not played | Not played |
+| SRRs that failed at healthy sites in `loss_and_kill` | 8 | 9 | Not played |
+| Longest registration in `loss_and_kill` | 2.66 s | 3.49 s | Not played |
+
+| Finding | Cause |
+|---|---|
+| With one site dead and 1% loss between the other two, registrations miss their second, and SRRs get 3004 after 1.5 s. | Not traced. SRRs failed in four of the five runs of this fault. Starved cores and the proxy's model of loss may share in it. |
+| 28 refused vectors; the five that were read were the hot subscriber's, at one moment. | The audit's own client, it seems. As site a's agents came back, its MME changed to the first agent while answers from the second were 1.3 s late, and so used its vectors out of order. The order on each connection held. It now keeps a connection until that closes, which has yet to run on a lab. |
+| Refusals with no fault, or a harmless one. | Many took over 0.5 s, where an agent takes a request for held up, but one took 0.07 s. Not traced. |
+
+An earlier run on 543e4a7, with separate agents and 5,000 requests a second, played all 34 kinds in 40 minutes. No answer was wrong in 2,675,877 requests. It exited 1
+for 188 refusals and one registration of 1.9 s.

@@ -9,7 +9,7 @@ from typing import Any
 
 from . import diameter as d
 from . import sim
-from .clients import Admin, Peer, next_id
+from .clients import Admin, Connection, Peer, next_id
 from .record import Plan, Recorder
 from .stories import Story
 
@@ -37,6 +37,7 @@ class Traffic:
         self.registered: set[int] = set()
         self.provisioned: set[int] = set()
         self._usual_mmes: dict[str, Peer] = {}
+        self._hot_connections: dict[int, list[Connection]] = {}
 
     async def play(self, scale: float) -> None:
         """Runs until `stopping` is set and all that was under way has ended."""
@@ -177,9 +178,11 @@ class Traffic:
         """Bursts that cross the windows of SEQs. One connection for each MME keeps them in order."""
         site, imsi = self._site(), sim.imsi_of(index)
         mme = self.mmes[site]
+        if all(connection.closed.is_set() for connection in self._hot_connections.get(site, ())):
+            self._hot_connections[site] = mme.connections(site)[:1]
 
         async def fetch() -> None:
-            for connection in mme.connections(site)[:1]:
+            for connection in (c for c in self._hot_connections[site] if c.ready):
                 if (answer := await connection.ask(d.AIR, d.air(imsi, 5), next_id(), False)) and answer.vectors():
                     self._challenge(mme, imsi, answer.vectors()[0])
 
