@@ -562,3 +562,39 @@ A restart after the load freed room for under a second. By reading, only a finis
 
 Untested: an old or empty disk at a survivor, splits that flap, the audit, resynchronisation and provisioning under faults, and more than two nodes a site. Faults were not marked, so the load's check of splits
 did not run, and only 1,083 held vectors were checked. The second load would not notice an SQN that repeated one of the first.
+
+## The storm on trunks
+
+Commit `1d93396`. The figures are in `docs/performance.md`. The last storm here had 31% on time, and we did not know how much of that was ours.
+
+| Step, each for about 20 s with 2 to 4 million subscribers | On time |
+|---|---|
+| One machine a site in place of two, and separate generators with 24 MMEs. Old links. | 85 to 88% |
+| The generators on the sites' own machines, with 96 MMEs. Old links, and trunks. | 81 to 91%, and 62 to 85% |
+| Trunks, with each shard pinned to a core | 95% |
+| And 24 MMEs | 99.1% |
+| And the generators' threads pinned too | 99.8% |
+| Idle-priority spinners, so that no virtual core halts | 68%, and failed requests. Dropped. |
+
+The last four ran on the same machines as the trunks in the second row. Most of the loss was the set-up's. Most of the bytes are Diameter's, 150 MB/s of answers, which the software network paid for. And the guests' kernel packs threads onto few cores.
+
+What limits the ten minutes:
+
+- **Diameter through that network.** With a third of the MMEs on a separate machine, 82 to 97% were on time. With none, the same machines had 93 to 99.5%.
+- **The machine.** The second cluster was the slowest both times, and also in loading: 168 s against 124 and 141. Its generators wrote 12 ms late at p99, twice as late as the others'. Its hosts reported little stolen time, and we did not find the cause.
+- **The handover fails ULRs,** most as site c's MMEs move 3 s of requests at once, and about 20 a second for the next 7 s. The first cluster also failed 20 racing ULRs in a spell of 7 s, three minutes later. Single requests were not traced.
+
+The storm is meant to have 200 MMEs. With a generator beside the node, 96 cost four points against 24, so these runs have 48 and 54.
+
+The echo between sites is from a run with the generator's echo beside it. Two other tries had a p50 of 58 to 78 ms and a p99 of 0.3 to 1 s, far worse than the HSS at the same rate. We take that for four new CUBIC connections that had yet to reach
+the rate, and did not confirm it.
+
+### Power loss, with the audit
+
+The plan of `docs/performance.md` ran on `cc57da8` and on `1d93396`, each with agents inside and separate. All 20 of the audit's checks that it tests held in all four runs. On `1d93396` the audit read back 38,000 acknowledged changes in each shape, and the load checked 168 million SQNs.
+Registration elsewhere took at most 0.31 s when a site or a node lost power with a majority left.
+
+- **A reboot while a site is away failed AIRs on `1d93396`:** about 5,000 in the 3 s after the first such loss, in both shapes. The load saw none there on `cc57da8`. It was not traced.
+- **Most of a start is not the data.** A node had read 2 million subscribers after 3 to 7 s, and its API answered after 7 to 11 s, of which the warm-up is 5.
+
+Untested here: a reboot inside a lone site, splits that flap, and 40 million subscribers under these faults.

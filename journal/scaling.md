@@ -31,3 +31,23 @@ the peak within a round trip + 40 ms. The figures are in `docs/performance.md`.
   eight times as far. The next load, five times larger but through 12 agents, began only a handful.
 - A node with 12.5 million subscribers on one shard took 24 s to read its disk, and about two minutes more to catch up,
   at 4 MB/s for each partition. The window of a transfer was doubled. That has not been timed at this size.
+
+## On trunks
+
+Commit `1d93396`, with [trunks](trunks.md). The 200 million subscribers ran on `cc57da8`. The curve is in `docs/performance.md`. No run with many nodes on one machine came first: that machine had no cores free.
+
+**Sixteen nodes carry 20 times the peak with no failure, but not on time.** Two carry 4 on time, so a node's own limit is about 2, and sixteen reach 1.25 each.
+
+- **The rate was not the limit of being on time.** Sixteen nodes had 73%, 69%, 71% and 71% on time at 4, 8, 12 and 16 times the peak.
+- **The slowest machine was.** At 20 times the peak, the generators on the two machines that lost about two cores had 4% and 5% on time, and those that lost none had 73% to 79%. At the site of those two, every agent's AIR p99 was
+  over 109 ms. At the other it was 28 to 60. Four nodes fell from 99.97% to 79% in the step in which one host began to withhold 1.7 cores.
+- **Choosing machines did not help.** The second run took the 32 of 56 that had lost least. Within two minutes one of those lost 2.3 cores. We had taken it for a property of the machine.
+- **What is ours:** a hop inside a site waits for the pace, up to 2.4 ms with eight trunks a thread, and for up to two more threads. On undisturbed machines an AIR's p50 was 2 ms with one node, 3 with two, and 7 to 9 with sixteen, of which
+  the echo's own trip is 3. The best generators of an earlier run of sixteen had 94% on time. So quiet hosts alone might not reach 99%.
+- **With three sites it is worse:** 55% on time at 12 times the peak. A node then sends 17,500 packets a second, of which 10,000 are heartbeats and their acknowledgements.
+
+The ULRs that failed after a node's kill mostly took 3 s, which fits three transmissions that each waited for a cancel that was lost with the node. With 200 million subscribers, 3,146 more failed with 3002 at one generator,
+just after the node's return, while that generator ran 0.4 s late. Neither kind was traced.
+
+The second run is incomplete through a mistake in our script, which kept to the clock while starved generators fell behind. It killed the 16 nodes under one generator, which then reported 17,150 missing cancels: its last ULRs were in the second of
+the kill, and nothing ran afterwards. The two highest rates are void for that reason. The clusters of 2 and 8 were not founded, since a late node started after site c had been stopped.

@@ -22,7 +22,8 @@ import java.util.concurrent.locks.LockSupport;
  * The load is open loop, and a round trip counts from when its segment was due.
  */
 public final class Echo {
-  private static final long WARM_UP_NANOS = 3_000_000_000L;
+  /** A congestion window can take many seconds to reach the rate. */
+  private static final long WARM_UP_NANOS = 15_000_000_000L;
   private static final long DRAIN_NANOS = 1_000_000_000L;
 
   private static final class Connection {
