@@ -150,8 +150,8 @@ final class Ending {
   /** A deletion drops the list of waiting centres. */
   private void checkAlerts() {
     for (int each = Workload.DELETABLE; each < clients.subscribers(); each++) {
-      if (clients.centre().awaited().contains(TestSubscribers.msisdn(each))
-          && !clients.forgotten().excusesAlert(each)) {
+      Long sinceNanos = clients.centre().awaited().get(TestSubscribers.msisdn(each));
+      if (sinceNanos != null && !clients.forgotten().excusesAlert(each, sinceNanos)) {
         throw new Violation("ALERT the SMS centre was not told that " + each + " is back");
       }
     }

@@ -60,7 +60,8 @@ public record Clients(
       mmes.add(new Mme(world, history, phones, port, number));
       mmes.getLast().throttle(varied && world.chance(0.2) ? 0.1 : 0);
     }
-    var centre = new SmsCentre(history, new Port(world, SmsCentre.HOST, Application.S6C.id(), all));
+    var centre =
+        new SmsCentre(world, history, new Port(world, SmsCentre.HOST, Application.S6C.id(), all));
     return new Clients(
         subscribers,
         mmes,

@@ -46,8 +46,8 @@ public final class ForgottenNotices {
     return excuses(Mme.host(mme.number()), subscriber, mme.belief(subscriber).registeredNanos());
   }
 
-  public boolean excusesAlert(int subscriber) {
-    return excuses(SmsCentre.HOST, subscriber, 0);
+  public boolean excusesAlert(int subscriber, long waitingSinceNanos) {
+    return excuses(SmsCentre.HOST, subscriber, waitingSinceNanos);
   }
 
   void onEnded(String peer, int partition, Reply forget) {
@@ -63,12 +63,12 @@ public final class ForgottenNotices {
     var debtor =
         new Debtor(peer, cluster.topology().partitionOf(TestSubscribers.packedImsi(subscriber)));
     List<Drop> own = drops.stream().filter(drop -> drop.debtor.equals(debtor)).toList();
-    // A jump of a clock has excuses of its own, which would use up the count.
-    if (jumps.haveHappened()) {
-      return !own.isEmpty();
-    }
     if (own.stream().noneMatch(drop -> drop.latestNanos >= sinceNanos)) {
       return false;
+    }
+    // A jump of a clock has excuses of its own, which would use up the count.
+    if (jumps.haveHappened()) {
+      return true;
     }
     Set<Integer> subscribers = excused.computeIfAbsent(debtor, _ -> new HashSet<>());
     subscribers.add(subscriber);

@@ -14,11 +14,11 @@ import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.simulator.model.Step;
+import io.kestrel.simulator.world.World;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
@@ -33,14 +33,16 @@ public final class SmsCentre {
   /** SRR-Flags (TS 29.338 5.3.3.4). */
   private static final int PRIORITY = 1 << 1;
 
+  private final World world;
   private final History history;
   private final Port port;
-  private final Set<String> awaited = new TreeSet<>();
+  private final Map<String, Long> awaited = new TreeMap<>();
   private final Map<String, Integer> alerts = new HashMap<>();
   private BiConsumer<Integer, Integer> onCustomerAlert = (_, _) -> {};
   private int lastEndToEndId;
 
-  SmsCentre(History history, Port port) {
+  SmsCentre(World world, History history, Port port) {
+    this.world = world;
     this.history = history;
     this.port = port;
     port.serve(HOST, this::onAlert);
@@ -50,9 +52,9 @@ public final class SmsCentre {
     return port;
   }
 
-  /** The MSISDNs for which an alert is still due. */
-  public Set<String> awaited() {
-    return Collections.unmodifiableSet(awaited);
+  /** The MSISDNs for which an alert is still due, and when each was last asked for. */
+  public Map<String, Long> awaited() {
+    return Collections.unmodifiableMap(awaited);
   }
 
   /** Asks by IMSI where a subscriber is. */
@@ -64,6 +66,7 @@ public final class SmsCentre {
   /** Asks by the subscriber's own MSISDN, and to be alerted if it is absent. */
   public Reply queryAndWait(int subscriber, int site) {
     String msisdn = TestSubscribers.msisdn(subscriber);
+    long askedNanos = world.nowNanos();
     int alertsBefore = alerts.getOrDefault(msisdn, 0);
     MessageWriter out =
         begin().putTbcd(Avp.MSISDN, msisdn).putTbcd(Avp.SC_ADDRESS, ADDRESS_PREFIX + 0);
@@ -76,7 +79,7 @@ public final class SmsCentre {
         answer -> {
           // An alert may overtake the answer through another site.
           if (Messages.isCentreStored(answer) && alerts.getOrDefault(msisdn, 0) == alertsBefore) {
-            awaited.add(msisdn);
+            awaited.merge(msisdn, askedNanos, Math::max);
           }
         });
   }
@@ -84,11 +87,12 @@ public final class SmsCentre {
   /** Reports that a text found the subscriber absent, and asks to be alerted. */
   public Reply reportAbsent(int subscriber, int site) {
     String msisdn = TestSubscribers.msisdn(subscriber);
+    long askedNanos = world.nowNanos();
     long packed = TestSubscribers.packedMsisdn(subscriber);
     Reply reply = send(new Step.Report(packed, 0, DeliveryCause.ABSENT, false), site);
     reply.then(ended -> {
       if (ended.succeeded()) {
-        awaited.add(msisdn);
+        awaited.merge(msisdn, askedNanos, Math::max);
       }
     });
     return reply;
