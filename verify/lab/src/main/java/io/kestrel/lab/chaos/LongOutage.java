@@ -5,6 +5,7 @@ import io.kestrel.config.Member;
 import io.kestrel.config.setup.FileTrees;
 import io.kestrel.lab.Faults;
 import io.kestrel.lab.Lab;
+import io.kestrel.lab.LabException;
 import io.kestrel.lab.Waiting;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -66,10 +67,14 @@ final class LongOutage {
   private void recover(String from, List<Member> nodes) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     faults.restart(nodes);
-    Waiting.until(
-        "two sites to serve after " + from,
-        RECOVERY_LIMIT,
-        () -> lab.status().filter(this::survivorsServe).isPresent());
+    // A restart includes the catch-up, and can use up the whole limit.
+    Duration left = RECOVERY_LIMIT.minusNanos(System.nanoTime() - startNanos);
+    if (left.isNegative()
+        || !Waiting.within(left, () -> lab.status().filter(this::survivorsServe).isPresent())) {
+      throw new LabException(
+          "two sites did not serve within %d s after %s; see the lab's status and logs"
+              .formatted(RECOVERY_LIMIT.toSeconds(), from));
+    }
     log.accept(
         "  serving %.1f s after its start, from %s"
             .formatted((System.nanoTime() - startNanos) / 1e9, from));

@@ -28,11 +28,10 @@ import picocli.CommandLine.Option;
 public final class OverloadCommand implements Callable<Integer> {
   private static final double GROWTH = 1.15;
   private static final Duration STEP = Duration.ofSeconds(3);
-  private static final Duration REST = Duration.ofSeconds(5);
   private static final Duration CALM = Duration.ofSeconds(10);
 
   /** The search ends when so many steps in a row serve less than this share of their rates. */
-  private static final int SHORT_STEPS = 2;
+  private static final int SHORT_STEPS = 3;
 
   private static final double SERVED_SHARE = 0.95;
   private static final double BEHIND_MILLIS = 100;
@@ -91,7 +90,7 @@ public final class OverloadCommand implements Callable<Integer> {
     Rates full = first.times(capacity / first.total());
     Rates normal = full.times(0.5);
     rest(trial, normal, "rest");
-    summary.measure(trial, "before", REST);
+    summary.measure(trial, "before", CALM);
     trial.load().setRates(full.times(factor));
     summary.measure(trial, "overload", duration);
     trial.load().setRates(normal);
@@ -101,7 +100,7 @@ public final class OverloadCommand implements Callable<Integer> {
   private static void rest(Trial trial, Rates rates, String phase) throws InterruptedException {
     trial.phase(phase);
     trial.load().setRates(rates);
-    trial.watch(REST);
+    trial.watch(CALM);
   }
 
   /** The capacity is the most that any step served, also beyond the first refusals. */
