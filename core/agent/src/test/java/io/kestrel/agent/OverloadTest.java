@@ -13,6 +13,7 @@ import io.kestrel.aka.Vector;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
@@ -66,6 +67,7 @@ class OverloadTest {
     assertThat(total("AIR 2001") + total("ULR 2001")).isGreaterThan(950 * CAPACITY_PER_MS);
     assertThat(total("ULR 3004")).isZero();
     assertThat(rig.calls.size()).isLessThan(25 * CAPACITY_PER_MS);
+    assertThat(rig.agent.metrics().gauges().overloaded()).isTrue();
 
     Runnable calm = () -> repeat(5, () -> mme(0).write(mme(0).air(imsi())));
     run(1000, calm);
@@ -354,11 +356,14 @@ class OverloadTest {
         () -> {
           repeat(100, () -> writeLate(mme(0)));
           writeLate(mme(1));
+          writeLate(mme(0), mme(0).ulr(imsi()));
         };
     run(1000, load);
     run(1000, load);
     assertThat(total("2001")).isGreaterThan(950 * CAPACITY_PER_MS);
     assertThat(total("mme1.epc.example AIR 3004")).isZero();
+    assertThat(total("ULR 3004")).isZero();
+    assertThat(total("ULR 2001")).isPositive();
     assertThat(mmes).noneMatch(mme -> mme.closed);
     assertThat(rig.open("mme4").closed).isFalse();
   }
@@ -400,7 +405,11 @@ class OverloadTest {
   }
 
   private void writeLate(TestPeer mme) {
-    mme.write(mme.air(imsi()).end().toBytes(), rig.nowNanos - 250 * MS);
+    writeLate(mme, mme.air(imsi()));
+  }
+
+  private void writeLate(TestPeer mme, MessageWriter request) {
+    mme.write(request.end().toBytes(), rig.nowNanos - 250 * MS);
   }
 
   private int reduction() {
