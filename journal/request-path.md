@@ -129,3 +129,15 @@ We turned OpenSSL down while garbage seemed only a cost in CPU. It is also the r
 | 16 partitions a thread in place of 64 | **11.4 to 10.1 µs**, the largest gain that we found. We kept 256 as the default: the count is fixed for a cluster's life, and 16 nodes of 4 shards need them. The sizing table offers it. |
 
 That last row also says what the path spends its time on. A turn streams about 3 KB for each request through a cache of 1 MiB, most of it socket buffers. So each partition's objects are missed once a turn, however few requests it has.
+
+### What the second pass came to
+
+It did not reach its aim. With 40 million subscribers, alternately with 0.6.0 on an otherwise idle machine, three and six times the peak had 93 to 99.4% on time, and ten times was beyond capacity.
+The first pass had served ten times with 10 million, on another day, when 0.6.0 too did better: 84 to 99% at three times the peak, against 49 to 85% now. So we cannot say whether the path has become faster or slower.
+The two passes were never run side by side, and that is the first thing to do.
+
+Three changes for other goals landed on the same path meanwhile, and none was timed by itself near capacity: the gates, the trunks between sites, and checkpoints that write three times as much.
+One run in turn, with a million subscribers, put the ULR's median at six times the peak at 71.7 ms with them and 69.1 without.
+
+The misses at three and six times are stalls of 100 to 200 ms, not the 5 ms pauses that we had worked on. Those runs kept no collector log. Candidates are the first touch of memory for the dead site's entries,
+which the host served at 240 MB/s, and the log's flushes behind a checkpoint. Every run lay in the first minutes after the site's death. Our own machine could not tell, since its host took a third of the CPU time just then.
