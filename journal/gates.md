@@ -93,3 +93,9 @@ The package grew from 630 lines to about 900, since it now holds a queue. What w
 
 `experiments/slow-disk` delays one site's flushes in a lab. On real machines the longest ULR at the onset had been 518 ms, so a lone disk now counts as stalled after 0.2 s in place of 0.25.
 That step's own gain was not measured. A handful of ULRs at the slow site are still refused, and take up to 3.2 s with their repeats. On real machines such ULRs were counted as waiting for a notice in flight. They were not traced.
+
+## What the patience costs
+
+A second reader asked that the other MME in `aHotSubscriberTakesTheRefusals` be refused nothing during the lead-in too, which had grown from 1 to 5.5 s. That fails: 12,733 of its 27,500 AIRs are refused
+before the hot subscriber is singled out. The limit for each subscriber applies only once a gate sheds, and by then the backlog holds seconds of everyone's requests. The test does not assert this, and it is not mended.
+The queue that the nodes may be given has also grown, from 15 to 60 ms in that rig.

@@ -134,7 +134,8 @@ That last row also says what the path spends its time on. A turn streams about 3
 
 It did not reach its aim. With 40 million subscribers, alternately with 0.6.0 on an otherwise idle machine, three and six times the peak had 93 to 99.4% on time, and ten times was beyond capacity.
 The first pass had served ten times with 10 million, on another day, when 0.6.0 too did better: 84 to 99% at three times the peak, against 49 to 85% now. So we cannot say whether the path has become faster or slower.
-The two passes were never run side by side, and that is the first thing to do.
+Side by side on 2 cores a site, while the host was withholding CPU time, both were overloaded. With paced turns the first pass cost 14.2 µs and the second 14.1. Unpaced, at seven times the peak for 4 cores,
+they cost 12.0 and 11.2 µs, and failed 393,508 requests and none. So a large loss is unlikely. A quiet machine should repeat that first.
 
 Three changes for other goals landed on the same path meanwhile, and none was timed by itself near capacity: the gates, the trunks between sites, and checkpoints that write three times as much.
 One run in turn, with a million subscribers, put the ULR's median at six times the peak at 71.7 ms with them and 69.1 without.

@@ -54,3 +54,5 @@ That run lacks the interop lab, which `-DforkCount=2` had broken. We had guessed
 
 On an idle virtual machine with two cores, `mvn clean verify` then took 16 min 29 s. About 330 s of that was the timeouts of nine tests, which a bug of that hour failed.
 The machine had no Erlang or Chromium. The console's tests add 72 s on two cores. So we expect about 11 minutes without the outside programs and 13 with them.
+
+With that bug mended, another two-core machine took 14 min 12 s, again without Erlang. So the estimate was too low, and the goal of 12 is missed. Sixteen cores took 4 min 6 s.
