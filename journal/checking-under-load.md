@@ -226,3 +226,8 @@ a second, played the six that neither had reached.
 
 An earlier run on 543e4a7, with separate agents and 5,000 requests a second, played all 34 kinds in 40 minutes. No answer was wrong in 2,675,877 requests. It exited 1
 for 188 refusals and one registration of 1.9 s.
+
+### With the mended client
+
+`audit lab --seed 2 --agents separate --seconds 150` ran once more on the same product code, beside a sweep. It played nine faults, and no vector was refused beyond the stated limits. It still exits 1:
+with no fault, 11 of 18,844 first transmissions failed. Of the five that the report shows, four are PURs that got 3004, and one is a ULR. Every other check that ran held.
