@@ -133,3 +133,17 @@ the row had forgotten, counted as such a later one. The waiting ULR got 2001, an
 | The console's one test, now a dozen | Every old assertion is still made. The check that the page loads nothing from elsewhere now runs before the edits and not after them. |
 | `LoadTest.everyPlantedBugIsCaught` | It waits 2 s for cancels. The same promises must break, and none of them is about a cancel that comes late. |
 | Three stories in `CancelTrapsTest` | **Weaker.** They demanded that a returning MME's first ULR succeed, and accept 3004 for 12.5 s. They do demand a clean refusal and the right end state. The tests describe the product truly: [the loss](cancels-by-evidence.md) is its own. |
+
+## A forgotten MME that returns
+
+One seed in 10,200 left an MME with a late ULA as the last thing that it had heard. We first suspected the overtaken ULRs, which had just given two wrong answers. The trace of its messages showed otherwise.
+A ULA lay on a stalled route, and only the notice to that MME recorded this. A mistaken `forget` dropped the notice. The MME registered again by another route, so its next cancel counted as final, and the old ULA came last.
+
+| Option | Verdict |
+|---|---|
+| Excuse it in the checker | The MME had registered since the command, and the promise covers that. |
+| Do not forget a notice whose ULA is under 12 s old | It needs no state, but the command would leave notices behind, and the alarm with them. |
+| **Keep the index of the last ULA that any forgotten notice knew** | Chosen. Until that entry is quiet, no return's cancel in that partition is final. A peer that is really gone has no recent ULA, so it costs nothing. |
+
+The seed passed at once, which proved nothing: the new chunk in each snapshot had changed the whole run. Without that chunk the run was the same up to the fault, and the cancel was repeated 12 s later.
+`OwedNoticesTest.aForgottenMmeThatReturnsMayStillHaveAUlaOnItsWay` guards the rule, but not the index's way through a snapshot.
