@@ -35,7 +35,7 @@ record Header(
     long previousLast) {
   static final int BYTES = 68;
   private static final int MAGIC = 0x5353484b; // "KHSS"
-  static final int VERSION = 5;
+  static final int VERSION = 6;
 
   /** Each version only adds kinds of record or marks, which an earlier release could not read. */
   private static final int OLDEST_VERSION = 1;

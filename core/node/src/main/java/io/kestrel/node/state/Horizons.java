@@ -19,6 +19,7 @@ import io.kestrel.codec.Encoder;
  * @param guardsReports false in an earlier release's entry, which must be replayed as it was
  *     applied
  * @param format5 the same, for the rules that came with format 5
+ * @param format6 the same, for those of format 6
  * @param servingSites a bit for each site that may be given notices to send; none before format 5
  */
 record Horizons(
@@ -29,10 +30,12 @@ record Horizons(
     long expiredIndex,
     boolean guardsReports,
     boolean format5,
+    boolean format6,
     int servingSites) {
   private static final int STALE = 1;
   private static final int GUARDS_REPORTS = 1 << 1;
   private static final int FORMAT_5 = 1 << 2;
+  private static final int FORMAT_6 = 1 << 3;
   private static final long NOTHING_EXPIRES = Long.MIN_VALUE;
   private static final int SITES_SHIFT = 5;
 
@@ -49,7 +52,7 @@ record Horizons(
   private static final int FROM_THE_START = MAX_STEPS << 1 | 1;
 
   Horizons(long arrivalIndex, boolean stale, long retransmissionIndex, long quietIndex) {
-    this(arrivalIndex, stale, retransmissionIndex, quietIndex, 0, true, true, 0b111);
+    this(arrivalIndex, stale, retransmissionIndex, quietIndex, 0, true, true, true, 0b111);
   }
 
   static Horizons decode(Decoder in) {
@@ -70,6 +73,7 @@ record Horizons(
             : NOTHING_EXPIRES,
         (flags & GUARDS_REPORTS) != 0,
         format5,
+        (flags & FORMAT_6) != 0,
         flags >>> SITES_SHIFT);
   }
 
@@ -88,6 +92,7 @@ record Horizons(
         expiredIndex,
         guardsReports,
         format5,
+        format6,
         servingSites);
   }
 
@@ -116,7 +121,12 @@ record Horizons(
     long arrival = Math.max(arrivalIndex, knownArrival);
     putLong(bytes, offset, arrival);
     bytes[offset + FLAGS] =
-        (byte) ((stale ? STALE : 0) | GUARDS_REPORTS | FORMAT_5 | servingSites << SITES_SHIFT);
+        (byte)
+            ((stale ? STALE : 0)
+                | GUARDS_REPORTS
+                | FORMAT_5
+                | FORMAT_6
+                | servingSites << SITES_SHIFT);
     long expired = distance(arrival, expiredIndex);
     putLong(
         bytes,

@@ -40,6 +40,7 @@ final class Timeline {
         expiredIndex,
         true,
         true,
+        true,
         servingSites);
   }
 

@@ -27,7 +27,7 @@ class HorizonsTest {
       long arrival = random.nextLong(1L << random.nextInt(1, 40));
       long index = Math.max(0, arrival + random.nextLong(-1L << i % 38, 1L << i % 38));
       byte[] entry = Horizons.reserve(new Encoder(), 0, 0).toBytes();
-      new Horizons(arrival, false, index, index, index, true, true, 0).writeInto(entry, 0);
+      new Horizons(arrival, false, index, index, index, true, true, true, 0).writeInto(entry, 0);
       Horizons read = Horizons.decode(new Decoder(entry));
       long distance = Math.abs(arrival - index);
       long lowest = distance < 4_000_000 ? index : distance < 4_000_000_000L ? index - 1023 : 0;

@@ -199,7 +199,7 @@ class OwedNoticesTest {
   }
 
   private Horizons horizons() {
-    return new Horizons(index, false, 0, quietIndex, 0, true, true, servingSites);
+    return new Horizons(index, false, 0, quietIndex, 0, true, true, true, servingSites);
   }
 
   private OwedNotices copyOf(OwedNotices original) {

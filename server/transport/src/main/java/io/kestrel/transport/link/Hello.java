@@ -27,8 +27,8 @@ record Hello(
     long trunk,
     List<TrunkPlan.Ends> links)
     implements Encodable {
-  static final int MIN_VERSION = 5;
-  static final int MAX_VERSION = 5;
+  static final int MIN_VERSION = 6;
+  static final int MAX_VERSION = 6;
 
   static Hello of(
       Endpoint from, Endpoint to, LinkSettings settings, long trunk, List<TrunkPlan.Ends> links) {
