@@ -10,7 +10,7 @@ import java.util.List;
  */
 public record BulkResult(
     long created, long updated, long kept, long failed, List<LineError> errors) {
-  public static final int MAX_ERRORS = 10_000;
+  public static final int MAX_ERRORS = 500_000;
 
   public record LineError(long line, String error) {}
 }

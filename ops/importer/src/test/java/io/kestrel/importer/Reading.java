@@ -30,6 +30,8 @@ abstract class Reading {
   Optional<TransportKey> transportKey = Optional.empty();
 
   Optional<KnownCard> knownCard = Optional.empty();
+  boolean update;
+  final List<String> notes = new ArrayList<>();
 
   List<Row> read(Format format, String text) throws IOException {
     byte[] bytes =
@@ -47,8 +49,14 @@ abstract class Reading {
             false,
             knownCard.or(() -> transportKey.map(_ -> new KnownCard(IMSI, K, OP, null, null, null))),
             Optional.empty(),
-            0);
-    RowReader reader = RowReader.open(format, new ByteArrayInputStream(bytes), options, _ -> {});
+            0,
+            update);
+    RowReader reader =
+        RowReader.open(
+            format,
+            new ByteArrayInputStream(bytes),
+            options,
+            (line, note) -> notes.add(line + ": " + note));
     List<Row> rows = new ArrayList<>();
     for (Row row; (row = reader.next()) != null; ) {
       rows.add(row);

@@ -1,6 +1,7 @@
 package io.kestrel.importer.read;
 
 import io.kestrel.api.ApiException;
+import io.kestrel.api.Json;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -10,7 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 
 /** What a table's header says that each cell is. */
@@ -50,8 +51,11 @@ final class Columns {
   private final KeySigns signs;
   private final ReadOptions options;
   private final int width;
+  private final int leastCells;
+  private final boolean namesEncryptedKeys;
 
-  Columns(List<String> header, KeySigns signs, ReadOptions options, Consumer<String> notes) {
+  Columns(Header named, KeySigns signs, ReadOptions options, BiConsumer<Long, String> notes) {
+    List<String> header = named.cells();
     this.signs = signs;
     this.options = options;
     width = header.size();
@@ -76,9 +80,9 @@ final class Columns {
         signColumns.put(i, "column " + (i + 1));
       } else if (column.isEmpty() && (name.contains("alg") || name.startsWith("auth"))) {
         algorithmColumns.put(i, "column " + (i + 1));
-        ignored.add(name);
+        ignored.add(Json.printable(name));
       } else if (column.isEmpty() && !name.isEmpty()) {
-        ignored.add(name);
+        ignored.add(Json.printable(name));
       }
     }
     if (!indexes.containsKey(Column.IMSI)) {
@@ -89,8 +93,24 @@ final class Columns {
           "the file has an sqn column: say how it is written, with --sqn-base decimal or --sqn-base hex");
     }
     if (!ignored.isEmpty()) {
-      notes.accept("ignoring the columns " + String.join(", ", ignored));
+      notes.accept(named.line().number(), "ignoring the columns " + String.join(", ", ignored));
     }
+    // Between blanks an empty cell leaves no trace, and every later one moves to the left.
+    leastCells =
+        named.separator() == Text.BLANKS
+            ? (int) header.reversed().stream().dropWhile(String::isEmpty).count()
+            : Collections.max(indexes.values()) + 1;
+    namesEncryptedKeys =
+        indexes.containsKey(Column.K)
+            && ENCRYPTED.matcher(plain(header.get(indexes.get(Column.K)))).matches();
+  }
+
+  boolean namesEncryptedKeys() {
+    return namesEncryptedKeys;
+  }
+
+  static int indexOfImsi(List<String> header) {
+    return header.stream().map(Columns::plain).toList().indexOf("imsi");
   }
 
   /** Whether the cells name the IMSI and something else that we know, as a title would not. */
@@ -109,7 +129,7 @@ final class Columns {
         line,
         options,
         draft -> {
-          if (cells.size() <= Collections.max(indexes.values())
+          if (cells.size() < leastCells
               || cells.stream().skip(width).anyMatch(cell -> !cell.isEmpty())) {
             throw ApiException.invalid(
                 "the row has " + cells.size() + " cells, and the header " + width);
@@ -118,6 +138,11 @@ final class Columns {
           indexes.forEach((column, index) -> {
             if (!cells.get(index).isEmpty()) {
               fill(draft, column, cells.get(index));
+            } else if (options.update()
+                && (column == Column.MSISDN || column == Column.STATIC_ADDRESSES)) {
+              draft.note(
+                  "the cell for %s is empty, so what is stored stays: remove that with 'hss subscriber set'"
+                      .formatted(column.name().toLowerCase(Locale.ROOT)));
             }
           });
         });

@@ -3,63 +3,93 @@ package io.kestrel.importer.read;
 import io.kestrel.api.ApiException;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A table under a header. The header shows which separator the file uses. */
+/** A table under a header. Files that were joined end to end have a header each. */
 final class CsvReader implements RowReader {
-  private static final int MAX_TITLE_LINES = 100;
-
-  private record Header(List<String> cells, char separator) {}
-
   private final Text text;
   private final KeySigns signs;
-  private final Function<List<String>, Columns> columnsOf;
+  private final ReadOptions options;
+  private final BiConsumer<Long, String> notes;
   private Header header;
   private Columns columns;
 
-  CsvReader(Text text, KeySigns signs, ReadOptions options, Consumer<String> notes)
+  CsvReader(Text text, KeySigns signs, ReadOptions options, BiConsumer<Long, String> notes)
       throws IOException {
     this.text = text;
     this.signs = signs;
-    columnsOf = cells -> new Columns(cells, signs, options, notes);
-    header = findHeader(text, signs);
-    columns = columnsOf.apply(header.cells);
+    this.options = options;
+    this.notes = notes;
+    header = Header.find(text, null);
+    columns = columnsOf(header);
   }
 
   @Override
   public @Nullable Row next() throws IOException {
-    for (String record; (record = text.nextRecord(header.separator)) != null; ) {
-      List<String> cells = Text.cells(record, header.separator);
-      Row row = columns.read(text.line(), cells);
-      if (row instanceof Row.Good || !Columns.isHeader(cells)) {
-        return signs.onRow(row, record);
-      }
-      // Files that were joined end to end have a header each, and its order may differ.
-      if (!cells.equals(header.cells)) {
-        header = new Header(cells, header.separator);
-        try {
-          columns = columnsOf.apply(cells);
-        } catch (ApiException e) {
-          throw new IOException("line " + text.line() + ": " + e.reason(), e);
-        }
+    for (Text.Line line; (line = text.read()) != null; ) {
+      Row row = line.isComment() ? readMarked(line) : read(line);
+      if (row instanceof Row.Good) {
+        return signs.onRow(row, line.text());
+      } else if (Header.readings(line).findAny().isPresent()) {
+        text.unread(List.of(line));
+        change(Header.find(text, header));
+      } else if (row != null) {
+        return signs.onRow(row, line.text());
+      } else {
+        text.skip(line);
       }
     }
     return null;
   }
 
-  private static Header findHeader(Text text, KeySigns signs) throws IOException {
-    for (String line; (line = text.nextLine()) != null && text.line() <= MAX_TITLE_LINES; ) {
-      for (char separator : Text.SEPARATORS) {
-        List<String> cells = Text.cells(line, separator);
-        if (Columns.isHeader(cells)) {
-          return new Header(cells, separator);
-        }
-      }
-      signs.onHeading(text.line(), line);
+  private Row read(Text.Line line) throws IOException {
+    List<String> cells = text.record(line, header.separator());
+    return cells.isEmpty()
+        ? new Row.Bad(line.number(), "the row has a quotation mark without its partner")
+        : columns.read(line.number(), cells);
+  }
+
+  /**
+   * A spreadsheet writes {@code #N/A} or an order's {@code #1042} as it writes any cell. Null for a
+   * remark, and for a card that is sound only without the mark.
+   */
+  private @Nullable Row readMarked(Text.Line line) {
+    List<String> cells = Text.cells(line.text(), header.separator());
+    if (cells.size() == 1 || !KeySigns.hasCardData(line.text())) {
+      return null;
     }
-    throw new IOException(
-        "no header was found: add a line that names the columns, such as imsi,ki,opc, or choose another --format");
+    Row marked = columns.read(line.number(), cells);
+    if (marked instanceof Row.Good) {
+      return new Row.Bad(
+          line.number(),
+          "the row begins with #, as a comment does: remove the mark, or the line if the card is not wanted");
+    }
+    List<String> bare = Text.cells(line.text().replaceFirst("#+", ""), header.separator());
+    boolean fillsTheTable = cells.size() == header.cells().size();
+    return fillsTheTable && columns.read(line.number(), bare) instanceof Row.Bad ? marked : null;
+  }
+
+  private void change(Header next) throws IOException {
+    if (next.equals(header)) {
+      return;
+    }
+    long line = next.line().number();
+    try {
+      if (!next.cells().equals(header.cells()) || next.separator() != header.separator()) {
+        columns = columnsOf(next);
+      }
+    } catch (ApiException e) {
+      throw new IOException("line " + line + ": " + e.reason(), e);
+    }
+    if (options.transportKey().isPresent() && !columns.namesEncryptedKeys()) {
+      throw new IOException(
+          "line " + line + " begins a batch that may be in the clear: import each batch by itself");
+    }
+    header = next;
+  }
+
+  private Columns columnsOf(Header named) {
+    return new Columns(named, signs, options, notes);
   }
 }

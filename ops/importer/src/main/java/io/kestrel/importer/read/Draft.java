@@ -20,7 +20,10 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A row's values as the file has them, and the checks that all formats share. */
+/**
+ * A row's values as the file has them, and the checks that all formats share. A field that the file
+ * does not speak of is null, and an update leaves it alone.
+ */
 final class Draft {
   private static final Pattern SCIENTIFIC = Pattern.compile("[0-9]([.,][0-9]+)?[eE]\\+?[0-9]+");
   private static final Pattern ZEROED_ICCID = Pattern.compile("[0-9]{15}0{3,5}");
@@ -63,7 +66,7 @@ final class Draft {
   }
 
   void setNumbers(List<String> numbers) {
-    msisdn = numbers.isEmpty() ? null : numbers.getFirst();
+    msisdn = numbers.isEmpty() ? "" : numbers.getFirst();
     if (numbers.size() > 1) {
       note("only the first msisdn is kept, so texts to the others will not arrive");
     }

@@ -20,34 +20,52 @@ final class KeySigns {
   private static final Pattern NO_WORD = Pattern.compile("[^a-z0-9]+");
   private static final Pattern ENCRYPTION =
       Pattern.compile(
-          "encr[yi]pt|crypted|c[iy]pher|^transport|transport ?(key|alg|enc)"
+          "(en|de)cr[yi]pt|crypted|c[iy]pher|^transport|transport ?(key|alg|enc)"
               + "|(key|\\bki) ?(index|idx|num|no\\b|id\\b|label|name|ref|version)"
               + "|\\b(aes ?[0-9]*|3 ?des|des ?3|tdes|triple ?des|cbc|ecb|enc|encki|kienc|eki|eopc?"
               + "|k4\\w*|kek|tk|wrapped|wrapping|kcv)\\b|(alg\\w*|method|mode) des\\b");
 
+  private static final String DENIAL = "\\b(un|not |no |non |without )(en)?crypt\\w*";
+
   /** Denials, and how srsRAN's stock comment spells out OPc. */
-  private static final Pattern NO_SIGN =
-      Pattern.compile("\\b(un|de|not |no |non |without )(en)?crypt\\w*|cyphered operator code");
+  private static final Pattern NO_SIGN = Pattern.compile(DENIAL + "|cyphered operator code");
+
+  private static final Pattern SAYS_CLEAR = Pattern.compile(DENIAL + "|\\b(clear|plain)(text)?\\b");
 
   /** Secrets that an import drops, however they are protected. */
   private static final Pattern OTHER_SECRET =
-      Pattern.compile("\\b(ota|kic|kid|kik|pin|puk|adm|scp)[0-9]*\\b");
+      Pattern.compile("\\b(ota|kic|kid|kik|pin|puk|adm|scp)[0-9]*\\b( (transport )?keys?\\b)?");
 
-  private static final Pattern OUR_SECRET = Pattern.compile("\\b(e?ki|k|e?opc?|keys|all)\\b");
+  private static final Pattern OUR_SECRET =
+      Pattern.compile(
+          "\\b(e?ki|k|e?opc?|keys?|all|auth\\w*|secrets?|every\\w*|others?|rest|but|except)\\b");
+
+  /** What the name of a setting is made of. Any other word may say that the keys are encrypted. */
+  private static final String SETTING =
+      "((transport|keys?|ki|opc|k4|kek|tk|kcv|alg(o|orithm)?|enc(r[yi]pt(ed|ion)?)?|c[iy]pher(ed|ing)?"
+          + "|wrapp(ed|ing)|protect(ed|ion)|index|idx|num(ber)?|s?no|id|label|name|ref(erence)?"
+          + "|version|method|mode|type|check|value|data|file|output|use[ds]?|set|applicable|is|are)"
+          + "[ _.-]{0,3}){1,6}";
+
   private static final String NONE =
-      "0+|0x0+|none|no|n|false|off|null|n/a|-|(clear|plain) ?(text)?";
+      "0+|0x0+|none|no|n|false|off|disabled|null|n/?a|-|(clear|plain)[ _-]?(text)?"
+          + "|(no[nt]?|un|without)[ _-]?"
+          + SETTING;
   private static final Pattern CLEAR_VALUE = Pattern.compile("(?i)(" + NONE + ")?");
 
-  /** A name and a value that means none, as in {@code Transport_key: 000}. */
+  /** A setting and a value that means none, as in {@code Transport_key: 000}. */
   private static final Pattern CLEAR_LINE =
       Pattern.compile(
-          "(?i)[\\W_]*+(?!.*\\b(with|under|using|by)\\b)[\\w .-]{1,60}?[\"\\s:=,;|]{1,60}("
+          "(?i)[\\W_]*+"
+              + SETTING
+              + "[\"\\s:=,;|]{1,60}("
               + NONE
               + ")[\"\\s,;|*]*+|\\W*+transport[\\w ]{0,30}[:=][\\s,;]*+");
 
   private static final Pattern OTHER_ALGORITHM =
       Pattern.compile("\\b(alg|auth)\\w* (\\w+ ){0,2}(tuak|xor|comp ?128)");
-  private static final Pattern CARD_DATA = Pattern.compile("\\p{XDigit}{12}");
+  private static final Pattern CARD_DATA = Pattern.compile("\\p{XDigit}{12,}");
+  private static final Pattern KEY = Pattern.compile("\\p{XDigit}{24}");
   private static final int MAX_SETTING_CHARS = 15;
 
   private final boolean decrypting;
@@ -62,13 +80,15 @@ final class KeySigns {
   /** Whether a column or a field with this name tells how keys are encrypted. */
   static boolean isSign(String text) {
     String words = NO_SIGN.matcher(words(text)).replaceAll("");
+    String rest = OTHER_SECRET.matcher(words).replaceAll("");
     return ENCRYPTION.matcher(words).find()
-        && (!OTHER_SECRET.matcher(words).find() || OUR_SECRET.matcher(words).find());
+        && (rest.equals(words) || OUR_SECRET.matcher(rest).find());
   }
 
   /** Whether the text, as in {@code Algo: TUAK}, says that the cards do not run Milenage. */
   static boolean namesOtherAlgorithm(String text) {
-    String words = words(text);
+    // srsRAN's stock comment lists the choices.
+    String words = words(text).replace("valid algorithms", "");
     return OTHER_ALGORITHM.matcher(words).find() && !words.matches(".*\\bmil(enage)?\\b.*");
   }
 
@@ -77,17 +97,18 @@ final class KeySigns {
     return CARD_DATA.matcher(line).find();
   }
 
-  /** Takes a line of a title or a vendor's header. */
+  /** Whether the line has a key and more, as no title does. */
+  static boolean isCard(String line) {
+    return CARD_DATA.matcher(line).results().count() > 1 && KEY.matcher(line).find();
+  }
+
+  /** Takes a comment, or a line of a title or a vendor's header. */
   void onHeading(long number, String line) throws IOException {
     if (namesOtherAlgorithm(line)) {
       throw new IOException(
           "line " + number + " names an algorithm other than Milenage, the only one supported");
     }
-    onComment(number, line);
-  }
-
-  void onComment(long number, String line) throws IOException {
-    if (!isSign(line)) {
+    if (!isSign(line) && !(decrypting && SAYS_CLEAR.matcher(words(line)).find())) {
       return;
     }
     if (!decrypting && !CLEAR_LINE.matcher(line).matches()) {
@@ -108,7 +129,7 @@ final class KeySigns {
   Row onRow(Row row, String line) throws IOException {
     if (row instanceof Row.Good) {
       cardsBegan = true;
-    } else if (!hasCardData(line)) {
+    } else if (!isCard(line)) {
       onHeading(row.line(), line);
     }
     return row;

@@ -74,11 +74,13 @@ final class Open5gsReader implements RowReader {
     checkSigns(security);
     draft.imsi = Bson.text(document, "imsi");
     JsonNode numbers = document.path("msisdn");
-    draft.setNumbers(
-        (numbers.isArray() ? numbers.valueStream() : Stream.of(numbers))
-            .map(number -> Bson.asText("msisdn", number))
-            .filter(Objects::nonNull)
-            .toList());
+    if (!numbers.isMissingNode()) {
+      draft.setNumbers(
+          (numbers.isArray() ? numbers.valueStream() : Stream.of(numbers))
+              .map(number -> Bson.asText("msisdn", number))
+              .filter(Objects::nonNull)
+              .toList());
+    }
     draft.k = hex(security, "k");
     draft.op = hex(security, "op");
     draft.opc = hex(security, "opc");
@@ -110,7 +112,11 @@ final class Open5gsReader implements RowReader {
   }
 
   private static void readBar(Draft draft, JsonNode document) {
-    boolean barred = requireNonNullElse(Bson.number(document, "subscriber_status"), 0L) != 0;
+    Long status = Bson.number(document, "subscriber_status");
+    if (status == null) {
+      return;
+    }
+    boolean barred = status != 0;
     long bars = requireNonNullElse(Bson.number(document, "operator_determined_barring"), 0L);
     draft.barred = barred;
     if (barred && (bars & ALL_PACKET_SERVICES) == 0) {

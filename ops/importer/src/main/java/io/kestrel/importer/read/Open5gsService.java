@@ -43,6 +43,13 @@ final class Open5gsService {
 
   void read(JsonNode document) {
     List<JsonNode> sessions = sessions(document);
+    if (!document.has("slice")) {
+      if (wantsProfile) {
+        draft.note(
+            "there is no slice, so a stored subscriber keeps its profile, and a new one gets 'default'");
+      }
+      return;
+    }
     draft.staticAddresses = new TreeMap<>();
     sessions.forEach(this::readAddresses);
     if (wantsProfile) {

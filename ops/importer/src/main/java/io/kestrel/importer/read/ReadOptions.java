@@ -16,6 +16,7 @@ import java.util.OptionalInt;
  * @param knownCard proves the keys; needed with a transport key
  * @param profile given to every row, in place of what the file says
  * @param seqJump added to every row's SEQ
+ * @param update whether stored subscribers get the rows' fields
  */
 public record ReadOptions(
     OptionalInt sqnRadix,
@@ -25,7 +26,8 @@ public record ReadOptions(
     boolean clearOpc,
     Optional<KnownCard> knownCard,
     Optional<String> profile,
-    long seqJump) {
+    long seqJump,
+    boolean update) {
   /** Keeps OP out of logs. */
   @Override
   public String toString() {

@@ -4,7 +4,7 @@ import io.kestrel.api.ApiException;
 import io.kestrel.importer.Format;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a file in constant memory. What spoils the whole file is thrown; a bad row is returned. */
@@ -15,9 +15,10 @@ public interface RowReader {
   /**
    * Reads up to the first row.
    *
-   * @param notes told of what is left out, such as columns that mean nothing here
+   * @param notes told by line of what is left out, such as columns that mean nothing here
    */
-  static RowReader open(Format format, InputStream in, ReadOptions options, Consumer<String> notes)
+  static RowReader open(
+      Format format, InputStream in, ReadOptions options, BiConsumer<Long, String> notes)
       throws IOException {
     if (options.sqnRadix().isPresent() && (format == Format.SRSRAN || format == Format.OPEN5GS)) {
       throw ApiException.invalid(
@@ -31,9 +32,9 @@ public interface RowReader {
     var signs = new KeySigns(options);
     RowReader rows =
         switch (format) {
-          case CSV -> new CsvReader(new Text(bytes, signs), signs, options, notes);
-          case VENDOR -> new VendorReader(new Text(bytes, signs), signs, options, notes);
-          case SRSRAN -> new SrsranReader(new Text(bytes, signs), signs, options);
+          case CSV -> new CsvReader(new Text(bytes, signs, notes), signs, options, notes);
+          case VENDOR -> new VendorReader(new Text(bytes, signs, notes), signs, options, notes);
+          case SRSRAN -> new SrsranReader(new Text(bytes, signs, notes), signs, options);
           case OPEN5GS -> new Open5gsReader(bytes, signs, options);
         };
     return options.knownCard().isEmpty() ? rows : new ProvenReader(rows, options.knownCard().get());

@@ -56,24 +56,22 @@ final class SrsranReader implements RowReader {
 
   @Override
   public @Nullable Row next() throws IOException {
-    String record = nextRecord();
-    return record == null
+    Text.Line line = nextRecord();
+    return line == null
         ? null
         : signs.onRow(
-            Draft.read(text.line(), options, draft -> fill(draft, named(cells(record)))), record);
+            Draft.read(line.number(), options, draft -> fill(draft, named(cells(line.text())))),
+            line.text());
   }
 
   /** Skips titles and headers above the first card, and comments that a spreadsheet has quoted. */
-  private @Nullable String nextRecord() throws IOException {
-    for (String line; (line = text.nextLine()) != null; ) {
-      if (line.startsWith("\"#")) {
-        signs.onComment(text.line(), line);
-      } else if (cardsBegan || KeySigns.hasCardData(line)) {
+  private Text.@Nullable Line nextRecord() throws IOException {
+    for (Text.Line line; (line = text.readUncommented()) != null; ) {
+      if (!line.text().startsWith("\"#") && (cardsBegan || KeySigns.hasCardData(line.text()))) {
         cardsBegan = true;
         return line;
-      } else {
-        signs.onHeading(text.line(), line);
       }
+      text.skip(line);
     }
     return null;
   }
@@ -129,9 +127,13 @@ final class SrsranReader implements RowReader {
       var apn = new ApnSpec(usual.name(), null, null, qci, null, null, null, null, null);
       draft.profile =
           ProfileSpec.of(Profile.DEFAULT).withApns(List.of(apn)).toNamed("srsran-qci" + qci);
+    } else if (cells.containsKey(Cell.QCI)) {
+      draft.profileName = Profile.DEFAULT.name();
     }
-    String address = cells.getOrDefault(Cell.IP_ALLOC, "dynamic");
-    if (!address.equalsIgnoreCase("dynamic")) {
+    String address = cells.get(Cell.IP_ALLOC);
+    if ("dynamic".equalsIgnoreCase(address)) {
+      draft.staticAddresses = Map.of();
+    } else if (address != null) {
       draft.addAddress(usual.name(), address);
     }
   }

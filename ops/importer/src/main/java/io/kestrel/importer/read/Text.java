@@ -10,8 +10,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -27,56 +30,104 @@ final class Text {
   private static final Pattern EMPTY_ROW = Pattern.compile("[\",;\t| ]*");
   private static final CsvFactory CSV = new CsvFactory().enable(CsvParser.Feature.TRIM_SPACES);
 
+  record Line(long number, String text) {
+    boolean isComment() {
+      return text.stripLeading().startsWith("#");
+    }
+  }
+
   private final Reader reader;
   private final KeySigns signs;
+  private final BiConsumer<Long, String> notes;
+  private final Deque<Line> unread = new ArrayDeque<>();
   private final char[] buffer = new char[MAX_RECORD_CHARS];
   private int position;
   private int end;
   private boolean afterReturn;
   private long lines;
-  private long recordLine;
 
-  /** Comments are skipped, once they have been checked for signs of encryption. */
-  Text(InputStream in, KeySigns signs) {
+  Text(InputStream in, KeySigns signs, BiConsumer<Long, String> notes) {
     this.signs = signs;
+    this.notes = notes;
     reader = new InputStreamReader(in, UTF_8);
   }
 
-  /** Where the last line or record began. */
-  long line() {
-    return recordLine;
+  /** The next line that has something on it, or null at the end. */
+  @Nullable Line read() throws IOException {
+    Line line;
+    do {
+      line = readAny();
+    } while (line != null && EMPTY_ROW.matcher(line.text).matches());
+    return line;
   }
 
-  /** The next line that has something on it and is no comment, or null at the end. */
-  @Nullable String nextLine() throws IOException {
-    for (String line; (line = readLine()) != null; ) {
-      if (line.indexOf('\0') >= 0) {
-        throw new IOException(
-            "line "
-                + lines
-                + " is not UTF-8 text: save the file as UTF-8, not as UTF-16 or a workbook");
-      }
-      if (line.stripLeading().startsWith("#")) {
-        signs.onComment(lines, line);
-      } else if (!EMPTY_ROW.matcher(line).matches()) {
-        recordLine = lines;
-        return line;
-      }
+  /** As {@link #read}, past any comments. */
+  @Nullable Line readUncommented() throws IOException {
+    Line line;
+    while ((line = read()) != null && line.isComment()) {
+      skip(line);
     }
-    return null;
+    return line;
   }
 
-  /** As {@link #nextLine}, with the further lines of any quoted cell that it leaves open. */
-  @Nullable String nextRecord(char separator) throws IOException {
-    String record = nextLine();
-    while (record != null && record.indexOf('"') >= 0 && cells(record, separator).isEmpty()) {
-      String more = readLine();
-      if (more == null || record.length() > MAX_RECORD_CHARS) {
-        throw new IOException("line " + recordLine + " has a quotation mark without its partner");
-      }
-      record += "\n" + more;
+  void unread(List<Line> ahead) {
+    ahead.reversed().forEach(unread::addFirst);
+  }
+
+  /** Passes over a comment or a title, which may still speak of the keys or hold a card. */
+  void skip(Line line) throws IOException {
+    signs.onHeading(line.number, line.text);
+    if (KeySigns.hasCardData(line.text)) {
+      notes.accept(line.number, "the line is skipped as a comment or title, but may hold a card");
     }
-    return record;
+  }
+
+  /**
+   * The line's cells, with the further lines of any quoted cell that it leaves open. None if its
+   * quotation mark has no partner, or has one only beyond another card.
+   */
+  List<String> record(Line first, char separator) throws IOException {
+    List<String> cells = cells(first.text, separator);
+    List<Line> further = new ArrayList<>(0);
+    String record = first.text;
+    boolean passedACard = false;
+    for (Line more;
+        cells.isEmpty()
+            && !passedACard
+            && record.length() <= MAX_RECORD_CHARS
+            && (more = readAny()) != null; ) {
+      further.add(more);
+      record += "\n" + more.text;
+      if (more.text.indexOf('"') >= 0) {
+        cells = cells(record, separator);
+      }
+      passedACard = isRowLike(more.text, separator);
+    }
+    if (cells.isEmpty()
+        || !further.isEmpty()
+            && cells.stream().anyMatch(cell -> cell.contains("\n") && isRowLike(cell, separator))) {
+      unread(further);
+      return List.of();
+    }
+    return cells;
+  }
+
+  private static boolean isRowLike(String text, char separator) {
+    return text.indexOf(separator) >= 0 && KeySigns.hasCardData(text);
+  }
+
+  private @Nullable Line readAny() throws IOException {
+    if (!unread.isEmpty()) {
+      return unread.removeFirst();
+    }
+    String line = readLine();
+    if (line != null && line.indexOf('\0') >= 0) {
+      throw new IOException(
+          "line "
+              + lines
+              + " is not UTF-8 text: save the file as UTF-8, not as UTF-16 or a workbook");
+    }
+    return line == null ? null : new Line(lines, line);
   }
 
   /** The record's cells, stripped; none if its quotation marks do not pair up. */

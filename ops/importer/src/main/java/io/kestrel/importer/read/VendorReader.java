@@ -1,15 +1,15 @@
 package io.kestrel.importer.read;
 
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.Locale;
-import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A SIM vendor's output file: {@code name: value} lines, then {@code var_Out}, then the cards. */
 final class VendorReader implements RowReader {
-  private static final String VAR_OUT = "varout";
+  private static final int MAX_HEADING_LINES = 1000;
+  private static final Pattern THOUSANDS = Pattern.compile("[,.' ](?=[0-9]{3}\\b)");
 
   private final Text text;
   private final KeySigns signs;
@@ -17,42 +17,42 @@ final class VendorReader implements RowReader {
   private final @Nullable String quantity;
   private long rows;
 
-  VendorReader(Text text, KeySigns signs, ReadOptions options, Consumer<String> notes)
+  VendorReader(Text text, KeySigns signs, ReadOptions options, BiConsumer<Long, String> notes)
       throws IOException {
     this.text = text;
     this.signs = signs;
-    Map<String, String> header = new HashMap<>();
-    while (!header.containsKey(VAR_OUT)) {
-      String line = text.nextLine();
-      if (line == null || text.line() > 1000) {
-        throw new IOException("no var_Out line was found, so this is not a vendor's output file");
-      }
-      String[] pair = line.split("[:=]", 2);
-      if (!nameOf(line).equals(VAR_OUT)) {
-        signs.onHeading(text.line(), line);
-      }
-      if (pair.length == 2) {
-        header.put(nameOf(line), pair[1].strip());
+    Text.Line line;
+    String stated = null;
+    while ((line = text.readUncommented()) != null
+        && line.number() <= MAX_HEADING_LINES
+        && !isVarOut(line)) {
+      signs.onHeading(line.number(), line.text());
+      if (nameOf(line).equals("quantity") && !valueOf(line).isEmpty()) {
+        stated = THOUSANDS.matcher(valueOf(line)).replaceAll("");
       }
     }
-    quantity = header.get("quantity");
-    columns = new Columns(Text.cells(header.get(VAR_OUT), '/'), signs, options, notes);
+    if (line == null || !isVarOut(line)) {
+      throw new IOException("no var_Out line was found, so this is not a vendor's output file");
+    }
+    quantity = stated;
+    var header = new Header(line, Text.cells(valueOf(line), '/'), Text.BLANKS);
+    columns = new Columns(header, signs, options, notes);
   }
 
   @Override
   public @Nullable Row next() throws IOException {
-    for (String line; (line = text.nextLine()) != null; ) {
-      if (line.stripLeading().startsWith("*")) {
-        signs.onHeading(text.line(), line);
+    for (Text.Line line; (line = text.readUncommented()) != null; ) {
+      if (line.text().stripLeading().startsWith("*")) {
+        text.skip(line);
         continue;
       }
-      Row row = columns.read(text.line(), Text.cells(line, Text.BLANKS));
-      if (row instanceof Row.Bad && nameOf(line).equals(VAR_OUT)) {
+      Row row = columns.read(line.number(), Text.cells(line.text(), Text.BLANKS));
+      if (row instanceof Row.Bad && isVarOut(line)) {
         throw new IOException(
-            "line " + text.line() + " begins a second batch: import each batch by itself");
+            "line " + line.number() + " begins a second batch: import each batch by itself");
       }
       rows++;
-      return signs.onRow(row, line);
+      return signs.onRow(row, line.text());
     }
     if (quantity != null && !quantity.matches("0*" + rows)) {
       throw new IOException(
@@ -63,7 +63,15 @@ final class VendorReader implements RowReader {
     return null;
   }
 
-  private static String nameOf(String line) {
-    return line.split("[:=]", 2)[0].toLowerCase(Locale.ROOT).replaceAll("[^a-z]", "");
+  private static boolean isVarOut(Text.Line line) {
+    return nameOf(line).equals("varout") && !valueOf(line).isEmpty();
+  }
+
+  private static String nameOf(Text.Line line) {
+    return line.text().split("[:=]", 2)[0].toLowerCase(Locale.ROOT).replaceAll("[^a-z]", "");
+  }
+
+  private static String valueOf(Text.Line line) {
+    return line.text().replaceFirst("[^:=]*[:=]?", "").strip();
   }
 }

@@ -178,7 +178,7 @@ public final class ImportCommand extends ApiCommand {
 
   private Notes open(InputStream in) throws IOException {
     return new Notes(
-        RowReader.open(format, in, options(), this::warn),
+        RowReader.open(format, in, options(), (line, note) -> warnAt(line, "note: " + note)),
         show ? Long.MAX_VALUE : LINES_OF_EACH_NOTE,
         this::warnAt,
         this::warn);
@@ -264,7 +264,8 @@ public final class ImportCommand extends ApiCommand {
             ? Optional.empty()
             : Optional.of(Json.parse(Files.readAllBytes(knownCard), KnownCard.class).checked()),
         Optional.ofNullable(profile),
-        Fields.inRange("--seq-jump", seqJump, 0, Sqn.MAX_SEQ));
+        Fields.inRange("--seq-jump", seqJump, 0, Sqn.MAX_SEQ),
+        update);
   }
 
   private static String describe(SubscriberWrite write) {

@@ -104,7 +104,10 @@ final class Upload {
     }
   }
 
-  /** The rows of one request. It ends early at a row whose profile has yet to be made. */
+  /**
+   * The rows of one request: no more than its answer can name. It ends early at a row whose profile
+   * has yet to be made.
+   */
   private final class Part implements Iterator<SubscriberWrite> {
     private final long rowsPerSecond = rate.getAsLong();
     private final long beganNanos = System.nanoTime();
@@ -120,11 +123,6 @@ final class Upload {
         unused.removeAll(named);
       }
       result.errors().forEach(error -> refusals.accept(error.line(), error.error()));
-      if (result.failed() > result.errors().size()) {
-        refusals.accept(
-            result.errors().getLast().line(),
-            "%,d later rows were refused too".formatted(result.failed() - result.errors().size()));
-      }
       Checkpoint.Counts after = before.plus(result, unreadable);
       if (failure != null) {
         throw new IOException(
@@ -141,7 +139,10 @@ final class Upload {
         unreadable++;
         refusals.accept(line, error);
       }
-      return next instanceof Row.Good good && !needsProfile(good) && elapsedNanos < REQUEST_NANOS;
+      return next instanceof Row.Good good
+          && !needsProfile(good)
+          && elapsedNanos < REQUEST_NANOS
+          && sent < BulkResult.MAX_ERRORS;
     }
 
     @Override

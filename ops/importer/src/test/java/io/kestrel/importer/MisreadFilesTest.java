@@ -1,0 +1,215 @@
+package io.kestrel.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.importer.read.Row;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Each row is read as the file has it, or is named. */
+class MisreadFilesTest extends Reading {
+  private static final String TABLE = "imsi,ki,opc\n$IMSI,$K,$OPC\n";
+
+  @Test
+  void aShortRowIsRefusedWhereBlanksHideItsEmptyCell() throws IOException {
+    assertThat(
+            error(read(Format.CSV, "IMSI KI OPC MSISDN PIN1 PUK1\n$IMSI $K $OPC   4321 87654321")))
+        .contains("5 cells");
+    assertThat(error(read(Format.VENDOR, "var_Out: IMSI/KI/OPC/KIC/KID\n$IMSI\t$K\t\t$OP\t$OP")))
+        .contains("4 cells");
+    card(read(Format.VENDOR, "var_Out: IMSI/KI/OPC/KIC/\n$IMSI $K $OPC $OP"));
+    card(read(Format.CSV, "imsi,ki,opc,remark\n$IMSI,$K,$OPC"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"#N/A", "#REF!", "#BEZUG!", "########", "#1042"})
+  void aRowThatBeginsWithAHashIsRefused(String cell) throws IOException {
+    assertThat(error(read(Format.CSV, "order,imsi,ki,opc\n" + cell + ",$IMSI,$K,$OPC")))
+        .contains("begins with #");
+    assertThat(error(read(Format.CSV, "imsi,ki,opc\n" + cell + ",$K,$OPC"))).contains("imsi");
+  }
+
+  @Test
+  void aCardInACommentOrATitleIsNoted() throws IOException {
+    card(read(Format.CSV, "$IMSI,$K,$OPC\n" + TABLE + "# a remark\n#$IMSI,$K,$OPC"));
+    card(read(Format.SRSRAN, "\n#ue0,$IMSI,$K,$OP,8000\nue1,$IMSI,$K,$OP,8000"));
+    card(read(Format.VENDOR, "var_Out: IMSI/KI\n$IMSI $K\n*$IMSI $K"));
+    assertThat(notes)
+        .allMatch(note -> note.contains("may hold a card"))
+        .extracting(note -> note.split(":")[0])
+        .containsExactly("1", "5", "2", "3");
+  }
+
+  @Test
+  void aHeaderMayBeginWithAColumnOfRowNumbers() throws IOException {
+    List<Row> rows =
+        read(Format.CSV, "#,IMSI,Ki,OPc\n1,$IMSI,$K,$OPC\n#,IMSI,OPc,Ki\n1,$IMSI,$OPC,$K");
+    card(rows.subList(0, 1));
+    card(rows.subList(1, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "$IMSI,$K,$OPC,\"shop 1\n$IMSI,$K,$OPC,b\n$IMSI,$K,$OPC,rack 19\"\n",
+        "$IMSI,$K,$OPC,\"shop 1\n$IMSI,$K,$OPC,rack 19\"\n$IMSI,$K,$OPC,c\n",
+        "$IMSI,$K,$OPC,\"shop 1\n$IMSI,$K,$OPC,\"b\"\n$IMSI,$K,$OPC,c\n",
+        "$IMSI,$K,$OPC,\"shop 1\n$IMSI,$K,$OPC,b\n$IMSI,$K,$OPC,c\n"
+      })
+  void aStrayQuotationMarkCostsOnlyItsRow(String text) throws IOException {
+    List<Row> rows = read(Format.CSV, "imsi,ki,opc,remark\n" + text);
+    assertThat(rows).extracting(Row::line).containsExactly(2L, 3L, 4L);
+    assertThat(error(rows)).contains("quotation mark");
+    card(rows.subList(1, 2));
+    card(rows.subList(2, 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "IMSI and Ki list for batch 7,,",
+        "IMSI, Ki, SQN of batch 7",
+        "IMSI and Ki list\nfrom 001010000000001 on"
+      })
+  void aTitleMayNameTheColumns(String title) throws IOException {
+    card(read(Format.CSV, title + "\n" + TABLE));
+    assertThat(notes).noneMatch(note -> note.contains("ignoring"));
+  }
+
+  @Test
+  void aTitleBetweenRowsLeavesTheHeaderStanding() throws IOException {
+    List<Row> rows = read(Format.CSV, TABLE + "IMSI and Ki of shop 2,,\n$IMSI,$K,$OPC");
+    card(rows.subList(0, 1));
+    card(rows.subList(1, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"imsi\": \"$IMSI\", \"security\": {\"k\": \"$K\", \"opc\": \"$OPC\"}}",
+        "imsi $IMSI k $K opc $OPC",
+        "var_Out: IMSI/KI/$K/$OPC"
+      })
+  void noMessageHoldsAKey(String line) {
+    for (Format format : Format.values()) {
+      Throwable refusal = catchThrowable(() -> notes.add(read(format, line + "\n" + line) + ""));
+      assertThat(notes + " " + refusal).doesNotContain(K, OPC);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# AES-128 encrypted keys - exported 2027-01-07 14:00",
+        "Encrypted keys of batch 0",
+        "AES encrypted keys - checksum: none",
+        "Cipher: NO_PADDING",
+        "Authentication key and PIN are AES encrypted",
+        "Everything but the PIN is encrypted",
+        "Ki must be decrypted before loading",
+        "Decrypt the keys first",
+        "Batch 202701071405: Ki and OPc encrypted with AES",
+        "Cards 001010000000002 to 001010000000009 are encrypted",
+        "IMSI and encrypted Ki list"
+      })
+  void statedEncryptionStopsTheImport(String heading) {
+    for (String table : List.of(TABLE, TABLE.replace(',', ' '))) {
+      assertThatThrownBy(() -> read(Format.CSV, heading + "\n" + table))
+          .hasMessageContaining("--transport-key-file");
+      assertThatThrownBy(() -> read(Format.CSV, table + heading + "\n" + table))
+          .hasMessageContaining("--transport-key-file");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Transport_key: NO_TRANSPORT_KEY",
+        "Encryption: NO_ENCRYPTION",
+        "Cipher = not used",
+        "Keys encrypted: no",
+        "OTA key index: 1",
+        "Quantity: 0,001",
+        "# Auth: Authentication algorithm used by the UE. Valid algorithms are XOR"
+      })
+  void aLongerWordForNoneIsNoSign(String heading) throws IOException {
+    card(read(Format.VENDOR, heading + "\nvar_Out: IMSI/KI\n$IMSI $K"));
+  }
+
+  @Test
+  void aCommentMayNameAnotherAlgorithm() {
+    assertThatThrownBy(() -> read(Format.CSV, "# Algorithm: TUAK\n" + TABLE))
+        .hasMessageContaining("Milenage");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"imsi,ki,opc", "# Unencrypted keys", "# Keys in the clear"})
+  void aClearBatchBelowAnEncryptedOneIsNotDecrypted(String heading) {
+    var key = new TransportKey(TRANSPORT_KEY, TransportKey.Mode.AES_ECB, null, "c6a13b");
+    transportKey = Optional.of(key);
+    String batch = "imsi,ki,opc\n$IMSI," + key.encrypt(K) + "," + key.encrypt(OPC) + "\n";
+    assertThatThrownBy(() -> read(Format.CSV, batch + heading + "\n001010000000002,$K,$OPC"))
+        .hasMessageContaining("each batch by itself");
+  }
+
+  @Test
+  void aDocumentChangesOnlyTheFieldsThatItHas() throws IOException {
+    String keys = "{\"imsi\": \"$IMSI\", \"security\": {\"k\": \"$K\", \"opc\": \"$OPC\"}}";
+    assertThat(write(read(Format.OPEN5GS, keys)))
+        .extracting("msisdn", "barred", "staticAddresses", "profile")
+        .containsOnlyNulls();
+    String none = keys.replace("}}", "}, \"msisdn\": [], \"subscriber_status\": 0, \"slice\": []}");
+    assertThat(write(read(Format.OPEN5GS, none)))
+        .extracting("msisdn", "barred", "staticAddresses")
+        .containsExactly("", false, Map.of());
+  }
+
+  @Test
+  void srsransUsualValuesAreValuesToo() throws IOException {
+    assertThat(write(read(Format.SRSRAN, "ue,mil,$IMSI,$K,opc,$OPC,8000,000000001234,9,dynamic")))
+        .extracting("profile", "staticAddresses")
+        .containsExactly("default", Map.of());
+    assertThat(write(read(Format.SRSRAN, "ue,$IMSI,$K,$OP,8000")))
+        .extracting("profile", "staticAddresses")
+        .containsOnlyNulls();
+  }
+
+  @Test
+  void anEmptyCellOfAnUpdateKeepsTheStoredValueAndSaysSo() throws IOException {
+    String text = "imsi,ki,opc,msisdn,static_addresses\n$IMSI,$K,$OPC,,";
+    assertThat(((Row.Good) read(Format.CSV, text).getFirst()).notes()).isEmpty();
+    update = true;
+    List<Row> rows = read(Format.CSV, text);
+    assertThat(write(rows)).extracting("msisdn", "staticAddresses").containsOnlyNulls();
+    assertThat(((Row.Good) rows.getFirst()).notes()).hasSize(2).allMatch(n -> n.contains("stays"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Encrypted keys with no mark are taken for keys",
+      withExceptions = AssertionError.class)
+  void encryptedKeysWithNoMarkAreRefused() {
+    var key = new TransportKey(TRANSPORT_KEY, TransportKey.Mode.AES_ECB, null, "c6a13b");
+    assertThatThrownBy(() -> read(Format.CSV, TABLE.replace("$K", key.encrypt(K))));
+  }
+
+  @Test
+  @ExpectedToFail(value = "A second number is dropped", withExceptions = AssertionError.class)
+  void aSecondNumberIsKept() throws IOException {
+    String text = "imsi,ki,opc,msisdn\n$IMSI,$K,$OPC,447700900001;447700900002";
+    assertThat(write(read(Format.CSV, text)).msisdn()).contains("447700900002");
+  }
+
+  private static SubscriberWrite write(List<Row> rows) {
+    return ((Row.Good) rows.getFirst()).write();
+  }
+}
