@@ -13,14 +13,21 @@ import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
-/** A backup that has been read to its end, and so is known to be sound. */
+/**
+ * A backup that has been read to its end, and so is known to be sound.
+ *
+ * @param lackedProfiles named by rows, but not held: earlier releases missed one that came and went
+ */
 record BackupFile(
     Path file,
     PrivateKey key,
     String id,
     Instant taken,
     List<Profile> profiles,
+    Set<String> lackedProfiles,
     List<Host> mmes,
     long subscribers,
     long deleted) {
@@ -37,15 +44,23 @@ record BackupFile(
         reader -> {
           long entries = 0;
           long deleted = 0;
+          Set<String> lacked = new TreeSet<>();
           for (; reader.hasNext(); entries++) {
-            deleted += reader.next().deleted() ? 1 : 0;
+            BackupReader.Entry entry = reader.next();
+            if (entry.deleted()) {
+              deleted++;
+            } else {
+              lacked.add(entry.subscriber().profile());
+            }
           }
+          reader.profiles().forEach(profile -> lacked.remove(profile.name()));
           return new BackupFile(
               file,
               key,
               reader.id(),
               reader.taken(),
               reader.profiles(),
+              lacked,
               reader.mmes(),
               entries - deleted,
               deleted);

@@ -162,6 +162,12 @@ public final class RestoreCommand extends ApiCommand {
         RestoreRule.jump(backup.id(), backup.taken(), now, earlier)
             + Fields.inRange("--extra-jump", requireNonNullElse(extraJump, 0L), 0, 16 * Sqn.DELTA);
     say(backup.toString());
+    if (!backup.lackedProfiles().isEmpty()) {
+      warn(
+          "The backup lacks the profiles %s, which were deleted while it ran. Their subscribers get 'default'."
+              .formatted(String.join(", ", backup.lackedProfiles())));
+      fail();
+    }
     say(
         "SEQ jump: %d, which is %.0f%% of what a SIM accepts at once. Earlier restores in the ledger: %d."
             .formatted(jump, 100.0 * jump / Sqn.DELTA, earlier.size()));

@@ -9,13 +9,16 @@ import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Subscriber;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongHashSet;
 
 /** Puts a backup's contents into a cluster, through the ordinary provisioning API. */
 final class Restorer {
@@ -27,6 +30,7 @@ final class Restorer {
   private final Consumer<String> warnings;
   private final SecureRandom random = new SecureRandom();
   private final LongStream.Builder deleted = LongStream.builder();
+  private volatile boolean whole = true;
 
   Restorer(AdminClient api, BackupFile backup, long jump, Consumer<String> warnings) {
     this.api = api;
@@ -38,41 +42,98 @@ final class Restorer {
   /** Whether all went back as it was. */
   boolean run() throws IOException {
     backup.profiles().forEach(api::restoreProfile);
-    BulkResult result =
-        backup.read("Restore", reader -> api.restore(stream(reader).map(this::toWrite).iterator()));
-    deleted
-        .build()
+    var refused = new LongHashSet();
+    send("Restore", rows -> rows.map(this::toWrite), error -> refused.add(error.line()));
+    if (!refused.isEmpty()) {
+      retry(refused);
+    }
+    long[] tombstones = deleted.build().toArray();
+    LongStream.of(tombstones)
+        .filter(refused::contains)
+        .forEach(imsi -> warn(imsi, "is deleted, and its SQN is not restored"));
+    LongStream.of(tombstones)
         .mapToObj(Digits::unpack)
         .gather(Gatherers.mapConcurrent(DELETES_AT_ONCE, this::delete))
         .forEach(_ -> {});
-    if (result.failed() == 0) {
-      return true;
-    }
-    // Partitions are read at different times, so a number that moved meanwhile can appear twice.
-    Set<Long> refused =
-        result.errors().stream().map(BulkResult.LineError::line).collect(Collectors.toSet());
-    BulkResult again =
-        backup.read(
-            "Retry",
-            reader ->
-                api.restore(
-                    stream(reader)
-                        .map(BackupReader.Entry::subscriber)
-                        .filter(each -> refused.contains(each.imsi()))
-                        .map(each -> raised(each, Digits.NONE))
-                        .iterator()));
-    result
-        .errors()
-        .forEach(error ->
-            warnings.accept(
-                Digits.unpack(error.line()) + " is restored without its number: " + error.error()));
-    long lost = again.failed() + result.failed() - refused.size();
-    if (lost > 0) {
-      throw new IOException(
-          "%,d subscribers were refused, and are not restored: restore into an empty cluster"
-              .formatted(lost));
-    }
-    return false;
+    return whole;
+  }
+
+  /**
+   * A row is refused while another subscriber has its number, so the refused first give up the ones
+   * that they have now. Partitions are read at different times, so a number that moved meanwhile is
+   * in the backup twice, and goes to its last holder.
+   */
+  private void retry(LongHashSet refused) throws IOException {
+    Long2LongHashMap lastHolders = lastHoldersOfNumbersOf(refused);
+    Predicate<Subscriber> outdated =
+        row -> lastHolders.getOrDefault(row.msisdn(), row.imsi()) != row.imsi();
+    var lost = new LongHashSet();
+    send(
+        "Free",
+        rows ->
+            rows.filter(row -> !row.deleted())
+                .map(BackupReader.Entry::subscriber)
+                .filter(row -> refused.contains(row.imsi()) || outdated.test(row))
+                .map(row -> {
+                  if (outdated.test(row)) {
+                    warn(
+                        row.imsi(),
+                        "is restored without its number, which moved to %s during the backup"
+                            .formatted(Digits.unpack(lastHolders.get(row.msisdn()))));
+                  }
+                  return raised(row, Digits.NONE);
+                }),
+        error -> {
+          lost.add(error.line());
+          warn(error.line(), "is not restored: " + error.error());
+        });
+    send(
+        "Number",
+        rows ->
+            rows.map(BackupReader.Entry::subscriber)
+                .filter(row -> row.msisdn() != Digits.NONE && !outdated.test(row))
+                .filter(row -> refused.contains(row.imsi()) && !lost.contains(row.imsi()))
+                .map(row -> raised(row, row.msisdn())),
+        error -> warn(error.line(), "is restored without its number: " + error.error()));
+  }
+
+  private Long2LongHashMap lastHoldersOfNumbersOf(LongHashSet imsis) throws IOException {
+    return backup.read(
+        "Compare",
+        reader -> {
+          // A number's last holder is a refused row, or follows one.
+          var holders = new Long2LongHashMap(Digits.NONE);
+          stream(reader)
+              .map(BackupReader.Entry::subscriber)
+              .filter(row -> row.msisdn() != Digits.NONE)
+              .filter(row -> imsis.contains(row.imsi()) || holders.containsKey(row.msisdn()))
+              .forEach(row -> holders.put(row.msisdn(), row.imsi()));
+          return holders;
+        });
+  }
+
+  /** No request has more rows than its answer can name. */
+  private void send(
+      String task,
+      Function<Stream<BackupReader.Entry>, Stream<SubscriberWrite>> select,
+      Consumer<BulkResult.LineError> refusals)
+      throws IOException {
+    backup.read(
+        task,
+        reader -> {
+          Iterator<SubscriberWrite> rows = select.apply(stream(reader)).iterator();
+          while (rows.hasNext()) {
+            api.restore(stream(rows).limit(BulkResult.MAX_ERRORS).iterator())
+                .errors()
+                .forEach(refusals);
+          }
+          return rows;
+        });
+  }
+
+  private void warn(long imsi, String text) {
+    whole = false;
+    warnings.accept(Digits.unpack(imsi) + " " + text);
   }
 
   /**
@@ -81,6 +142,9 @@ final class Restorer {
   private SubscriberWrite toWrite(BackupReader.Entry entry) {
     Subscriber stored = entry.subscriber();
     if (!entry.deleted()) {
+      if (backup.lackedProfiles().contains(stored.profile())) {
+        warn(stored.imsi(), "gets the profile default in place of " + stored.profile());
+      }
       return raised(stored, stored.msisdn());
     }
     deleted.add(stored.imsi());
@@ -108,7 +172,7 @@ final class Restorer {
             s.keys(),
             s.amf(),
             s.seq() + jump,
-            s.profile(),
+            backup.lackedProfiles().contains(s.profile()) ? Profile.DEFAULT.name() : s.profile(),
             s.barred(),
             s.staticAddresses()),
         s.imsi());
@@ -119,7 +183,7 @@ final class Restorer {
     return imsi;
   }
 
-  private static Stream<BackupReader.Entry> stream(BackupReader reader) {
-    return Stream.generate(() -> reader).takeWhile(BackupReader::hasNext).map(BackupReader::next);
+  private static <T> Stream<T> stream(Iterator<T> items) {
+    return Stream.generate(() -> items).takeWhile(Iterator::hasNext).map(Iterator::next);
   }
 }

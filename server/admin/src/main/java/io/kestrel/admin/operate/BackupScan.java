@@ -1,0 +1,98 @@
+package io.kestrel.admin.operate;
+
+import io.kestrel.admin.cluster.Refusals;
+import io.kestrel.api.ApiException;
+import io.kestrel.backup.BackupWriter;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Copies every subscriber into a backup, each after its profile. */
+final class BackupScan {
+  private static final int PARTITIONS_AT_ONCE = 32;
+  private static final int READS_OF_A_PAGE = 10;
+
+  private final Function<List<? extends Request>, List<Answer>> ask;
+  private final int partitions;
+  private final BackupWriter backup;
+  private final Set<String> written = new HashSet<>();
+
+  BackupScan(
+      Function<List<? extends Request>, List<Answer>> ask, int partitions, BackupWriter backup) {
+    this.ask = ask;
+    this.partitions = partitions;
+    this.backup = backup;
+  }
+
+  void copy(UnaryOperator<Subscriber> mark) throws IOException {
+    copyProfiles(IntStream.range(0, partitions));
+    Deque<Provision.Scan> due = new ArrayDeque<>();
+    IntStream.range(0, partitions).forEach(partition -> due.add(scan(partition, 0)));
+    while (!due.isEmpty()) {
+      List<Provision.Scan> scans =
+          Stream.generate(due::removeFirst)
+              .limit(Math.min(PARTITIONS_AT_ONCE, due.size()))
+              .toList();
+      List<Answer> answers = ask.apply(scans);
+      for (int i = 0; i < scans.size(); i++) {
+        Answer.Page page = withItsProfiles(scans.get(i), answers.get(i));
+        backup.writeSubscribers(
+            page.subscribers().stream().map(SubscriberState::subscriber).map(mark).toList(),
+            page.deleted());
+        if (page.nextRow() >= 0) {
+          due.add(scan(scans.get(i).partition(), page.nextRow()));
+        }
+      }
+    }
+    copyProfiles(IntStream.range(0, partitions));
+  }
+
+  /** A profile that is gone before it can be read has lost its rows, so the page is read again. */
+  private Answer.Page withItsProfiles(Provision.Scan scan, Answer first) throws IOException {
+    Answer answer = first;
+    for (int reads = 0; reads < READS_OF_A_PAGE; reads++) {
+      Answer.Page page = Refusals.expect(answer, Answer.Page.class);
+      if (!hasProfilesOf(page)) {
+        copyProfiles(IntStream.of(scan.partition()));
+      }
+      if (hasProfilesOf(page)) {
+        return page;
+      }
+      answer = ask.apply(List.of(scan)).getFirst();
+    }
+    throw new ApiException(ApiException.UNAVAILABLE, "profiles come and go too fast to be copied");
+  }
+
+  private boolean hasProfilesOf(Answer.Page page) {
+    return page.subscribers().stream()
+        .allMatch(each -> written.contains(each.subscriber().profile()));
+  }
+
+  /** Of copies that differ, the API shows the first, and a restore takes the last written. */
+  private void copyProfiles(IntStream from) throws IOException {
+    List<Profile> profiles =
+        ask.apply(from.mapToObj(Provision.GetProfiles::new).toList()).stream()
+            .flatMap(answer -> Refusals.expect(answer, Answer.Profiles.class).profiles().stream())
+            .distinct()
+            .toList();
+    backup.writeProfiles(profiles.reversed());
+    profiles.forEach(profile -> written.add(profile.name()));
+  }
+
+  private static Provision.Scan scan(int partition, int row) {
+    return new Provision.Scan(partition, row, Provision.Scan.MAX_ROWS, true, true);
+  }
+}

@@ -1,0 +1,140 @@
+package io.kestrel.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.Existing;
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.backup.BackupKeys;
+import io.kestrel.backup.BackupWriter;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Subscriber;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A backup that verifies restores whole, and an import names every row that it leaves out. */
+@Timeout(value = 4, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class WholeRestoreTest {
+  private static final String KEY = "11".repeat(16);
+  private static final int MANY = 10_500;
+
+  @TempDir static Path work;
+  private static OperatedLab lab;
+
+  @BeforeAll
+  static void start() {
+    lab = OperatedLab.ofNodes(work.resolve("lab"), 1);
+  }
+
+  @AfterAll
+  static void stop() {
+    lab.close();
+  }
+
+  @Test
+  void numbersThatMovedSinceTheBackupGoBack() throws Exception {
+    Path backup = backup(IntStream.range(0, MANY).mapToObj(i -> row(i, i, "default")).toList());
+    try (AdminClient api = lab.api()) {
+      var shifted = IntStream.range(0, MANY).mapToObj(i -> write(i, (i + 1) % MANY));
+      assertThat(api.bulk(shifted.iterator(), Existing.REPLACE).failed()).isZero();
+      Run restore = restore(backup);
+      assertThat(restore.exitCode()).as(restore.output()).isZero();
+      assertThat(api.check(IntStream.range(0, 10_000).mapToObj(i -> write(i, i)).toList()))
+          .allMatch(row -> row.stored().msisdn().endsWith(row.stored().imsi().substring(9)));
+      assertThat(api.get(imsi(MANY - 1)).msisdn()).isEqualTo(number(MANY - 1));
+    }
+  }
+
+  @Test
+  void aNumberThatMovedDuringTheBackupGoesToItsLastHolder() throws Exception {
+    int first = 20_000;
+    Run restore =
+        restore(backup(List.of(row(first, first, "default"), row(first + 1, first, "default"))));
+    assertThat(restore.output()).contains(imsi(first) + " is restored without its number");
+    assertThat(restore.exitCode()).isOne();
+    try (AdminClient api = lab.api()) {
+      assertThat(api.get(imsi(first + 1)).msisdn()).isEqualTo(number(first));
+    }
+  }
+
+  @Test
+  void aSubscriberWhoseProfileAnOlderBackupLacksIsRestoredAndNamed() throws Exception {
+    int index = 30_000;
+    Run restore = restore(backup(List.of(row(index, index, "trial"))));
+    assertThat(restore.output()).contains("lacks the profiles trial", imsi(index));
+    assertThat(restore.exitCode()).isOne();
+    try (AdminClient api = lab.api()) {
+      assertThat(api.get(imsi(index)))
+          .extracting("msisdn", "profile")
+          .containsExactly(number(index), "default");
+    }
+  }
+
+  @Test
+  void anImportNamesEveryRefusedRow() throws Exception {
+    String rows =
+        IntStream.range(0, MANY)
+            .mapToObj(i -> String.join(",", imsi(100_000 + i), KEY, KEY, "missing\n"))
+            .collect(Collectors.joining("", "imsi,ki,opc,profile\n", ""));
+    Run run = lab.run("import", Files.writeString(work.resolve("cards.csv"), rows));
+    assertThat(run.output().lines().filter(line -> line.endsWith(": no such profile")).count())
+        .isEqualTo(MANY);
+  }
+
+  private static Run restore(Path backup) {
+    return lab.run(
+        "restore --overwrite --extra-jump 0 --key", authority().resolve("backup.key"), backup);
+  }
+
+  private static Path backup(List<Subscriber> rows) throws Exception {
+    Path file = Files.createTempDirectory(work, "backup").resolve("monday.backup");
+    Path publicKey = lab.dir.resolve("deployment/hosts/127.0.0.1/backup.pub");
+    try (OutputStream out = Files.newOutputStream(file)) {
+      var backup = new BackupWriter(out, BackupKeys.readPublic(publicKey), Instant.now());
+      backup.writeProfiles(List.of(Profile.DEFAULT));
+      backup.writeSubscribers(rows, List.of());
+      backup.finish();
+    }
+    return file;
+  }
+
+  private static Path authority() {
+    return lab.dir.resolve("deployment/authority");
+  }
+
+  private static Subscriber row(int index, int number, String profile) {
+    return new Subscriber(
+        Digits.pack(imsi(index)),
+        Digits.pack(number(number)),
+        new byte[Subscriber.KEYS_BYTES],
+        0x8000,
+        0,
+        profile,
+        false,
+        List.of());
+  }
+
+  private static SubscriberWrite write(int index, int number) {
+    return SubscriberWrite.of(imsi(index), number(number), KEY, KEY, "8000", 0);
+  }
+
+  private static String imsi(int index) {
+    return "00103%010d".formatted(index);
+  }
+
+  private static String number(int index) {
+    return "447711%06d".formatted(index);
+  }
+}
