@@ -8,6 +8,7 @@ import io.kestrel.node.state.Command;
 import io.kestrel.node.state.PartitionLog;
 import io.kestrel.node.state.PartitionState;
 import io.kestrel.protocol.Answer;
+import io.kestrel.raft.Bequest;
 import io.kestrel.raft.Replica;
 import java.util.function.BooleanSupplier;
 
@@ -15,9 +16,20 @@ import java.util.function.BooleanSupplier;
  * Gives one replica up to another shard of its site. The new one starts with only the lane's table
  * of INDs, which no other site has, and recovers, which fences this one. For that while the
  * partition is a copy short, so the log lets only one site move it at a time, and only while the
- * other two serve.
+ * other two serve and hold all that this replica has acknowledged.
  */
 final class Move {
+
+  /** In all but the first, the replica's log stands still. */
+  private enum Stage {
+    TAKING_PART,
+    /** It waits to hear that both other sites hold its log. */
+    CHECKING,
+    RELEASED,
+    /** An earlier run may have released it. */
+    RESTARTED
+  }
+
   /** Whether this replica was itself started by a move. */
   boolean invited;
 
@@ -35,7 +47,8 @@ final class Move {
   private boolean mayBeReleased;
 
   private boolean leaving;
-  private long leavingIndex;
+  private Stage stage = Stage.TAKING_PART;
+  private long stageNanos;
 
   Move(
       int partition,
@@ -57,6 +70,9 @@ final class Move {
   void start() {
     leaving = mayHaveLeft(replica.isRecovering());
     mayBeReleased = leaving;
+    if (leaving) {
+      enter(Stage.RESTARTED);
+    }
   }
 
   boolean isLeaving() {
@@ -69,18 +85,26 @@ final class Move {
     }
     everWanted = true;
     wantedNanos = shard.context.nowNanos();
-    int owner = replica.owner();
-    if (leaving
-        && othersServe()
-        && owner != Replica.NO_OWNER
-        && owner != shard.context.site()
-        && hasFinishedWork.getAsBoolean()
-        && !replica.hasProposals()
-        && lane.isReported(log.state().epochs)
-        && log.everywhereIndex() >= leavingIndex
+    if (!leaving || !othersServe()) {
+      return;
+    }
+    if (stage == Stage.TAKING_PART && isAtRest() && hasOwnerElsewhere()) {
+      enter(Stage.CHECKING);
+    } else if (replica.isDispensable()
+        && (stage == Stage.RELEASED || isAtRest())
         && sibling.isWritable()) {
       mayBeReleased = true;
+      enter(Stage.RELEASED);
       sibling.send(new ToShard.Release(partition, lane.handOver()));
+    }
+  }
+
+  /** Call it once the disk has dropped this replica. */
+  void bequeath() {
+    Neighbour successor = shard.placement.siblingWith(partition);
+    Bequest bequest = replica.bequest();
+    if (successor != null && bequest != null) {
+      successor.send(new ToShard.Bequeathed(partition, bequest));
     }
   }
 
@@ -94,14 +118,14 @@ final class Move {
             && everWanted
             && shard.context.nanosSince(wantedNanos) < shard.context.timings.callNanos()
             && othersServe();
-    if (!leaving) {
-      leavingIndex = log.appliedIndex();
-    }
 
     boolean takenOver = !placedHere && shard.placement.siblingWith(partition) != null;
     mayBeReleased &= mayHaveLeft(recovering);
 
     leaving = mayHaveLeft(recovering) && (wanted || takenOver || mayBeReleased);
+    if (mayTakePartAgain(wanted, placedHere)) {
+      enter(Stage.TAKING_PART);
+    }
     if (wanted && movingSite == PartitionState.NO_SITE) {
       chore.submit(new Command.BeginMove(site));
     } else if (movingSite == site
@@ -110,6 +134,33 @@ final class Move {
         && shard.placement.isOnNoSibling(partition)) {
       chore.submit(new Command.EndMove(site));
     }
+  }
+
+  /** A successor would fence it, and leave whatever it had acknowledged meanwhile on one disk. */
+  private boolean mayTakePartAgain(boolean wanted, boolean placedHere) {
+    return switch (stage) {
+      case TAKING_PART -> false;
+      case CHECKING ->
+          !wanted || shard.context.nanosSince(stageNanos) > shard.context.timings.callNanos();
+      case RELEASED -> placedHere && shard.placement.isOnNoSibling(partition);
+      case RESTARTED -> shard.placement.isOnNoSibling(partition);
+    };
+  }
+
+  private void enter(Stage next) {
+    stage = next;
+    stageNanos = shard.context.nowNanos();
+    replica.setDeparting(next != Stage.TAKING_PART);
+  }
+
+  private boolean isAtRest() {
+    return hasFinishedWork.getAsBoolean()
+        && !replica.hasProposals()
+        && lane.isReported(log.state().epochs);
+  }
+
+  private boolean hasOwnerElsewhere() {
+    return replica.owner() != Replica.NO_OWNER && replica.owner() != shard.context.site();
   }
 
   /** A move may be called off after the release. The replica that is moving in is recovering. */

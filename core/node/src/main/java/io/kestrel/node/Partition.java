@@ -70,7 +70,7 @@ final class Partition implements Checkpoints.Subject {
     move =
         new Move(
             id, shard, replica, log, lane, () -> procedures.isIdle() && deliveries.isSettled());
-    announced = new ToShard.Hosting(id, 0, Readiness.RECOVERING);
+    announced = new ToShard.Hosting(id, 0, Readiness.RECOVERING, 0);
   }
 
   void start(boolean vouched) {
@@ -83,7 +83,7 @@ final class Partition implements Checkpoints.Subject {
 
     ownedNanos = context.nowNanos() - context.timings.callNanos();
     inTouchNanos = ownedNanos;
-    announce(new ToShard.Hosting(id, replica.generation(), readiness()));
+    announce(hosting());
   }
 
   /** Adds the rows that {@link #serve} will read at once. */
@@ -125,10 +125,9 @@ final class Partition implements Checkpoints.Subject {
         && shard.neighbours.servesAt(context.site(), id)) {
       enter(Phase.SUPERSEDED);
     }
-    Readiness readiness = readiness();
-    long generation = replica.generation();
-    if (readiness != announced.readiness() || generation != announced.generation()) {
-      announce(new ToShard.Hosting(id, generation, readiness));
+    ToShard.Hosting hosting = hosting();
+    if (!hosting.equals(announced)) {
+      announce(hosting);
     }
   }
 
@@ -337,6 +336,10 @@ final class Partition implements Checkpoints.Subject {
             replica.finishRecovery();
           });
     }
+  }
+
+  private ToShard.Hosting hosting() {
+    return new ToShard.Hosting(id, replica.generation(), readiness(), replica.suspendedSites());
   }
 
   private void announce(ToShard.Hosting hosting) {

@@ -111,6 +111,11 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
+  public boolean isDisabled(int site) {
+    return shard.neighbours.isDisabled(site, partition.id());
+  }
+
+  @Override
   public Hearing hearing(int site) {
     return shard.neighbours.hearing(site, partition.id());
   }
@@ -141,7 +146,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   @Override
   public boolean isPlacedHere() {
     return shard.placement.isHere(partition.id())
-        && (partition.move.invited || shard.placement.isOnNoSibling(partition.id()));
+        && (partition.move.invited || shard.placement.isVacant(partition.id()));
   }
 
   @Override
@@ -156,6 +161,11 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
 
   @Override
   public void onSuperseded() {
+    if (partition.replica.generation() == 0
+        && shard.placement.isHere(partition.id())
+        && shard.placement.siblingWith(partition.id()) == null) {
+      return; // It may be an old disk as well as a move. It asks on, until the place is vacant.
+    }
     boolean moved =
         partition.log.state().movingSite() == shard.context.site()
             || !shard.placement.isHere(partition.id())

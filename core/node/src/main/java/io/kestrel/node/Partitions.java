@@ -115,7 +115,7 @@ final class Partitions implements Replay {
         Neighbour holder = shard.placement.siblingWith(id);
         if (holder != null && moves++ < MAX_MOVES) {
           holder.send(new ToShard.Want(id));
-        } else if (shard.placement.isOnNoSibling(id)) {
+        } else if (shard.placement.isVacant(id)) {
           create(id).start(false);
         }
       }
@@ -176,6 +176,7 @@ final class Partitions implements Replay {
     remove(partition);
     RecordKind.DROP.write(partition.id(), NOTHING, shard.log);
     shard.log.afterFlush(() -> store.deleteSnapshot(partition.id()));
+    shard.log.afterFlush(partition.move::bequeath);
     shard.neighbours.broadcast(new ToShard.Dropped(partition.id()));
     shard.agents.broadcast(
         new ToAgent.Hosting(partition.id(), partition.announced().generation(), Readiness.GONE));

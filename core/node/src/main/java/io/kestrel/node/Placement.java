@@ -46,6 +46,15 @@ final class Placement {
     return !isHere(partition) && !isOnNoSibling(partition);
   }
 
+  /**
+   * Whether no other shard of this site can have a copy that is needed. One that is not heard may,
+   * unless the site is suspended: every change is then on both other disks.
+   */
+  boolean isVacant(int partition) {
+    return isOnNoSibling(partition)
+        || (siblingWith(partition) == null && neighbours.haveSuspendedUs(partition));
+  }
+
   /** Whether every other shard of this site has said that it lacks the partition. */
   boolean isOnNoSibling(int partition) {
     return siblingWith(partition) == null && neighbours.haveListed(siblings);

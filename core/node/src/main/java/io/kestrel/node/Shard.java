@@ -16,6 +16,7 @@ import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.Topology;
+import io.kestrel.raft.Bequest;
 import io.kestrel.store.Opened;
 import io.kestrel.store.Store;
 import java.util.ArrayList;
@@ -187,7 +188,7 @@ public final class Shard implements Core {
     if (context.nanosSince(pulseNanos) >= context.timings.pulseNanos()) {
       pulseNanos = context.nowNanos();
       services.neighbours.sendHeartbeats(
-          services.log.flushesQuickly(), id -> partitions.get(id) != null);
+          services.log.flushesQuickly(), services.log.canWrite(), id -> partitions.get(id) != null);
     }
     if (context.nanosSince(heartbeatNanos) >= context.timings.heartbeatNanos()) {
       heartbeatNanos = context.nowNanos();
@@ -253,6 +254,12 @@ public final class Shard implements Core {
       case ToShard.Replication replication -> receive(sender, replication);
 
       case ToShard.Release release -> partitions.onRelease(release);
+      case ToShard.Bequeathed(int id, Bequest bequest) -> {
+        Partition partition = partitions.get(id);
+        if (partition != null) {
+          partition.replica.inherit(bequest);
+        }
+      }
       case ToShard.Want want -> {
         Partition partition = partitions.get(want.partition());
         if (partition != null) {

@@ -51,6 +51,7 @@ final class Attendance {
   void onGenerations(int site, List<Long> stored) {
     if (site == hardState.suspension.latest()
         && stored.equals(hardState.generations())
+        && !env.isDisabled(site)
         && mayChange(site)) {
       readmit();
     }
@@ -59,7 +60,7 @@ final class Attendance {
   /** Our own silence proves nothing, since we may have been the one that was cut off. */
   void onMissedByFollower(int site) {
     if (hardState.suspension.latest() == NOBODY
-        && silence.hasLasted(site, pace.suspendNanos())
+        && silence.warrantsSuspension(site)
         && mayChange(site)) {
       env.count(Environment.Event.SITE_SUSPENDED);
       append(Suspension.suspend(hardState.term(), site));

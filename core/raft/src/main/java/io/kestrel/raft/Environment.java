@@ -35,6 +35,12 @@ public interface Environment {
   /** Whether the direct link to a site's replica works both ways. */
   boolean reaches(int site);
 
+  /**
+   * Whether the direct link works, and says that a site's replica can store nothing: its disk is
+   * full or hung, or it is still asking for a generation.
+   */
+  boolean isDisabled(int site);
+
   Hearing hearing(int site);
 
   Fitness fitness();

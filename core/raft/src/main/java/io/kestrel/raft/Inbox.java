@@ -19,6 +19,7 @@ final class Inbox<R> {
   private final Silence silence;
   private final Recovery recovery;
   private final Waiver waiver;
+  private final Departure departure;
   private final Founding founding;
   private final Election election;
   private final Standings<R> standings;
@@ -34,6 +35,7 @@ final class Inbox<R> {
       Silence silence,
       Recovery recovery,
       Waiver waiver,
+      Departure departure,
       Founding founding,
       Election election,
       Standings<R> standings) {
@@ -47,6 +49,7 @@ final class Inbox<R> {
     this.silence = silence;
     this.recovery = recovery;
     this.waiver = waiver;
+    this.departure = departure;
     this.founding = founding;
     this.election = election;
     this.standings = standings;
@@ -98,6 +101,16 @@ final class Inbox<R> {
 
   private void receiveCurrent(Envelope envelope) {
     int site = envelope.from();
+    if (envelope.message() instanceof Message.Departing) {
+      peers.send(site, new Message.Kept(hardState.settledIndex()));
+    } else if (envelope.message() instanceof Message.Kept kept) {
+      departure.onKept(site, kept);
+    } else if (!departure.isUnderWay()) {
+      receiveInTerm(site, envelope);
+    }
+  }
+
+  private void receiveInTerm(int site, Envelope envelope) {
     if (envelope.term() < hardState.term()) {
       if (envelope.message() instanceof Message.AppendEntries
           || envelope.message() instanceof Message.RequestVote) {
@@ -136,7 +149,12 @@ final class Inbox<R> {
       case Message.Resigned _ -> standings.onResigned(site);
       case Message.Orphaned word -> standings.onOrphaned(site, word);
       case Message.Outdated _ -> {} // Its envelope has said all.
-      case Message.Ask _, Message.Report _, Message.Waive _, Message.Waived _ ->
+      case Message.Ask _,
+          Message.Report _,
+          Message.Waive _,
+          Message.Waived _,
+          Message.Departing _,
+          Message.Kept _ ->
           throw new IllegalStateException("it belongs to no term");
     }
   }

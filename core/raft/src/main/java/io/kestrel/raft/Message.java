@@ -275,6 +275,22 @@ public sealed interface Message extends Encodable {
     }
   }
 
+  /** The sender is in a {@link Departure}, and asks how much of the log the receiver holds. */
+  record Departing() implements Message {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(22);
+    }
+  }
+
+  /** Answers {@link Departing}: the entries up to here are committed, and on the sender's disk. */
+  record Kept(long index) implements Message {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(23).putLong(index);
+    }
+  }
+
   static Message decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
@@ -307,6 +323,8 @@ public sealed interface Message extends Encodable {
       case 19 -> new Missing();
       case 20 -> new Orphaned(Position.decode(in), Fitness.decode(in), in.getLong());
       case 21 -> new Carried(in.getLong(), in.getLong(), Entry.decode(in));
+      case 22 -> new Departing();
+      case 23 -> new Kept(in.getLong());
       default -> throw MalformedException.unknown("Message", tag);
     };
   }

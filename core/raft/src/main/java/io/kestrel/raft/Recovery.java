@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Brings back a replica whose disk may have forgotten something. It fences its former self with a
  * new generation, and learns from both peers what it may have voted for and acknowledged. One peer
- * is enough if it reports the other as suspended or waived.
+ * is enough if it reports the other as suspended or waived, or if the former self has left a {@link
+ * Bequest}.
  */
 final class Recovery {
   /** More terms than a waived site can have gone through unseen. */
@@ -32,6 +33,10 @@ final class Recovery {
   private final List<Long> taken = new ArrayList<>();
   private long inheritedGeneration;
 
+  /** The latest generation of our site that a peer has reported, and that this run did not take. */
+  private long formerGeneration;
+
+  private @Nullable Bequest bequest;
   private boolean asking;
   private boolean pastUnseenTries;
   private long highestTerm;
@@ -55,6 +60,13 @@ final class Recovery {
     ask();
   }
 
+  void inherit(Bequest left) {
+    if (asking) {
+      bequest = left;
+      peers.sites.forEach(site -> learn(site, left.generations().get(site)));
+    }
+  }
+
   /** While it asks, a replica takes no part in anything else. */
   boolean isAsking() {
     return asking;
@@ -67,7 +79,8 @@ final class Recovery {
         return false;
       }
     }
-    return !asking;
+    return !asking
+        && (bequest == null || !hardState.hasRecoveryNote() || last.reaches(bequest.last()));
   }
 
   /** A bit for each site whose report is still needed, or that alone has the best log reported. */
@@ -133,6 +146,9 @@ final class Recovery {
     for (int peer : peers.sites) {
       learn(peer, report.generations().get(peer));
     }
+    if (!taken.contains(known)) {
+      formerGeneration = Math.max(formerGeneration, known);
+    }
     if (known == own && !taken.isEmpty()) {
       if (envelope.fromGeneration() == hardState.generation(site)) {
         reports[site] = report;
@@ -183,9 +199,15 @@ final class Recovery {
       return false;
     }
     return other.excusedSite() == site
+        || (isHeir() && (!env.reaches(site) || env.isDisabled(site)))
         || (hardState.excusedSite() == site && other.lastChangeIndex() <= hardState.settledIndex())
         || (hardState.isWaived(site)
             && other.generations().get(site) == hardState.generation(site));
+  }
+
+  /** Whether the bequest is that of the very replica whose place we are granted. */
+  private boolean isHeir() {
+    return bequest != null && bequest.generations().get(peers.self) == formerGeneration;
   }
 
   private boolean hasBestLog(int site) {
@@ -210,7 +232,7 @@ final class Recovery {
     if (!waived
         && !pastUnseenTries
         && peers.sites.stream().anyMatch(site -> reports[site] == null)) {
-      // The suspended site may have granted a try that our disk forgot, and would call it our
+      // The absent site may have granted a try that our disk forgot, and would call it our
       // successor.
       env.count(Environment.Event.RECOVERY_FROM_ONE_SITE);
       pastUnseenTries = true;
@@ -221,6 +243,9 @@ final class Recovery {
     }
     asking = false;
     long term = Math.max(highestTerm, hardState.term());
+    if (bequest != null) {
+      term = Math.max(term, bequest.term());
+    }
     hardState.vote(waived && term != 0 ? term + WAIVED_TERMS : term, HardState.FORGOTTEN);
   }
 

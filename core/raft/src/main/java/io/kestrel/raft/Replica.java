@@ -4,6 +4,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One site's member of a partition's Raft group. It is replayed from disk, started, and then either
@@ -25,6 +26,7 @@ public final class Replica<R> {
   private final Silence silence;
   private final Recovery recovery;
   private final Waiver waiver;
+  private final Departure departure;
   private final Election election;
   private final Standings<R> standings;
   private final Inbox<R> inbox;
@@ -42,6 +44,7 @@ public final class Replica<R> {
     recovery = new Recovery(env, pace, hardState, peers, this::onNewGeneration);
     silence = new Silence(env, pace, peers);
     waiver = new Waiver(env, pace, hardState, peers, silence, recovery);
+    departure = new Departure(env, pace, hardState, peers);
     var founding = new Founding(env, hardState, peers);
     election = new Election(env, pace, hardState, peers, recovery, founding);
     standings =
@@ -68,6 +71,7 @@ public final class Replica<R> {
             silence,
             recovery,
             waiver,
+            departure,
             founding,
             election,
             standings);
@@ -202,7 +206,11 @@ public final class Replica<R> {
     snapshotReceiver.tick();
     proposals.expire();
     queries.expire();
-    if (standings.current() instanceof Leader leader) {
+    if (departure.isUnderWay()) {
+      if (!recovery.isAsking()) {
+        departure.ask();
+      }
+    } else if (standings.current() instanceof Leader leader) {
       if (!leader.tick()) {
         standings.leave();
       }
@@ -236,6 +244,33 @@ public final class Replica<R> {
    */
   public void waive(int site, long orderId, long bornNanos) {
     waiver.order(site, orderId, bornNanos);
+  }
+
+  /** Begins a {@link Departure}, or calls it off. */
+  public void setDeparting(boolean departing) {
+    if (departing != departure.isUnderWay()) {
+      departure.setUnderWay(departing);
+      standings.leave();
+    }
+  }
+
+  /** Whether it is departing, and both other sites hold all that it has acknowledged. */
+  public boolean isDispensable() {
+    return departure.isCovered();
+  }
+
+  /**
+   * What a successor may go by, or null if this disk may have forgotten something. Give it out
+   * once, and only when no restart can bring this replica back.
+   */
+  public @Nullable Bequest bequest() {
+    return isRecovering()
+        ? null
+        : new Bequest(hardState.term(), hardState.generations(), hardState.log.last());
+  }
+
+  public void inherit(Bequest bequest) {
+    recovery.inherit(bequest);
   }
 
   public void close() {
@@ -333,6 +368,7 @@ public final class Replica<R> {
   }
 
   private void onNewGeneration(int site) {
+    departure.onNewGeneration(site);
     standings.onNewGeneration(site);
   }
 

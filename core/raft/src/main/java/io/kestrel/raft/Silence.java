@@ -10,6 +10,10 @@ final class Silence {
   private final Pace pace;
   private final Peers peers;
   private final long[] heardNanos = new long[SITES];
+
+  /** The same, but a peer that can store nothing is as good as silent. */
+  private final long[] ableNanos = new long[SITES];
+
   private long toldNanos;
 
   Silence(Environment env, Pace pace, Peers peers) {
@@ -21,11 +25,15 @@ final class Silence {
   /** What came before this run is unknown, and does not count as silence. */
   void start() {
     Arrays.fill(heardNanos, env.nowNanos());
+    Arrays.fill(ableNanos, env.nowNanos());
     toldNanos = env.nowNanos();
   }
 
   void onHeard(int site) {
     heardNanos[site] = env.nowNanos();
+    if (!env.isDisabled(site)) {
+      ableNanos[site] = env.nowNanos();
+    }
   }
 
   /** Two followers have nothing to say to each other, so the link between them stands in. */
@@ -39,11 +47,15 @@ final class Silence {
 
   /** A follower tells its owner once the third site has been silent for long enough to suspend. */
   void tellOwner(int ownerSite) {
-    if (hasLasted(peers.third(ownerSite), pace.suspendNanos())
+    if (warrantsSuspension(peers.third(ownerSite))
         && env.nowNanos() - toldNanos >= pace.roundTripNanos()) {
       toldNanos = env.nowNanos();
       peers.send(ownerSite, new Message.Missing());
     }
+  }
+
+  boolean warrantsSuspension(int site) {
+    return env.nowNanos() - ableNanos[site] >= pace.suspendNanos();
   }
 
   boolean hasLasted(int site, long nanos) {

@@ -334,6 +334,11 @@ final class Trio {
     }
 
     @Override
+    public boolean isDisabled(int of) {
+      return false;
+    }
+
+    @Override
     public Hearing hearing(int of) {
       return hearing.apply(of);
     }

@@ -129,9 +129,12 @@ public final class GroupCommit {
     return totalBytes;
   }
 
+  public boolean canWrite() {
+    return !isFull() && !isHung();
+  }
+
   public boolean isStalled() {
-    if (flushing
-        && (context.nanosSince(sealedNanos) > context.timings.stallNanos() || lagsAlone())) {
+    if (isHung() || (flushing && lagsAlone())) {
       stalledNanos = context.nowNanos();
     }
     return context.nanosSince(stalledNanos) < STALL_MEMORY_NANOS;
@@ -190,6 +193,10 @@ public final class GroupCommit {
 
           finish(batch);
         });
+  }
+
+  private boolean isHung() {
+    return flushing && context.nanosSince(sealedNanos) > context.timings.stallNanos();
   }
 
   /** Like disks must all go on serving, however slow. One that is alone in it need not. */

@@ -14,6 +14,7 @@ public final class Neighbour {
   final ToShard.@Nullable Hosting[] hosted;
   final Contact contact;
   boolean flushesQuickly;
+  boolean canWrite = true;
   boolean listed;
   final LastEnvelopes received;
   private final Outgoing outgoing;

@@ -65,6 +65,7 @@ public final class Neighbours {
       case ToShard.Heartbeat heartbeat -> {
         from.contact.onHeartbeat(heartbeat.hearsYou());
         from.flushesQuickly = heartbeat.flushesQuickly();
+        from.canWrite = heartbeat.canWrite();
       }
       case ToShard.Listed _ -> from.listed = true;
       case ToShard.Hosting hosting -> {
@@ -75,13 +76,13 @@ public final class Neighbours {
         from.hosted[dropped.partition()] = null;
         chooseHost(site, dropped.partition());
       }
-      case ToShard.Replication _, ToShard.Want _, ToShard.Release _ -> {}
+      case ToShard.Replication _, ToShard.Want _, ToShard.Release _, ToShard.Bequeathed _ -> {}
     }
     return message;
   }
 
   /** Only a shard that may have to take a partition over from us needs one at every pulse. */
-  public void sendHeartbeats(boolean flushesQuickly, IntPredicate hostedHere) {
+  public void sendHeartbeats(boolean flushesQuickly, boolean canWrite, IntPredicate hostedHere) {
     for (int partition = 0; partition < partitions; partition++) {
       for (int step = 1; step < SITES && hostedHere.test(partition); step++) {
         Neighbour host = host(otherSite(step), partition);
@@ -95,7 +96,8 @@ public final class Neighbours {
           || context.nanosSince(neighbour.heartbeatNanos) >= context.timings.heartbeatNanos()) {
         neighbour.partner = false;
         neighbour.heartbeatNanos = context.nowNanos();
-        neighbour.send(new ToShard.Heartbeat(neighbour.contact.isHeard(), flushesQuickly));
+        neighbour.send(
+            new ToShard.Heartbeat(neighbour.contact.isHeard(), flushesQuickly, canWrite));
       }
     }
   }
@@ -137,6 +139,17 @@ public final class Neighbours {
 
   public boolean reaches(int site, int partition) {
     return isGood(host(site, partition));
+  }
+
+  /** Whether a site's replica is reached, but its disk takes nothing or it has no generation. */
+  public boolean isDisabled(int site, int partition) {
+    Neighbour host = host(site, partition);
+    return host != null && (!host.canWrite || host.generation(partition) == 0) && isGood(host);
+  }
+
+  /** Whether both other sites are reached, and say that they have suspended ours. */
+  public boolean haveSuspendedUs(int partition) {
+    return hasSuspendedUs(otherSite(1), partition) && hasSuspendedUs(otherSite(2), partition);
   }
 
   public Hearing hearing(int site, int partition) {
@@ -220,6 +233,12 @@ public final class Neighbours {
     }
     Neighbour third = host(SITES - site - context.site(), partition);
     return isGood(third) ? third : direct;
+  }
+
+  private boolean hasSuspendedUs(int site, int partition) {
+    Neighbour host = host(site, partition);
+    ToShard.Hosting hosting = host == null ? null : host.hosted[partition];
+    return hosting != null && hosting.suspendedSites() == 1 << context.site() && isGood(host);
   }
 
   private boolean flushesQuickly(int site) {

@@ -6,16 +6,17 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ToAgent;
+import io.kestrel.raft.Bequest;
 import io.kestrel.raft.Envelope;
 
 /** What shards say to each other. */
 public sealed interface ToShard extends Encodable {
 
-  record Heartbeat(boolean hearsYou, boolean flushesQuickly) implements ToShard {
+  record Heartbeat(boolean hearsYou, boolean flushesQuickly, boolean canWrite) implements ToShard {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(1).putBoolean(hearsYou).putBoolean(flushesQuickly);
+      out.putByte(1).putBoolean(hearsYou).putBoolean(flushesQuickly).putBoolean(canWrite);
     }
   }
 
@@ -28,15 +29,24 @@ public sealed interface ToShard extends Encodable {
     }
   }
 
-  /** Sent for each replica on a new link, and on each change. */
-  record Hosting(int partition, long generation, Readiness readiness) implements ToShard {
+  /**
+   * Sent for each replica on a new link, and on each change.
+   *
+   * @param suspendedSites a bit for the site that the replica knows to be suspended
+   */
+  record Hosting(int partition, long generation, Readiness readiness, int suspendedSites)
+      implements ToShard {
     public ToAgent forAgents() {
       return new ToAgent.Hosting(partition, generation, readiness);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(3).putShort(partition).putLong(generation).putEnum(readiness);
+      out.putByte(3)
+          .putShort(partition)
+          .putLong(generation)
+          .putEnum(readiness)
+          .putByte(suspendedSites);
     }
   }
 
@@ -75,16 +85,26 @@ public sealed interface ToShard extends Encodable {
     }
   }
 
+  /** The sender's disk has dropped its replica of a partition that the receiver is taking over. */
+  record Bequeathed(int partition, Bequest bequest) implements ToShard {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(8).putShort(partition).put(bequest);
+    }
+  }
+
   /** Tag 0 is {@link LastEnvelopes}' own. */
   static ToShard decode(int tag, Decoder in) {
     return switch (tag) {
-      case 1 -> new Heartbeat(in.getBoolean(), in.getBoolean());
+      case 1 -> new Heartbeat(in.getBoolean(), in.getBoolean(), in.getBoolean());
       case 2 -> new Replication(in.getShort(), Envelope.decode(in));
-      case 3 -> new Hosting(in.getShort(), in.getLong(), in.getEnum(Readiness.values()));
+      case 3 ->
+          new Hosting(in.getShort(), in.getLong(), in.getEnum(Readiness.values()), in.getByte());
       case 4 -> new Dropped(in.getShort());
       case 5 -> new Listed();
       case 6 -> new Want(in.getShort());
       case 7 -> new Release(in.getShort(), in.getBytes());
+      case 8 -> new Bequeathed(in.getShort(), Bequest.decode(in));
       default -> throw MalformedException.unknown("ToShard", tag);
     };
   }

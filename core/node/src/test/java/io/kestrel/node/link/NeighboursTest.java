@@ -68,7 +68,7 @@ class NeighboursTest {
     Endpoint other = host(1, 1, 0);
     for (int pulse = 0; pulse < 30; pulse++) {
       context.setTime(pulse * Timings.DEFAULT.pulseNanos());
-      neighbours.sendHeartbeats(true, _ -> true);
+      neighbours.sendHeartbeats(true, true, _ -> true);
     }
     assertThat(asked).filteredOn(partner::equals).hasSize(30);
     assertThat(asked).filteredOn(other::equals).hasSize(10);
@@ -97,7 +97,7 @@ class NeighboursTest {
           public void close() {}
         };
     neighbours.onOpen(link);
-    var hosting = new ToShard.Hosting(0, generation, Readiness.RECOVERING);
+    var hosting = new ToShard.Hosting(0, generation, Readiness.RECOVERING, 0);
     neighbours.read(neighbours.at(link), new Decoder(Encoder.bytesOf(hosting)));
     return peer;
   }

@@ -1,0 +1,89 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.node.Tuning;
+import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.cluster.NodeHost;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A site that fails while site C moves its replica from one node to another. */
+class MoveTrapsTest {
+
+  private static final int SUBSCRIBERS = 60;
+
+  @ParameterizedTest
+  @ValueSource(ints = {A, B})
+  void theOtherTwoSitesGoOnAndFinishAMoveThatWasReleased(int lost) {
+    tell(s -> {
+      beginMove(s);
+      awaitRelease(s);
+      s.runUpTo(100);
+      s.cluster.hosts(lost).forEach(Host::pause);
+      s.run(2500);
+      s.succeed(s.first.register(ALICE, C));
+      assertThat(s.cluster.hasRecovered(C)).isTrue();
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {A, B})
+  void theOtherTwoSitesGoOnAtAnyMomentOfAMove(int lost) {
+    tell(s -> {
+      beginMove(s);
+      s.runUpTo(600);
+      s.cluster.hosts(lost).forEach(Host::pause);
+      s.run(2500);
+      s.succeed(s.first.register(ALICE, A + B - lost));
+    });
+  }
+
+  /** The simulation's checker fails the story if an acknowledged registration is missing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatIsAcknowledgedAroundTheReleaseOutlivesTheOwnersDisk(boolean oldNodeRestarts) {
+    tell(
+        1,
+        Tuning.DEFAULT,
+        SUBSCRIBERS,
+        s -> {
+          NodeHost old = s.node(C);
+          beginMove(s);
+          awaitRelease(s);
+          s.cluster.hosts(B).forEach(Host::kill);
+          if (oldNodeRestarts) {
+            old.restart();
+          }
+          for (int subscriber = ALICE; subscriber < SUBSCRIBERS; subscriber++) {
+            s.first.register(subscriber, A);
+            s.run(4);
+          }
+          s.wipe(A);
+          s.heal();
+          for (int subscriber = ALICE; subscriber < SUBSCRIBERS; subscriber++) {
+            s.succeed(s.clients.centre().query(subscriber, B));
+          }
+        });
+  }
+
+  private static void beginMove(Story s) {
+    NodeHost leaving = s.node(C);
+    NodeHost added = s.cluster.addNode(C);
+    s.cluster.markLeaving(leaving);
+    s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+    added.start();
+  }
+
+  private static void awaitRelease(Story s) {
+    for (int millis = 0; s.cluster.replica(C, 0).isEmpty(); millis++) {
+      assertThat(millis).as("the wait for the release").isLessThan(10_000);
+      s.run(1);
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.node.Tuning;
+import io.kestrel.simulator.cluster.NodeHost;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes whose links are up, and whose replicas take no part. */
+class SickSiteTest {
+
+  private static final Tuning IMPATIENT = Tuning.DEFAULT.suspendingAfter(3000 * MS);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSiteThatCannotWriteIsSuspendedAndHoldsUpNoReboot(boolean hung) {
+    tell(
+        1,
+        IMPATIENT,
+        s -> {
+          s.node(C).setFull(!hung);
+          s.node(C).setSlow(hung ? 12_000 * MS : 0);
+          s.succeed(s.first.register(ALICE, A));
+          s.run(5000);
+          s.reboot(A);
+          s.run(2500);
+          s.succeed(s.second.register(ALICE, B));
+          s.node(C).setFull(false);
+          s.node(C).setSlow(0);
+          s.run(20_000); // The flush that hangs must end first.
+          assertThat(s.replica(B).suspendedSites()).isZero();
+        });
+  }
+
+  @Test
+  void anEmptyDiskIsRebuiltBesideADeadNodeOnceItsSiteIsSuspended() {
+    tell(
+        2,
+        IMPATIENT,
+        s -> {
+          siblingAt(s, C).kill();
+          s.wipe(C);
+          s.run(2000);
+          assertThat(s.cluster.replica(C, 0)).isEmpty();
+          s.run(4000);
+          assertThat(s.cluster.hasRecovered(C)).isTrue();
+        });
+  }
+
+  @Test
+  void anOldDiskBesideADeadNodeKeepsItsReplicaAndRecovers() {
+    tell(
+        2,
+        IMPATIENT,
+        s -> {
+          var old = s.node(C).copyDisks();
+          s.reboot(C);
+          s.heal();
+          siblingAt(s, C).kill();
+          s.restore(C, old);
+          s.run(7000);
+          assertThat(s.cluster.total("replicas_dropped_total")).isZero();
+          assertThat(s.cluster.hasRecovered(C)).isTrue();
+        });
+  }
+
+  private static NodeHost siblingAt(Story s, int site) {
+    return s.cluster.nodes(site).stream()
+        .filter(node -> !node.equals(s.node(site)))
+        .findFirst()
+        .orElseThrow();
+  }
+}
