@@ -17,11 +17,13 @@ import io.kestrel.client.NodeClient;
 import io.kestrel.protocol.Topology;
 import java.io.IOException;
 import java.net.BindException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 
@@ -40,6 +42,7 @@ public final class AdminServer implements AutoCloseable {
   private final Metrics metrics;
   private final Optional<SslContextFactory.Server> tls;
   private final Javalin http;
+  private final AtomicReference<Optional<Path>> backupKey;
 
   /**
    * Starts to listen.
@@ -62,7 +65,8 @@ public final class AdminServer implements AutoCloseable {
     routes.guard(gate, audit);
     routes.watch(metrics, counts, new Pulse(agents.stream().map(AgentThread::executor).toList()));
     routes.provision(audit);
-    routes.operate(agents, settings.backupKey());
+    backupKey = new AtomicReference<>(settings.backupKey());
+    routes.operate(agents, backupKey::get);
     try {
       http.start();
     } catch (JavalinBindException e) {
@@ -94,6 +98,11 @@ public final class AdminServer implements AutoCloseable {
         throw new IllegalStateException("the admin API cannot use its new certificate", e);
       }
     }
+  }
+
+  /** It counts from the next backup. */
+  public void setBackupKey(Optional<Path> file) {
+    backupKey.set(file);
   }
 
   public void reportCertificateExpiry(Instant expiry) {

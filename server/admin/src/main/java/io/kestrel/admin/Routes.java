@@ -31,6 +31,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,7 +111,7 @@ final class Routes {
     http.delete("/v1/profiles/{name}/apns/{apn}", profiles::deleteApn);
   }
 
-  void operate(List<AgentThread> threads, Optional<Path> backupKey) {
+  void operate(List<AgentThread> threads, Supplier<Optional<Path>> backupKey) {
     var copies = new CopiesRoutes(cluster);
     http.get("/v1/subscribers/{imsi}/sites", copies::byImsi);
     http.get("/v1/numbers/{msisdn}/sites", copies::byNumber);

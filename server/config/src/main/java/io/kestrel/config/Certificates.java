@@ -2,12 +2,22 @@ package io.kestrel.config;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.openssl.PEMKeyPair;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.util.encoders.DecoderException;
 
 /** Reads X.509 certificates. */
 public final class Certificates {
@@ -23,6 +33,53 @@ public final class Certificates {
       return all.stream().map(X509Certificate.class::cast).toList();
     } catch (CertificateException e) {
       throw new IOException(file + " is not a certificate in PEM", e);
+    }
+  }
+
+  /** A TLS library takes a key that does not fit, and fails only each handshake. */
+  static void requirePair(Path certificate, Path key) {
+    try {
+      PublicKey certified = in(certificate).getFirst().getPublicKey();
+      if (!signsFor(privateKey(key), certified)) {
+        throw new ConfigException(
+            key + " is not the key of " + certificate + "; replace the two together");
+      }
+    } catch (IOException e) {
+      throw new ConfigException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static PrivateKey privateKey(Path file) throws IOException {
+    String advice = file + " is not a private key in PEM, without a password";
+    try (var pem = new PEMParser(new StringReader(Secrets.read(file)))) {
+      for (Object next; (next = pem.readObject()) != null; ) {
+        Object key = next instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : next;
+        if (key instanceof PrivateKeyInfo info) {
+          return new JcaPEMKeyConverter().getPrivateKey(info);
+        }
+      }
+    } catch (IOException | DecoderException e) {
+      throw new IOException(advice, e);
+    }
+    throw new IOException(advice);
+  }
+
+  private static boolean signsFor(PrivateKey key, PublicKey certified) {
+    try {
+      Signature signature =
+          switch (certified.getAlgorithm()) {
+            case "EC" -> Signature.getInstance("SHA256withECDSA");
+            case "RSA", "RSASSA-PSS" -> Signature.getInstance("SHA256withRSA");
+            default -> Signature.getInstance(certified.getAlgorithm());
+          };
+      signature.initSign(key);
+      signature.update(certified.getEncoded());
+      byte[] signed = signature.sign();
+      signature.initVerify(certified);
+      signature.update(certified.getEncoded());
+      return signature.verify(signed);
+    } catch (GeneralSecurityException otherKind) {
+      return false;
     }
   }
 }

@@ -321,9 +321,9 @@ public record ClusterConfig(
     }
   }
 
-  private static void requireHost(String path, String host) {
+  static void requireHost(String path, @Nullable String host) {
     require(
-        host.matches("[A-Za-z0-9:][A-Za-z0-9.:-]{0,252}"),
+        host != null && host.matches("[A-Za-z0-9:][A-Za-z0-9.:-]{0,252}"),
         path,
         "use a DNS name or an IP address, not '" + host + "'");
   }

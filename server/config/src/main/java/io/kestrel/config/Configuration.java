@@ -172,7 +172,7 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
   private static void checkTls(YamlFile yaml, String pointer, ProcessConfig.Tls tls) {
     at(yaml, pointer + "/ca", () -> YamlFile.textOf(tls.ca()));
     at(yaml, pointer + "/certificate", () -> YamlFile.textOf(tls.certificate()));
-    at(yaml, pointer + "/key", () -> Secrets.read(tls.key()));
+    at(yaml, pointer + "/key", () -> Certificates.requirePair(tls.certificate(), tls.key()));
   }
 
   private static void at(YamlFile yaml, String pointer, Runnable check) {

@@ -33,6 +33,10 @@ public record ProcessConfig(
     @Nullable Tls diameterTls,
     @Default("{}") Map<String, String> via) {
 
+  public ProcessConfig {
+    via.forEach((site, host) -> ClusterConfig.requireHost("via/" + site, host));
+  }
+
   /** PEM files. The key is PKCS #8, and {@code ca} holds the authorities that are trusted. */
   public record Tls(Path ca, Path certificate, Path key) {}
 

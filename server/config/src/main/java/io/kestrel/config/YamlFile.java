@@ -154,8 +154,24 @@ public final class YamlFile {
         }
         complete(node.get(i), list.getActualTypeArguments()[0], pointer + "/" + i);
       }
-    } else if (type instanceof Class<?> record && record.isRecord() && type != Address.class) {
+    } else if (type == Address.class
+        || (type instanceof ParameterizedType one
+            && one.getActualTypeArguments()[0] == Address.class)) {
+      // Jackson would fill the record from a mapping, with no check.
+      if (node.isObject()) {
+        checkAddress(node, pointer);
+      }
+    } else if (type instanceof Class<?> record && record.isRecord()) {
       completeRecord(node, record.getRecordComponents(), pointer);
+    }
+  }
+
+  private void checkAddress(JsonNode mapping, String pointer) {
+    String host = mapping.path("host").asText("");
+    try {
+      Address.parse(new Address(host, mapping.path("port").asInt()).toString());
+    } catch (IllegalArgumentException e) {
+      throw error(pointer, String.valueOf(e.getMessage()));
     }
   }
 

@@ -35,6 +35,8 @@ class SctpSettingsTest {
           []                   | 'm:1'                        | f:4: | each host once
           ['a:1', '0.0.0.0:1'] | 'm:1'                        | f:4: | list no other
           'a'                  | 'm:1'                        | f:4: | use host:port
+          'a:1'                | {host: , port: 1}            | f:9: | use host:port
+          {host: a}            | 'm:1'                        | f:4: | use host:port
           'a:1'                | ['m:1', 'm2:1']              | f:9: | add 'sctp: true'
           'a:1'                | 'm:1', sctp: true, tls: true | f:9: | choose tls or sctp
           """)

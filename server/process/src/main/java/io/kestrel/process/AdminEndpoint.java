@@ -88,6 +88,7 @@ final class AdminEndpoint implements Closeable {
     return () -> {
       reactor.execute(() -> client.reconfigure(topology));
       server.reconfigure(topology, tokens, tls);
+      server.setBackupKey(Optional.ofNullable(next.process().backupKey()));
       server.reportCertificateExpiry(expiry);
       server.setRestoring(next.process().awaitsRestore());
     };

@@ -57,6 +57,11 @@ final class AgentCores {
     Restarts.refuseChange(
         "the agent's entry in the cluster file", started, next, Configuration::agent);
     Restarts.refuseChange("dataDir", started, next, each -> each.process().dataDir());
+    Restarts.refuseChange(
+        "whether the admin API has adminTls",
+        started,
+        next,
+        each -> each.process().adminTls() != null);
     AgentSettings settings = next.agentSettings();
     if (!settings.hasNamesOf(started.agentSettings())) {
       throw new ConfigException("a change of realm or hssHost needs a restart of every agent");

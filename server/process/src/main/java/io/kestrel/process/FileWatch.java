@@ -18,14 +18,17 @@ final class FileWatch {
   private final Map<Path, Map<String, Object>> stamps = new HashMap<>();
   private boolean changing;
 
-  FileWatch(Path processFile, ProcessConfig process) {
+  FileWatch(Path processFile) {
     this.processFile = processFile;
-    follow(process);
   }
 
-  /** Watches the files that this version of the process's file names. */
-  void follow(ProcessConfig process) {
-    List<Path> files = new ArrayList<>(process.files());
+  /**
+   * Watches the process's file and those that it names now. Call it before they are read, so that
+   * no later change is missed, not even the repair of a file that is then refused.
+   */
+  void follow() {
+    stamps.computeIfAbsent(processFile, FileWatch::stamp);
+    List<Path> files = new ArrayList<>(ProcessConfig.read(processFile).files());
     files.add(processFile);
     stamps.keySet().retainAll(files);
     files.forEach(file -> stamps.computeIfAbsent(file, FileWatch::stamp));

@@ -52,8 +52,9 @@ final class Lifecycle {
     // Until the service has started, the other signals keep their meaning: exit at once.
     handle(Signal.HUP);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Reactor.stopProcess(failure));
+    FileWatch watch = new FileWatch(file);
+    watch.follow();
     Configuration running = Configuration.load(file, role);
-    FileWatch watch = new FileWatch(file, running.process());
     Service service = starter.start(running);
     handle(Signal.TERM);
     handle(Signal.INT);
@@ -75,8 +76,8 @@ final class Lifecycle {
 
   private Configuration reload(Service service, Configuration running, FileWatch watch) {
     try {
+      watch.follow();
       Configuration next = Configuration.load(file, running.self().role());
-      watch.follow(next.process());
       next.checkReloadOf(running);
       service.reload(next);
       LOG.info("Reloaded the configuration");

@@ -13,6 +13,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ class AgentProcessTest {
   private final List<ServerSocket> silentNodes = new ArrayList<>();
   private Deployment deployment;
   private Path host;
+  private Path file;
   private int adminPort;
   private Process agent;
   private BufferedReader log;
@@ -71,7 +73,7 @@ class AgentProcessTest {
     deployment.update(
         Files.writeString(root.resolve("cluster.yaml"), cluster),
         new Deployment.Layout(root.resolve("data"), root.resolve("witness"), _ -> Map.of()));
-    Path file = deployment.processFile(deployment.cluster().member("a-agent1").orElseThrow());
+    file = deployment.processFile(deployment.cluster().member("a-agent1").orElseThrow());
     host = file.getParent();
     agent =
         new ProcessBuilder(
@@ -143,6 +145,44 @@ class AgentProcessTest {
     }
   }
 
+  @Test
+  void theBackupKeyThatIsNamedNowIsTheOneInUse() throws Exception {
+    Files.writeString(host.resolve("second.pub"), "no key");
+    Files.writeString(file, Files.readString(file).replace("backup.pub", "second.pub"));
+    assertThat(awaitLine("configuration")).contains("Reloaded");
+    assertThat(call("POST", "backup", deployment.adminToken()).body())
+        .contains("no usable backup key", "second.pub");
+  }
+
+  @Test
+  void aKeyThatDoesNotFitAndTlsForARunningApiAreRefused() throws Exception {
+    String usual = Files.readString(file);
+    String tls = "%s: {ca: ca.pem, certificate: a-agent1.pem, key: %s-agent1-key.pem}%n";
+    Files.writeString(file, usual + tls.formatted("diameterTls", "b"));
+    assertThat(awaitLine("configuration")).contains("Keeping", "is not the key of");
+    Files.writeString(file, usual + tls.formatted("adminTls", "a"));
+    assertThat(awaitLine("configuration")).contains("Keeping", "adminTls needs a restart");
+    Files.writeString(file, usual + tls.formatted("diameterTls", "a"));
+    assertThat(awaitLine("configuration")).contains("Reloaded");
+  }
+
+  @Test
+  void mendingAFileThatARefusedChangeNamedIsNoticed() throws Exception {
+    Path token = Files.writeString(host.resolve("second.token"), NEW_TOKEN);
+    Files.setPosixFilePermissions(token, PosixFilePermissions.fromString("rw-r--r--"));
+    Files.writeString(file, Files.readString(file).replace("admin.token", "second.token"));
+    assertThat(awaitLine("configuration")).contains("Keeping", "chmod 600");
+    Files.setPosixFilePermissions(token, PosixFilePermissions.fromString("rw-------"));
+    awaitLine("Reloaded");
+    assertThat(status(NEW_TOKEN)).isEqualTo(200);
+  }
+
+  @Test
+  void aViaWithoutAHostIsRefused() throws Exception {
+    Files.writeString(file, Files.readString(file).replaceAll("(?m)^via:.*$", "") + "via: {b: }");
+    assertThat(awaitLine("configuration")).contains("Keeping", "use a DNS name");
+  }
+
   private String awaitLine(String part) {
     var seen = new ArrayList<String>();
     return log.lines()
@@ -153,12 +193,17 @@ class AgentProcessTest {
   }
 
   private int status(String token) throws Exception {
+    return call("GET", "status", token).statusCode();
+  }
+
+  private HttpResponse<String> call(String method, String path, String token) throws Exception {
     var request =
-        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + adminPort + "/v1/status"))
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + adminPort + "/v1/" + path))
+            .method(method, HttpRequest.BodyPublishers.noBody())
             .header("Authorization", "Bearer " + token)
             .build();
     try (HttpClient http = HttpClient.newHttpClient()) {
-      return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+      return http.send(request, HttpResponse.BodyHandlers.ofString());
     }
   }
 

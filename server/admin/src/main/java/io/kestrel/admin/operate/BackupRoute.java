@@ -12,6 +12,7 @@ import java.security.PublicKey;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 
 /**
  * Streams a backup while the cluster serves. It is encrypted to the key in the agent's
@@ -19,10 +20,10 @@ import java.util.concurrent.Semaphore;
  */
 public final class BackupRoute {
   private final Cluster cluster;
-  private final Optional<Path> publicKey;
+  private final Supplier<Optional<Path>> publicKey;
   private final Semaphore running = new Semaphore(1);
 
-  public BackupRoute(Cluster cluster, Optional<Path> publicKey) {
+  public BackupRoute(Cluster cluster, Supplier<Optional<Path>> publicKey) {
     this.cluster = cluster;
     this.publicKey = publicKey;
   }
@@ -49,8 +50,9 @@ public final class BackupRoute {
   private PublicKey readKey() {
     try {
       return BackupKeys.readPublic(
-          publicKey.orElseThrow(
-              () -> new IOException("set 'backupKey' in this agent's configuration")));
+          publicKey
+              .get()
+              .orElseThrow(() -> new IOException("set 'backupKey' in this agent's configuration")));
     } catch (IOException e) {
       throw new ApiException(
           ApiException.CONFLICT, "the agent has no usable backup key: " + e.getMessage());

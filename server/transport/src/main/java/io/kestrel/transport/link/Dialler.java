@@ -72,12 +72,14 @@ final class Dialler {
 
   void stop() {
     stopped = true;
-    if (first != null) {
-      Trunk trunk = first.trunk();
+    // Closing the trunk runs rest() at once, which clears the field.
+    TlsConnection open = first;
+    if (open != null) {
+      Trunk trunk = open.trunk();
       if (trunk != null) {
         trunk.close(null);
       }
-      first.close();
+      open.close();
     }
   }
 

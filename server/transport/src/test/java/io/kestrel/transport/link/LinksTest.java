@@ -78,6 +78,16 @@ class LinksTest {
   }
 
   @Test
+  void aPlanThatIsDroppedWhileItsTrunkIsOpenOnlyClosesIt() throws Exception {
+    Peer node = new Peer(SHARD);
+    Peer agent = connect(node);
+    agent.links.dial(List.of());
+    assertThat(List.of(node.next(), agent.next())).containsOnly("close");
+    CompletableFuture.runAsync(() -> {}, agent.reactor).get(10, SECONDS);
+    assertThat(agent.failures).isEmpty();
+  }
+
+  @Test
   void aBusyTrunkBetweenSitesWidensFromEitherEndAndKeepsItsOrder() throws Exception {
     for (boolean fromDialler : new boolean[] {true, false}) {
       Peer node = new Peer(SHARD);
