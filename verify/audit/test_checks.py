@@ -49,6 +49,7 @@ class Story:
         self.texts()
         self.bad_paths()
         self.drain()
+        self.reboot_in_split()
         self.note("sweep")
         for site in range(1 if flaw == "one copy" else 3):
             self.query(site, MOVER, B)
@@ -235,18 +236,52 @@ class Story:
         auts = b"" if self.flaw == "the last site refuses" else bytes(30)
         self.call(A, 0, d.AIR, d.air(sim.imsi_of(PHONE), 1, auts), d.NO_VECTOR)
         self.note("repaired", ["a-node1"] if self.flaw == "a node ended" else [])
-        self.time += 12
-        self.update(A, 0, MOVER, d.BUSY)
-        self.time += 1
+        self.time += 11
+        self.blocked(A, 0, MOVER, 0 if self.flaw == "refused with no wait" else 1)
+        if self.flaw == "refused at a new MME":
+            self.blocked(B, 0, PHONE, 1)
+        self.time += 2
         if self.flaw == "still refused":
-            self.update(A, 0, MOVER, d.BUSY)
+            self.blocked(A, 0, MOVER, 1)
+        if self.flaw == "API call failed":
+            self.http("GET", OTHER, 503)
         self.note("fault", asdict(Fault("drain", self.time, self.time, self.time, harmless=True)))
         self.call(
             CENTRE, 0, d.SRR, d.srr(sim.msisdn_of(PHONE)), d.BUSY if self.flaw == "refused in a drain" else d.ABSENT
         )
+        if self.flaw == "new subscriber refused":
+            self.call(A, 0, d.AIR, d.air(sim.imsi_of(PLAN.part("created")[0]), 1), d.NO_VECTOR)
+        if self.flaw == "API call failed in a drain":
+            self.http("GET", OTHER, 0)
+        self.note("fault", asdict(Fault("kill_site", self.time, self.time, self.time, stopped="c")))
+        self.time += 1 if self.flaw == "bystander's ULR refused" else 0
+        self.update(B, 0, PHONE, d.BUSY)
+
+    def reboot_in_split(self) -> None:
+        self.note("fault", asdict(Fault("reboot_in_split", self.time, self.time, alone="a", restarted="a")))
+        self.time += 0.01
+        start = self.time
+        for site in range(3):
+            self.fetch(A, site, 400, site * 10)
+        if self.flaw != "the known issue has gone":
+            self.call(A, 0, d.AIR, d.air(sim.imsi_of(PHONE), 1), d.NO_VECTOR)
+        self.note("fault", asdict(Fault("reboot_in_split", start, self.time, start, split=True, alone="a")))
+
+    def blocked(self, host: str, site: int, index: int, seconds: float) -> None:
+        self.update(host, site, index, d.BUSY)
+        answer = self.events.pop()
+        self.time += seconds
+        self.note("received", *answer[2:])
 
 
 FLAWS = {
+    "refused with no wait": {"calm"},
+    "refused at a new MME": {"calm"},
+    "API call failed": {"calm"},
+    "API call failed in a drain": {"harmless"},
+    "new subscriber refused": {"harmless"},
+    "bystander's ULR refused": {"spared"},
+    "the known issue has gone": {"split"},
     "repeated SQN": {"unique_sqn"},
     "wrong AMF": {"right_answer"},
     "reordered": {"vector_order"},

@@ -7,15 +7,19 @@ from itertools import pairwise
 
 from .. import diameter as d
 from ..clients import TIMEOUT_SECONDS
-from ..history import Call, History
+from ..history import Call, History, Http
 from ..record import BLOCK_SECONDS, HUNG_UP, SITES, Fault
+from .service import RESUME_SECONDS
 from .verdicts import Verdicts
+
+# A ULR that waits for the answer to a notice is refused after a second.
+NOTICE_WAIT = 0.9
 
 
 def check(history: History, verdicts: Verdicts) -> None:
     calls = _first_transmissions(history)
     failed = [call for call in calls if _failed(call)]
-    refused = Counter(call.status for call in history.http if not 0 < call.status < 500)
+    refused = Counter(call.status for call in history.http if _failed(call))
     verdicts.notes.append(f"{len(failed)} of {len(calls)} first transmissions failed: {_counts(failed)}")
     verdicts.notes.append(f"{refused.total()} of {len(history.http)} HTTP calls failed: {dict(refused)}")
     if not history.faults:
@@ -24,34 +28,44 @@ def check(history: History, verdicts: Verdicts) -> None:
     starts = [fault.start for fault in faults]
     # The audit closes its own connections after the last reading back.
     end = max(history.sweeps, default=math.inf)
-    purges = _purges_that_may_yield(history)
-
-    def between(start: float, until: float) -> list[Call]:
-        """By when they ended, since the next fault may strike a request that is under way."""
-        ended = (c for c in calls[bisect_left(sent, start) : bisect_left(sent, until)] if _ended(c) <= until)
-        return [c for c in ended if id(c) not in purges]
-
+    issues = _known_issues(history)
     sent = [call.sent for call in calls]
+
+    def hold(promise: str, call: Call | Http, *evidence: object) -> None:
+        if id(call) in issues:
+            verdicts.known[issues[id(call)]] += 1
+        else:
+            verdicts.hold(promise, not _failed(call), *evidence, call)
+
+    def between(start: float, until: float) -> list[Call | Http]:
+        """By when they ended, since the next fault may strike a request that is under way."""
+        diameter = (c for c in calls[bisect_left(sent, start) : bisect_left(sent, until)] if _ended(c) <= until)
+        return [*diameter, *(c for c in history.http if start <= c.sent and c.answered <= until)]
+
     calms = [(0.0, starts[0])]
-    calms += [(t + BLOCK_SECONDS, min((s for s in starts if s > t), default=t)) for t in history.repairs]
+    calms += [(t + RESUME_SECONDS, min((s for s in starts if s > t), default=t)) for t in history.repairs]
     for start, until in calms:
         for call in between(start, until):
-            verdicts.hold("calm", not _failed(call), call)
+            hold("calm", call)
     for time, ended in history.repairs.items():
         if ended is not None:
             verdicts.hold("running", not ended, f"{ended} by {time:.1f}")
-    if purges:
-        verdicts.excused["a PUR that got 3004 while another change of its subscriber was under way"] += len(purges)
     verdicts.notes.append("Failures from each fault until the next, at the sites and peers that it spared:")
     for fault, (start, until) in zip(faults, pairwise([*starts, end])):
-        _check_spared(verdicts, fault, between(start, until))
+        spared = [c for c in between(start, until) if _is_spared(c, fault)]
+        for call in spared:
+            if fault.harmless or _must_be_served(call, fault):
+                hold("harmless" if fault.harmless else "spared", call, fault)
+        _note(verdicts, fault, [c for c in spared if isinstance(c, Call)])
         touched = fault.stopped + fault.restarted + fault.rebuilt
         closes = [c for c in history.closes if start <= c.time < until and SITES[c.site] not in touched]
         closes = [c for c in closes if c.error != HUNG_UP]
         verdicts.hold("connections", not closes, fault, *closes[:8])
 
 
-def _failed(call: Call) -> bool:
+def _failed(call: Call | Http) -> bool:
+    if isinstance(call, Http):
+        return not 0 < call.status < 500
     return call.result in (0, d.UNKNOWN_FATE, d.BUSY, d.NO_VECTOR, d.SHED)
 
 
@@ -69,30 +83,47 @@ def _counts(failed: list[Call]) -> dict[str, int]:
 
 def _first_transmissions(history: History) -> list[Call]:
     """Without those that their own copy raced from the start, since either may then count as superseded."""
-    loaded, stories = history.plan.part("loaded"), history.plan.part("stories")
     copied = {(c.host, c.end_to_end): c.sent for c in reversed(history.calls) if c.copy}
-    calls = (c for c in history.calls if (c.index in loaded or c.index in stories) and not c.copy)
+    calls = (c for c in history.calls if not c.copy)
     return [c for c in calls if copied.get((c.host, c.end_to_end), math.inf) > c.sent + 0.01]
 
 
-def _purges_that_may_yield(history: History) -> set[int]:
-    return {
-        id(purge)
-        for calls in history.by_subscriber(d.ULR, d.PUR, d.NOR, d.RDR).values()
-        for purge in calls
-        if purge.command == d.PUR and purge.result == d.BUSY and not purge.copy
-        if any(c is not purge and c.sent < purge.answered and purge.sent < _ended(c) for c in calls)
-    }
+def _known_issues(history: History) -> dict[int, str]:
+    """The refusals that the README lists as bugs, by the id of each call. Only the record decides."""
+    issues = {}
+    for calls in history.by_subscriber(d.ULR, d.PUR).values():
+        updates = [c for c in calls if c.command == d.ULR]
+        for call in (c for c in calls if c.result == d.BUSY and not c.copy):
+            if call.command == d.PUR and any(c.sent < call.answered and call.sent < _ended(c) for c in updates):
+                issues[id(call)] = "a PUR got 3004 while a ULR of its subscriber was under way"
+            served = (c for c in updates if c.host == call.host and c.sent < call.sent and c.result != d.BUSY)
+            waited = call.command == d.ULR and call.answered - call.sent > NOTICE_WAIT
+            if waited and any(served) and _after_fault(history, call):
+                issues[id(call)] = "a phone got 3004 at an earlier MME, to which a notice may have been lost"
+    return issues
 
 
-def _check_spared(verdicts: Verdicts, fault: Fault, calls: list[Call]) -> None:
+def _after_fault(history: History, call: Call) -> bool:
+    """Whether a fault, or its repair, may have lost a notice that still blocks."""
+    began = max((f.start for f in history.faults if f.start < call.answered and not f.harmless), default=None)
+    if began is None:
+        return False
+    return call.sent < min((t for t in history.repairs if t > began), default=math.inf) + BLOCK_SECONDS
+
+
+def _is_spared(call: Call | Http, fault: Fault) -> bool:
+    return SITES[call.site] not in fault.out and not (isinstance(call, Call) and call.host in fault.peers)
+
+
+def _must_be_served(call: Call | Http, fault: Fault) -> bool:
+    if isinstance(call, Call) and _needs_no_other_site(call):
+        return True
+    reads = isinstance(call, Call) and call.command in (d.AIR, d.SRR)
+    return len(fault.out) <= 1 and (reads or call.sent > fault.sure + RESUME_SECONDS)
+
+
+def _note(verdicts: Verdicts, fault: Fault, spared: list[Call]) -> None:
     """Until the next fault, so the repair is included."""
-    spared = [c for c in calls if SITES[c.site] not in fault.out and c.host not in fault.peers]
-    for call in spared:
-        if fault.harmless:
-            verdicts.hold("harmless", not _failed(call), fault, call)
-        elif call.command in (d.AIR, d.SRR) and (len(fault.out) <= 1 or _needs_no_other_site(call)):
-            verdicts.hold("spared", not _failed(call), fault, call)
     if failed := [call for call in spared if _failed(call)]:
         when = f"sent {failed[0].sent - fault.start:.1f} to {failed[-1].sent - fault.start:.1f} s into it"
         verdicts.notes.append(f"  {fault.start:7.1f} {fault.name}: {_counts(failed)} of {len(spared)}, {when}")

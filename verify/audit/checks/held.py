@@ -145,7 +145,8 @@ class Disk:
         disk = self
         for fault in faults:
             if letter in fault.rebuilt:
-                disk = Disk(disk.since, True, disk.earlier_runs) if fault.name == OLD_DISK else Disk(fault.until)
+                old = fault.name == OLD_DISK
+                disk = Disk(disk.since, True, disk.earlier_runs) if old else Disk(_stopped_by(fault, letter))
         return disk
 
 
@@ -232,8 +233,9 @@ class HeldVectors:
         if _slot_unwritten(fetches, held, during[0]):
             return "a held vector refused after two restarts, the first a crash just after its slot was given"
         if losses:
-            old = Stretch.of(fetches, site, disk.since, losses[0].until).mmes(held.host, disk.earlier_runs)
-            new = Stretch.of(fetches, site, losses[0].until, refused).mmes(held.host)
+            lost = _stopped_by(losses[0], letter)
+            old = Stretch.of(fetches, site, disk.since, lost).mmes(held.host, disk.earlier_runs)
+            new = Stretch.of(fetches, site, lost, refused).mmes(held.host)
             if old + new > OTHER_MMES:
                 return "a held vector refused after a restart and an empty disk, with over 4 other MMEs in all"
         return ""

@@ -9,6 +9,7 @@ from ..record import SITES, Fault
 from .verdicts import Verdicts
 
 RESUME_SECONDS = 1.0
+REBOOT_IN_SPLIT = "reboot_in_split"
 TRANSIENT = {0, d.UNKNOWN_FATE, d.BUSY}
 EXPECTED = {
     d.AIR: TRANSIENT | {d.SUCCESS, d.USER_UNKNOWN, d.NO_VECTOR},
@@ -55,12 +56,23 @@ def _check_split(history: History, verdicts: Verdicts, fault: Fault) -> None:
             # A resynchronisation may need the other sites.
             fetches = [c for c in here if c.command == d.AIR and not c.resynchronises]
             verdicts.hold("split", bool(fetches), fault, f"site {letter} took no AIR")
+            if fault.name == REBOOT_IN_SPLIT and letter in fault.alone and _rebooted_alone(history, fault):
+                refused = {id(c) for c in fetches if c.result == d.NO_VECTOR}
+                verdicts.known["a node that rebooted at a lone site gave no vector"] += len(refused)
+                verdicts.hold("split", bool(refused), fault, "a known issue has gone: take its excuse out")
+                fetches = [c for c in fetches if id(c) not in refused]
             for call in fetches:
                 verdicts.hold("split", call.result == d.SUCCESS and call.answered - call.sent < 3, fault, call)
         if letter in fault.alone:
             for call in here:
                 if call.command != d.AIR and fault.sure <= call.sent and call.answered <= fault.until:
                     verdicts.hold("alone", call.result in TRANSIENT, fault, call)
+
+
+def _rebooted_alone(history: History, fault: Fault) -> bool:
+    earlier = [f for f in history.faults if f.start < fault.start]
+    last = max(earlier, key=lambda f: f.start, default=fault)
+    return last.name == fault.name and last.restarted == fault.alone
 
 
 def _registration_waits(history: History) -> list[tuple[Call, float]]:

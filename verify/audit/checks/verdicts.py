@@ -24,7 +24,7 @@ PROMISES = {
     "resumes": "registration resumes within 1 s",
     "calm": "no first transmission fails while there is no fault",
     "harmless": "a cut link, a lossy one, a drain, a resize or a rolling restart fails no request",
-    "spared": "with one site out, no AIR or SRR fails at the others",
+    "spared": "with one site out, no AIR or SRR fails at the others, and after a second nothing else",
     "connections": "a site that is left running closes no connection",
     "running": "no process ends by itself",
     "commands": "a right command works, and a mistaken one is refused and says so",
@@ -37,6 +37,7 @@ class Verdicts:
         self.checked: Counter[str] = Counter()
         self.broken: defaultdict[str, list[str]] = defaultdict(list)
         self.excused: Counter[str] = Counter()
+        self.known: Counter[str] = Counter()
         self.notes: list[str] = []
         self.run = ""
 
@@ -48,6 +49,7 @@ class Verdicts:
     def report(self) -> str:
         lines = list(self.notes)
         lines += [f"excused {count}: {reason}" for reason, count in self.excused.items()]
+        lines += [f"KNOWN ISSUE, {count} times: {issue}" for issue, count in self.known.items()]
         for name, promise in PROMISES.items():
             cases = self.broken.get(name, [])
             word = "BROKEN" if cases else "held" if self.checked[name] else "untested"

@@ -39,11 +39,17 @@ async def restart_in_split(s: Scene) -> None:
     await isolate(s)
 
 
+async def reboot_in_split(s: Scene) -> None:
+    name = s.pick("node")["name"]
+    await isolate(s)
+    await s.inject(f"reboot {name}", f"start {name}", alone=s.site, restarted=s.site, partial=True)
+    await isolate(s)
+
+
 async def moving_split(s: Scene) -> None:
     """The site that has just come back is at once needed for the majority."""
     await isolate(s)
     await s.lab.do("heal")
-    await asyncio.sleep(1)  # What the promise gives that site to resume.
     await s.inject(f"split {s.second} {s.site},{s.third}", split=True, alone=s.second)
 
 
@@ -75,4 +81,5 @@ async def stalled_links(s: Scene) -> None:
 
 
 KINDS: list[Kind] = [isolate, split_all, restart_in_split, moving_split, cut_and_kill, loss_and_kill, stalled_links]
+KINDS += [reboot_in_split]
 HARMLESS: list[Kind] = [cut, lossy_links]

@@ -151,7 +151,7 @@ public final class Checker implements Consumer<Event> {
       case AUTHENTICATE, RESYNCHRONISE -> {
         vectors.onNoVectors(sent, ended.nanos());
         if (!registrations.isReprovisioned(sent.subject())) {
-          splits.onNoVectors(sent, ended);
+          splits.onNoVectors(sent);
         }
         registrations.onAuthenticated(sent, ended.outcome(), ended.nanos());
       }

@@ -7,8 +7,7 @@ package io.kestrel.check;
  *     later: the server's own allowance, plus the longest delay on the way to an agent
  * @param lastInstantsNanos a crash may lose the IND assignments of this long before it
  * @param faultsMarked every node restart is in the history; otherwise a jump of SEQ implies some
- * @param splitFailureShare the share of a site's AIRs that may fail in a split, for other reasons.
- *     Above 0, a site that is visibly overloaded may also shed up to half
+ * @param splitFailureShare the share of a site's AIRs that may fail in a split
  */
 public record Conditions(
     Range subscribers,

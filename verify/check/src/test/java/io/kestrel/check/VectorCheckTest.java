@@ -118,19 +118,9 @@ class VectorCheckTest {
     assertThat(early.broken(new Checker(Story.CONDITIONS, losses))).containsExactly(HELD_VECTOR);
   }
 
-  @Test
-  void anOverloadedSiteMayShedInASplitUntilItsQueueHasGone() {
-    queueInASplit(5);
-    refuse(3004);
-    assertThat(story.quiet().broken(Story.UNDER_LOAD)).isEmpty();
-    story.waitSeconds(2);
-    refuse(3004);
-    assertThat(story.quiet().broken(Story.UNDER_LOAD)).containsExactly(AUTHENTICATES_IN_SPLIT);
-  }
-
   @ParameterizedTest
-  @CsvSource({"5, 4181, 1", "5, 3002, 1", "5, 0, 1", "4, 3004, 1", "5, 3004, 6"})
-  void onlyAQueueExcusesBusyAnswersAndNeverMostOfASplit(int slowAnswers, int code, int refusals) {
+  @CsvSource({"5, 4181, 1", "5, 3002, 1", "5, 0, 1", "4, 3004, 1", "5, 3004, 1", "5, 3004, 6"})
+  void aQueueExcusesNoRefusalInASplit(int slowAnswers, int code, int refusals) {
     queueInASplit(slowAnswers);
     IntStream.range(0, refusals).forEach(_ -> refuse(code));
     assertThat(story.quiet().broken(Story.UNDER_LOAD)).containsExactly(AUTHENTICATES_IN_SPLIT);

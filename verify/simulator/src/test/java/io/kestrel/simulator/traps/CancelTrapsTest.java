@@ -36,7 +36,7 @@ class CancelTrapsTest {
       s.agent(A).pause();
       s.succeed(s.second.register(ALICE, B));
       s.awaitCancel(s.first);
-      returnThrough(s, C);
+      s.succeed(s.first.register(ALICE, C));
       s.assertServedOnlyBy(s.first);
     });
   }

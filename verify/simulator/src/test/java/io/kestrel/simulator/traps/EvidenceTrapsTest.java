@@ -139,7 +139,7 @@ class EvidenceTrapsTest {
       s.runUpTo(60_000);
       int attempts = 1;
       for (; !s.await(s.first.register(ALICE, C)).succeeded(); attempts++) {
-        assertThat(attempts).as("a phone gives up after five").isLessThan(4);
+        assertThat(attempts).isLessThan(3);
         s.run(10_000); // T3411.
       }
       Unchecked.answerWithin(s.first, 0);
