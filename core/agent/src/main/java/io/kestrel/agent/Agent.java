@@ -9,6 +9,7 @@ import io.kestrel.agent.peers.PeerDialler;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.peers.Redialler;
+import io.kestrel.agent.peers.Ways;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.agent.watch.EventLog;
@@ -50,6 +51,7 @@ public final class Agent implements Core {
   private final Peers peers;
   private final Admission admission;
   private final RequestEncoder requests;
+  private final Migration migration;
   private final Relay relay;
   private final Router router;
   private Switchboard switchboard =
@@ -90,8 +92,11 @@ public final class Agent implements Core {
     Transactions transactions =
         new Transactions(
             peers, client, admission, new AnswerEncoder(origin, subscriptions), timings);
-    relay = new Relay(peers, transactions, admission, relayed -> switchboard.carry(this, relayed));
-    router = new Router(peers, transactions, relay);
+    migration = new Migration(peers);
+    relay =
+        new Relay(
+            peers, transactions, admission, migration, relayed -> switchboard.carry(this, relayed));
+    router = new Router(peers, transactions, relay, new OtherHss(peers, client, relay));
   }
 
   /**
@@ -128,6 +133,11 @@ public final class Agent implements Core {
   /** Sends a Reset to each MME that this thread can reach. */
   public void reset(Reset.Order order, Consumer<List<Reset.Outcome>> done) {
     resets.add(new Reset(peers, requests, order, done));
+  }
+
+  /** What a Reset needs to know of the HSS that we replace. */
+  public Migration.Seen migration() {
+    return migration.seen();
   }
 
   /** Copies a subscriber's messages for a while. Either number may be {@link Digits#NONE}. */
@@ -179,8 +189,20 @@ public final class Agent implements Core {
     return relay;
   }
 
+  /** Any thread may call this and the next. */
+  Ways ways() {
+    return peers.ways();
+  }
+
+  boolean isDrained() {
+    return peers.isDrained();
+  }
+
   private void poll(long nowNanos) {
     peers.poll();
+    if (switchboard.isDrained()) {
+      peers.stopRouteTargets();
+    }
     traces.poll(nowNanos);
     log.poll(nowNanos);
     for (Reset reset : List.copyOf(resets)) {

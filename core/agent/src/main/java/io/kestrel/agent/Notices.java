@@ -1,7 +1,6 @@
 package io.kestrel.agent;
 
 import io.kestrel.agent.messages.Features;
-import io.kestrel.agent.messages.Handler;
 import io.kestrel.agent.messages.RequestEncoder;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
@@ -9,7 +8,6 @@ import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Link;
 import io.kestrel.diameter.Application;
-import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
@@ -45,13 +43,21 @@ final class Notices {
     PeerLink link = peers.find(deliver.connection());
     Application application =
         deliver.notice() instanceof Notice.Alert ? Application.S6C : Application.S6A;
-    if (link == null || !canSend(link, application, deliver)) {
-      peers.metrics().count(AgentMetrics.Event.NOTICE_DROPPED);
-      shard.send(deliver.ended(CopyOutcome.UNWRITTEN));
+    if (link == null) {
+      drop(shard, deliver);
       return;
     }
     Copy copy = new Copy(shard, link, deliver);
     Host target = copy.target();
+    if (!link.takes(application) || !link.mayDeliver(target.name(), application)) {
+      copy.noteMiss();
+      drop(shard, deliver);
+      return;
+    }
+    if (!canSendNow(link, deliver)) {
+      drop(shard, deliver);
+      return;
+    }
     long imsi = deliver.imsi();
     switch (deliver.notice()) {
       case Notice.Cancel cancel ->
@@ -68,11 +74,16 @@ final class Notices {
     }
   }
 
-  private boolean canSend(PeerLink link, Application application, ToAgent.Deliver deliver) {
-    return link.takes(application)
-        && link.has(Handler.roleFor(application))
-        && !link.connection().isBehind()
-        && deliver.deadlineNanos() - client.nowNanos() >= 0;
+  private boolean canSendNow(PeerLink link, ToAgent.Deliver deliver) {
+    return !link.connection().isBehind()
+        && deliver.deadlineNanos() - client.nowNanos() >= 0
+        && (!(deliver.notice() instanceof Notice.Update)
+            || requests.hasIdsToSpare(client.nowNanos()));
+  }
+
+  private void drop(Link shard, ToAgent.Deliver deliver) {
+    peers.metrics().count(AgentMetrics.Event.NOTICE_DROPPED);
+    shard.send(deliver.ended(CopyOutcome.UNWRITTEN));
   }
 
   /** Whether an IDA shows an MME that would go on serving a subscriber whom the IDR barred. */
@@ -87,6 +98,7 @@ final class Notices {
     private final Link shard;
     private final PeerLink link;
     private final ToAgent.Deliver deliver;
+    private final long sentNanos = client.nowNanos();
     private CopyOutcome worst = CopyOutcome.ACCEPTED;
     private int unanswered;
 
@@ -107,26 +119,38 @@ final class Notices {
       link.sendWatched(request);
     }
 
+    void noteMiss() {
+      if (isBehindRelay()) {
+        link.relayRecord().onMissed(target().key(), sentNanos);
+      }
+    }
+
+    /** Another's answer does not show that the request was never passed on (RFC 6733 5.5.4). */
     @Override
     public void accept(@Nullable Message answer) {
       if (answer == null) {
-        return;
-      }
-      try {
-        onAnswer(answer, Result.orNone(answer));
-      } catch (DiameterException unreadable) {
-        // A relay may have made it, and the copy may still be on its way.
-        if (deliver.behindRelay() == null) {
+        noteMiss();
+      } else if (!link.isWordOf(target(), answer)) {
+        link.onStrayAnswer(target(), answer);
+        noteMiss();
+      } else {
+        if (isBehindRelay()) {
+          link.relayRecord().onReached(target().key());
+        }
+        try {
+          onAnswer(answer, Result.orNone(answer));
+        } catch (DiameterException unreadable) {
           end(CopyOutcome.REFUSED);
         }
       }
     }
 
+    private boolean isBehindRelay() {
+      return target().key() != link.peerHost().key();
+    }
+
     private void onAnswer(Message answer, Result result) {
       if (!NoticeResults.isAcceptance(result)) {
-        if (!isFromTarget(answer)) {
-          return;
-        }
         peers.metrics().count(AgentMetrics.Event.NOTICE_REJECTED);
         link.onRefusal(target(), answer.command(), result);
       }
@@ -138,12 +162,6 @@ final class Notices {
       } else {
         end(NoticeResults.outcome(answer.command(), result));
       }
-    }
-
-    /** A relay's error does not show that it never passed the request on (RFC 6733 5.5.4). */
-    private boolean isFromTarget(Message answer) {
-      return deliver.behindRelay() == null
-          || answer.avps().require(Avp.ORIGIN_HOST).identity().equalsIgnoreCase(target().name());
     }
 
     /** A cancel takes the update's place. If the call fails, the update's next copy repeats it. */

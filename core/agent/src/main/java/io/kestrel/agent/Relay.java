@@ -3,17 +3,24 @@ package io.kestrel.agent;
 import io.kestrel.agent.overload.Admission;
 import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.overload.Gate;
+import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
+import io.kestrel.agent.peers.Ways;
+import io.kestrel.agent.settings.Role;
+import io.kestrel.agent.settings.Route;
 import io.kestrel.agent.watch.AgentMetrics;
+import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Hashes;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -36,10 +43,17 @@ final class Relay {
   private final Transactions transactions;
   private final Admission admission;
   private final Consumer<Relayed> carrier;
+  private final Migration migration;
   private int relayedBytes;
 
   /** {@code carrier} takes a request to the first of its hosts that any thread can reach. */
-  Relay(Peers peers, Transactions transactions, Admission admission, Consumer<Relayed> carrier) {
+  Relay(
+      Peers peers,
+      Transactions transactions,
+      Admission admission,
+      Migration migration,
+      Consumer<Relayed> carrier) {
+    this.migration = migration;
     this.peers = peers;
     this.transactions = transactions;
     this.admission = admission;
@@ -47,14 +61,20 @@ final class Relay {
   }
 
   /** Sends the request in hand along one of the routes, when that has room for it. */
-  void forwardOnRoute(PeerLink link, Message request, Arrival arrival, int route) {
+  void forwardOnRoute(PeerLink link, Origin origin, Message request, Arrival arrival, int route) {
+    int maxPerSecond = origin.rule().maxRequestsPerSecond();
     switch (admission.admitToRoute(
-        link.origin().sender(), route, request, link.fields(), arrival)) {
+        origin.sender(), maxPerSecond, route, request, link.fields(), arrival)) {
       case SERVE -> {
+        Route way = peers.settings().routes().get(route);
         Relayed relayed = prepare(link, request);
+        relayed.migrating = request.command() == Command.UPDATE_LOCATION && way.isByImsi();
+        if (relayed.migrating) {
+          migration.noteMme(origin.host());
+        }
         relayed.gate = admission.routeGate(route);
         relayed.place = relayed.gate.enter();
-        forward(relayed, peers.settings().routes().get(route).via());
+        forward(relayed, way.via());
       }
       case WAIT -> link.begin();
       case REFUSE, REFUSE_FOR_ALL -> {
@@ -75,6 +95,8 @@ final class Relay {
     relayed.sender = link;
     relayed.senderHopByHopId = request.hopByHopId();
     relayed.gate = null;
+    relayed.fromHss = request.command().isFromHss();
+    relayed.migrating = false;
     relayed.resends = MAX_RESENDS;
     MessageWriter copy = relayed.request.beginLike(request, 0);
     if (peers.settings().isOurHost(link.fields().destinationHost())) {
@@ -108,10 +130,19 @@ final class Relay {
    *
    * @param evenIfBehind whether it may join a long queue
    */
-  boolean send(String host, Relayed relayed, boolean evenIfBehind) {
+  boolean send(Ways.Kind kind, String host, Relayed relayed, boolean evenIfBehind) {
     MessageWriter request = relayed.request;
+    Application application = view.wrap(request.array(), 0).command().application();
     PeerLink link =
-        peers.toward(host, view.wrap(request.array(), 0).command().application(), evenIfBehind);
+        peers
+            .ways()
+            .find(
+                kind,
+                Hashes.hostKey(host),
+                way ->
+                    way.takes(application, evenIfBehind)
+                        && (relayed.fromHss ? way.mayDeliver(host, application) : way.has(Role.HSS))
+                        && (kind != Ways.Kind.ANY_RELAY || !way.equals(relayed.sender)));
     if (link == null) {
       return false;
     }
@@ -119,6 +150,12 @@ final class Relay {
     link.connection().send(request.setHopByHopId(link.nextHopByHopId()));
     link.await(view, Digits.NONE, relayed);
     return true;
+  }
+
+  /** Answers a prepared request with an error. */
+  void refuse(Relayed relayed, DiameterException fault) {
+    view.wrap(relayed.request.setHopByHopId(relayed.senderHopByHopId).array(), 0);
+    transactions.reject(relayed.sender, Envelope.of(view), view.command(), Digits.NONE, fault);
   }
 
   /** A request that was pending on a lost connection takes another way (RFC 6733 5.5.4). */
@@ -130,9 +167,11 @@ final class Relay {
       return;
     }
     if (answer == null) {
-      view.wrap(relayed.request.setHopByHopId(relayed.senderHopByHopId).array(), 0);
-      transactions.reject(sender, Envelope.of(view), view.command(), Digits.NONE, undeliverable);
+      refuse(relayed, undeliverable);
     } else {
+      if (relayed.migrating) {
+        migration.noteUla(answer);
+      }
       sender
           .connection()
           .send(out.beginLike(answer, relayed.senderHopByHopId).putAvpsOf(answer).end());

@@ -29,6 +29,12 @@ final class Relayed implements Consumer<@Nullable Message> {
   /** Its route's, if it has passed that. */
   @Nullable Gate gate;
 
+  /** Whether it is another HSS's request to one of our peers. */
+  boolean fromHss;
+
+  /** Whether it is a ULR for a range that is to move here. */
+  boolean migrating;
+
   int place;
   int resends;
   PeerLink nextHop;

@@ -3,8 +3,6 @@ package io.kestrel.agent;
 import io.kestrel.agent.messages.RequestEncoder;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
-import io.kestrel.agent.settings.Role;
-import io.kestrel.agent.watch.AgentMetrics.OpenPeer;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
@@ -19,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's round of RSRs. They go out one at a time, since each MME answers with a ULR for
@@ -31,11 +30,21 @@ public final class Reset {
    * @param imsiPrefixes the subscribers; none means all
    * @param throughRelays MMEs to try at every relay; with none, it is those seen on a connection
    * @param confirmed the host keys of MMEs that need no further RSR
+   * @param formerHsses in whose names each MME gets further RSRs, for the phones that they served
    */
   public record Order(
-      List<String> imsiPrefixes, Duration gap, List<Host> throughRelays, Set<Long> confirmed) {}
+      List<String> imsiPrefixes,
+      Duration gap,
+      List<Host> throughRelays,
+      Set<Long> confirmed,
+      List<Host> formerHsses) {
+    public Order(
+        List<String> imsiPrefixes, Duration gap, List<Host> throughRelays, Set<Long> confirmed) {
+      this(imsiPrefixes, gap, throughRelays, confirmed, List.of());
+    }
+  }
 
-  /** One RSR, and its result if it had one. */
+  /** The worst result of one MME's RSRs: its own, or a relay's word that it has no way. */
   public record Outcome(Host mme, Optional<Result> result) {
     public boolean isConfirmed() {
       return result.filter(Result::isSuccess).isPresent();
@@ -49,6 +58,7 @@ public final class Reset {
   private final Set<Long> confirmed;
   private final RequestEncoder requests;
   private final Order order;
+  private final List<Host> formerHsses;
   private final Consumer<List<Outcome>> done;
   private long nextNanos;
   private int open;
@@ -59,15 +69,23 @@ public final class Reset {
     this.done = done;
     confirmed = new HashSet<>(order.confirmed);
     nextNanos = peers.nowNanos();
-    List<String> relays =
-        peers.describe().stream().filter(OpenPeer::relay).map(OpenPeer::host).toList();
+    formerHsses =
+        order.formerHsses.stream()
+            .filter(hss -> !hss.name().equalsIgnoreCase(peers.settings().hssHost()))
+            .toList();
     for (PeerLink link : peers.open()) {
-      if (order.throughRelays.isEmpty()) {
-        link.mmes().forEach(mme -> targets.add(new Target(link, mme)));
-      } else if (link.has(Role.RELAY) && relays.contains(link.host())) {
-        order.throughRelays.forEach(mme -> targets.add(new Target(link, mme)));
+      if (order.throughRelays.isEmpty() || link.isRelay()) {
+        (order.throughRelays.isEmpty() ? link.mmes() : order.throughRelays)
+            .stream()
+                .filter(mme -> link.mayDeliver(mme.name(), Application.S6A))
+                .forEach(mme -> targets.add(new Target(link, mme)));
       }
     }
+  }
+
+  /** Whether a result says that a relay has no way to the host. */
+  public static boolean isUndelivered(Result result) {
+    return result.equals(Result.UNABLE_TO_DELIVER) || result.equals(Result.REALM_NOT_SERVED);
   }
 
   /** Sends what is due. True once the round is over and reported. */
@@ -88,20 +106,41 @@ public final class Reset {
 
   private void send(Target target) {
     PeerLink link = target.link;
-    if (!link.takes(Application.S6A)) {
+    if (!link.takes(Application.S6A) || !link.mayDeliver(target.mme.name(), Application.S6A)) {
       note(new Outcome(target.mme, Optional.empty()));
       return;
     }
     open++;
-    MessageWriter request = requests.reset(link.nextHopByHopId(), target.mme, order.imsiPrefixes);
-    link.connection().send(request);
-    link.await(
-        new Message().wrap(request.array(), 0),
-        Digits.NONE,
+    List<Outcome> parts = new ArrayList<>();
+    Consumer<@Nullable Message> collect =
         answer -> {
-          open--;
-          note(new Outcome(target.mme, Optional.ofNullable(answer).map(Result::of)));
-        });
+          parts.add(new Outcome(target.mme, resultOf(target, answer)));
+          if (parts.size() > formerHsses.size()) {
+            open--;
+            note(
+                parts.stream()
+                    .filter(part -> !part.isConfirmed())
+                    .findFirst()
+                    .orElse(parts.getFirst()));
+          }
+        };
+    send(target, null, collect);
+    formerHsses.forEach(hss -> send(target, hss, collect));
+  }
+
+  private void send(Target target, @Nullable Host hss, Consumer<@Nullable Message> answered) {
+    PeerLink link = target.link;
+    MessageWriter request =
+        requests.reset(link.nextHopByHopId(), hss, target.mme, order.imsiPrefixes);
+    link.connection().send(request);
+    link.await(new Message().wrap(request.array(), 0), Digits.NONE, answered);
+  }
+
+  private static Optional<Result> resultOf(Target target, @Nullable Message answer) {
+    return answer == null
+        ? Optional.empty()
+        : Optional.of(Result.orNone(answer))
+            .filter(result -> isUndelivered(result) || target.link.isWordOf(target.mme, answer));
   }
 
   private void note(Outcome outcome) {

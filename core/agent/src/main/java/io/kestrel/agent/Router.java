@@ -2,11 +2,12 @@ package io.kestrel.agent;
 
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.overload.Arrival;
+import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.settings.AgentSettings;
-import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
+import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Envelope;
@@ -19,12 +20,18 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether a request is served here, relayed or rejected (RFC 6733 6.1). */
 final class Router {
   private static final int NO_ROUTE = -1;
+  private static final Avp[] GUARDED = {
+    Avp.ORIGIN_HOST, Avp.ORIGIN_REALM, Avp.USER_NAME, Avp.USER_IDENTIFIER, Avp.VISITED_PLMN_ID
+  };
+
   private final Arrival latest = new Arrival();
   private final Peers peers;
   private final Transactions transactions;
   private final Relay relay;
+  private final OtherHss otherHss;
 
-  Router(Peers peers, Transactions transactions, Relay relay) {
+  Router(Peers peers, Transactions transactions, Relay relay, OtherHss otherHss) {
+    this.otherHss = otherHss;
     this.peers = peers;
     this.transactions = transactions;
     this.relay = relay;
@@ -74,14 +81,15 @@ final class Router {
       }
     }
     if (request.command().isFromHss()) {
-      String target = targetOfOtherHss(link, fields);
-      relay.forward(relay.prepare(link, proxiable(request)), List.of(target));
+      otherHss.forward(link, request);
       return;
     }
-    int route = route(fields.destinationRealm(), fields.imsi());
+    int route = route(settings.routes(), fields.destinationRealm(), fields.imsi());
     if (route != NO_ROUTE) {
-      link.authorise(link.origin(), request.command().application());
-      relay.forwardOnRoute(link, proxiable(request), arrival, route);
+      // The next hop must read what our guards have read.
+      fields.requireSound(GUARDED);
+      Origin origin = transactions.authorise(link, request.command());
+      relay.forwardOnRoute(link, origin, proxiable(request), arrival, route);
     } else if (settings.servesRealm(fields.destinationRealm())
         || settings.isOurHost(fields.destinationHost())) {
       // Any other Destination-Host in our realm is one that an MME remembered, and is served too.
@@ -91,38 +99,15 @@ final class Router {
     }
   }
 
-  private static Message proxiable(Message request) {
+  static Message proxiable(Message request) {
     if (!request.isProxiable()) {
       throw new DiameterException(Result.UNABLE_TO_DELIVER);
     }
     return request;
   }
 
-  /** Another HSS may speak only of the subscribers that are routed to it. */
-  private String targetOfOtherHss(PeerLink link, RequestFields fields) {
-    if (!link.has(Role.HSS) || fields.destinationHost().isEmpty()) {
-      throw new DiameterException(Result.COMMAND_UNSUPPORTED);
-    }
-    if (fields.imsi() != Digits.NONE
-        && !leadsTo(route(fields.originRealm(), fields.imsi()), link)) {
-      throw new DiameterException(Result.AUTHORIZATION_REJECTED);
-    }
-    return fields.destinationHost();
-  }
-
-  private boolean leadsTo(int route, PeerLink link) {
-    List<String> via = route == NO_ROUTE ? List.of() : via(route);
-    for (int i = 0; i < via.size(); i++) {
-      if (via.get(i).equalsIgnoreCase(link.host())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** The position of the first route that matches. */
-  private int route(String realm, long imsi) {
-    List<Route> routes = peers.settings().routes();
+  private static int route(List<Route> routes, String realm, long imsi) {
     for (int i = 0; i < routes.size(); i++) {
       if (routes.get(i).matches(realm, imsi)) {
         return i;
@@ -131,27 +116,28 @@ final class Router {
     return NO_ROUTE;
   }
 
-  private List<String> via(int route) {
-    return peers.settings().routes().get(route).via();
-  }
-
   /** A number has no IMSI to route on, until our own subscribers have been asked. */
   private Transaction.@Nullable Elsewhere elsewhere(PeerLink link, Message request) {
     if (link.fields().imsi() != Digits.NONE || !request.isProxiable()) {
       return null;
     }
-    for (Route first : peers.settings().routes()) {
-      if (first.realm().isEmpty()) {
+    List<Route> routes = peers.settings().routes();
+    for (Route first : routes) {
+      if (first.isByImsi()) {
         String realm = link.fields().destinationRealm();
         Relayed prepared = relay.prepare(link, request);
-        return imsi -> {
-          // A number that is not ours may be one that has yet to move.
-          int route = route(realm, imsi);
-          boolean relayed = imsi == Digits.NONE || route != NO_ROUTE;
-          if (relayed) {
-            relay.forward(prepared, imsi == Digits.NONE ? first.via() : via(route));
+        return new Transaction.Elsewhere() {
+          @Override
+          public boolean takes(long imsi) {
+            // A number that is not ours may be one that has yet to move.
+            return imsi == Digits.NONE || route(routes, realm, imsi) != NO_ROUTE;
           }
-          return relayed;
+
+          @Override
+          public void forward(long imsi) {
+            Route route = imsi == Digits.NONE ? first : routes.get(route(routes, realm, imsi));
+            relay.forward(prepared, route.via());
+          }
         };
       }
     }

@@ -1,16 +1,19 @@
 package io.kestrel.agent;
 
+import io.kestrel.agent.peers.Ways;
 import io.kestrel.protocol.Hashes;
 import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
  * The agent threads of one process. A relayed request may need a connection that another of them
- * holds, so it is offered to each in turn.
+ * holds. It goes straight to that thread, as answers do, so that both keep their order.
  */
 public final class Switchboard {
   /** An agent, and the way onto its thread. */
   public record Line(Agent agent, Executor thread) {}
+
+  private static final Ways.Kind[] KINDS = Ways.Kind.values();
 
   private final List<Line> lines;
 
@@ -23,31 +26,45 @@ public final class Switchboard {
     return Math.floorMod(Hashes.hostKey(host), lines.size()) == indexOf(agent);
   }
 
+  /** Whether every thread is stopping, and has no sender of routed requests left. */
+  boolean isDrained() {
+    return lines.stream().allMatch(line -> line.agent.isDrained());
+  }
+
   /**
    * Sends a request to the first of its hosts that any thread can reach, the caller's own first.
    * One that its gate has counted joins a long queue if it finds no short one.
    */
   void carry(Agent from, Relayed relayed) {
     relayed.wayHome = null;
-    offer(indexOf(from), 0, relayed);
+    int home = indexOf(from);
+    offer(home, home, 0, relayed);
   }
 
-  /** Runs on the thread that this attempt falls to. */
-  private void offer(int home, int attempt, Relayed relayed) {
-    int ways = relayed.hosts.size() * lines.size();
-    Relay relay = lines.get((home + attempt) % lines.size()).agent.relay();
-    if (relay.send(relayed.hosts.get(attempt % ways / lines.size()), relayed, attempt >= ways)) {
-      return;
+  /** Runs on the thread {@code here}. A route's target is reached by its own connections alone. */
+  private void offer(int home, int here, int firstAttempt, Relayed relayed) {
+    int kinds = relayed.fromHss ? KINDS.length : 1;
+    int ways = relayed.hosts.size() * kinds * lines.size();
+    for (int attempt = firstAttempt; attempt < (relayed.gate == null ? 1 : 2) * ways; attempt++) {
+      int index = (home + attempt) % lines.size();
+      int choice = attempt % ways / lines.size();
+      String host = relayed.hosts.get(choice / kinds);
+      Ways.Kind kind = KINDS[choice % kinds];
+      Line line = lines.get(index);
+      if (!line.agent.ways().has(kind, Hashes.hostKey(host))) {
+        continue;
+      }
+      if (index != here) {
+        int next = attempt;
+        relayed.wayHome = index == home ? null : lines.get(home).thread;
+        line.thread.execute(() -> offer(home, index, next, relayed));
+        return;
+      }
+      if (line.agent.relay().send(kind, host, relayed, attempt >= ways)) {
+        return;
+      }
     }
-    int next = attempt + 1;
-    if (next == (relayed.gate == null ? ways : 2 * ways)) {
-      relayed.end(null, false);
-    } else if (lines.size() == 1) {
-      offer(home, next, relayed);
-    } else {
-      relayed.wayHome = next % lines.size() == 0 ? null : lines.get(home).thread;
-      lines.get((home + next) % lines.size()).thread.execute(() -> offer(home, next, relayed));
-    }
+    relayed.end(null, false);
   }
 
   private int indexOf(Agent agent) {

@@ -30,6 +30,8 @@ final class Transaction extends Call implements Handler.Caller {
   interface Elsewhere {
     /** {@code imsi} is {@link Digits#NONE} if none of our subscribers has the number. */
     boolean takes(long imsi);
+
+    void forward(long imsi);
   }
 
   PeerLink link;
@@ -108,7 +110,6 @@ final class Transaction extends Call implements Handler.Caller {
 
   @Override
   public long mmeConnection() {
-    link.noteMme(origin);
     return link.id();
   }
 

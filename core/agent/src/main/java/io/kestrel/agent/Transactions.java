@@ -25,6 +25,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.LongFunction;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -71,17 +72,11 @@ final class Transactions {
   /** Serves the request whose fields the link holds, in the {@link #next} record. */
   void serve(
       PeerLink link, Message request, Arrival arrival, Transaction.@Nullable Elsewhere elsewhere) {
-    Origin origin = link.origin();
     Command command = request.command();
     RequestFields fields = link.fields();
     Handler handler = Handler.of(command);
     handler.validate(fields);
-    link.authorise(origin, command.application());
-    String objection = handler.objection(fields, origin.rule(), peers.settings());
-    if (objection != null) {
-      peers.log().add(objection);
-      throw new DiameterException(Result.AUTHORIZATION_REJECTED);
-    }
+    Origin origin = authorise(link, command);
     if (next().envelope.heldBytes() > MAX_HELD_BYTES) {
       throw new DiameterException(Result.UNABLE_TO_COMPLY);
     }
@@ -112,6 +107,23 @@ final class Transactions {
         release(transaction);
       }
     }
+  }
+
+  /** The sender of the request whose fields the link holds. Throws unless it may ask that. */
+  Origin authorise(PeerLink link, Command command) {
+    Origin origin = link.authorise(command.application());
+    String objection =
+        Handler.of(command).objection(link.fields(), origin.rule(), peers.settings());
+    if (objection != null) {
+      peers.log().add(objection);
+      throw new DiameterException(Result.AUTHORIZATION_REJECTED);
+    }
+    return origin;
+  }
+
+  /** Changes nothing, and is refused as USER_UNKNOWN unless we have this subscriber and number. */
+  static Request lookUp(long imsi, long msisdn) {
+    return new Request.RouteSms(imsi, msisdn, List.of(), false);
   }
 
   /** Answers a request that is at fault, or that cannot be routed. */
@@ -148,7 +160,9 @@ final class Transactions {
       @Override
       protected Request requestFor(long imsi) {
         transaction.holder = imsi;
-        return transaction.marked(request.apply(imsi));
+        return transaction.elsewhere != null && transaction.elsewhere.takes(imsi)
+            ? lookUp(imsi, msisdn)
+            : transaction.marked(request.apply(imsi));
       }
 
       @Override
@@ -193,7 +207,7 @@ final class Transactions {
       answer = Refusal.FATE_UNKNOWN.answer();
     }
     for (Transaction next = original; next != null; next = next.retry) {
-      if (next.elsewhere == null || !isRelayed(next.elsewhere, original.holder, answer)) {
+      if (!isRelayed(original, next, answer)) {
         write(next, next.resultOf(answer), answer);
       }
     }
@@ -207,12 +221,21 @@ final class Transactions {
     }
   }
 
-  private static boolean isRelayed(Transaction.Elsewhere elsewhere, long holder, Answer answer) {
-    if (Refusal.USER_UNKNOWN.matches(answer)) {
-      return elsewhere.takes(Digits.NONE);
+  /** The original's routes decide, since they chose between a look-up and the request itself. */
+  private boolean isRelayed(Transaction original, Transaction copy, Answer answer) {
+    long holder = Refusal.USER_UNKNOWN.matches(answer) ? Digits.NONE : original.holder;
+    if (original.elsewhere == null
+        || Refusal.BUSY.matches(answer)
+        || Refusal.FATE_UNKNOWN.matches(answer)
+        || !original.elsewhere.takes(holder)) {
+      return false;
     }
-    boolean confirmed = !Refusal.BUSY.matches(answer) && !Refusal.FATE_UNKNOWN.matches(answer);
-    return confirmed && elsewhere.takes(holder);
+    if (copy.elsewhere != null && copy.elsewhere.takes(holder)) {
+      copy.elsewhere.forward(holder);
+    } else {
+      write(copy, copy.fateUnknown(), null);
+    }
+    return true;
   }
 
   private void write(Transaction transaction, Result result, @Nullable Answer answer) {

@@ -111,6 +111,7 @@ class RoutingTest {
 
   @Test
   void theHostsThatARelayAnnouncesAreBounded() {
+    Rig rig = new Rig();
     TestPeer relay = rig.open("dra");
     for (int i = 0; i < 3000; i++) {
       relay.originHost = "mme" + i + ".visited.example";

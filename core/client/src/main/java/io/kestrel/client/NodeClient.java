@@ -88,6 +88,11 @@ public final class NodeClient implements Core {
     }
   }
 
+  /** Tells every shard whether a relay has lately delivered to a host. */
+  public void tried(long connection, long hostKey, boolean reached) {
+    broadcast(new ToNode.Tried(connection, hostKey, reached));
+  }
+
   public void disconnected(long connection) {
     if (reached.removeIf(reaches -> reaches.connection() == connection)) {
       broadcast(new ToNode.Disconnected(connection));

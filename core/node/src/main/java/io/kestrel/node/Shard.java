@@ -225,6 +225,7 @@ public final class Shard implements Core {
         calls.serve();
         services.agents.onReaches(link, reaches);
       }
+      case ToNode.Tried tried -> services.agents.onTried(tried);
       case ToNode.Disconnected disconnected -> {
         calls.serve();
         services.agents.onDisconnected(disconnected.connection());

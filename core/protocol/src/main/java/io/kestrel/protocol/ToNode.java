@@ -48,13 +48,16 @@ public sealed interface ToNode extends Encodable {
   }
 
   /**
-   * A Diameter connection leads to a host, until it or this link closes.
+   * A Diameter connection leads to a host, until it or this link closes. The first is its peer.
    *
    * @param connection unique over all agents and all time, positive, and below 2^60
    */
   record Reaches(long connection, long hostKey) implements ToNode {
     /** The host key of a relay, which may lead anywhere. */
     public static final long ANY_HOST = 0;
+
+    /** That of a peer which may be a relay, and counts as one if it has ever carried a host. */
+    public static final long MAY_RELAY = 1;
 
     @Override
     public void encode(Encoder out) {
@@ -67,6 +70,15 @@ public sealed interface ToNode extends Encodable {
     @Override
     public void encode(Encoder out) {
       out.putByte(4).putLong(connection);
+    }
+  }
+
+  /** A relay has failed to deliver to a host, or has since succeeded. */
+  record Tried(long connection, long hostKey, boolean reached) implements ToNode {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(6).putLong(connection).putLong(hostKey).putBoolean(reached);
     }
   }
 
@@ -88,6 +100,7 @@ public sealed interface ToNode extends Encodable {
       case 3 -> new Reaches(in.getLong(), in.getLong());
       case 4 -> new Disconnected(in.getLong());
       case 5 -> new Delivered(in.getShort(), in.getLong(), in.getEnum(Delivered.OUTCOMES));
+      case 6 -> new Tried(in.getLong(), in.getLong(), in.getBoolean());
       default -> throw MalformedException.unknown("ToNode", tag);
     };
   }

@@ -36,7 +36,7 @@ public sealed interface Handler permits S6aHandler, S6cHandler {
 
     long requestKey();
 
-    /** The connection that will carry the answer, and so one on which the sender is an MME. */
+    /** The connection that will carry the answer. */
     long mmeConnection();
 
     boolean isRetransmitted();

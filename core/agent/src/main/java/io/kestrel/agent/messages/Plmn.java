@@ -2,6 +2,7 @@ package io.kestrel.agent.messages;
 
 import io.kestrel.protocol.Digits;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Reads the three octets of a Visited-PLMN-Id. Their nibbles are MCC2 MCC1, MNC3 MCC3, MNC2 MNC1,
@@ -32,14 +33,14 @@ final class Plmn {
     return packed;
   }
 
-  /** Whether this is the IMSI's own network, or one of the operator's others. */
-  static boolean isHome(int plmn, long imsi, List<String> homePlmns) {
+  static boolean begins(int plmn, long imsi) {
     long digits = digits(plmn);
-    long head = imsi;
-    while (head >= 2 * digits && head > 0) {
-      head /= 10;
-    }
-    return (head == digits && digits != Digits.NONE) || isAmong(plmn, homePlmns);
+    return digits != Digits.NONE && head(imsi, length(plmn)) == digits;
+  }
+
+  /** Whether the IMSI's network passes the test, with an MNC of either length. */
+  static boolean isOfAny(long imsi, IntPredicate networks) {
+    return networks.test(network(head(imsi, 5), 5)) || networks.test(network(head(imsi, 6), 6));
   }
 
   static boolean isAmong(int plmn, List<String> plmns) {
@@ -78,6 +79,16 @@ final class Plmn {
   private static int network(long digits, int length) {
     int mncs = length == 5 ? 100 : 1000;
     return digits == Digits.NONE ? NO_NETWORK : (int) (digits / mncs % 1000 * 1000 + digits % mncs);
+  }
+
+  /** Packed digits follow a leading 1. */
+  private static long head(long imsi, int length) {
+    long end = length == 5 ? 200_000 : 2_000_000;
+    long head = imsi;
+    while (head >= end) {
+      head /= 10;
+    }
+    return head;
   }
 
   private static int threeDigits(String text, int at) {

@@ -11,6 +11,7 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Notice;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the requests that the HSS sends. Each result is valid until the next call. */
 public final class RequestEncoder {
@@ -21,12 +22,20 @@ public final class RequestEncoder {
   private static final int REMOVE_SMS_REGISTRATION = 1 << 6;
   private static final int COUNTER_BITS = 22;
 
+  /** With these, 4 minutes (RFC 6733 3) use three quarters of the ids. The rest are for cancels. */
+  private static final long NANOS_AN_ID = 80_000;
+
+  private static final long BURST_NANOS = 10_000_000_000L;
+
   private final MessageWriter out = new MessageWriter();
   private final byte[] origin;
   private final SubscriptionEncoder subscriptions;
   private final byte[] sessionPrefix;
   private final int endToEndPrefix;
   private long counter;
+  private long paidCounter;
+  private long paidNanos;
+  private long debtNanos;
 
   /** All agents show one Origin-Host, so each thread has its own share of the End-to-End ids. */
   public RequestEncoder(
@@ -42,6 +51,17 @@ public final class RequestEncoder {
     endToEndPrefix =
         (self.site() << 8 | (self.process() & 0xf) << 4 | self.thread() & 0xf) << COUNTER_BITS;
     counter = random.nextInt(1 << COUNTER_BITS);
+    paidCounter = counter;
+  }
+
+  /** Whether a request that can wait may go now, without making an End-to-End id recur too soon. */
+  public boolean hasIdsToSpare(long nowNanos) {
+    long repaidNanos = Math.clamp(nowNanos - paidNanos, 0, debtNanos);
+    debtNanos =
+        Math.min(debtNanos - repaidNanos + (counter - paidCounter) * NANOS_AN_ID, BURST_NANOS);
+    paidCounter = counter;
+    paidNanos = nowNanos;
+    return debtNanos < BURST_NANOS;
   }
 
   public MessageWriter cancelLocation(int hopByHopId, Host mme, long imsi, Notice.Cancel cancel) {
@@ -87,9 +107,17 @@ public final class RequestEncoder {
     return out.endGroup().end();
   }
 
-  /** With no prefixes, the Reset covers all subscribers. */
-  public MessageWriter reset(int hopByHopId, Host mme, List<String> imsiPrefixes) {
-    begin(Command.RESET, hopByHopId, mme);
+  /** With no prefixes, it covers all subscribers whose ULA came from this HSS; null means us. */
+  public MessageWriter reset(
+      int hopByHopId, @Nullable Host hss, Host mme, List<String> imsiPrefixes) {
+    byte[] sender =
+        hss == null
+            ? origin
+            : new MessageWriter()
+                .putText(Avp.ORIGIN_HOST, hss.name())
+                .putText(Avp.ORIGIN_REALM, hss.realm())
+                .toBytes();
+    begin(Command.RESET, hopByHopId, sender, mme);
     imsiPrefixes.forEach(prefix -> out.putText(Avp.USER_ID, prefix));
     return out.end();
   }
@@ -99,11 +127,15 @@ public final class RequestEncoder {
   }
 
   private MessageWriter begin(Command command, int hopByHopId, Host target) {
+    return begin(command, hopByHopId, origin, target);
+  }
+
+  private MessageWriter begin(Command command, int hopByHopId, byte[] sender, Host target) {
     counter++;
     out.beginRequest(command, hopByHopId, endToEndPrefix | (int) counter & (1 << COUNTER_BITS) - 1);
     return DigitAvps.putNumbered(out, Avp.SESSION_ID, sessionPrefix, counter)
         .putNoStateMaintained()
-        .putEncoded(origin)
+        .putEncoded(sender)
         .putOctets(Avp.DESTINATION_HOST, target.nameOctets())
         .putOctets(Avp.DESTINATION_REALM, target.realmOctets());
   }

@@ -26,6 +26,7 @@ public final class RequestFields {
   private static final int MAX_APN_BYTES = 100; // TS 23.003 9.1
 
   private final EnumSet<Avp> seen = EnumSet.noneOf(Avp.class);
+  private final EnumSet<Avp> faulty = EnumSet.noneOf(Avp.class);
   private final Names names = new Names();
   private Name originHost = Names.NONE;
   private Name originRealm = Names.NONE;
@@ -63,6 +64,7 @@ public final class RequestFields {
    */
   public void read(Message request, Envelope envelope) {
     seen.clear();
+    faulty.clear();
     routeRecords.clear();
     fault = null;
     imsi = Digits.NONE;
@@ -79,6 +81,7 @@ public final class RequestFields {
         readAvp(avps, envelope);
       } catch (DiameterException found) {
         fault = fault == null ? found : fault;
+        faulty.add(avps.avp());
       }
     }
     if (originHost.text.isEmpty()
@@ -95,6 +98,15 @@ public final class RequestFields {
   public void requireValid() {
     if (fault != null) {
       throw fault;
+    }
+  }
+
+  /** The same, but only if one of these AVPs is at fault. */
+  public void requireSound(Avp... avps) {
+    for (Avp avp : avps) {
+      if (faulty.contains(avp)) {
+        requireValid();
+      }
     }
   }
 
@@ -143,9 +155,12 @@ public final class RequestFields {
         : defaultPriority;
   }
 
-  /** An AIR with neither request group gets one. */
+  /** An AIR with neither request group gets one, and so may one whose group we cannot read. */
   int eutranVectors() {
-    return eutranVectors + utranVectors == 0 ? 1 : eutranVectors;
+    return eutranVectors + utranVectors == 0
+            || faulty.contains(Avp.REQUESTED_EUTRAN_AUTHENTICATION_INFO)
+        ? 1
+        : eutranVectors;
   }
 
   /** The {@linkplain Plmn#networkIn network} that the Origin-Host names. */
@@ -170,7 +185,7 @@ public final class RequestFields {
     }
   }
 
-  private void require(Avp avp) {
+  public void require(Avp avp) {
     if (!has(avp)) {
       throw DiameterException.missing(avp);
     }
@@ -186,7 +201,7 @@ public final class RequestFields {
       case DESTINATION_REALM -> destinationRealm = name(once(avps), destinationRealm);
       case DESTINATION_HOST -> destinationHost = name(once(avps), destinationHost);
       case ROUTE_RECORD -> routeRecords.add(names.read(avps, originHost).text);
-      case USER_NAME -> imsi = DigitAvps.text(once(avps));
+      case USER_NAME -> readImsi(once(avps));
       case MSISDN -> msisdn = DigitAvps.tbcd(once(avps));
       case USER_IDENTIFIER -> readUserIdentifier(once(avps).group());
       case DRMP -> priority = once(avps).int32();
@@ -240,10 +255,19 @@ public final class RequestFields {
     return Math.clamp(count, 1, Request.Authenticate.MAX_VECTORS);
   }
 
+  /** With two IMSIs, we might check one while the next hop acts on the other. */
+  private void readImsi(AvpReader userName) {
+    long named = DigitAvps.text(userName);
+    if (imsi != Digits.NONE && imsi != named) {
+      throw userName.failure(Result.INVALID_AVP_VALUE);
+    }
+    imsi = named;
+  }
+
   private void readUserIdentifier(AvpReader members) {
     while (members.next()) {
       switch (members.avp()) {
-        case USER_NAME -> imsi = DigitAvps.text(members);
+        case USER_NAME -> readImsi(members);
         case MSISDN -> msisdn = DigitAvps.tbcd(members);
         default -> members.ignore();
       }

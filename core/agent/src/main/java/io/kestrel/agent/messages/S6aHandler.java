@@ -80,7 +80,7 @@ enum S6aHandler implements Handler {
                   caller.requestKey(),
                   caller.mmeConnection(),
                   caller.isRetransmitted(),
-                  settings.homePlmns());
+                  settings);
           case PUR -> S6aRequests.purge(fields, caller.host().key());
           case NOR -> S6aRequests.notification(fields, caller.host().key());
         });

@@ -1,12 +1,12 @@
 package io.kestrel.agent.messages;
 
+import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.diameter.Avp;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Request;
-import java.util.List;
 
 /** Turns the fields of an MME's request into what a node is asked. */
 final class S6aRequests {
@@ -39,10 +39,10 @@ final class S6aRequests {
       long requestKey,
       long connection,
       boolean retransmitted,
-      List<String> homePlmns) {
+      AgentSettings settings) {
     boolean offered = fields.has(Avp.MME_NUMBER_FOR_MT_SMS);
     boolean wanted = wantsSms(fields);
-    boolean roaming = !Plmn.isHome(fields.visitedPlmn, fields.imsi(), homePlmns);
+    boolean roaming = ServingNetworks.isRoaming(fields, settings);
     return new Request.UpdateLocation(
         fields.imsi(),
         mme.asMme(wanted && offered ? fields.smsNumber : Digits.NONE),

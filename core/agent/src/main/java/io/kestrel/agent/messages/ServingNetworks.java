@@ -2,6 +2,7 @@ package io.kestrel.agent.messages;
 
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
+import io.kestrel.diameter.Avp;
 import io.kestrel.protocol.Digits;
 
 /**
@@ -13,6 +14,7 @@ public final class ServingNetworks {
 
   /** Whether the AIR's sender, admitted by this rule, may ask for its Visited-PLMN-Id. */
   public static boolean allow(RequestFields air, PeerRule rule, AgentSettings settings) {
+    air.require(Avp.VISITED_PLMN_ID);
     int visited = air.visitedPlmn;
     if (air.eutranVectors() == 0) {
       return true;
@@ -26,6 +28,29 @@ public final class ServingNetworks {
       return rule.matches(air.originHost()) || isHome(air, settings);
     }
     return sender == Plmn.network(visited) || (isOurs(sender, settings) && isHome(air, settings));
+  }
+
+  /**
+   * Whether the phone is outside its IMSI's network and homePlmns. An IMSI does not show the length
+   * of its MNC, so a network that begins it is its own only if our settings name no other.
+   */
+  static boolean isRoaming(RequestFields request, AgentSettings settings) {
+    int visited = request.visitedPlmn;
+    long imsi = request.imsi();
+    boolean own =
+        Plmn.begins(visited, imsi)
+            && (isOurs(Plmn.network(visited), settings) || !isOfOurs(imsi, settings));
+    return !own && !Plmn.isAmong(visited, settings.homePlmns());
+  }
+
+  /** Whether an IMSI begins with a network of our realms or homePlmns. */
+  public static boolean isOfOurs(long imsi, AgentSettings settings) {
+    return Plmn.isOfAny(imsi, network -> isOurs(network, settings));
+  }
+
+  /** Whether an IMSI begins with the network in a realm's name. */
+  public static boolean isOfRealm(long imsi, String realm) {
+    return Plmn.isOfAny(imsi, network -> network == Plmn.networkIn(realm));
   }
 
   /** For the log, which tells the operator what to list. */
@@ -47,8 +72,7 @@ public final class ServingNetworks {
   }
 
   private static boolean isHome(RequestFields air, AgentSettings settings) {
-    return Plmn.isHome(air.visitedPlmn, air.imsi(), settings.homePlmns())
-        || isOurs(Plmn.network(air.visitedPlmn), settings);
+    return !isRoaming(air, settings) || isOurs(Plmn.network(air.visitedPlmn), settings);
   }
 
   private static boolean isOurs(int network, AgentSettings settings) {

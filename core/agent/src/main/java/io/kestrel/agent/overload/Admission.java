@@ -88,7 +88,7 @@ public final class Admission {
       long nowNanos = arrival.readNanos;
       boolean wanted =
           hotSubscribers.allows(fields.subscriber(), nowNanos)
-              && sender.isWithin(maxPerSecond, nowNanos);
+              && sender.isWithin(maxPerSecond, arrival);
       int priority = fields.priorityOr(limits.defaultPriority());
       verdict =
           wanted
@@ -108,9 +108,17 @@ public final class Admission {
 
   /** The same, for a request that is relayed along the route at this position in the settings. */
   public Verdict admitToRoute(
-      Sender sender, int route, Message request, RequestFields fields, Arrival arrival) {
+      Sender sender,
+      int maxPerSecond,
+      int route,
+      Message request,
+      RequestFields fields,
+      Arrival arrival) {
     if (arrival.verdict != null) {
       return arrival.verdict;
+    }
+    if (!sender.isWithin(maxPerSecond, arrival)) {
+      return Verdict.REFUSE;
     }
     // All classes share this gate, and an attach that is under way comes before a new one.
     int lead = RequestClass.of(request.command()) == RequestClass.UPDATE ? UPDATE_LEAD : 0;

@@ -27,15 +27,16 @@ public final class Sender {
   }
 
   /** Counts a request, unless it is beyond the rate. A rate of 0 is no limit. */
-  boolean isWithin(int perSecond, long nowNanos) {
+  boolean isWithin(int perSecond, Arrival arrival) {
     if (perSecond == 0) {
       return true;
     }
-    long debtNanos = Math.max(0, paidUntilNanos - nowNanos);
-    if (debtNanos > BURST_NANOS) {
+    // What gathered in our socket during a stall of ours was no burst of the sender's.
+    long dueNanos = arrival.arrivedNanos + Math.max(0, paidUntilNanos - arrival.arrivedNanos);
+    if (dueNanos - arrival.readNanos > BURST_NANOS) {
       return false;
     }
-    paidUntilNanos = nowNanos + debtNanos + SECOND_NANOS / perSecond;
+    paidUntilNanos = dueNanos + SECOND_NANOS / perSecond;
     return true;
   }
 }

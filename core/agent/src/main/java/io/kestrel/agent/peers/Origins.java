@@ -24,7 +24,7 @@ final class Origins {
   private static final int MAX_ORIGINS = 1024;
 
   private final Peers peers;
-  private final long connectionId;
+  private final PeerLink link;
   private final Map<Long, Origin> origins = new LinkedHashMap<>();
 
   /** The origins that have passed the allow list as it is now. */
@@ -34,31 +34,71 @@ final class Origins {
   private @Nullable Host peerHost;
   private long lastMmeKey;
 
-  Origins(Peers peers, long connectionId) {
+  private boolean leadsAnywhere;
+  private boolean wasRelay;
+  private boolean mayRelay;
+
+  Origins(Peers peers, PeerLink link) {
     this.peers = peers;
-    this.connectionId = connectionId;
+    this.link = link;
   }
 
-  /** Notes the peer under a new allow list, which every other host must then pass again. */
-  Origin adopt(Host host, PeerRule rule) {
+  /**
+   * Notes the peer under a new allow list, which every other host must then pass again.
+   *
+   * @param relay whether it is known to be one; with the role alone, it has yet to show that
+   */
+  Origin adopt(Host host, PeerRule rule, boolean tls, boolean relay) {
     approved.clear();
-    return remember(host, rule, null);
+    boolean lostHosts =
+        origins
+            .values()
+            .removeIf(known ->
+                known.hostKey() != host.key() && !mayCarry(rule, tls, known.host().name()));
+    if (lostHosts || (wasRelay && !relay) || (mayRelay && !rule.has(Role.RELAY))) {
+      peers.forgetWays(link);
+      leadsAnywhere = false;
+      origins.keySet().forEach(key -> announce(key, key == host.key()));
+    }
+    wasRelay = relay;
+    mayRelay = rule.has(Role.RELAY);
+    Origin origin = remember(host, rule, null);
+    if (relay) {
+      leadAnywhere();
+    } else if (mayRelay) {
+      peers.client().reaches(link.id(), ToNode.Reaches.MAY_RELAY);
+    }
+    return origin;
+  }
+
+  /** Whether the peer is known to be a relay, or has acted as one. */
+  boolean isRelay() {
+    return leadsAnywhere || origins.size() > 1;
+  }
+
+  /** Whether a peer with this entry may stand between us and another host. */
+  boolean mayCarry(PeerRule peer, boolean tls, String host) {
+    return peer.has(Role.RELAY) && (tls || !ruleFor(host, peer).requireTls());
+  }
+
+  PeerRule ruleFor(String host, PeerRule peer) {
+    return Objects.requireNonNullElse(peers.settings().ruleFor(host), peer);
   }
 
   Host peerHost() {
     return Objects.requireNonNull(peerHost);
   }
 
-  /** The sender of a request. Throws unless the peer may speak for it. */
-  Origin of(RequestFields request, Origin peer, boolean tls) {
+  /** The sender of a request. Throws, and learns nothing, unless it may use this role here. */
+  Origin of(RequestFields request, Role role, Origin peer, boolean tls) {
     Origin origin = approved.get(request.originHost());
     if (origin != null && origin.host().realm().equals(request.originRealm())) {
       return origin;
     }
     Host host = new Host(request.originHost(), request.originRealm());
-    PeerRule rule = Objects.requireNonNullElse(peers.settings().ruleFor(host.name()), peer.rule());
-    boolean impersonates = host.key() != peer.hostKey() && !peer.rule().has(Role.RELAY);
-    if (impersonates || (rule.requireTls() && !tls)) {
+    PeerRule rule = ruleFor(host.name(), peer.rule());
+    boolean isPeer = host.key() == peer.hostKey();
+    if (!rule.has(role) || !(isPeer || mayCarry(peer.rule(), tls, host.name()))) {
       throw new DiameterException(Result.AUTHORIZATION_REJECTED);
     }
     origin = remember(host, rule, peer);
@@ -68,10 +108,6 @@ final class Origins {
     return origin;
   }
 
-  boolean has(long hostKey) {
-    return origins.containsKey(hostKey);
-  }
-
   void noteMme(Origin origin) {
     if (origin.hostKey() != lastMmeKey && mmes.size() < MAX_ORIGINS) {
       lastMmeKey = origin.hostKey();
@@ -79,7 +115,7 @@ final class Origins {
     }
   }
 
-  /** Those that have sent a ULR, and any that pass the test. */
+  /** Those that have sent an S6a request, and any that pass the test. */
   List<Host> mmes(Predicate<Origin> alsoMme) {
     return origins.values().stream()
         .filter(origin -> mmes.contains(origin.hostKey()) || alsoMme.test(origin))
@@ -91,24 +127,36 @@ final class Origins {
     long key = host.key();
     Origin known = origins.get(key);
     if (known == null && peer != null && origins.size() >= MAX_ORIGINS) {
-      peers.client().reaches(connectionId, ToNode.Reaches.ANY_HOST);
+      leadAnywhere();
       return new Origin(host, key, rule, peer.sender(), new IdSampler(false, 0));
     }
     if (known == null) {
-      peers.client().reaches(connectionId, key);
-      peers.forgetWays();
+      announce(key, peer == null);
     }
     Origin origin =
         new Origin(
             host,
             key,
             rule,
-            known == null ? new Sender(connectionId, peers.nowNanos()) : known.sender(),
+            known == null ? new Sender(link.id(), peers.nowNanos()) : known.sender(),
             new IdSampler(rule.oneIdCounter(), peers.nowNanos()));
     origins.put(key, origin);
     if (peerHost == null || peerHost.key() == key) {
       peerHost = host;
     }
     return origin;
+  }
+
+  private void announce(long hostKey, boolean isPeer) {
+    peers.client().reaches(link.id(), hostKey);
+    peers.ways().add(isPeer ? Ways.Kind.OWN : Ways.Kind.SEEN_BEHIND, hostKey, link);
+  }
+
+  private void leadAnywhere() {
+    if (!leadsAnywhere) {
+      leadsAnywhere = true;
+      peers.client().reaches(link.id(), ToNode.Reaches.ANY_HOST);
+      peers.ways().add(Ways.Kind.ANY_RELAY, ToNode.Reaches.ANY_HOST, link);
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.kestrel.agent.peers;
 
 import io.kestrel.agent.messages.Handler;
 import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.settings.DialledPeer;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.watch.AgentMetrics;
@@ -17,7 +18,6 @@ import io.kestrel.diameter.peer.Connection;
 import io.kestrel.diameter.peer.Peer;
 import io.kestrel.diameter.peer.RemoteNode;
 import io.kestrel.protocol.Host;
-import io.kestrel.protocol.ToNode;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -34,7 +34,9 @@ public final class PeerLink implements Peer.Handler {
   private final Connection connection;
   private final Peer peer;
   private final DeliveryWatch delivery;
+  private final @Nullable DialledPeer dialled;
   private final String expectedHost;
+  private final RelayRecord relayRecord;
   private final RequestFields fields = new RequestFields();
   private final AwaitedAnswers awaited = new AwaitedAnswers();
   private final Origins origins;
@@ -50,14 +52,20 @@ public final class PeerLink implements Peer.Handler {
   private record Opened(
       RemoteNode remote, Origin origin, PeerMetrics metrics, AgentMetrics.OpenPeer description) {}
 
-  /** {@code expectedHost} is who we dialled, or empty. */
+  /** {@code dialled} is null for a connection that was accepted. */
   PeerLink(
-      Peers peers, long id, Connection connection, String expectedHost, RandomGenerator random) {
+      Peers peers,
+      long id,
+      Connection connection,
+      @Nullable DialledPeer dialled,
+      RandomGenerator random) {
     this.peers = peers;
     this.id = id;
     this.connection = connection;
-    this.expectedHost = expectedHost;
-    origins = new Origins(peers, id);
+    this.dialled = dialled;
+    expectedHost = dialled == null ? "" : dialled.host();
+    origins = new Origins(peers, this);
+    relayRecord = new RelayRecord(peers.client(), id);
     peer = new Peer(connection, peers.localNode(), this, peers::nowNanos, random);
     delivery = new DeliveryWatch(connection, peers.nowNanos());
     refusalLoggedNanos = peers.nowNanos() - REFUSAL_LINE_NANOS;
@@ -89,16 +97,59 @@ public final class PeerLink implements Peer.Handler {
     return fields;
   }
 
-  /** The sender of the request in hand. The nodes learn that this connection leads there. */
-  public Origin origin() {
+  /**
+   * The sender of the request in hand, if both it and any relay in between may use the application.
+   * Only then do the nodes learn that this connection leads there.
+   */
+  public Origin authorise(Application application) {
+    Role role = Handler.roleFor(application);
+    if (!has(role)) {
+      throw new DiameterException(Result.AUTHORIZATION_REJECTED);
+    }
     Origin origin = lastOrigin;
     if (origin == null
         || !origin.host().name().equals(fields.originHost())
         || !origin.host().realm().equals(fields.originRealm())) {
-      origin = origins.of(fields, opened().origin, opened().description.tls());
+      origin = origins.of(fields, role, opened().origin, opened().description.tls());
       lastOrigin = origin;
     }
+    if (!origin.rule().has(role)) {
+      throw new DiameterException(Result.AUTHORIZATION_REJECTED);
+    }
+    if (role == Role.MME) {
+      origins.noteMme(origin);
+    }
     return origin;
+  }
+
+  /** Whether the allow list lets a request for this host leave by this connection. */
+  public boolean mayDeliver(String host, Application application) {
+    Role role = Handler.roleFor(application);
+    PeerRule rule = opened().origin.rule();
+    return rule.has(role)
+        && (host.equalsIgnoreCase(host())
+            || (origins.mayCarry(rule, opened().description.tls(), host)
+                && origins.ruleFor(host, rule).has(role)));
+  }
+
+  /**
+   * Whether an answer on this connection is the host's own word. A relay may have made it, or have
+   * taken the request to another host of the realm (RFC 6733 6.1.6).
+   */
+  public boolean isWordOf(Host host, Message answer) {
+    try {
+      return answer.avps().require(Avp.ORIGIN_HOST).identity().equalsIgnoreCase(host.name());
+    } catch (DiameterException nameless) {
+      return host.key() == peerHost().key();
+    }
+  }
+
+  public boolean isRelay() {
+    return origins.isRelay();
+  }
+
+  public RelayRecord relayRecord() {
+    return relayRecord;
   }
 
   /** The Route-Record AVP for a request that came this way. */
@@ -108,14 +159,6 @@ public final class PeerLink implements Peer.Handler {
 
   public boolean isGone() {
     return gone;
-  }
-
-  /** Checks that both the sender and any relay in between may use an application. */
-  public void authorise(Origin origin, Application application) {
-    Role role = Handler.roleFor(application);
-    if (!origin.rule().has(role) || !has(role)) {
-      throw new DiameterException(Result.AUTHORIZATION_REJECTED);
-    }
   }
 
   /** Counts a request as under way, which holds off a graceful close. */
@@ -149,16 +192,22 @@ public final class PeerLink implements Peer.Handler {
 
   /** Names a host that has refused a notice, at most once a minute. */
   public void onRefusal(Host host, Command command, Result result) {
+    logRefusal("Peer " + host.name() + " refused", command, result);
+  }
+
+  /** Likewise for one in whose place another has answered. */
+  public void onStrayAnswer(Host host, Message answer) {
+    logRefusal(
+        "In place of " + host.name() + ", another host answered",
+        answer.command(),
+        Result.orNone(answer));
+  }
+
+  private void logRefusal(String who, Command command, Result result) {
     if (peers.nowNanos() - refusalLoggedNanos >= REFUSAL_LINE_NANOS) {
       refusalLoggedNanos = peers.nowNanos();
-      peers
-          .log()
-          .add(
-              "Peer %s refused our %s with %s"
-                  .formatted(
-                      host.name(),
-                      command.abbreviation(),
-                      result.equals(Result.NONE) ? "no result" : result));
+      Object code = result.equals(Result.NONE) ? "no result" : result;
+      peers.log().add(who + " our " + command.abbreviation() + " with " + code);
     }
   }
 
@@ -167,7 +216,7 @@ public final class PeerLink implements Peer.Handler {
     return takes(application, false);
   }
 
-  boolean takes(Application application, boolean evenIfBehind) {
+  public boolean takes(Application application, boolean evenIfBehind) {
     return peer.isOpen()
         && (evenIfBehind || connection.isWritable())
         && !awaited.isFull()
@@ -184,20 +233,10 @@ public final class PeerLink implements Peer.Handler {
     awaited.add(request, subscriber, peers.nowNanos(), done);
   }
 
-  /** Whether the host is the peer, or has been seen behind it. */
-  public boolean leadsTo(long hostKey) {
-    return origins.has(hostKey);
-  }
-
-  public void noteMme(Origin origin) {
-    origins.noteMme(origin);
-  }
-
-  /** The MMEs here: those that have sent a ULR, and the peer if it speaks S6a and is no relay. */
+  /** The MMEs here: those that have asked over S6a, and the peer if it may and is no relay. */
   public List<Host> mmes() {
-    RemoteNode remote = opened().remote;
     boolean direct =
-        has(Role.MME) && !remote.relay() && remote.applications().contains(Application.S6A);
+        has(Role.MME) && !isRelay() && opened().remote.applications().contains(Application.S6A);
     return origins.mmes(origin -> direct && origin.hostKey() == opened().origin.hostKey());
   }
 
@@ -296,6 +335,9 @@ public final class PeerLink implements Peer.Handler {
     if (opened != null && peers.sendsAway(host())) {
       peer.disconnect(CutOff.REASON);
     }
+    if (dialled != null && !peers.settings().dial().contains(dialled)) {
+      peer.disconnect("its entry under dial has changed");
+    }
     if (opened != null && wasHeldUp != peer.isHeldUp()) {
       wasHeldUp = !wasHeldUp;
       peers.log().add("Peer " + host() + (wasHeldUp ? " is held up" : " is prompt again"));
@@ -358,16 +400,16 @@ public final class PeerLink implements Peer.Handler {
 
   private void adopt(RemoteNode remote) {
     PeerRule rule = Objects.requireNonNull(peers.settings().ruleFor(remote.host()));
-    Origin origin = origins.adopt(new Host(remote.host(), remote.realm()), rule);
     boolean tls = !connection.certifiedNames().isEmpty();
-    var description = new AgentMetrics.OpenPeer(remote.host(), remote.realm(), remote.relay(), tls);
+    // A proxy offers only what it serves (RFC 6733 2.8.2), and a wildcard may cover MMEs as well.
+    boolean relay = rule.has(Role.RELAY) && (remote.relay() || !rule.isWildcard());
+    Origin origin = origins.adopt(new Host(remote.host(), remote.realm()), rule, tls, relay);
+    var description = new AgentMetrics.OpenPeer(remote.host(), remote.realm(), relay, tls);
     opened = new Opened(remote, origin, peers.metrics().forPeer(remote.host()), description);
     peer.setStrictWatchdog(rule.strictWatchdog());
+    peer.setWatchdogNanos(peers.localNode().watchdogNanos());
     lastOrigin = null;
     routeRecord = new MessageWriter().putText(Avp.ROUTE_RECORD, remote.host()).toBytes();
-    if (remote.relay() && rule.has(Role.RELAY)) {
-      peers.client().reaches(id, ToNode.Reaches.ANY_HOST);
-    }
   }
 
   private Opened opened() {

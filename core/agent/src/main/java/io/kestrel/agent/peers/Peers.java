@@ -1,6 +1,7 @@
 package io.kestrel.agent.peers;
 
 import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.settings.DialledPeer;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.agent.watch.EventLog;
 import io.kestrel.agent.watch.Traces;
@@ -10,8 +11,6 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.diameter.peer.LocalNode;
 import io.kestrel.diameter.peer.Peer;
-import io.kestrel.protocol.Hashes;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -30,7 +29,6 @@ public final class Peers {
   }
 
   private static final int MAX_CALLERS = 1024;
-  private static final int MAX_WAYS = 4096;
 
   private final Map<Long, PeerLink> links = new LinkedHashMap<>();
 
@@ -39,9 +37,7 @@ public final class Peers {
 
   private final Set<PeerLink> admitted = new HashSet<>();
 
-  /** The connections that lead to each host that was asked for lately. */
-  private final Map<String, List<PeerLink>> ways = new HashMap<>();
-
+  private final Ways ways = new Ways();
   private final CutOff cutOff = new CutOff();
   private final NodeClient client;
   private final AgentMetrics metrics;
@@ -51,6 +47,7 @@ public final class Peers {
   private final Requests requests;
   private AgentSettings settings;
   private boolean stopping;
+  private volatile boolean drained;
 
   public Peers(
       AgentSettings settings,
@@ -70,7 +67,7 @@ public final class Peers {
   }
 
   public Connection.Listener accept(Connection connection) {
-    return add(connection, "");
+    return add(connection, null);
   }
 
   public @Nullable PeerLink find(long id) {
@@ -82,23 +79,8 @@ public final class Peers {
     return links.values().stream().filter(PeerLink::isOpen).toList();
   }
 
-  /** A connection that leads to a host and can take a request now. */
-  public @Nullable PeerLink toward(String host, Application application, boolean evenIfBehind) {
-    List<PeerLink> leading = ways.get(host);
-    if (leading == null) {
-      long hostKey = Hashes.hostKey(host);
-      leading = links.values().stream().filter(link -> link.leadsTo(hostKey)).toList();
-      if (ways.size() >= MAX_WAYS) {
-        forgetWays();
-      }
-      ways.put(host, leading);
-    }
-    for (int i = 0; i < leading.size(); i++) {
-      if (leading.get(i).takes(application, evenIfBehind)) {
-        return leading.get(i);
-      }
-    }
-    return null;
+  public Ways ways() {
+    return ways;
   }
 
   public List<AgentMetrics.OpenPeer> describe() {
@@ -108,6 +90,7 @@ public final class Peers {
   public void poll() {
     cutOff.observe(client.reachesAnOwner(), nowNanos());
     List.copyOf(links.values()).forEach(PeerLink::poll);
+    drained = stopping && links.values().stream().allMatch(this::isRouteTarget);
   }
 
   public void reconfigure(AgentSettings settings) {
@@ -115,9 +98,23 @@ public final class Peers {
     links.values().forEach(PeerLink::review);
   }
 
-  /** Sends every peer a DPR. Each connection closes once it has nothing under way. */
+  /**
+   * Sends a DPR to every peer but the routes' targets, which the others' last requests still need.
+   * Each connection closes once it has nothing under way.
+   */
   public void stop() {
     stopping = true;
+    links.values().stream()
+        .filter(link -> !isRouteTarget(link))
+        .forEach(link -> link.peer().disconnect());
+  }
+
+  /** Whether it is stopping, and only the routes' targets are left. Any thread may ask. */
+  public boolean isDrained() {
+    return drained;
+  }
+
+  public void stopRouteTargets() {
     links.values().forEach(link -> link.peer().disconnect());
   }
 
@@ -141,14 +138,14 @@ public final class Peers {
     return client.nowNanos();
   }
 
-  /** {@code dialledHost} is empty for a connection that was accepted. */
-  Peer add(Connection connection, String dialledHost) {
+  /** {@code dialled} is null for a connection that was accepted. */
+  Peer add(Connection connection, @Nullable DialledPeer dialled) {
     long id = random.nextLong(1, 1L << 60);
-    PeerLink link = new PeerLink(this, id, connection, dialledHost, random);
+    PeerLink link = new PeerLink(this, id, connection, dialled, random);
     links.put(id, link);
     if (stopping) {
       link.peer().disconnect();
-    } else if (!dialledHost.isEmpty()) {
+    } else if (dialled != null) {
       link.peer().initiate();
     } else {
       awaitCer(link);
@@ -183,14 +180,20 @@ public final class Peers {
 
   void remove(PeerLink link) {
     links.remove(link.id());
-    forgetWays();
     callers.remove(link);
-    admitted.remove(link);
+    if (admitted.remove(link)) {
+      forgetWays(link);
+    }
+  }
+
+  void forgetWays(PeerLink link) {
+    ways.remove(link);
     client.disconnected(link.id());
   }
 
-  void forgetWays() {
-    ways.clear();
+  private boolean isRouteTarget(PeerLink link) {
+    return link.isOpen()
+        && settings.routes().stream().flatMap(route -> route.via().stream()).anyMatch(link::isWith);
   }
 
   boolean wantsConnectionTo(String host) {

@@ -55,7 +55,7 @@ public final class Redialler {
         peer,
         connection -> {
           state.dialling = false;
-          return peers.add(connection, peer.host());
+          return peers.add(connection, peer);
         },
         reason -> {
           state.dialling = false;

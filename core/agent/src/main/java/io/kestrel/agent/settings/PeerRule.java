@@ -66,9 +66,13 @@ public record PeerRule(
     return roles.contains(role);
   }
 
+  public boolean isWildcard() {
+    return host.startsWith("*");
+  }
+
   public boolean matches(String name) {
     int suffix = host.length() - 1;
-    return host.startsWith("*")
+    return isWildcard()
         ? name.regionMatches(true, name.length() - suffix, host, 1, suffix)
         : host.equalsIgnoreCase(name);
   }

@@ -26,6 +26,14 @@ public record Route(String realm, String firstImsi, String lastImsi, List<String
     Checks.require(!via.isEmpty(), "give a route at least one peer");
   }
 
+  public boolean isByImsi() {
+    return realm.isEmpty();
+  }
+
+  public boolean leadsTo(String host) {
+    return via.stream().anyMatch(host::equalsIgnoreCase);
+  }
+
   /** The IMSI is {@link Digits#NONE} if the request has none. */
   public boolean matches(String destinationRealm, long imsi) {
     if (!realm.isEmpty()) {

@@ -83,6 +83,10 @@ public final class Peer implements Connection.Listener {
   private State state = State.WAIT_CER;
   private long deadlineNanos;
   private int hopByHopId;
+
+  /** The watchdog counts on a DWR that the gap for a strict peer has held back so far. */
+  private boolean owesProbe;
+
   private String dprReason = "it sent a DPR";
   private @Nullable String closeReason;
 
@@ -137,6 +141,7 @@ public final class Peer implements Connection.Listener {
   /** Asks whether the peer's messages still get through, unless that was shown or asked lately. */
   public void probe(long gapNanos) {
     if (state == State.OPEN && echo.isDue(gapNanos, clock.getAsLong())) {
+      owesProbe = false;
       beginRequest(Command.DEVICE_WATCHDOG);
       echo.onWatchdogRequest(hopByHopId, clock.getAsLong());
       send();
@@ -151,6 +156,11 @@ public final class Peer implements Connection.Listener {
   /** Keeps DWRs as far apart as RFC 3539 3.4.1 asks. */
   public void setStrictWatchdog(boolean strict) {
     echo.setStrict(strict);
+  }
+
+  /** Changes Tw. */
+  public void setWatchdogNanos(long nanos) {
+    watchdog.setInterval(nanos, clock.getAsLong());
   }
 
   /** The message in hand answers a request that the handler sent at this time. */
@@ -181,8 +191,11 @@ public final class Peer implements Connection.Listener {
     if (state == State.OPEN) {
       switch (watchdog.poll(nowNanos)) {
         case NONE -> {}
-        case PROBE -> probe(0);
+        case PROBE -> owesProbe = true;
         case CLOSE -> reset("it was silent for three watchdog periods");
+      }
+      if (owesProbe) {
+        probe(0);
       }
     } else if (state == State.DRAINING && handler.isIdle()) {
       close(dprReason);
@@ -323,6 +336,7 @@ public final class Peer implements Connection.Listener {
         }
       }
       case DEVICE_WATCHDOG -> {
+        owesProbe = false;
         watchdog.onWatchdogAnswer();
         echo.onWatchdogAnswer(answer.hopByHopId(), clock.getAsLong());
       }

@@ -12,8 +12,8 @@ final class Watchdog {
 
   private static final long JITTER_NANOS = 2_000_000_000L;
 
-  private final long intervalNanos;
   private final RandomGenerator random;
+  private long intervalNanos;
   private long periodNanos;
   private long startedNanos;
   private boolean pending;
@@ -23,6 +23,13 @@ final class Watchdog {
     this.intervalNanos = intervalNanos;
     this.random = random;
     restart(nowNanos);
+  }
+
+  void setInterval(long nanos, long nowNanos) {
+    if (nanos != intervalNanos) {
+      intervalNanos = nanos;
+      restart(nowNanos);
+    }
   }
 
   void onMessage(long nowNanos) {

@@ -14,12 +14,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** The links to agents of all sites, and which Diameter peers each can reach. */
 public final class Agents {
+  /** The bound on what is remembered of relays. Forgetting costs only some copies in vain. */
+  private static final int MAX_REMEMBERED = 4096;
+
   private final class Agent {
     final Link link;
     final PeerClock clock = new PeerClock();
@@ -40,12 +44,19 @@ public final class Agents {
   public static final class Route {
     private final Agent agent;
     private final long connection;
+    private final long peerKey;
     private final LongHashSet hostKeys = new LongHashSet();
+
+    /** By host, the number of the last failure to deliver. A later one has a higher number. */
+    private final Long2LongHashMap misses = new Long2LongHashMap(0);
+
+    private boolean mayRelay;
 
     /** Random, so that no later route has it, at this shard or any other. */
     private final long id;
 
-    private Route(Agent agent, long connection, long id) {
+    private Route(Agent agent, long connection, long peerKey, long id) {
+      this.peerKey = peerKey;
       this.agent = agent;
       this.connection = connection;
       this.id = id;
@@ -61,6 +72,11 @@ public final class Agents {
       return agent.isUsable();
     }
 
+    /** Whether its relay has failed to deliver to the host, and has not succeeded since. */
+    public boolean hasMissed(long hostKey) {
+      return doubt(hostKey) > 0;
+    }
+
     public void deliver(
         int partition, long copyId, long deadlineNanos, long imsi, Host target, Notice notice) {
       agent.link.send(
@@ -72,6 +88,10 @@ public final class Agents {
               imsi,
               isRelayed() ? target : null,
               notice));
+    }
+
+    private long doubt(long hostKey) {
+      return hostKey == peerKey ? -1 : misses.get(hostKey);
     }
 
     private boolean isRelayed() {
@@ -87,7 +107,11 @@ public final class Agents {
   /** This site's agents come first in each list. */
   private final Long2ObjectHashMap<List<Route>> byHost = new Long2ObjectHashMap<>();
 
+  /** The peers that have carried other hosts, and so may lead anywhere after a reconnection. */
+  private final LongHashSet relays = new LongHashSet();
+
   private long linksOpened;
+  private long lastMiss;
 
   public Agents(Context context) {
     this.context = context;
@@ -123,14 +147,41 @@ public final class Agents {
       route = null;
     }
     if (route == null) {
-      route = new Route(agent, reaches.connection(), context.random.nextLong(1, 1L << 59) << 1);
+      long id = context.random.nextLong(1, 1L << 59) << 1;
+      route = new Route(agent, reaches.connection(), reaches.hostKey(), id);
       byId.put(route.id, route);
       byConnection.put(route.connection, route);
       agent.routes.add(route);
     }
-    if (route.hostKeys.add(reaches.hostKey())) {
-      List<Route> routes = byHost.computeIfAbsent(reaches.hostKey(), _ -> new ArrayList<>());
-      routes.add(link.peer().site() == context.site() ? 0 : routes.size(), route);
+    if (reaches.hostKey() == ToNode.Reaches.MAY_RELAY) {
+      route.mayRelay = true;
+      if (relays.contains(route.peerKey)) {
+        add(route, ToNode.Reaches.ANY_HOST);
+      }
+    } else {
+      add(route, reaches.hostKey());
+      if (reaches.hostKey() != route.peerKey && !relays.contains(route.peerKey)) {
+        noteRelay(route.peerKey);
+      }
+    }
+  }
+
+  /** The fault is most likely beyond the relay, so it counts against all its connections. */
+  public void onTried(ToNode.Tried tried) {
+    Route route = byConnection.get(tried.connection());
+    if (route == null) {
+      return;
+    }
+    lastMiss += 2;
+    for (Route each : routesWith(route.peerKey)) {
+      if (each.misses.size() > MAX_REMEMBERED) {
+        each.misses.clear();
+      }
+      if (tried.reached()) {
+        each.misses.remove(tried.hostKey());
+      } else {
+        each.misses.put(tried.hostKey(), each.equals(route) ? lastMiss : lastMiss - 1);
+      }
     }
   }
 
@@ -168,10 +219,23 @@ public final class Agents {
     return byId.get(name & ~Carrier.RELAYED);
   }
 
-  /** A usable way to a host, or else to a relay. Each attempt starts from another one. */
+  /**
+   * The best usable way to a host: its own connection, a relay that has carried it, any other
+   * relay, and last the relay whose failure is oldest. Attempts take equals in turn.
+   */
   public @Nullable Route toward(long hostKey, int attempt) {
-    Route direct = pick(byHost.get(hostKey), attempt);
-    return direct != null ? direct : pick(byHost.get(ToNode.Reaches.ANY_HOST), attempt);
+    Route seen = pick(hostKey, hostKey, attempt);
+    if (seen != null && !seen.hasMissed(hostKey)) {
+      return seen;
+    }
+    Route any = pick(ToNode.Reaches.ANY_HOST, hostKey, attempt);
+    return seen == null || (any != null && any.doubt(hostKey) < seen.doubt(hostKey)) ? any : seen;
+  }
+
+  /** Whether this route's relay has lost the host, which has been heard by a sound other way. */
+  public boolean hasMovedFrom(Route route, long hostKey) {
+    Route seen = route.hasMissed(hostKey) ? pick(hostKey, hostKey, 0) : null;
+    return seen != null && seen.peerKey != route.peerKey && !seen.hasMissed(hostKey);
   }
 
   /** Whether an agent of a site is heard, and knows a way to the host. */
@@ -184,14 +248,41 @@ public final class Agents {
     return false;
   }
 
-  private static @Nullable Route pick(@Nullable List<Route> routes, int attempt) {
-    for (int i = 0; routes != null && i < routes.size(); i++) {
+  private @Nullable Route pick(long listedUnder, long hostKey, int attempt) {
+    List<Route> routes = byHost.getOrDefault(listedUnder, List.of());
+    Route best = null;
+    for (int i = 0; i < routes.size(); i++) {
       Route route = routes.get((attempt + i) % routes.size());
-      if (route.agent.isUsable()) {
-        return route;
+      if (route.isUsable() && (best == null || route.doubt(hostKey) < best.doubt(hostKey))) {
+        best = route;
       }
     }
-    return null;
+    return best;
+  }
+
+  private void add(Route route, long hostKey) {
+    if (route.hostKeys.add(hostKey)) {
+      List<Route> routes = byHost.computeIfAbsent(hostKey, _ -> new ArrayList<>());
+      routes.add(route.agent.link.peer().site() == context.site() ? 0 : routes.size(), route);
+    }
+  }
+
+  private void noteRelay(long peerKey) {
+    if (relays.size() >= MAX_REMEMBERED) {
+      relays.clear();
+    }
+    relays.add(peerKey);
+    for (Route route : routesWith(peerKey)) {
+      if (route.mayRelay) {
+        add(route, ToNode.Reaches.ANY_HOST);
+      }
+    }
+  }
+
+  private List<Route> routesWith(long peerKey) {
+    return byHost.getOrDefault(peerKey, List.of()).stream()
+        .filter(route -> route.peerKey == peerKey)
+        .toList();
   }
 
   private void remove(Route route) {

@@ -111,6 +111,9 @@ public final class Deliveries implements OwedNotices.Listener {
     if (route == null && anyRoute) {
       route = agents.toward(table.target(row).key(), 0);
     }
+    if (route != null && agents.hasMovedFrom(route, table.target(row).key())) {
+      route = null;
+    }
     // The entry was not yet committed when the replica was last known to be current.
     long leftNanos = context.timings.answerNanos() - log.stalenessNanos();
     if (route == null || !route.isUsable() || leftNanos <= 0) {
@@ -222,6 +225,7 @@ public final class Deliveries implements OwedNotices.Listener {
     Agents.Route own = agents.route(Carrier.route(table.carrier(row)));
     return own != null
             && own.isUsable()
+            && !own.hasMissed(table.target(row).key())
             && (attempt == 0 || table.answerIndex(row) > log().quietIndex())
         ? own
         : agents.toward(table.target(row).key(), attempt);

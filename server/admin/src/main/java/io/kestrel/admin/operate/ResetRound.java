@@ -1,6 +1,7 @@
 package io.kestrel.admin.operate;
 
 import io.kestrel.admin.cluster.AgentThread;
+import io.kestrel.agent.Migration;
 import io.kestrel.agent.Reset;
 import io.kestrel.api.ResetResult;
 import io.kestrel.diameter.Result;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One agent's Reset: first to the MMEs that it has seen, then through its relays to the others. */
 final class ResetRound {
@@ -24,6 +26,8 @@ final class ResetRound {
   /** By host key, the outcome that says most. */
   private final Map<Long, Reset.Outcome> outcomes = new LinkedHashMap<>();
 
+  private List<Host> known = List.of();
+  private List<Host> formerHsses = List.of();
   private boolean justSent;
 
   ResetRound(List<AgentThread> threads, List<String> prefixes, Duration gap) {
@@ -33,9 +37,19 @@ final class ResetRound {
   }
 
   /** A relay that has reconnected shows none of its MMEs, so the cluster's list is needed. */
-  ResetResult run(List<Host> known) throws InterruptedException {
+  ResetResult run(List<Host> registered) throws InterruptedException {
+    List<Migration.Seen> seen = prefixes.isEmpty() ? List.of() : askForMigration();
+    formerHsses =
+        distinct(
+            Stream.concat(
+                seen.stream().flatMap(each -> each.answered().stream()),
+                seen.stream().flatMap(each -> each.configured().stream())));
+    known =
+        distinct(
+            Stream.concat(
+                registered.stream(), seen.stream().flatMap(each -> each.mmes().stream())));
     send(List.of());
-    List<Host> unseen = known.stream().filter(mme -> !hasAnswered(mme)).toList();
+    List<Host> unseen = tried().stream().filter(mme -> !hasAnswered(mme)).toList();
     if (!unseen.isEmpty()) {
       send(unseen);
     }
@@ -56,15 +70,32 @@ final class ResetRound {
     return result;
   }
 
+  /** Every MME that may have phones of this Reset, whether it was reached or not. */
   List<Host> tried() {
-    return outcomes.values().stream().map(Reset.Outcome::mme).toList();
+    return distinct(
+        Stream.concat(known.stream(), outcomes.values().stream().map(Reset.Outcome::mme)));
+  }
+
+  private List<Migration.Seen> askForMigration() {
+    return threads.stream()
+        .map(thread ->
+            CompletableFuture.supplyAsync(thread.agent()::migration, thread.executor()).join())
+        .toList();
+  }
+
+  private static List<Host> distinct(Stream<Host> hosts) {
+    return List.copyOf(
+        hosts
+            .collect(
+                Collectors.toMap(Host::key, host -> host, (first, _) -> first, LinkedHashMap::new))
+            .values());
   }
 
   /** One thread after another, so that the pace holds for the whole agent. */
   private void send(List<Host> throughRelays) throws InterruptedException {
     for (AgentThread thread : threads) {
       Thread.sleep(justSent ? gap : Duration.ZERO);
-      var order = new Reset.Order(prefixes, gap, throughRelays, confirmedKeys());
+      var order = new Reset.Order(prefixes, gap, throughRelays, confirmedKeys(), formerHsses);
       var done = new CompletableFuture<List<Reset.Outcome>>();
       thread.executor().execute(() -> thread.agent().reset(order, done::complete));
       List<Reset.Outcome> round = done.join();
@@ -86,17 +117,17 @@ final class ResetRound {
 
   private boolean hasAnswered(Host mme) {
     Reset.Outcome outcome = outcomes.get(mme.key());
-    return outcome != null && outcome.result().filter(result -> !isUndelivered(result)).isPresent();
-  }
-
-  private static boolean isUndelivered(Result result) {
-    return result.equals(Result.UNABLE_TO_DELIVER) || result.equals(Result.REALM_NOT_SERVED);
+    return outcome != null
+        && outcome.result().filter(result -> !Reset.isUndelivered(result)).isPresent();
   }
 
   private static String explain(Result result) {
     if (result.equals(Result.COMMAND_UNSUPPORTED)) {
       return result + ", it does not support Reset";
     }
-    return isUndelivered(result) ? result + ", a relay has no way to it" : result.toString();
+    if (result.equals(Result.NONE)) {
+      return "its answer had no result";
+    }
+    return Reset.isUndelivered(result) ? result + ", a relay has no way to it" : result.toString();
   }
 }

@@ -1,0 +1,81 @@
+package io.kestrel.agent;
+
+import io.kestrel.agent.peers.PeerLink;
+import io.kestrel.agent.peers.Peers;
+import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.settings.PeerRule;
+import io.kestrel.agent.settings.Role;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.DiameterException;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Host;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * What one thread has seen of the registrations at the HSS that we replace. The Reset of a range
+ * that has moved must reach their MMEs, in that HSS's name (TS 29.272 5.2.4.1.2).
+ */
+public final class Migration {
+  private static final int MAX_MMES = 4096;
+  private static final int MAX_NAMES = 64;
+
+  /**
+   * A copy for another thread.
+   *
+   * @param answered the names in which ULRs were answered
+   * @param configured the peers that may have answered before this process started
+   */
+  public record Seen(List<Host> mmes, List<Host> answered, List<Host> configured) {}
+
+  private final Set<Host> mmes = new LinkedHashSet<>();
+  private final Set<Host> answered = new LinkedHashSet<>();
+  private final Peers peers;
+
+  Migration(Peers peers) {
+    this.peers = peers;
+  }
+
+  void noteMme(Host mme) {
+    if (mmes.size() < MAX_MMES) {
+      mmes.add(mme);
+    }
+  }
+
+  void noteUla(Message ula) {
+    if (answered.size() < MAX_NAMES && Result.orNone(ula).isSuccess()) {
+      try {
+        answered.add(
+            new Host(
+                ula.avps().require(Avp.ORIGIN_HOST).identity(),
+                ula.avps().require(Avp.ORIGIN_REALM).identity()));
+      } catch (DiameterException nameless) {
+        // The MME has then stored no name either.
+      }
+    }
+  }
+
+  Seen seen() {
+    AgentSettings settings = peers.settings();
+    Stream<Host> listed =
+        settings.peers().stream()
+            .filter(rule -> !rule.isWildcard())
+            .map(rule -> new Host(rule.host(), settings.realm()));
+    return new Seen(
+        List.copyOf(mmes),
+        List.copyOf(answered),
+        Stream.concat(peers.open().stream().map(PeerLink::peerHost), listed)
+            .filter(host -> isFormerHss(host.name(), settings))
+            .toList());
+  }
+
+  private static boolean isFormerHss(String host, AgentSettings settings) {
+    PeerRule rule = settings.ruleFor(host);
+    return rule != null
+        && rule.roles().equals(Set.of(Role.HSS))
+        && settings.routes().stream().noneMatch(route -> !route.isByImsi() && route.leadsTo(host));
+  }
+}

@@ -1,0 +1,53 @@
+package io.kestrel.agent.peers;
+
+import io.kestrel.client.NodeClient;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Which hosts a relay fails to deliver to. The shards are told, and then try other relays. */
+public final class RelayRecord {
+  private static final int MAX_HOSTS = 4096;
+
+  /** Failures come in bursts, and each report goes to every shard. */
+  private static final long REPORT_GAP_NANOS = 1_000_000_000L;
+
+  private record Last(boolean reached, long nanos) {}
+
+  private final Map<Long, Last> hosts = new HashMap<>();
+  private final NodeClient client;
+  private final long connection;
+
+  RelayRecord(NodeClient client, long connection) {
+    this.client = client;
+    this.connection = connection;
+  }
+
+  /** The host itself has answered through this connection. */
+  public void onReached(long hostKey) {
+    Last last = note(hostKey, true);
+    if (!last.reached) {
+      client.tried(connection, hostKey, true);
+    }
+  }
+
+  /** A request of this time did not get the host's answer. An answer since then outweighs that. */
+  public void onMissed(long hostKey, long sentNanos) {
+    Last last = hosts.get(hostKey);
+    if (last == null
+        || (last.reached
+            ? sentNanos - last.nanos >= 0
+            : client.nowNanos() - last.nanos >= REPORT_GAP_NANOS)) {
+      note(hostKey, false);
+      client.tried(connection, hostKey, false);
+    }
+  }
+
+  /** Returns the earlier news. With none, another connection of this relay may have failed. */
+  private Last note(long hostKey, boolean reached) {
+    if (hosts.size() > MAX_HOSTS) {
+      hosts.clear();
+    }
+    Last last = hosts.put(hostKey, new Last(reached, client.nowNanos()));
+    return last == null ? new Last(false, 0) : last;
+  }
+}

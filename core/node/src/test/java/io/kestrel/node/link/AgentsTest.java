@@ -1,0 +1,96 @@
+package io.kestrel.node.link;
+
+import static io.kestrel.protocol.ToNode.Reaches.ANY_HOST;
+import static io.kestrel.protocol.ToNode.Reaches.MAY_RELAY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Link;
+import io.kestrel.node.context.Context;
+import io.kestrel.protocol.Timings;
+import io.kestrel.protocol.ToNode;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AgentsTest implements Link {
+  private static final long MME = 100;
+  private static final long DRA1 = 101;
+  private static final long DRA2 = 102;
+
+  private final Agents agents =
+      new Agents(
+          new Context(
+              new Endpoint(Endpoint.Role.NODE, 0, 1, 0), Timings.DEFAULT, new SplittableRandom(1)));
+
+  @BeforeEach
+  void open() {
+    agents.onOpen(this);
+    agents.onHeartbeat(this, 0);
+  }
+
+  @Test
+  void aRelayThatHasLostAHostGivesWayWithAllItsConnections() {
+    connect(1, DRA1, ANY_HOST, MME);
+    connect(2, DRA1, ANY_HOST, MME);
+    connect(3, DRA2, ANY_HOST);
+    assertThat(agents.toward(MME, 0)).isIn(route(1), route(2));
+    agents.onTried(new ToNode.Tried(1, MME, false));
+    assertThat(agents.toward(MME, 0)).isEqualTo(route(3));
+    agents.onTried(new ToNode.Tried(3, MME, false));
+    assertThat(agents.toward(MME, 0)).as("the oldest failure").isEqualTo(route(2));
+    connect(4, MME);
+    assertThat(agents.toward(MME, 1)).isEqualTo(route(4));
+  }
+
+  @Test
+  void firstCopiesLeaveARelayOnlyForOneBehindWhichTheHostWasHeard() {
+    connect(1, DRA1, ANY_HOST, MME);
+    connect(2, DRA2, ANY_HOST);
+    agents.onTried(new ToNode.Tried(1, MME, false));
+    assertThat(agents.hasMovedFrom(route(1), MME)).isFalse();
+    connect(2, MME);
+    assertThat(agents.hasMovedFrom(route(1), MME)).isTrue();
+    agents.onTried(new ToNode.Tried(1, MME, true));
+    assertThat(agents.hasMovedFrom(route(1), MME)).isFalse();
+  }
+
+  @Test
+  void aPeerThatHasCarriedAHostIsStillARelayAfterItReconnectsUnlessItLostTheRole() {
+    connect(1, DRA2, MAY_RELAY);
+    connect(2, DRA1, MAY_RELAY, MME);
+    agents.onDisconnected(2);
+    connect(3, DRA1);
+    assertThat(agents.toward(MME, 0)).isNull();
+    connect(4, DRA1, MAY_RELAY);
+    assertThat(agents.toward(MME, 0)).isEqualTo(route(4));
+  }
+
+  private void connect(long connection, long... hostKeys) {
+    for (long hostKey : hostKeys) {
+      agents.onReaches(this, new ToNode.Reaches(connection, hostKey));
+    }
+  }
+
+  private Agents.Route route(long connection) {
+    return Objects.requireNonNull(agents.route(agents.routeOf(connection)));
+  }
+
+  @Override
+  public Endpoint peer() {
+    return new Endpoint(Endpoint.Role.AGENT, 0, 1, 0);
+  }
+
+  @Override
+  public void send(Encodable message) {}
+
+  @Override
+  public boolean isWritable() {
+    return true;
+  }
+
+  @Override
+  public void close() {}
+}
