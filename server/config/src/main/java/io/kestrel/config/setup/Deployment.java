@@ -93,7 +93,7 @@ public final class Deployment {
     List<Member> added = new ArrayList<>();
     for (Member member : cluster.members()) {
       if (!Files.exists(processFile(member))) {
-        add(member, cluster, layout);
+        add(member, cluster, known, layout);
         added.add(member);
       }
       if (member.hasAgent()) {
@@ -261,10 +261,10 @@ public final class Deployment {
     PrivateFiles.write(authority.resolve(CLUSTER), clusterText);
   }
 
-  private void add(Member member, ClusterConfig cluster, Layout layout)
+  private void add(Member member, ClusterConfig cluster, List<Member> known, Layout layout)
       throws IOException, GeneralSecurityException {
     List<Path> masterKeys =
-        member.isNode() ? handOut(member, nodeSecrets(cluster.members())).masterKeys() : List.of();
+        member.isNode() ? handOut(member, nodeSecrets(known)).masterKeys() : List.of();
     handOut(member, authority, List.of(CA));
     var process =
         new ProcessConfig(

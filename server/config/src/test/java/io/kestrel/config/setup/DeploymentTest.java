@@ -213,6 +213,18 @@ class DeploymentTest {
   }
 
   @Test
+  void noRetiredMasterKeyReturnsWhenEveryHostChanges() throws Exception {
+    Path key = deployment.addMasterKey().getFileName();
+    edit("a-node1.yaml", "(?m)^.*master-1-.*\n", "");
+    Files.writeString(
+        clusterFile, Files.readString(clusterFile).replace("192.0.2.", "198.51.100."));
+    update();
+    Path moved = dir.resolve("out/hosts/198.51.100.11");
+    assertThat(ProcessConfig.read(moved.resolve("a-node1.yaml")).masterKeys())
+        .containsExactly(moved.resolve(key));
+  }
+
+  @Test
   void aNewAgentGetsNoRetiredTokenOrBackupKey() throws Exception {
     edit("a-agent1.yaml", "admin.token", "second.token");
     Files.writeString(host.resolve("second.token"), "new token");
