@@ -7,7 +7,7 @@
 **Cause.** A working link counted as a replica that is heard. A full node keeps its links, and a hung one even answers appends, but neither can grant a generation.
 
 **Fix.** A heartbeat says whether its shard can write. A replica that cannot, or that is still asking for a generation, counts as silent towards a suspension, and is not readmitted. A waiver still needs
-true silence, since such a node's disk is whole.
+true silence, since such a node's disk is whole. Until the suspension, RECOVERY_BLOCKED names the node and its disk.
 
 **Cost.** The price of any suspension now also applies to a sick site: if a second site is lost, the partition waits for it, even once the first has room again.
 

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,8 @@ final class Partitions implements Replay {
 
   private final Decoder record = new Decoder();
   private boolean full;
+  private boolean discarded;
+  private boolean keyChanged;
 
   Partitions(Services shard, Store store) {
     this.shard = shard;
@@ -83,6 +86,11 @@ final class Partitions implements Replay {
     shard.applies.run();
   }
 
+  @Override
+  public boolean hasDiscarded() {
+    return discarded;
+  }
+
   void start(boolean vouched) {
     checkpointedAt.clear();
     hosted.forEach(partition -> partition.start(vouched));
@@ -102,7 +110,11 @@ final class Partitions implements Replay {
     // full disk has dropped.
     if (full != shard.log.isFull()) {
       full = !full;
-      rewriteFiles();
+      renewFiles();
+    }
+    if ((full || keyChanged) && hasRecovered()) {
+      keyChanged = false;
+      store.deleteAside();
     }
     checkpoints.tick();
   }
@@ -122,8 +134,14 @@ final class Partitions implements Replay {
     }
   }
 
-  /** A batch begins a new segment of the log, and checkpoints behind it free all older files. */
+  /** Leaves no file under an earlier master key. */
   void rewriteFiles() {
+    keyChanged = true;
+    renewFiles();
+  }
+
+  /** A batch begins a new segment of the log, and checkpoints behind it free all older files. */
+  private void renewFiles() {
     store.endSegment();
     RecordKind.FILLER.write(0, NOTHING, shard.log);
     shard.log.afterFlush(checkpoints::rewriteAll);
@@ -154,6 +172,7 @@ final class Partitions implements Replay {
             }
           };
       if (!stays) {
+        discarded |= kind == RecordKind.REPLICA;
         remove(partition);
         leftovers.set(id);
       }
@@ -161,6 +180,13 @@ final class Partitions implements Replay {
     if (kind == RecordKind.CREATE) {
       add(new Partition(id, shard, before));
     }
+  }
+
+  /** Whether the other sites have given this shard all that it should hold, with none waived. */
+  private boolean hasRecovered() {
+    return IntStream.range(0, byId.length)
+            .noneMatch(id -> byId[id] == null && shard.placement.isHere(id))
+        && hosted.stream().noneMatch(one -> one.isRecovering() || one.replica.waivedSites() != 0);
   }
 
   private Partition create(int id) {
@@ -173,6 +199,9 @@ final class Partitions implements Replay {
 
   private void drop(Partition partition) {
     shard.context.count(Stat.REPLICAS_DROPPED);
+    if (partition.replica.isRecovering() && partition.replica.lastIndex() > 0) {
+      store.setAside(); // It was not released in this run, so nothing shows who else has its log.
+    }
     remove(partition);
     RecordKind.DROP.write(partition.id(), NOTHING, shard.log);
     shard.log.afterFlush(() -> store.deleteSnapshot(partition.id()));

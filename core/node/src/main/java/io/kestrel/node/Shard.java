@@ -60,6 +60,9 @@ public final class Shard implements Core {
     calls = new Calls(context, partitions, services.commons.lookahead);
     opened = store.open(partitions);
     opened.damage().forEach(log);
+    if (store.hasAside()) {
+      log.accept("the files named aside-* keep what this disk had before a repair");
+    }
     log.accept(
         "read "
             + partitions.all().size()

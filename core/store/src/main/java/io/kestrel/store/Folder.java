@@ -33,6 +33,9 @@ public interface Folder {
   /** Atomically replaces {@code to}. An open file stays open. */
   void rename(String from, String to) throws IOException;
 
+  /** Gives a file a second name, under which it outlives the first. */
+  void link(String name, String second) throws IOException;
+
   void delete(String name) throws IOException;
 
   /** Makes every creation, renaming and deletion durable. */

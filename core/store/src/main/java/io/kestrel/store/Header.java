@@ -90,7 +90,7 @@ record Header(
             in.getLong(),
             in.getLong(),
             in.getLong());
-    if (!header.fileName().equals(name)) {
+    if (!header.fileName().equals(Aside.originalName(name))) {
       throw new DamagedException(name + " was written as " + header.fileName());
     }
     return header;

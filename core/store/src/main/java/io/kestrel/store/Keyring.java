@@ -45,11 +45,12 @@ public final class Keyring {
   public boolean opensAll(Folder folder) throws IOException {
     for (String name : folder.list()) {
       try {
-        if (Kind.isEncrypted(name) && !keys.byId().containsKey(Header.read(folder, name).keyId())) {
+        if (Kind.isEncrypted(Aside.originalName(name))
+            && !keys.byId().containsKey(Header.read(folder, name).keyId())) {
           return false;
         }
       } catch (NoSuchFileException | DamagedException e) {
-        // It has just been deleted, or will be at the next start.
+        // It has just been deleted, or no key could open it.
       }
     }
     return true;

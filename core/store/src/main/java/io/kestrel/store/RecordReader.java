@@ -52,6 +52,24 @@ final class RecordReader implements Closeable {
     return null;
   }
 
+  /**
+   * Whether anything but zeros follows the frame at which {@link #next} has stopped. That frame is
+   * then more likely damaged than torn.
+   */
+  boolean hasMoreBehind() throws IOException {
+    if (fill(Integer.BYTES)) {
+      int length = FrameCipher.length(LittleEndian.getInt(sealed, start));
+      int frameBytes = length > FrameCipher.MAX_LENGTH ? 0 : length + FrameCipher.OVERHEAD_BYTES;
+      start = fill(frameBytes) ? start + frameBytes : end;
+    }
+    for (; fill(1); start++) {
+      if (sealed[start] != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether the mark of {@link RecordWriter#end} has been read. */
   boolean isWhole() {
     return whole;

@@ -16,4 +16,9 @@ public interface Replay {
 
   /** Numbers rise, with a gap where a damaged log was cut below a snapshot. */
   void batch(long number, Decoder records);
+
+  /** Whether it has discarded sound records, because they did not join on to what came before. */
+  default boolean hasDiscarded() {
+    return false;
+  }
 }

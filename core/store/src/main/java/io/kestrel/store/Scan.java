@@ -19,6 +19,7 @@ final class Scan {
   private final List<StoredFile> segments;
   private final List<StoredFile> snapshots;
   private long lastValid;
+  private boolean tailCut;
 
   /** Reads every header, so that a wrong key or version is found before anything is replayed. */
   Scan(Folder folder, Keyring keys) throws IOException {
@@ -81,6 +82,13 @@ final class Scan {
 
   List<String> damage() {
     return List.copyOf(damage);
+  }
+
+  /**
+   * Whether the last segment goes on behind a bad frame. Only a witness can tell if that counted.
+   */
+  boolean isTailCut() {
+    return tailCut;
   }
 
   List<StoredFile> segments() {
@@ -174,6 +182,7 @@ final class Scan {
       while (lastValid < last && (records = reader.next()) != null) {
         replay.batch(++lastValid, records);
       }
+      tailCut = last == Long.MAX_VALUE && reader.hasMoreBehind();
     }
   }
 }

@@ -25,6 +25,8 @@ public final class Store {
   private final Log log;
   private final Snapshots snapshots;
   private @Nullable SnapshotWriter lastBegun;
+  private boolean hasAside;
+  private boolean setAsideInThisRun;
 
   public Store(
       Folder folder,
@@ -70,6 +72,13 @@ public final class Store {
         // First, because the repairs below remove the evidence.
         witness.set(Slot.ID, 0);
       }
+      boolean discards =
+          !scan.damage().isEmpty() || (!vouched && (scan.isTailCut() || replay.hasDiscarded()));
+      if (discards) {
+        setAsideInThisRun = true;
+        Aside.keep(folder);
+      }
+      hasAside = !Aside.list(folder).isEmpty();
       repair(scan);
       return new Opened(vouched, log.lastBatch(), scan.damage());
     } catch (IOException e) {
@@ -126,6 +135,28 @@ public final class Store {
   /** Has the next batch begin a new segment, so that all before it can be deleted. */
   public void endSegment() {
     log.endSegment();
+  }
+
+  /** Keeps the present files under second names, unless this run has already done so. */
+  public void setAside() {
+    if (!setAsideInThisRun) {
+      setAsideInThisRun = true;
+      hasAside = true;
+      snapshotWorker.submit(() -> Aside.keep(folder));
+    }
+  }
+
+  public boolean hasAside() {
+    return hasAside;
+  }
+
+  /** Deletes all files that were ever set aside. */
+  public void deleteAside() {
+    if (hasAside) {
+      hasAside = false;
+      setAsideInThisRun = false;
+      snapshotWorker.submit(() -> Aside.delete(folder));
+    }
   }
 
   public void deleteSnapshot(int partition) {

@@ -132,6 +132,9 @@ public final class Checkpoints {
   public void tick() {
     Subject oldest = oldest();
     logBytes = oldest == null ? 0 : log.totalBytes() - oldest.mark().logBytes();
+    if (oldest == null && job == null) {
+      store.truncate(log.flushedNumber()); // No checkpoint will come to do so.
+    }
     measure();
     boolean isDue =
         oldest != null

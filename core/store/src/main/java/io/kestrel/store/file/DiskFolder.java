@@ -83,6 +83,11 @@ public final class DiskFolder implements Folder, Closeable {
   }
 
   @Override
+  public void link(String name, String second) throws IOException {
+    room.write(() -> Files.createLink(directory.resolve(second), directory.resolve(name)));
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     Files.deleteIfExists(directory.resolve(name));
   }

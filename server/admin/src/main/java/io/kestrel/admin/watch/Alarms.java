@@ -108,6 +108,12 @@ final class Alarms {
 
   /** A waiver is suggested only where two sites could agree to it. */
   private void checkBlockages(Survey survey, List<Site> sites) {
+    List<Blockage> sick = survey.diskBlockages();
+    raiseIf(
+        !sick.isEmpty(),
+        Kind.RECOVERY_BLOCKED,
+        "",
+        describe(survey, sick) + ": make room on its disk, or repair it");
     List<Blockage> all = survey.blockages();
     List<Blockage> alone = all.stream().filter(each -> !each.waivable()).toList();
     raiseIf(

@@ -112,6 +112,22 @@ public final class Survey {
     return blockages;
   }
 
+  /** The partitions that wait for a shard which answers, but whose disk is full or stalled. */
+  List<Blockage> diskBlockages() {
+    int[] awaited = sitesBy((_, replica) -> replica.awaitedSites());
+    List<Blockage> blockages = new ArrayList<>();
+    for (int site = 0; site < Endpoint.SITES; site++) {
+      List<Endpoint> placement = topology.placement(site);
+      for (int partition : partitionsWith(site, awaited).toArray()) {
+        ClusterStatus.Shard shard = shard(placement.get(partition));
+        if (shard.counter("disk_full") > 0 || shard.counter("disk_stalled") > 0) {
+          blockages.add(new Blockage(partition, placement.get(partition), false));
+        }
+      }
+    }
+    return blockages;
+  }
+
   /** The partitions in which some replica takes a site as waived. */
   public IntStream waived(int site) {
     return partitionsWith(site, sitesBy((_, replica) -> replica.waivedSites()));

@@ -106,6 +106,21 @@ class SurveyTest {
   }
 
   @Test
+  void aRecoveryThatWaitsForAFullDiskNamesItsNodeAndNoWaiver() {
+    var full =
+        new Answer.Status(
+            awaiting(0, List.of()).replicas(), List.of(new Counter("disk_full", 1)), List.of(A, B));
+    Survey survey =
+        seenFromA(
+            Map.of(A, awaiting(1 << 2, List.of(B, C)), B, awaiting(0, List.of(A, C)), C, full));
+    assertThat(blocked(survey))
+        .singleElement()
+        .asString()
+        .contains("1 partitions wait for c-node1", "disk")
+        .doesNotContain("waive");
+  }
+
+  @Test
   void aSiteThatIsAloneIsNotToldToWaive() {
     assertThat(blocked(seenFromA(Map.of(A, awaiting(0b110, List.of())))))
         .singleElement()

@@ -136,7 +136,7 @@ public final class Disk implements Folder, Witness {
   }
 
   public long usedBytes() {
-    return files.values().stream().mapToLong(file -> file.length).sum();
+    return files.values().stream().distinct().mapToLong(file -> file.length).sum();
   }
 
   /** Every write then ends in an error. */
@@ -209,6 +209,12 @@ public final class Disk implements Folder, Witness {
       names.remove(from);
       names.put(to, file);
     });
+  }
+
+  @Override
+  public void link(String name, String second) throws IOException {
+    File file = find(name);
+    changeNames(names -> names.put(second, file));
   }
 
   @Override

@@ -1,0 +1,91 @@
+package io.kestrel.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AsideTest {
+  private static final int IN_FIRST_FRAME = Header.BYTES + 20;
+  private Rig rig;
+
+  @BeforeEach
+  void create(@TempDir Path directory) throws IOException {
+    rig = new Rig(directory);
+    rig.append(8);
+    rig.writeSnapshot(1, Rig.batchBytes(1));
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    rig.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "log-0000000001, false",
+    "log-0000000001, true",
+    "log-0000000003, true",
+    "snapshot-0000000001, true"
+  })
+  void onceTheBitIsMendedTheFilesThatWereSetAsideHaveEverything(String name, boolean rebooted)
+      throws IOException {
+    Map<String, byte[]> files = rig.copy();
+    flip(files, name);
+    rig.restore(files);
+    if (rebooted) {
+      rig.slots.clear();
+    }
+    rig.open();
+    rig.append(7);
+    rig.writeSnapshot(1);
+    rig.store.truncate(Long.MAX_VALUE);
+
+    Map<String, byte[]> aside = new TreeMap<>();
+    rig.copy()
+        .forEach((kept, bytes) -> {
+          if (kept.startsWith("aside-1-")) {
+            aside.put(kept.substring("aside-1-".length()), bytes);
+          }
+        });
+    assertThat(aside).containsKey(name);
+    flip(aside, name);
+    rig.restore(aside);
+    assertThat(rig.open().lastBatch()).isEqualTo(8);
+    assertThat(rig.batches).hasSize(8);
+    assertThat(rig.snapshots.get(1)).containsExactly(Rig.batchBytes(1));
+  }
+
+  @Test
+  void aRebootSetsNothingAside() throws IOException {
+    rig.slots.clear();
+    rig.open();
+    assertThat(rig.folder.list()).noneMatch(name -> name.startsWith("aside-"));
+  }
+
+  @Test
+  void theirMasterKeyIsNeededUntilTheyAreDeleted() throws IOException {
+    rig.store.setAside();
+    rig.keys.replace(Rig.key(2), List.of(Rig.key(1)));
+    rig.append(1);
+    rig.writeSnapshot(1);
+    rig.store.truncate(Long.MAX_VALUE);
+    Keyring onlyNew = new Keyring(Rig.key(2), List.of());
+    assertThat(onlyNew.opensAll(rig.folder)).isFalse();
+    rig.store.deleteAside();
+    assertThat(onlyNew.opensAll(rig.folder)).isTrue();
+  }
+
+  private static void flip(Map<String, byte[]> files, String name) {
+    files.get(name)[IN_FIRST_FRAME] ^= 4;
+  }
+}
