@@ -77,7 +77,7 @@ final class Relay {
         forward(relayed, way.via());
       }
       case WAIT -> link.begin();
-      case REFUSE, REFUSE_FOR_ALL -> {
+      case REFUSE -> {
         peers.metrics().count(AgentMetrics.Event.SHED);
         transactions.reject(
             link,

@@ -151,12 +151,6 @@ final class Transaction extends Call implements Handler.Caller {
     return retransmitted && isUpdate() ? fateUnknown() : Result.base(origin.rule().busyCode());
   }
 
-  /** 3004 would have the peer try the other sites. A code that the operator chose stands. */
-  Result busyEverywhere() {
-    Result busy = busy();
-    return busy.equals(Result.TOO_BUSY) ? Result.UNABLE_TO_COMPLY : busy;
-  }
-
   Result resultOf(Answer answer) {
     return answer instanceof Answer.Refused(Refusal reason)
         ? asked.handler().resultOf(reason, busy(), fateUnknown())

@@ -98,12 +98,9 @@ final class Transactions {
         link.begin();
         release(transaction);
       }
-      case REFUSE, REFUSE_FOR_ALL -> {
+      case REFUSE -> {
         peers.metrics().count(AgentMetrics.Event.SHED);
-        write(
-            transaction,
-            verdict == Verdict.REFUSE ? transaction.busy() : transaction.busyEverywhere(),
-            null);
+        write(transaction, transaction.busy(), null);
         release(transaction);
       }
     }

@@ -3,7 +3,6 @@ package io.kestrel.agent;
 import static io.kestrel.agent.Rig.MS;
 import static io.kestrel.agent.TestPeer.at;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.Limits;
@@ -30,6 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A model node on the rig's clock: one queue, 10 calls a millisecond, and 60 ms more for a ULR.
@@ -78,6 +78,23 @@ class OverloadTest {
 
   @Test
   void ulrsThatCrossManyQueuesStillComeBeforeAirs() {
+    stormOfUlrsThatCrossManyQueues();
+    assertThat(total("ULR 3004")).isZero();
+    assertThat(total("AIR 2001") + ulrPasses * total("ULR 2001"))
+        .isGreaterThan(950 * CAPACITY_PER_MS);
+    assertThat(rig.calls.size()).isLessThan(60 * CAPACITY_PER_MS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An overloaded node is given a queue of 50 ms",
+      withExceptions = AssertionError.class)
+  void ulrsThatCrossManyQueuesLeaveTheNodesQueueShort() {
+    stormOfUlrsThatCrossManyQueues();
+    assertThat(rig.calls.size()).isLessThan(15 * CAPACITY_PER_MS);
+  }
+
+  private void stormOfUlrsThatCrossManyQueues() {
     ulrPasses = 8;
     Runnable storm =
         () -> {
@@ -86,10 +103,6 @@ class OverloadTest {
         };
     run(2000, storm);
     run(1000, storm);
-    assertThat(total("ULR 3004")).isZero();
-    assertThat(total("AIR 2001") + ulrPasses * total("ULR 2001"))
-        .isGreaterThan(950 * CAPACITY_PER_MS);
-    assertThat(rig.calls.size()).isLessThan(60 * CAPACITY_PER_MS);
   }
 
   @Test
@@ -211,12 +224,10 @@ class OverloadTest {
   }
 
   @Test
-  void otherSitesAreSentABurstAndThenHalfOfWhatIsServed() {
-    Runnable load = () -> repeat(30, () -> mme(0).write(mme(0).air(imsi())));
-    run(2500, load);
-    assertThat(total("3004") - total("for all")).isGreaterThan(2 * MAX_IN_FLIGHT);
-    run(1000, load);
-    assertThat(total("3004") - total("for all")).isCloseTo(total("2001") / 2, within(100));
+  void everyShedAirMayTryAnotherSite() {
+    run(3500, () -> repeat(30, () -> mme(0).write(mme(0).air(imsi()))));
+    assertThat(total("3004")).isGreaterThan(10 * MAX_IN_FLIGHT);
+    assertThat(tally.keySet()).allMatch(key -> key.endsWith("2001") || key.endsWith("3004"));
   }
 
   @Test
@@ -260,10 +271,13 @@ class OverloadTest {
           repeat(10, () -> mme(0).write(mme(0).air(Rig.IMSI)));
           repeat(5, () -> mme(1).write(mme(1).air(imsi())));
         };
-    run(5500, load);
+    run(1000, load);
+    assertThat(total("mme1.epc.example AIR 3004")).isZero();
     run(1000, load);
     assertThat(total("mme1.epc.example AIR 3004")).isZero();
     assertThat(total("mme0.epc.example AIR 2001")).isLessThan(30);
+    run(30_000, load);
+    assertThat(total("mme1.epc.example AIR 3004")).isZero();
   }
 
   @Test
@@ -348,6 +362,33 @@ class OverloadTest {
     assertThat(at(lastAnswer, Avp.OC_OLR, Avp.OC_SEQUENCE_NUMBER).int64()).isGreaterThan(sequence);
     run(50, () -> mme(0).write(mme(0).air(imsi())));
     assertThat(lastAnswer.avps().find(Avp.OC_SUPPORTED_FEATURES)).isFalse();
+  }
+
+  @Test
+  void aBacklogInOurOwnSocketsShedsNoUlr() {
+    backlogInOurOwnSockets();
+    assertThat(total("ULR 3004")).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A backlog in our own sockets sheds no AIR before it is 2.5 s long",
+      withExceptions = AssertionError.class)
+  void aBacklogInOurOwnSocketsShedsAirsFirst() {
+    backlogInOurOwnSockets();
+    assertThat(total("AIR 3004")).isGreaterThan(400);
+  }
+
+  private void backlogInOurOwnSockets() {
+    Runnable late =
+        () -> {
+          mme(0).write(mme(0).air(imsi()).end().toBytes(), rig.nowNanos - 50 * MS);
+          mme(0).write(mme(0).ulr(imsi()).end().toBytes(), rig.nowNanos - 50 * MS);
+        };
+    run(2000, late);
+    assertThat(total("3004")).isZero();
+    run(200, () -> writeLate(mme(0)));
+    run(500, late);
   }
 
   @Test
@@ -448,10 +489,6 @@ class OverloadTest {
       lastAnswer = message;
       Result result = Result.of(message);
       lastServedId = result.isSuccess() ? message.hopByHopId() : lastServedId;
-      if (result.equals(Result.UNABLE_TO_COMPLY)) {
-        tally.merge("for all", 1, Integer::sum);
-        result = Result.TOO_BUSY;
-      }
       tally.merge(
           mme.host + " " + message.command().abbreviation() + " " + result, 1, Integer::sum);
     }

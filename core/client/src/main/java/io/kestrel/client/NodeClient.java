@@ -176,7 +176,10 @@ public final class NodeClient implements Core {
       case ToAgent.Deliver deliver -> notices.accept(link, deliver);
       case ToAgent.Hosting hosting -> onHosting(shard, hosting);
       case ToAgent.Heartbeat(long nanos, boolean hearsYou) -> {
-        shard.clock.observe(nanos, nowNanos);
+        // One that waited out a pause of ours would make every new call look as old as the pause.
+        if (!shard.connected || nowNanos - lastTurnNanos < timings.suspectNanos()) {
+          shard.clock.observe(nanos, nowNanos);
+        }
         shard.connected = true;
         // At home a cut in one direction is unlikely, and a pause of ours would look like one.
         shard.contact.onHeartbeat(hearsYou || link.peer().site() == site);

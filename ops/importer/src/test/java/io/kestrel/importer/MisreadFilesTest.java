@@ -45,7 +45,7 @@ class MisreadFilesTest extends Reading {
     card(read(Format.VENDOR, "var_Out: IMSI/KI\n$IMSI $K\n*$IMSI $K"));
     assertThat(notes)
         .allMatch(note -> note.contains("may hold a card"))
-        .extracting(note -> note.split(":")[0])
+        .extracting(note -> note.split(":", 2)[0])
         .containsExactly("1", "5", "2", "3");
   }
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Decides for each request, before a node works on it, whether it is served now, waits or is
@@ -33,9 +34,7 @@ public final class Admission {
     SERVE,
     /** A copy is kept, and comes back through {@link Waiters}. */
     WAIT,
-    REFUSE,
-    /** No other site could take it either, so it should not be sent again (RFC 7683 8). */
-    REFUSE_FOR_ALL
+    REFUSE
   }
 
   /** Takes the requests whose wait is over. */
@@ -160,11 +159,7 @@ public final class Admission {
     if (Math.abs(nowNanos - windowStartNanos) >= WINDOW_NANOS) {
       windowStartNanos = nowNanos;
       wasServedLocally = servedLocally.getAsBoolean();
-      // Calls that are slow while this site does not serve are waiting for an owner, not for us.
-      boolean farShedding =
-          gate(RequestClass.UPDATE).isShedding() || gate(RequestClass.QUERY).isShedding();
-      hotSubscribers.endWindow(
-          gate(RequestClass.AUTHENTICATION).isShedding() || (wasServedLocally && farShedding));
+      hotSubscribers.endWindow(anyOwnGate(Gate::isShedding), anyOwnGate(Gate::isLate));
     }
     int farWindow = Math.ceilDiv(limits.maxInFlight(), FAR_WINDOWS);
     long farNanos = 4 * timings.roundTripNanos();
@@ -184,6 +179,13 @@ public final class Admission {
           .get(i)
           .endTurn(nowNanos, Math.ceilDiv(limits.maxInFlight(), ROUTE_WINDOWS), ROUTE_STUCK_NANOS);
     }
+  }
+
+  /** Calls that are slow while this site does not serve are waiting for an owner, not for us. */
+  private boolean anyOwnGate(Predicate<Gate> is) {
+    return is.test(gate(RequestClass.AUTHENTICATION))
+        || wasServedLocally
+            && (is.test(gate(RequestClass.UPDATE)) || is.test(gate(RequestClass.QUERY)));
   }
 
   private Gate gate(RequestClass kind) {

@@ -56,13 +56,11 @@ public final class Gate {
 
   private boolean givesWay;
   private boolean shedding;
+  private boolean late;
   private long promptNanos;
   private long periodStartNanos;
   private long started;
   private long refused;
-
-  /** How many more refusals may send an AIR on to another site, in halves. */
-  private long referrals;
 
   Gate(RequestClass kind, Timings timings, Limits limits, Admission.Waiters waiters) {
     this.kind = kind;
@@ -70,7 +68,6 @@ public final class Gate {
     this.limits = limits;
     this.waiters = waiters;
     window = callsPerTurn();
-    referrals = mostReferrals();
   }
 
   void reconfigure(Limits limits) {
@@ -86,17 +83,22 @@ public final class Gate {
     return shedding;
   }
 
+  /** Whether a request has been waiting here for longer than an overload would let it. */
+  boolean isLate() {
+    return late && !backlogs.isEmpty();
+  }
+
   /** Starts a request that has just been read, keeps a copy of it, or refuses it. */
   Verdict offer(WaitingRequests backlog, Message request, Arrival arrival, int priority) {
     if (arrival.readNanos - arrival.arrivedNanos > patienceNanos) {
-      return refusal();
+      return Verdict.REFUSE;
     }
     if (mayPass(backlog)) {
       countCall(backlog);
       return Verdict.SERVE;
     }
     if (refuses(backlog, priority, arrival.readNanos)) {
-      return refusal();
+      return Verdict.REFUSE;
     }
     if (backlog.size() == 0) {
       promptNanos = backlogs.isEmpty() ? arrival.readNanos : promptNanos;
@@ -131,7 +133,6 @@ public final class Gate {
   /** Takes a place for a request that is to be served, which {@link #leave} gives back. */
   public int enter() {
     started++;
-    referrals = Math.min(referrals + 1, mostReferrals());
     return inFlight.enter();
   }
 
@@ -178,11 +179,12 @@ public final class Gate {
           && nowNanos - backlog.oldestReadNanos() > Math.min(limitNanos, patienceNanos)
           && refusals-- > 0) {
         refused++;
-        pass(backlog, refusal());
+        pass(backlog, Verdict.REFUSE);
       }
       requeue(backlog);
     }
-    promptNanos = longestNanos > limitNanos ? promptNanos : nowNanos;
+    late = longestNanos > limitNanos;
+    promptNanos = late ? promptNanos : nowNanos;
     if (longestNanos > patienceNanos || nowNanos - promptNanos > LONGEST_LATE_NANOS) {
       beginShedding(nowNanos);
     }
@@ -206,22 +208,6 @@ public final class Gate {
     waiting--;
     arrival.verdict = verdict;
     waiters.onTurn(backlog.connection, request, arrival);
-  }
-
-  /**
-   * The other sites have loads of their own, so they can take a burst, and then perhaps half of
-   * what this one serves. An AIR beyond that would only be refused by each of them in turn.
-   */
-  private Verdict refusal() {
-    if (kind == RequestClass.AUTHENTICATION && referrals < 2) {
-      return Verdict.REFUSE_FOR_ALL;
-    }
-    referrals = Math.max(0, referrals - 2);
-    return Verdict.REFUSE;
-  }
-
-  private long mostReferrals() {
-    return 4L * limits.maxInFlight();
   }
 
   private void requeue(WaitingRequests backlog) {

@@ -9,11 +9,13 @@ final class HotSubscribers {
   private static final long INTERVAL_NANOS = 50_000_000;
   private static final long BURST_NANOS = 10 * INTERVAL_NANOS;
 
-  /** Refusals in one window that show a flood is still going on. */
-  private static final int FLOOD_REFUSALS = 25;
+  /** Requests beyond the limit that show a flood: this many in one window, or a quarter of all. */
+  private static final int FLOOD_REQUESTS = 25;
 
-  /** How long refusals may outlast an overload: from 1.5 s to about a minute. */
-  private static final long LEAST_HOLD_WINDOWS = 60;
+  private static final int LEAST_FLOOD_REQUESTS = 5;
+
+  /** How long refusals may outlast an overload: from 2 s to about a minute. */
+  private static final long LEAST_HOLD_WINDOWS = 80;
 
   private static final long MOST_HOLD_WINDOWS = 2400;
 
@@ -30,30 +32,34 @@ final class HotSubscribers {
   /** Whether a flood was still being refused when the limit last ended. */
   private boolean liftedOnTrial;
 
-  private int refusals;
+  private int requests;
+  private int excess;
 
   /**
    * Refusals begin with an overload, and outlast it in case they are what holds it off. Only
    * lifting them can tell, so that is tried, less often each time that the overload returns at
    * once.
+   *
+   * @param late whether requests wait long. Beside a flood that counts as an overload at once,
+   *     since the gate's patience would be paid for by everyone else.
    */
-  void endWindow(boolean overloaded) {
+  void endWindow(boolean shedding, boolean late) {
+    boolean flooded = excess >= Math.clamp(requests / 4, LEAST_FLOOD_REQUESTS, FLOOD_REQUESTS);
+    boolean overloaded = shedding || (late && flooded);
     if (overloaded && !enforcing) {
       boolean relapse = liftedOnTrial && calmWindows < holdWindows + RELAPSE_WINDOWS;
       holdWindows = relapse ? Math.min(2 * holdWindows, MOST_HOLD_WINDOWS) : LEAST_HOLD_WINDOWS;
     }
     calmWindows = overloaded ? 0 : calmWindows + 1;
-    boolean flooded = refusals >= FLOOD_REFUSALS;
     liftedOnTrial = enforcing ? flooded : liftedOnTrial;
-    enforcing = overloaded || (flooded && calmWindows < holdWindows);
-    refusals = 0;
+    enforcing = overloaded || (enforcing && flooded && calmWindows < holdWindows);
+    requests = 0;
+    excess = 0;
   }
 
   /** Counts a request, unless it is beyond 20 a second in an overload. */
   boolean allows(long subscriber, long nowNanos) {
-    if (!enforcing) {
-      return true;
-    }
+    requests++;
     int slot = (int) Hashes.mix(subscriber) & SLOTS - 1;
     long debtNanos =
         subscribers[slot] == Digits.NONE ? 0 : Math.max(0, paidUntilNanos[slot] - nowNanos);
@@ -66,8 +72,8 @@ final class HotSubscribers {
       debtNanos = 0;
     }
     if (debtNanos >= BURST_NANOS) {
-      refusals++;
-      return false;
+      excess++;
+      return !enforcing;
     }
     paidUntilNanos[slot] = nowNanos + debtNanos + INTERVAL_NANOS;
     return true;

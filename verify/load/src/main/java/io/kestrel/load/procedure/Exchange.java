@@ -128,10 +128,9 @@ public abstract class Exchange extends Transaction {
       boolean changes = procedure == Procedure.REGISTER || procedure == Procedure.PURGE;
       return changes && isInDoubt() ? Outcome.IN_DOUBT : Outcome.USER_UNKNOWN;
     }
-    boolean transientFailure =
-        failure.equals(Result.AUTHENTICATION_DATA_UNAVAILABLE)
-            || failure.equals(Result.UNABLE_TO_COMPLY);
-    return transientFailure ? Outcome.IN_DOUBT : Outcome.WRONG;
+    return failure.equals(Result.AUTHENTICATION_DATA_UNAVAILABLE)
+        ? Outcome.IN_DOUBT
+        : Outcome.WRONG;
   }
 
   private void endCall(Outcome outcome, int value) {

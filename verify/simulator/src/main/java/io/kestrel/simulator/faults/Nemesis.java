@@ -36,7 +36,7 @@ public final class Nemesis {
     waivers = new Waivers(world, cluster, clients.operator(), history, outages, hosts, data);
     ambush = new Ambush(world, cluster, hosts, data);
     var lone = new LoneSite(world, cluster, outages, network, hosts, data);
-    var overloads = new Overloads(world, cluster, clients, history, outages);
+    var overloads = new Overloads(world, cluster, clients, outages);
     share = world.pick(List.of(0.15, 0.3, 0.7));
     meanGapNanos = world.roughly(150 * MS, 1500 * MS);
     while (mix.isEmpty()) {

@@ -9,7 +9,6 @@ import io.kestrel.simulator.cluster.AgentHost;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.traffic.Clients;
 import io.kestrel.simulator.traffic.Flood;
-import io.kestrel.simulator.traffic.History;
 import io.kestrel.simulator.traffic.Mme;
 import io.kestrel.simulator.world.World;
 import java.util.List;
@@ -25,15 +24,13 @@ final class Overloads {
   private final World world;
   private final Cluster cluster;
   private final Clients clients;
-  private final History history;
   private final Outages outages;
   private final boolean[] overloaded = new boolean[SITES];
 
-  Overloads(World world, Cluster cluster, Clients clients, History history, Outages outages) {
+  Overloads(World world, Cluster cluster, Clients clients, Outages outages) {
     this.world = world;
     this.cluster = cluster;
     this.clients = clients;
-    this.history = history;
     this.outages = outages;
   }
 
@@ -47,7 +44,6 @@ final class Overloads {
     int places = world.between(5, 20);
     world.trace(() -> "site " + site + " is flooded, and has " + places + " places");
     outages.disturb(site, nanos + DRAIN_NANOS, () -> overloaded[site] = false);
-    history.onFlooded(site);
     setPlaces(site, places);
     List<Mme> senders = world.chance(0.5) ? clients.mmes() : List.of(world.pick(clients.mmes()));
     var flood = new Flood(world, senders, site, world.roughly(2 * MS, 20 * MS));

@@ -9,7 +9,6 @@ import io.kestrel.check.Procedure;
 import io.kestrel.check.Promise;
 import io.kestrel.check.Range;
 import io.kestrel.check.Verdict;
-import io.kestrel.diameter.Result;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.cluster.Cluster;
@@ -39,7 +38,6 @@ public final class History {
   private final SplitLimits limits;
   private final Map<Long, Event.Sent> open = new HashMap<>();
   private final BitSet disturbedSites = new BitSet();
-  private final BitSet floodedSites = new BitSet();
 
   private long lastCall;
   private long violations;
@@ -90,11 +88,6 @@ public final class History {
     add(new Event.Stalled(world.nowNanos(), nanos));
   }
 
-  /** From now on the site may answer an AIR with 5012. */
-  public void onFlooded(int site) {
-    floodedSites.set(site);
-  }
-
   public void quiet() {
     add(new Event.Quiet(world.nowNanos()));
   }
@@ -128,11 +121,6 @@ public final class History {
   void ended(long call, Outcome outcome, int value) {
     trace(call, () -> outcome + " " + value);
     Event.Sent sent = close(call);
-    boolean isAir =
-        sent.procedure() == Procedure.AUTHENTICATE || sent.procedure() == Procedure.RESYNCHRONISE;
-    if (isAir && value == Result.UNABLE_TO_COMPLY.code() && !floodedSites.get(sent.site())) {
-      throw new Violation("RIGHT_ANSWER 5012 from a site that was never flooded, for " + sent);
-    }
     if (isForModel(sent)) {
       return;
     }

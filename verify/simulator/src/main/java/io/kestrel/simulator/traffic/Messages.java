@@ -130,11 +130,6 @@ final class Messages {
     if (result.equals(Result.TOO_BUSY) || result.equals(Result.AUTHENTICATION_DATA_UNAVAILABLE)) {
       return Outcome.REFUSED;
     }
-    if (answer != null
-        && answer.command() == Command.AUTHENTICATION_INFORMATION
-        && result.equals(Result.UNABLE_TO_COMPLY)) {
-      return Outcome.REFUSED; // In an overload (RFC 7683 8).
-    }
     if (result.equals(Result.USER_UNKNOWN)) {
       return Outcome.USER_UNKNOWN;
     }
