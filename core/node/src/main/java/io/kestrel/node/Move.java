@@ -112,18 +112,18 @@ final class Move {
     int site = shard.context.site();
     int movingSite = log.state().movingSite();
     boolean placedHere = shard.placement.isHere(partition);
-    boolean wanted =
+    boolean asked =
         !placedHere
-            && !recovering
             && everWanted
             && shard.context.nanosSince(wantedNanos) < shard.context.timings.callNanos()
             && othersServe();
+    boolean wanted = asked && !recovering;
 
     boolean takenOver = !placedHere && shard.placement.siblingWith(partition) != null;
     mayBeReleased &= mayHaveLeft(recovering);
 
     leaving = mayHaveLeft(recovering) && (wanted || takenOver || mayBeReleased);
-    if (mayTakePartAgain(wanted, placedHere)) {
+    if (mayTakePartAgain(asked, placedHere)) {
       enter(Stage.TAKING_PART);
     }
     if (wanted && movingSite == PartitionState.NO_SITE) {
@@ -137,11 +137,11 @@ final class Move {
   }
 
   /** A successor would fence it, and leave whatever it had acknowledged meanwhile on one disk. */
-  private boolean mayTakePartAgain(boolean wanted, boolean placedHere) {
+  private boolean mayTakePartAgain(boolean asked, boolean placedHere) {
     return switch (stage) {
       case TAKING_PART -> false;
       case CHECKING ->
-          !wanted || shard.context.nanosSince(stageNanos) > shard.context.timings.callNanos();
+          !asked || shard.context.nanosSince(stageNanos) > shard.context.timings.callNanos();
       case RELEASED -> placedHere && shard.placement.isOnNoSibling(partition);
       case RESTARTED -> shard.placement.isOnNoSibling(partition);
     };

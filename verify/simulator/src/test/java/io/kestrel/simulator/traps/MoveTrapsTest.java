@@ -8,8 +8,10 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Readiness;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -70,6 +72,27 @@ class MoveTrapsTest {
             s.succeed(s.clients.centre().query(subscriber, B));
           }
         });
+  }
+
+  @Test
+  void aMoveEndsThoughItsOldNodeRebootsBeforeTheRelease() {
+    tell(s -> {
+      NodeHost old = s.node(C);
+      beginMove(s);
+      for (int millis = 0; !isLeaving(old); millis++) {
+        assertThat(millis).as("the wait for the move").isLessThan(10_000);
+        s.run(1);
+      }
+      s.runUpTo(150);
+      old.losePower();
+      old.start();
+      s.run(5000);
+      assertThat(s.cluster.hasRecovered(C)).isTrue();
+    });
+  }
+
+  private static boolean isLeaving(NodeHost node) {
+    return node.status().getFirst().replicas().getFirst().readiness() == Readiness.GONE;
   }
 
   private static void beginMove(Story s) {
