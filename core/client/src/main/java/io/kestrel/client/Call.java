@@ -9,6 +9,7 @@ import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Timings;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +48,6 @@ public abstract class Call {
   /** Whether an attempt was given up without an answer. */
   boolean abandoned;
 
-  /** It has succeeded, and the caller is told this when its time is up. */
-  @Nullable Answer heldAnswer;
-
   boolean answered;
 
   /** Whether it is in a queue, which may hold it even once its deadline has answered it. */
@@ -78,16 +76,14 @@ public abstract class Call {
     declinedSites = 0;
     waitedNanos = 0;
     abandoned = false;
-    heldAnswer = null;
     answered = false;
     return this;
   }
 
   /** Gives the caller its answer. A spare record keeps no request alive. */
   final void end(Answer answer) {
-    Answer told = honest(answer);
     request = NONE;
-    onAnswer(told);
+    onAnswer(answer);
   }
 
   /** Names the attempt under way. */
@@ -112,13 +108,40 @@ public abstract class Call {
 
   /** Whether it is asked again as soon as another replica is better placed to finish it. */
   boolean followsBestReplica() {
-    return request instanceof Request.UpdateLocation
-        || request instanceof Request.HeldUp
-        || request instanceof Request.RouteSms;
+    return registers() || request instanceof Request.RouteSms;
+  }
+
+  /**
+   * How long an answer must wait, so that no copy of the request that is still on its way can undo
+   * what the caller does next.
+   */
+  long holdNanos(Answer answer, Timings timings, long nowNanos) {
+    long untilExpiryNanos = deadlineNanos - nowNanos;
+    if (!Refusal.FATE_UNKNOWN.matches(answer)) {
+      return mayHappenTwice() && !(answer instanceof Answer.Refused) ? untilExpiryNanos : 0;
+    }
+    if (registers()) {
+      // From then on it yields to any registration since its arrival.
+      return Math.min(arrivedNanos + timings.stragglerNanos() - nowNanos, untilExpiryNanos);
+    }
+    return changesForOperator() ? untilExpiryNanos : 0;
+  }
+
+  private boolean registers() {
+    return request instanceof Request.UpdateLocation || request instanceof Request.HeldUp;
+  }
+
+  /** A late claim or disowning only makes a rival write start again. */
+  private boolean changesForOperator() {
+    return switch (request) {
+      case Provision.ClaimNumber _, Provision.Disown _ -> false;
+      case Provision _, Maintenance _ -> request instanceof Request.Change;
+      default -> false;
+    };
   }
 
   /** Withdraws a refusal's claim that nothing happened, if an abandoned attempt may belie it. */
-  private Answer honest(Answer answer) {
+  Answer honest(Answer answer) {
     // Not BUSY alone: a write that took effect can be just what makes its own repeat fail.
     // Nor can the repeat of a Forget count what the first try dropped.
     boolean doubtful =
@@ -129,7 +152,7 @@ public abstract class Call {
   }
 
   /** Whether an attempt was abandoned, and nodes cannot tell that it is a copy of this one. */
-  boolean mayHappenTwice() {
+  private boolean mayHappenTwice() {
     return abandoned
         && request instanceof Request.Change change
         && switch (change) {

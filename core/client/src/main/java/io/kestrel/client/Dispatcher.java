@@ -6,6 +6,7 @@ import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import java.util.ArrayDeque;
+import java.util.PriorityQueue;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ final class Dispatcher {
   private static final long RETRY_NANOS = 10_000_000;
   private static final Answer BUSY = Refusal.BUSY.answer();
 
+  private record Held(long untilNanos, Call call, Answer answer) {}
+
   private final Timings timings;
   private final Function<Call, @Nullable ShardLink> router;
   private final CallRing calls = new CallRing();
@@ -24,6 +27,10 @@ final class Dispatcher {
 
   /** Answered at the end of the turn, so that a caller is never re-entered. */
   private final ArrayDeque<Call> refused = new ArrayDeque<>();
+
+  /** None is held past its call's deadline. */
+  private final PriorityQueue<Held> held =
+      new PriorityQueue<>((one, other) -> Long.signum(one.untilNanos - other.untilNanos));
 
   private long lastRetryNanos;
 
@@ -52,11 +59,8 @@ final class Dispatcher {
     if (Refusal.NOT_HERE.matches(reply.answer())) {
       call.declinedSites |= 1 << from.link.peer().site();
       attempt(call, nowNanos);
-    } else if (call.mayHappenTwice() && !(reply.answer() instanceof Answer.Refused)) {
-      // By the deadline the abandoned copy has expired, and cannot undo the caller's next change.
-      call.heldAnswer = reply.answer();
     } else {
-      finish(call, reply.answer());
+      conclude(call, reply.answer(), nowNanos);
     }
   }
 
@@ -77,7 +81,11 @@ final class Dispatcher {
       retryWaiting(nowNanos);
     }
     for (int left = refused.size(); left > 0; left--) {
-      finish(dequeue(refused), BUSY);
+      conclude(dequeue(refused), BUSY, nowNanos);
+    }
+    while (!held.isEmpty() && nowNanos - held.element().untilNanos >= 0) {
+      Held due = held.remove();
+      finish(due.call, due.answer);
     }
     Call late;
     while ((late = calls.oldest()) != null && nowNanos - late.deadlineNanos >= 0) {
@@ -85,7 +93,7 @@ final class Dispatcher {
         endAttempt(late, late.shard);
         late.abandoned = true;
       }
-      finish(late, late.heldAnswer != null ? late.heldAnswer : BUSY);
+      finish(late, late.honest(BUSY));
     }
   }
 
@@ -144,11 +152,22 @@ final class Dispatcher {
     call.shard = null;
   }
 
-  private void finish(Call call, Answer answer) {
-    if (!call.answered) {
-      call.answered = true;
-      calls.remove(call);
-      call.end(answer);
+  private void conclude(Call call, Answer outcome, long nowNanos) {
+    if (call.answered) {
+      return;
     }
+    Answer answer = call.honest(outcome);
+    long holdNanos = call.holdNanos(answer, timings, nowNanos);
+    if (holdNanos > 0) {
+      held.add(new Held(nowNanos + holdNanos, call, answer));
+    } else {
+      finish(call, answer);
+    }
+  }
+
+  private void finish(Call call, Answer answer) {
+    call.answered = true;
+    calls.remove(call);
+    call.end(answer);
   }
 }

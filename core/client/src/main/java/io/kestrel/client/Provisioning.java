@@ -48,11 +48,8 @@ public final class Provisioning {
     new Write(imsi, ifVersion, done) {
       @Override
       void writeOn(int version, boolean exists) {
-        if (exists) {
-          commit(new Provision.Delete(imsi, version));
-        } else {
-          done.accept(Refusal.USER_UNKNOWN.answer());
-        }
+        // Also where there is none, to void a creation that is still on its way.
+        commit(new Provision.Delete(imsi, version));
       }
     }.begin();
   }

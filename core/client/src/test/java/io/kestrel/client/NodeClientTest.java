@@ -131,9 +131,10 @@ class NodeClientTest {
     away.answer(CONFLICT.answer());
     away.answer(BUSY.answer());
     away.answer(USER_UNKNOWN.answer());
+    rig.run(Timings.DEFAULT.callNanos() / MS + 130);
     assertThat(answers)
         .containsExactly(
-            FATE_UNKNOWN.answer(), FATE_UNKNOWN.answer(), BUSY.answer(), FATE_UNKNOWN.answer());
+            FATE_UNKNOWN.answer(), BUSY.answer(), FATE_UNKNOWN.answer(), FATE_UNKNOWN.answer());
   }
 
   @Test

@@ -47,7 +47,7 @@ class ProvisioningTest {
     assertThat(world.delete(1, OptionalInt.of(7))).isEqualTo(CONFLICT.answer());
     assertThat(world.delete(1, OptionalInt.of(1))).isEqualTo(Answer.DONE);
     assertThat(world.delete(1, ALWAYS)).isEqualTo(USER_UNKNOWN.answer());
-    assertThat(world.put(1, 100, absent)).isEqualTo(new Answer.Stored(3, true));
+    assertThat(world.put(1, 100, absent)).isEqualTo(new Answer.Stored(4, true));
   }
 
   @Test
@@ -176,9 +176,8 @@ class ProvisioningTest {
           yield new Answer.Stored(version + 1, held == null);
         }
         case Provision.Delete delete when delete.expectedVersion() == version -> {
-          records.remove(key);
           versions.put(key, version + 1);
-          yield Answer.DONE;
+          yield records.remove(key) == null ? USER_UNKNOWN.answer() : Answer.DONE;
         }
         default -> CONFLICT.answer();
       };

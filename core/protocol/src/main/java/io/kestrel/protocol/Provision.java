@@ -69,7 +69,7 @@ public sealed interface Provision extends Request {
     }
   }
 
-  /** Answered with {@link Answer.Done}. */
+  /** Answered with {@link Answer.Done}. If it finds nobody, it still raises the version. */
   record Delete(long imsi, int expectedVersion) implements Provision, Keyed, Change {
     @Override
     public long key() {

@@ -3,6 +3,7 @@ package io.kestrel.protocol;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import java.security.MessageDigest;
 import java.util.List;
 
 /**
@@ -25,6 +26,23 @@ public record Subscriber(
 
   public Subscriber withSeq(long newSeq) {
     return new Subscriber(imsi, msisdn, keys, amf, newSeq, profile, barred, staticAddresses);
+  }
+
+  /** Whether an MME would be told the same of both. */
+  public boolean hasServiceOf(Subscriber other) {
+    return msisdn == other.msisdn
+        && profile.equals(other.profile)
+        && barred == other.barred
+        && staticAddresses.equals(other.staticAddresses);
+  }
+
+  public boolean keepsKeysOf(Subscriber stored) {
+    return keys.length == 0 || MessageDigest.isEqual(keys, stored.keys);
+  }
+
+  /** Whether writing this over a record leaves it as it is, but for its SEQ and its version. */
+  public boolean changesNothingIn(Subscriber stored) {
+    return hasServiceOf(stored) && keepsKeysOf(stored) && amf == stored.amf;
   }
 
   /** Keeps the keys out of logs. */

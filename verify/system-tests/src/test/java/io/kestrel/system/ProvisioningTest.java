@@ -76,7 +76,10 @@ class ProvisioningTest {
     lab.ok("export", work.resolve("all.csv"));
     lab.ok("import --update --sqn-base decimal", work.resolve("all.csv"));
     lab.ok("import --update --sqn-base decimal", exportWithKeys("csv"));
-    assertThat(api.get(imsi)).isEqualTo(before);
+    assertThat(api.get(imsi))
+        .usingRecursiveComparison()
+        .ignoringFields("version")
+        .isEqualTo(before);
 
     for (long real : List.of(64_000L, before.sqn() - 32, before.sqn() + 1)) {
       lab.ok("subscriber set " + imsi + " --sqn", real);

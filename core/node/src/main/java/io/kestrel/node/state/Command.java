@@ -21,7 +21,10 @@ public sealed interface Command extends Encodable {
   record Call(int site, Request.Change request) implements Command {
     @Override
     public boolean needsDurableCommit() {
-      return request instanceof Provision.Put || request instanceof Provision.Delete;
+      return request instanceof Provision.Put
+          || request instanceof Provision.Delete
+          || request instanceof Provision.PutProfile
+          || request instanceof Provision.DeleteProfile;
     }
 
     @Override

@@ -8,7 +8,6 @@ import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Subscriber;
-import java.util.Arrays;
 import java.util.List;
 
 /** The operator's changes to subscribers. */
@@ -58,6 +57,10 @@ final class Provisioner {
     SubscriberTable table = state.subscribers;
     int row = table.find(request.imsi());
     if (row == SubscriberTable.NO_ROW) {
+      if (horizons.format6()) {
+        // This voids a creation that is still on its way.
+        table.raiseVersion(table.findOrAdd(request.imsi()));
+      }
       return Refusal.USER_UNKNOWN.answer();
     }
     if (table.version(row) != request.expectedVersion()) {
@@ -146,7 +149,7 @@ final class Provisioner {
    */
   private boolean endsService(int row, int profile, Subscriber wanted) {
     Subscriber before = state.records.subscriber(row, true);
-    if (!hasSameKeys(before, wanted)) {
+    if (!wanted.keepsKeysOf(before)) {
       return true;
     }
     Profile to = state.profiles.get(profile).profile;
@@ -156,10 +159,6 @@ final class Provisioner {
             || (to.apns().isEmpty() && !from.apns().isEmpty())
             || (from.roaming() && !to.roaming());
     return restricts && state.registrations.mme(row) == null;
-  }
-
-  private static boolean hasSameKeys(Subscriber before, Subscriber wanted) {
-    return wanted.keys().length == 0 || Arrays.equals(before.keys(), wanted.keys());
   }
 
   private void create(int row, int profile, Subscriber wanted) {
@@ -175,12 +174,12 @@ final class Provisioner {
 
   private void change(int row, long index, Horizons horizons, int profile, Subscriber wanted) {
     Subscriber before = state.records.subscriber(row, true);
-    boolean sameService =
-        before.msisdn() == wanted.msisdn()
-            && before.profile().equals(wanted.profile())
-            && before.barred() == wanted.barred()
-            && before.staticAddresses().equals(wanted.staticAddresses());
-    if (sameService && hasSameKeys(before, wanted) && before.amf() == wanted.amf()) {
+    boolean sameService = wanted.hasServiceOf(before);
+    if (wanted.changesNothingIn(before)) {
+      if (horizons.format6()) {
+        // This voids an earlier write on the same version that is still on its way.
+        state.subscribers.raiseVersion(row);
+      }
       return;
     }
     Profiles.Slot from = state.profiles.get(state.subscribers.profile(row));

@@ -16,7 +16,6 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
-import java.security.MessageDigest;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
@@ -57,7 +56,7 @@ final class BulkWrites {
   }
 
   static boolean hasOtherKeys(Subscriber wanted, Subscriber stored) {
-    return wanted.keys().length > 0 && !MessageDigest.isEqual(stored.keys(), wanted.keys());
+    return !wanted.keepsKeysOf(stored);
   }
 
   /** One row, through all its attempts. */
@@ -196,9 +195,11 @@ final class BulkWrites {
     return answer -> {
       if (Refusal.FATE_UNKNOWN.matches(answer)) {
         audit.add(ApiException.UNAVAILABLE, Change.to(wanted));
-      } else if (answer instanceof Answer.Stored(int version, boolean created)) {
+      } else if (answer instanceof Answer.Stored(_, boolean created)) {
         boolean same =
-            before != null && version == before.version() && wanted.seq() < before.nextSeq();
+            before != null
+                && wanted.changesNothingIn(before.subscriber())
+                && wanted.seq() < before.nextSeq();
         if (created ? wanted.barred() : !same) {
           audit.add((created ? HttpStatus.CREATED : HttpStatus.OK).getCode(), Change.to(wanted));
         }

@@ -1,0 +1,68 @@
+package io.kestrel.node.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A write whose agent has died may still be on its way, and each later write must void it. */
+class LateWritesTest {
+  private static final long IMSI = Digits.pack("001010000000001");
+  private static final Subscriber ALICE =
+      new Subscriber(
+          IMSI, Digits.NONE, new byte[Subscriber.KEYS_BYTES], 0, 0, "default", false, List.of());
+
+  private final PartitionMachine machine = PartitionMachineTest.newMachine();
+  private long index;
+
+  @Test
+  void aPutThatChangesNothingVoidsALateDeletion() {
+    call(new Provision.Put(ALICE, 0));
+    assertThat(call(new Provision.Put(ALICE, 1))).isEqualTo(new Answer.Stored(2, false));
+    assertThat(call(new Provision.Delete(IMSI, 1))).isEqualTo(Refusal.CONFLICT.answer());
+  }
+
+  @Test
+  void aDeletionThatFindsNobodyVoidsALateCreation() {
+    assertThat(call(new Provision.Delete(IMSI, 0))).isEqualTo(Refusal.USER_UNKNOWN.answer());
+    assertThat(call(new Provision.Put(ALICE, 0))).isEqualTo(Refusal.CONFLICT.answer());
+    assertThat(machine.state().provisioned()).isZero();
+  }
+
+  @Test
+  void entriesOfEarlierReleasesReplayAsTheyWereApplied() {
+    callAsEarlier(new Provision.Delete(IMSI, 0));
+    callAsEarlier(new Provision.Put(ALICE, 0));
+    assertThat(callAsEarlier(new Provision.Put(ALICE, 1))).isEqualTo(new Answer.Stored(1, false));
+  }
+
+  /** A lone site reads the profile to decide on a vector, also after a restart. */
+  @Test
+  void aProfileChangeOutlastsARestart() {
+    assertThat(
+            List.of(
+                new Provision.PutProfile(0, Profile.DEFAULT), new Provision.DeleteProfile(0, "")))
+        .allMatch(change -> new Command.Call(0, change).needsDurableCommit());
+  }
+
+  private Answer call(Request.Change request) {
+    byte[] entry =
+        Horizons.reserve(new Encoder(), 0, 0).put(new Command.Call(0, request)).toBytes();
+    new Horizons(index, false, index, index).writeInto(entry, 0);
+    return machine.apply(++index, new Decoder(entry));
+  }
+
+  private Answer callAsEarlier(Request.Change request) {
+    byte[] entry = HorizonsTest.earlierEntry(index, false, true, new Command.Call(0, request));
+    return machine.apply(++index, new Decoder(entry));
+  }
+}
