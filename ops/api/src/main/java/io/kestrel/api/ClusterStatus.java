@@ -27,6 +27,13 @@ public record ClusterStatus(
     return site.answers() || !owners.contains(-1);
   }
 
+  /** A site that is rebuilding, or has a silent shard, counts only some of them. */
+  public boolean knowsSubscribers() {
+    return sites.stream()
+        .filter(site -> site.answers() && site.state() != State.RECOVERING)
+        .anyMatch(site -> site.shards().stream().allMatch(Shard::reachable));
+  }
+
   public enum State {
     SERVING,
     DEGRADED,

@@ -209,6 +209,14 @@ class MisreadFilesTest extends Reading {
     assertThat(write(read(Format.CSV, text)).msisdn()).contains("447700900002");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"+44 7700 900555", "44 (0)7700 900-555", "+44\u00a0(7700)\u00a0900555"})
+  void aNumberMayHaveTheMarksThatPeopleWrite(String number) throws IOException {
+    List<Row> rows = read(Format.CSV, "imsi,ki,opc,msisdn\n$IMSI,$K,$OPC," + number);
+    assertThat(rows).hasOnlyElementsOfType(Row.Good.class);
+    assertThat(write(rows).msisdn()).matches("\\+?447700900555");
+  }
+
   private static SubscriberWrite write(List<Row> rows) {
     return ((Row.Good) rows.getFirst()).write();
   }

@@ -30,7 +30,7 @@ public final class StatusCommand extends ApiCommand {
     say(
         "%s subscribers in %d partitions, as seen from site %s"
             .formatted(
-                status.sites().stream().anyMatch(ClusterStatus.Site::answers)
+                status.knowsSubscribers()
                     ? "%,d".formatted(status.subscribers())
                     : "An unknown number of",
                 status.owners().size(),

@@ -159,6 +159,42 @@ class ConsoleTest {
   }
 
   @Test
+  void theRepeatOfAChangeInDoubtDoesNotDenyTheFirst() throws Exception {
+    loseAnswersTo("PATCH");
+    find(imsi(90), imsi(90));
+    browser.enter("[name=msisdn]", "447700900090");
+    browser.await("#outcome", "may or may not be stored");
+    browser.intercept("(call, send) => send()");
+    browser.find("#edit .primary").click();
+    browser.await("#outcome", "has changed");
+    assertThat(browser.text("#outcome")).contains("your earlier try").doesNotContain("Nothing");
+  }
+
+  @Test
+  void aTrunkPrefixInBracketsIsNotPartOfTheNumber() throws Exception {
+    find(imsi(98), imsi(98));
+    browser.enter("[name=msisdn]", "+44 (0)7700 900555");
+    awaitChange("Saved " + imsi(98), imsi(98));
+    assertThat(api.get(imsi(98)).msisdn()).isEqualTo("447700900555");
+  }
+
+  @Test
+  void aSiteThatIsRebuildingCountsNobody() throws Exception {
+    browser.intercept(
+        """
+        async (call, send) => {
+          const body = await (await send()).json();
+          if (call === 'GET v1/status') {
+            body.subscribers = 0;
+            body.sites.forEach((site, i) => site.state = i ? 'UNREACHABLE' : 'RECOVERING');
+          }
+          return Response.json(body);
+        }
+        """);
+    browser.await("#summary", "An unknown number of subscribers");
+  }
+
+  @Test
   void addsAndDeletesASubscriberButOverwritesNone() throws Exception {
     browser.find("#new").click();
     browser.await("#identity", "A new subscriber");
@@ -209,8 +245,10 @@ class ConsoleTest {
   @Test
   @Order(LAST - 3)
   void aLoneSiteShowsItsOwnCopiesAndNoFiguresForTheOthers() throws Exception {
+    find(imsi(88), imsi(88));
     lab.ok("lab split a b,c");
     try {
+      OperatedLab.await("what was open is marked", browser.find("#unconfirmed")::isDisplayed);
       browser.await("#alarms", "Restore a link between any two sites");
       browser.await("#sites .site1", "What it owns is unknown");
       browser.await("#sites .site1", "Unknown requests a second");

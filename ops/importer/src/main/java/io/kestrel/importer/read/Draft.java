@@ -27,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class Draft {
   private static final Pattern SCIENTIFIC = Pattern.compile("[0-9]([.,][0-9]+)?[eE]\\+?[0-9]+");
   private static final Pattern ZEROED_ICCID = Pattern.compile("[0-9]{15}0{3,5}");
+
+  /** No dot is among them, since a spreadsheet writes one into a number that it has damaged. */
+  private static final Pattern NUMBER_MARKS =
+      Pattern.compile("(?<=\\d)\\h*\\(0\\)|(?<=[\\d)])\\h*\\p{Pd}|[\\h()]");
+
   private static final Pattern HEX_PREFIX = Pattern.compile("^0[xX]");
 
   /** As data tools write a column with gaps. More zeros could be thousands. */
@@ -66,7 +71,7 @@ final class Draft {
   }
 
   void setNumbers(List<String> numbers) {
-    msisdn = numbers.isEmpty() ? "" : numbers.getFirst();
+    msisdn = numbers.isEmpty() ? "" : NUMBER_MARKS.matcher(numbers.getFirst()).replaceAll("");
     if (numbers.size() > 1) {
       note("only the first msisdn is kept, so texts to the others will not arrive");
     }

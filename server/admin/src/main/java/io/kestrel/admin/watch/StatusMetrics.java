@@ -19,7 +19,7 @@ final class StatusMetrics {
   }
 
   private void addCluster(ClusterStatus status) {
-    if (status.sites().stream().anyMatch(ClusterStatus.Site::answers)) {
+    if (status.knowsSubscribers()) {
       add("subscribers", status.subscribers());
     }
     for (ClusterStatus.Site site : status.sites()) {

@@ -14,7 +14,7 @@ import { badge, byId, count, element, withCode } from "./dom.js";
 /** @param {Status} status @param {Status|undefined} before @param {number} seconds */
 export function showCluster(status, before, seconds) {
   const rates = status.sites.map((site, i) => calls(site, before?.sites[i]) / seconds);
-  const subscribers = status.sites.some(answers) ? count(status.subscribers) : "An unknown number of";
+  const subscribers = status.sites.some(countsEveryone) ? count(status.subscribers) : "An unknown number of";
   byId("summary").textContent = `${subscribers} subscribers, seen from site ${status.seenFrom}`;
   byId("alarms").replaceChildren(...status.alarms.map(alarmLine));
   byId("sites").replaceChildren(...status.sites.map((_, i) => siteCard(status, i, rates[i])));
@@ -34,6 +34,11 @@ export function showCluster(status, before, seconds) {
 /** @param {Site} site */
 function answers(site) {
   return site.state !== "UNREACHABLE";
+}
+
+/** @param {Site} site */
+function countsEveryone(site) {
+  return site.state !== "RECOVERING" && answers(site) && site.shards.every((shard) => shard.reachable);
 }
 
 /** NaN if no shard has answered twice. One that has restarted adds nothing. @param {Site} site @param {Site|undefined} before */

@@ -2,7 +2,7 @@
 import { call, hasStatus, UNAUTHORIZED } from "./api.js";
 import { showCluster } from "./cluster.js";
 import { byId } from "./dom.js";
-import { startSubscriberPanel } from "./subscriber.js";
+import { showOwners, startSubscriberPanel } from "./subscriber.js";
 import { showTraffic } from "./traffic.js";
 
 const POLL_MILLIS = 1000;
@@ -43,6 +43,7 @@ async function poll() {
     const [status, traffic] = await Promise.all([call("status"), call("traffic")]);
     const last = polls.at(-1);
     showCluster(status, last?.status, (millis - (last?.millis ?? NaN)) / 1000);
+    showOwners(status.owners);
     if (last) {
       showTraffic(traffic, polls[0].traffic, (millis - polls[0].millis) / 1000);
     }

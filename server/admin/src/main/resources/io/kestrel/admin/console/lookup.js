@@ -9,9 +9,9 @@ import { call, hasStatus, NOT_FOUND, UNAVAILABLE } from "./api.js";
  * @typedef {{subscriber: Subscriber, copies: Copies, confirmed: boolean}} Found confirmed, if by its owner
  */
 
-/** A number without the marks that people write into one. Every field reads numbers so. @param {string} typed */
+/** A number without the marks that people write into one, such as a "(0)" after the country code. Every field reads numbers so. @param {string} typed */
 export function plainNumber(typed) {
-  return typed.replace(/[\s\p{Cf}\p{Pd}().]/gu, "");
+  return typed.replace(/(?<=\d\s*)\(0\)|[\s\p{Cf}\p{Pd}().]/gu, "");
 }
 
 /** Tries digits as an IMSI, then as an MSISDN, which a plus sign asks for. @param {string} typed @returns {Promise<Found>} */

@@ -20,6 +20,23 @@ let asked = 0;
 /** The subscriber that the Reload button reads. */
 let doubted = "";
 
+/** What the form was filled from. @type {Found|undefined} */
+let source;
+
+/** Whom a change may have been stored for, since the form was filled. @type {Set<string>} */
+const inDoubt = new Set();
+
+/** Marks a subscriber whose owner has gone out of reach since it was read. @param {number[]} owners */
+export function showOwners(owners) {
+  markUnconfirmed(!!source && (!source.confirmed || owners[source.copies.partition] < 0));
+}
+
+/** @param {boolean} unconfirmed */
+function markUnconfirmed(unconfirmed) {
+  /** @type {HTMLFieldSetElement} */ (byId("changes")).disabled = unconfirmed;
+  byId("unconfirmed").hidden = !unconfirmed;
+}
+
 export function startSubscriberPanel() {
   on("find", "submit", () => open(() => lookUp(/** @type {HTMLInputElement} */ (byId("query")).value)));
   on("new", "click", () => open(async () => undefined));
@@ -131,11 +148,17 @@ async function change(imsi, method, headers, body) {
     await call(`subscribers/${imsi}`, { method, headers, body: JSON.stringify(body) });
     return true;
   } catch (error) {
+    if (hasStatus(error, NO_ANSWER, UNAVAILABLE)) {
+      inDoubt.add(imsi);
+    }
     if (hasStatus(error, NO_ANSWER)) {
       say(`No answer came, so the change to ${imsi} may or may not be stored. Reload it to see.`, "bad", imsi);
     } else if (hasStatus(error, PRECONDITION_FAILED)) {
       const why = shown ? "has changed since it was shown" : "already exists";
-      say(`Nothing was stored: ${imsi} ${why}. Reload it, and then make your change.`, "bad", imsi);
+      const text = inDoubt.has(imsi)
+        ? `${imsi} ${why}, perhaps by your earlier try. Reload it to see.`
+        : `Nothing was stored: ${imsi} ${why}. Reload it, and then make your change.`;
+      say(text, "bad", imsi);
     } else {
       const mayHaveChanged = hasStatus(error, NOT_FOUND, UNAVAILABLE);
       say(`${imsi}: ${/** @type {Error} */ (error).message}.`, "bad", mayHaveChanged ? imsi : "");
@@ -148,12 +171,13 @@ async function change(imsi, method, headers, body) {
 
 /** @param {View} view */
 function show({ found, profiles }) {
+  source = found;
   shown = found?.subscriber;
+  inDoubt.clear();
   form.reset();
   form.profile.replaceChildren(...profiles.map((name) => new Option(name, name, name === "default", name === "default")));
-  /** @type {HTMLFieldSetElement} */ (byId("changes")).disabled = found?.confirmed === false;
+  markUnconfirmed(found?.confirmed === false);
   /** @type {HTMLFieldSetElement} */ (byId("card")).disabled = byId("card").hidden = !!found;
-  byId("unconfirmed").hidden = found?.confirmed !== false;
   byId("copies").hidden = byId("delete").hidden = !found;
   byId("save").textContent = found ? "Save" : "Add";
   for (const key of [form.k, form.opc]) {
