@@ -130,7 +130,7 @@ final class Transaction extends Call implements Handler.Caller {
 
   @Override
   public long requestKey() {
-    return Hashes.requestKey(origin.hostKey(), envelope.endToEndId());
+    return Hashes.requestKey(origin.hostKey(), envelope.endToEndId(), envelope.sessionHash());
   }
 
   Request marked(Request request) {

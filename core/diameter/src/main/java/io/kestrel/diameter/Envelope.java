@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** What an answer copies from its request (RFC 6733 6.2). It outlives the request's bytes. */
 public final class Envelope {
   private static final int USUAL_SESSION_BYTES = 96;
+  private static final int AVP_HEADER_BYTES = 8;
 
   private int proxiable;
   private int commandCode;
@@ -75,6 +76,15 @@ public final class Envelope {
 
   public int endToEndId() {
     return endToEndId;
+  }
+
+  /** A hash of the Session-Id's text. It is stored with a ULR, so it never changes. */
+  public int sessionHash() {
+    int hash = 0;
+    for (int at = AVP_HEADER_BYTES; at < sessionBytes; at += Integer.BYTES) {
+      hash = Integer.rotateLeft((hash ^ BigEndian.getInt(sessionId, at)) * 0x9e3779b1, 15);
+    }
+    return hash;
   }
 
   /** How much of the request is held. */

@@ -21,12 +21,15 @@ public final class Hashes {
     return hash == 0 ? 1 : hash;
   }
 
-  /** Names a request and its retransmissions (RFC 6733 section 3). */
-  public static long requestKey(long hostKey, int endToEndId) {
-    return mix(hostKey + endToEndId);
+  /**
+   * Names a request and its retransmissions (RFC 6733 3). A peer that restarts may use an
+   * End-to-End id again, but never a Session-Id (8.8).
+   */
+  public static long requestKey(long hostKey, int endToEndId, int sessionHash) {
+    return mix(hostKey + endToEndId + ((long) sessionHash << Integer.SIZE));
   }
 
-  /** The inverse of {@link #requestKey}. */
+  /** The id from which {@link #requestKey} was made. */
   public static int endToEndId(long hostKey, long requestKey) {
     long z = (requestKey ^ requestKey >>> 31 ^ requestKey >>> 62) * 0x319642b2d24d8ec3L;
     z = (z ^ z >>> 27 ^ z >>> 54) * 0x96de1b173f119089L;

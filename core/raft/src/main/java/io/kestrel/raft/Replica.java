@@ -330,6 +330,11 @@ public final class Replica<R> {
     return hardState.log.lastIndex();
   }
 
+  /** The term of that entry. */
+  public long lastTerm() {
+    return hardState.log.last().term();
+  }
+
   public long appliedIndex() {
     return applier.appliedIndex();
   }

@@ -111,7 +111,7 @@ final class LocationUpdates {
 
     private void submit(boolean withNames) {
       named = withNames;
-      log.submit(this, blockedIndex, sentIndex());
+      log.submit(this, blockedIndex > 0 ? blockedIndex : log.indexAt(arrivedNanos), sentIndex());
     }
 
     @Override

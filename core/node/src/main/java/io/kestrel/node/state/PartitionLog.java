@@ -101,9 +101,25 @@ public final class PartitionLog {
     submit(submission(command, bornNanos, done), 0, 0);
   }
 
-  /** The same for a request that has only just arrived, and so follows all that our log holds. */
+  /**
+   * The same for a request that has only just arrived, and so follows all that our log holds. A new
+   * owner may give the indexes of uncommitted entries to later requests, so those count only in a
+   * second try, once they are known to have stayed.
+   */
   public void submitFresh(Command command, long bornNanos, Consumer<Answer> done) {
-    submit(submission(command, bornNanos, done), replica.lastIndex(), 0);
+    long committed = replica.appliedIndex();
+    long tail = replica.lastIndex();
+    long tailTerm = replica.lastTerm();
+    Consumer<Answer> orAgain =
+        answer -> {
+          boolean stayed = replica.term() == tailTerm && replica.appliedIndex() >= tail;
+          if (Refusal.BUSY.matches(answer) && tail > committed && stayed) {
+            submit(submission(command, bornNanos, done), tail, 0);
+          } else {
+            done.accept(answer);
+          }
+        };
+    submit(submission(command, bornNanos, orAgain), committed, 0);
   }
 
   /**

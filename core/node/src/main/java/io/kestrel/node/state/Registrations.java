@@ -107,7 +107,7 @@ public final class Registrations {
     if (copy) {
       return Answer.DONE; // RFC 6733 3: a copy must not undo a NOR or an RDR that came between.
     }
-    boolean keepsSms = state.smsRegistrations.outlasts(row, previous, request);
+    boolean keepsSms = state.smsRegistrations.outlasts(row, horizons, previous, request);
     if (!keepsSms) {
       setMme(row, state.mmes.acquire(request.mme()));
       // A copy that was not recognised may have been answered before a waiting ULR was sent.

@@ -28,11 +28,14 @@ final class SmsRegistrations {
   }
 
   /** TS 29.272 7.3.162: a ULR that says nothing of SMS changes nothing about it. */
-  boolean outlasts(int row, @Nullable ServingNode mme, Request.UpdateLocation request) {
+  boolean outlasts(
+      int row, Horizons horizons, @Nullable ServingNode mme, Request.UpdateLocation request) {
     return request.keepsSms()
         && mme != null
         && exists(row, mme)
-        && mme.host().equals(request.mme().host())
+        && (horizons.format6()
+            ? mme.host().key() == request.mme().host().key()
+            : mme.host().equals(request.mme().host()))
         && !state.subscribers.has(row, SubscriberTable.Flag.PURGED);
   }
 

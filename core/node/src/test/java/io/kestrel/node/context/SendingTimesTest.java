@@ -66,7 +66,7 @@ class SendingTimesTest {
     for (int i = 0; i < 1000; i++) {
       long host = random.nextLong();
       int id = random.nextInt();
-      assertThat(Hashes.endToEndId(host, Hashes.requestKey(host, id))).isEqualTo(id);
+      assertThat(Hashes.endToEndId(host, Hashes.requestKey(host, id, ~id))).isEqualTo(id);
     }
   }
 
