@@ -10,6 +10,8 @@ User-Identifier passed the check of an IMSI route.
 **Fix.** `OtherHss` lets IMSI routes decide first. A realm's HSS is refused the IMSIs of home networks, and any that we hold. A request with
 two IMSIs, an unreadable one, or our own Origin-Host is refused.
 
+**Since then** `bug-guard-refuses-rightful-cancels.md` has replaced the rule on home networks, and this cost.
+
 **Cost.** For an IMSI outside the network in the realm's name, a look-up delays the request by a round trip between sites, and a site that
 is cut off gives 3002. IMSIs of the realm's own network are not looked up, so that its CLRs stay ahead of its ULAs.
 

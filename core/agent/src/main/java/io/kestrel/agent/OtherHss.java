@@ -1,7 +1,6 @@
 package io.kestrel.agent;
 
 import io.kestrel.agent.messages.RequestFields;
-import io.kestrel.agent.messages.ServingNetworks;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.settings.AgentSettings;
@@ -13,9 +12,11 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Provision;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Lets another HSS speak to our peers, but only of the subscribers that are routed to it. */
 final class OtherHss {
@@ -39,57 +40,56 @@ final class OtherHss {
     if (request.command() != Command.RESET && request.command() != Command.ALERT_SERVICE_CENTRE) {
       fields.require(Avp.USER_NAME);
     }
-    // In our name, a Reset would cover our own subscribers.
-    String origin = fields.originHost();
-    authorise(!peers.settings().isOurHost(origin) || origin.equalsIgnoreCase(link.host()));
-    boolean mayBeOurs = fields.imsi() != Digits.NONE && mayBeOurs(link, fields);
+    authorise(mayUseName(link, fields.originHost()));
+    boolean mayBeOurs = fields.imsi() != Digits.NONE && !routeOf(link, fields).isByImsi();
     Relayed relayed = relay.prepare(link, Router.proxiable(request));
     List<String> target = List.of(fields.destinationHost());
     if (mayBeOurs) {
       forwardUnlessHeld(relayed, target, fields.imsi());
     } else {
-      relay.forward(relayed, target);
+      link.sequence().add(() -> relay.forward(relayed, target));
     }
+  }
+
+  /** In our name, a Reset covers our own subscribers. Only the HSS that we replace may share it. */
+  private boolean mayUseName(PeerLink link, String origin) {
+    AgentSettings settings = peers.settings();
+    return !settings.isOurHost(origin)
+        || origin.equalsIgnoreCase(link.host())
+        || settings.routes().stream()
+            .anyMatch(route -> route.isByImsi() && route.leadsTo(link.host()));
   }
 
   /** Throws unless a route gives the IMSI to this peer. That of a realm names no IMSIs. */
-  private boolean mayBeOurs(PeerLink link, RequestFields fields) {
-    AgentSettings settings = peers.settings();
-    long imsi = fields.imsi();
-    Route route =
-        settings.routes().stream()
-            .filter(each -> each.matches(fields.originRealm(), imsi))
-            .reduce((first, next) -> next.isByImsi() && !first.isByImsi() ? next : first)
-            .orElse(null);
-    if (route == null || !route.leadsTo(link.host())) {
-      throw new DiameterException(Result.AUTHORIZATION_REJECTED);
-    }
-    if (route.isByImsi()) {
-      return false;
-    }
-    authorise(!ServingNetworks.isOfOurs(imsi, settings));
-    // A look-up would put each CLR behind the ULA that follows it.
-    return !ServingNetworks.isOfRealm(imsi, route.realm());
+  private Route routeOf(PeerLink link, RequestFields fields) {
+    return peers.settings().routes().stream()
+        .filter(each -> each.matches(fields.originRealm(), fields.imsi()))
+        .reduce((first, next) -> next.isByImsi() && !first.isByImsi() ? next : first)
+        .filter(route -> route.leadsTo(link.host()))
+        .orElseThrow(() -> new DiameterException(Result.AUTHORIZATION_REJECTED));
   }
 
+  /** Any replica can tell. What the HSS sends next waits, or a ULA would overtake this CLR. */
   private void forwardUnlessHeld(Relayed relayed, List<String> target, long imsi) {
     if (client.inFlight() >= peers.settings().limits().maxInFlight()) {
       throw new DiameterException(Result.UNABLE_TO_DELIVER);
     }
     relayed.sender.begin();
+    Consumer<Runnable> place = relayed.sender.sequence().reserve();
     client.call(
-        Transactions.lookUp(imsi, Digits.NONE),
+        new Provision.Get(imsi, false),
         client.nowNanos(),
-        answer -> {
-          relayed.sender.end();
-          if (Refusal.USER_UNKNOWN.matches(answer)) {
-            relay.forward(relayed, target);
-          } else {
-            boolean held = !Refusal.BUSY.matches(answer) && !Refusal.FATE_UNKNOWN.matches(answer);
-            Result result = held ? Result.AUTHORIZATION_REJECTED : Result.UNABLE_TO_DELIVER;
-            relay.refuse(relayed, new DiameterException(result));
-          }
-        });
+        answer -> place.accept(() -> onLookedUp(relayed, target, answer)));
+  }
+
+  private void onLookedUp(Relayed relayed, List<String> target, Answer answer) {
+    relayed.sender.end();
+    switch (answer) {
+      case Answer.Missing _ -> relay.forward(relayed, target);
+      case Answer.Found _ ->
+          relay.refuse(relayed, new DiameterException(Result.AUTHORIZATION_REJECTED));
+      default -> relay.refuse(relayed, new DiameterException(Result.UNABLE_TO_DELIVER));
+    }
   }
 
   private static void authorise(boolean allowed) {

@@ -98,6 +98,7 @@ final class Relay {
     relayed.fromHss = request.command().isFromHss();
     relayed.migrating = false;
     relayed.resends = MAX_RESENDS;
+    relayed.failedHops.clear();
     MessageWriter copy = relayed.request.beginLike(request, 0);
     if (peers.settings().isOurHost(link.fields().destinationHost())) {
       for (AvpReader avps = request.avps(); avps.next(); ) {
@@ -141,6 +142,7 @@ final class Relay {
                 Hashes.hostKey(host),
                 way ->
                     way.takes(application, evenIfBehind)
+                        && !relayed.failedHops.contains(way)
                         && (relayed.fromHss ? way.mayDeliver(host, application) : way.has(Role.HSS))
                         && (kind != Ways.Kind.ANY_RELAY || !way.equals(relayed.sender)));
     if (link == null) {
@@ -158,10 +160,10 @@ final class Relay {
     transactions.reject(relayed.sender, Envelope.of(view), view.command(), Digits.NONE, fault);
   }
 
-  /** A request that was pending on a lost connection takes another way (RFC 6733 5.5.4). */
-  void finish(Relayed relayed, @Nullable Message answer, boolean connectionLost) {
+  /** A request whose way is lost takes another (RFC 6733 5.5.4). */
+  void finish(Relayed relayed, @Nullable Message answer, boolean wayLost) {
     PeerLink sender = relayed.sender;
-    if (connectionLost && relayed.resends-- > 0 && !sender.isGone()) {
+    if (wayLost && relayed.resends-- > 0 && !sender.isGone()) {
       relayed.request.markRetransmitted();
       carrier.accept(relayed);
       return;

@@ -4,6 +4,8 @@ import io.kestrel.agent.overload.Gate;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -35,6 +37,9 @@ final class Relayed implements Consumer<@Nullable Message> {
   /** Whether it is a ULR for a range that is to move here. */
   boolean migrating;
 
+  /** The relays that have said that they cannot deliver it. */
+  final List<PeerLink> failedHops = new ArrayList<>();
+
   int place;
   int resends;
   PeerLink nextHop;
@@ -49,15 +54,32 @@ final class Relayed implements Consumer<@Nullable Message> {
   /** Takes its answer, or null if none will come. */
   @Override
   public void accept(@Nullable Message answer) {
-    end(answer, answer == null && nextHop.isGone());
+    if (answer == null) {
+      end(null, nextHop.isGone());
+    } else if (isRelaysFailure(answer)) {
+      failedHops.add(nextHop);
+      end(null, true);
+    } else if (nextHop.sequence().isEmpty()) {
+      end(answer, false);
+    } else {
+      Message kept = new Message().wrap(answer.copy(), 0);
+      nextHop.sequence().add(() -> end(kept, false));
+    }
   }
 
-  void end(@Nullable Message answer, boolean connectionLost) {
+  /** Another relay may still have a way to the host. */
+  private boolean isRelaysFailure(Message answer) {
+    return fromHss
+        && Reset.isUndelivered(Result.orNone(answer))
+        && !nextHop.host().equalsIgnoreCase(hosts.getFirst());
+  }
+
+  void end(@Nullable Message answer, boolean wayLost) {
     if (wayHome == null) {
-      home.finish(this, answer, connectionLost);
+      home.finish(this, answer, wayLost);
     } else {
       Message kept = answer == null ? null : new Message().wrap(answer.copy(), 0);
-      wayHome.execute(() -> home.finish(this, kept, connectionLost));
+      wayHome.execute(() -> home.finish(this, kept, wayLost));
     }
   }
 }

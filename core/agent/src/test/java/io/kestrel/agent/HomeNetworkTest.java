@@ -4,6 +4,7 @@ import static io.kestrel.agent.Rig.IMSI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.settings.Limits;
 import io.kestrel.protocol.Request;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,13 +20,31 @@ class HomeNetworkTest {
   }
 
   @Test
-  void aShorterMncIsAbroadIfOurRealmNamesTheLonger() {
-    assertThat(roams("epc.mnc010.mcc001.3gppnetwork.org", TWO_DIGITS)).isTrue();
-    assertThat(roams("epc.mnc010.mcc001.3gppnetwork.org", THREE_DIGITS)).isFalse();
+  void aShorterMncIsAbroadIfHomePlmnsNamesTheLonger() {
+    assertThat(roams("epc.mnc010.mcc001.3gppnetwork.org", TWO_DIGITS, "001010")).isTrue();
+    assertThat(roams("epc.mnc010.mcc001.3gppnetwork.org", THREE_DIGITS, "001010")).isFalse();
   }
 
-  private static boolean roams(String realm, int visited) {
-    Rig rig = new Rig(AgentSettings.of(Rig.HSS, realm, List.of(Rig.ANYONE)));
+  @Test
+  void anImsiOfAnotherNetworkIsNotOursForTheFirstDigitOfItsMsin() {
+    assertThat(roams("epc.example", TWO_DIGITS, "00110")).isFalse();
+    assertThat(roams("epc.mnc010.mcc001.3gppnetwork.org", TWO_DIGITS)).isFalse();
+  }
+
+  private static boolean roams(String realm, int visited, String... homePlmns) {
+    Rig rig =
+        new Rig(
+            new AgentSettings(
+                Rig.HSS,
+                Rig.HSS,
+                realm,
+                List.of(),
+                List.of(homePlmns),
+                List.of(Rig.ANYONE),
+                List.of(),
+                List.of(),
+                Limits.DEFAULT,
+                false));
     TestPeer mme = rig.open("mme1");
     mme.destinationRealm = realm;
     mme.write(mme.ulr(IMSI, visited, 1004, 0x22));

@@ -20,6 +20,8 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,6 +33,17 @@ import org.junit.jupiter.api.Test;
 class RoutedGuardsTest {
   private static final String OLD_IMSI = "001019000000001";
   private static final String PARTNER_REALM = "epc.mnc410.mcc310.3gppnetwork.org";
+  private static final Answer HELD =
+      new Answer.Found(
+          new SubscriberState(
+              new Subscriber(1, 0, new byte[0], 0, 0, "default", false, List.of()),
+              1,
+              List.of(),
+              0,
+              false,
+              0,
+              List.of(),
+              List.of()));
   private static final DialledPeer DIALLED =
       new DialledPeer("old.epc.example", List.of("127.0.0.1"), 3868, DialledPeer.Transport.TCP);
   private static final List<PeerRule> RULES =
@@ -39,6 +52,7 @@ class RoutedGuardsTest {
           PeerRule.of("partner.epc.example", Role.HSS),
           PeerRule.of("hub.epc.example", Role.RELAY, Role.SMS_CENTRE),
           PeerRule.of("dra.epc.example", Role.RELAY, Role.MME),
+          PeerRule.of("dra2.epc.example", Role.RELAY, Role.MME),
           new PeerRule(
               "guest.epc.example",
               Set.of(Role.MME),
@@ -70,16 +84,59 @@ class RoutedGuardsTest {
     partner.originRealm = PARTNER_REALM;
     for (String imsi : List.of(OLD_IMSI, "208010000000001", IMSI)) {
       partner.write(cancel(partner, imsi));
-      if (imsi.equals(IMSI)) {
-        rig.reply(Refusal.SMS_NOT_SUBSCRIBED.answer());
+      if (!imsi.equals(OLD_IMSI)) {
+        rig.reply(HELD);
       }
       assertThat(mme.inbox).isEmpty();
       assertThat(partner.result()).isEqualTo(Result.AUTHORIZATION_REJECTED);
     }
-    partner.write(cancel(partner, "310410000000001"));
+    // The last is of a network in homePlmns, whose subscribers its own HSS holds.
+    for (String imsi : List.of("310410000000001", "310260000000001", "208010000000002")) {
+      partner.write(cancel(partner, imsi));
+      rig.reply(new Answer.Missing(0));
+    }
+    assertThat(mme.inbox).hasSize(3);
+  }
+
+  @Test
+  void aPartnersUlaWaitsForTheCancelThatItSentFirst() {
+    TestPeer partner = rig.open("partner");
+    partner.originRealm = mme.destinationRealm = PARTNER_REALM;
+    mme.write(mme.ulr("310260000000001"));
+    Message ulr = partner.read();
     partner.write(cancel(partner, "310260000000001"));
-    rig.reply(Refusal.USER_UNKNOWN.answer());
-    assertThat(mme.inbox).hasSize(2);
+    partner.write(partner.answer(ulr, Result.SUCCESS));
+    rig.reply(new Answer.Missing(0));
+    assertThat(mme.inbox)
+        .extracting(Message::command)
+        .containsExactly(Command.CANCEL_LOCATION, Command.UPDATE_LOCATION);
+  }
+
+  @Test
+  void theOldHssMayBearTheNameThatWeHaveTakenOver() {
+    old.originHost = Rig.HSS;
+    old.write(cancel(old, OLD_IMSI));
+    assertThat(mme.inbox).hasSize(1);
+  }
+
+  @Test
+  void theOldHssesCancelTriesTheNextRelayWhenOneHasNoWay() {
+    List<TestPeer> relays = List.of(rig.open("dra"), rig.open("dra2"));
+    for (TestPeer relay : relays) {
+      relay.originHost = "far.epc.example";
+      relay.write(relay.ulr(OLD_IMSI));
+      old.read();
+    }
+    old.write(
+        old.request(Command.CANCEL_LOCATION, OLD_IMSI)
+            .putText(Avp.DESTINATION_HOST, "far.epc.example"));
+    TestPeer lost = relays.getFirst();
+    lost.originHost = lost.host;
+    lost.write(lost.answer(lost.read(), Result.UNABLE_TO_DELIVER));
+    TestPeer other = relays.getLast();
+    assertThat(other.inbox).hasSize(1);
+    other.write(other.answer(other.read(), Result.SUCCESS));
+    assertThat(old.result()).isEqualTo(Result.SUCCESS);
   }
 
   @Test
@@ -91,10 +148,12 @@ class RoutedGuardsTest {
             .endGroup());
     old.write(cancel(old, OLD_IMSI).putText(Avp.USER_NAME, IMSI));
     old.write(cancel(old, IMSI + "@"));
-    old.originHost = Rig.HSS;
-    old.write(old.request(Command.RESET).putText(Avp.DESTINATION_HOST, mme.host));
+    TestPeer partner = rig.open("partner");
+    partner.originHost = Rig.HSS;
+    partner.write(partner.request(Command.RESET).putText(Avp.DESTINATION_HOST, mme.host));
     assertThat(mme.inbox).isEmpty();
-    assertThat(old.inbox).hasSize(4).noneMatch(answer -> Result.of(answer).isSuccess());
+    assertThat(old.inbox).hasSize(3).noneMatch(answer -> Result.of(answer).isSuccess());
+    assertThat(partner.result()).isEqualTo(Result.AUTHORIZATION_REJECTED);
   }
 
   @Test

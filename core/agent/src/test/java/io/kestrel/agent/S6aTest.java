@@ -101,7 +101,10 @@ class S6aTest {
   @Test
   void busyIsSaidOnlyWhenNothingCanHaveHappened() {
     assertThat(resultOf(mme.ulr(IMSI), Refusal.BUSY).code()).isEqualTo(3004);
-    assertThat(resultOf(mme.ulr(IMSI), Refusal.FATE_UNKNOWN).code()).isEqualTo(3002);
+    mme.write(mme.ulr(IMSI));
+    rig.reply(Refusal.FATE_UNKNOWN.answer());
+    rig.advance(600 * MS); // The answer waits until the ULR could no longer displace a newer one.
+    assertThat(mme.result().code()).isEqualTo(3002);
     assertThat(resultOf(mme.ulr(IMSI).markRetransmitted(), Refusal.BUSY).code()).isEqualTo(3002);
   }
 

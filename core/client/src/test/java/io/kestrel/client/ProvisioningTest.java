@@ -158,7 +158,7 @@ class ProvisioningTest {
         case Provision.Get _ when held == null -> new Answer.Missing(version);
         case Provision.Get _ ->
             new Answer.Found(
-                new SubscriberState(held, version, List.of(), false, 0, List.of(), List.of()));
+                new SubscriberState(held, version, List.of(), 0, false, 0, List.of(), List.of()));
         case Provision.ClaimNumber wish -> {
           Answer.Claim standing = claim(key);
           if (standing.version() == wish.takeOverVersion() || standing.imsi() == wish.imsi()) {

@@ -9,12 +9,14 @@ import java.util.List;
  * A subscriber as one replica has it.
  *
  * @param servingNode one or none
+ * @param registeredIndex changes with every ULR, also one that leaves the rest as it was
  * @param nextSeq what the answering site's lane would issue next
  */
 public record SubscriberState(
     Subscriber subscriber,
     int version,
     List<ServingNode> servingNode,
+    long registeredIndex,
     boolean purged,
     long nextSeq,
     List<Host> noticesOwed,
@@ -26,6 +28,7 @@ public record SubscriberState(
         Subscriber.decode(in),
         in.getInt(),
         in.getAll(ServingNode::decode),
+        in.getLong(),
         in.getBoolean(),
         in.getLong(),
         in.getAll(Host::decode),
@@ -37,6 +40,7 @@ public record SubscriberState(
     out.put(subscriber)
         .putInt(version)
         .putAll(servingNode, out::put)
+        .putLong(registeredIndex)
         .putBoolean(purged)
         .putLong(nextSeq)
         .putAll(noticesOwed, out::put)

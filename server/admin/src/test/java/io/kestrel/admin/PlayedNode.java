@@ -77,7 +77,7 @@ final class PlayedNode implements Link {
       case Provision.Get get -> {
         var stored = new Subscriber(get.imsi(), 0, new byte[0], 0, 1, "default", false, List.of());
         yield new Answer.Found(
-            new SubscriberState(stored, 1, List.of(), false, 0, List.of(), List.of()));
+            new SubscriberState(stored, 1, List.of(), 0, false, 0, List.of(), List.of()));
       }
       case Provision.Put _ -> new Answer.Stored(2, false);
       case Provision.GetProfiles _ -> new Answer.Profiles(List.of(profile));

@@ -2,7 +2,6 @@ package io.kestrel.agent.messages;
 
 import io.kestrel.protocol.Digits;
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /**
  * Reads the three octets of a Visited-PLMN-Id. Their nibbles are MCC2 MCC1, MNC3 MCC3, MNC2 MNC1,
@@ -38,9 +37,15 @@ final class Plmn {
     return digits != Digits.NONE && head(imsi, length(plmn)) == digits;
   }
 
-  /** Whether the IMSI's network passes the test, with an MNC of either length. */
-  static boolean isOfAny(long imsi, IntPredicate networks) {
-    return networks.test(network(head(imsi, 5), 5)) || networks.test(network(head(imsi, 6), 6));
+  static boolean isOfAny(long imsi, List<String> plmns) {
+    return plmns.stream().anyMatch(plmn -> head(imsi, plmn.length()) == Digits.pack(plmn));
+  }
+
+  /** A leading zero in the name's MNC is taken for padding, which it nearly always is. */
+  static boolean isOfRealm(long imsi, String realm) {
+    int network = networkIn(realm);
+    int length = network % 1000 < 100 ? 5 : 6;
+    return network != NO_NETWORK && network == network(head(imsi, length), length);
   }
 
   static boolean isAmong(int plmn, List<String> plmns) {

@@ -44,13 +44,10 @@ public final class ServingNetworks {
   }
 
   /** Whether an IMSI begins with a network of our realms or homePlmns. */
-  public static boolean isOfOurs(long imsi, AgentSettings settings) {
-    return Plmn.isOfAny(imsi, network -> isOurs(network, settings));
-  }
-
-  /** Whether an IMSI begins with the network in a realm's name. */
-  public static boolean isOfRealm(long imsi, String realm) {
-    return Plmn.isOfAny(imsi, network -> network == Plmn.networkIn(realm));
+  private static boolean isOfOurs(long imsi, AgentSettings settings) {
+    return Plmn.isOfAny(imsi, settings.homePlmns())
+        || Plmn.isOfRealm(imsi, settings.realm())
+        || settings.otherRealms().stream().anyMatch(realm -> Plmn.isOfRealm(imsi, realm));
   }
 
   /** For the log, which tells the operator what to list. */

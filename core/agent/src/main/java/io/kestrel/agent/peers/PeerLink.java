@@ -37,6 +37,7 @@ public final class PeerLink implements Peer.Handler {
   private final @Nullable DialledPeer dialled;
   private final String expectedHost;
   private final RelayRecord relayRecord;
+  private final Sequence sequence = new Sequence();
   private final RequestFields fields = new RequestFields();
   private final AwaitedAnswers awaited = new AwaitedAnswers();
   private final Origins origins;
@@ -146,6 +147,11 @@ public final class PeerLink implements Peer.Handler {
 
   public boolean isRelay() {
     return origins.isRelay();
+  }
+
+  /** Of what this peer sends through us to others. */
+  public Sequence sequence() {
+    return sequence;
   }
 
   public RelayRecord relayRecord() {

@@ -134,6 +134,7 @@ public final class Records {
         subscriber(row, withKeys),
         table.version(row),
         mme == null ? List.of() : List.of(shown(row, mme)),
+        table.registeredIndex(row),
         table.has(row, Flag.PURGED),
         nextSeq.applyAsLong(row),
         owed,

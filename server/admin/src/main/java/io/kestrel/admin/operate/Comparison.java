@@ -31,9 +31,13 @@ final class Comparison {
   private static final int STEADY_READINGS = 4;
   private static final int MAX_READINGS = 10;
 
-  /** What the sites must agree on, by name. Each lane has its own SEQ. */
-  private record Facts(Map<String, Object> byName) {
-    static final Facts ABSENT = new Facts(Map.of());
+  /**
+   * What the sites must agree on, by name. Each lane has its own SEQ.
+   *
+   * @param registeredIndex shows a phone that has left and returned between two readings
+   */
+  private record Facts(Map<String, Object> byName, long registeredIndex) {
+    static final Facts ABSENT = new Facts(Map.of(), 0);
 
     static Facts of(SubscriberState state) {
       Subscriber subscriber = state.subscriber();
@@ -47,7 +51,8 @@ final class Comparison {
               "barred", subscriber.barred(),
               "staticAddresses", subscriber.staticAddresses(),
               "mme", state.servingNode(),
-              "purged", state.purged()));
+              "purged", state.purged()),
+          state.registeredIndex());
     }
   }
 
@@ -81,7 +86,7 @@ final class Comparison {
   private void settle(Map<String, List<Facts>> first, Supplier<Map<String, List<Facts>>> read) {
     Map<String, List<Facts>> suspects = new TreeMap<>();
     first.forEach((subject, copies) -> {
-      if (!agree(copies)) {
+      if (!agree(named(copies))) {
         suspects.put(subject, copies);
       }
     });
@@ -91,7 +96,7 @@ final class Comparison {
       Map<String, List<Facts>> again = read.get();
       for (String subject : List.copyOf(suspects.keySet())) {
         List<Facts> copies = again.getOrDefault(subject, List.of());
-        if (agree(copies)) {
+        if (agree(named(copies))) {
           suspects.remove(subject);
         } else if (!copies.equals(suspects.put(subject, copies))) {
           repeats.remove(subject);
@@ -117,7 +122,7 @@ final class Comparison {
             .toList();
     List<String> odd =
         IntStream.range(0, copies.size())
-            .filter(site -> Collections.frequency(copies, copies.get(site)) == 1)
+            .filter(site -> Collections.frequency(named(copies), copies.get(site).byName) == 1)
             .mapToObj(siteNames::get)
             .toList();
     String what = copies.contains(Facts.ABSENT) ? "whether it exists" : String.join(", ", fields);
@@ -134,7 +139,8 @@ final class Comparison {
                 new Facts(
                     ((Answer.Profiles) answer)
                         .profiles().stream()
-                            .collect(Collectors.toMap(Profile::name, profile -> profile))))
+                            .collect(Collectors.toMap(Profile::name, profile -> profile)),
+                    0))
             .toList());
   }
 
@@ -158,6 +164,10 @@ final class Comparison {
       }
     }
     return copies;
+  }
+
+  private static List<Map<String, Object>> named(List<Facts> copies) {
+    return copies.stream().map(Facts::byName).toList();
   }
 
   private static boolean agree(List<?> copies) {

@@ -63,7 +63,7 @@ class BackupScanTest {
             onTrial ? "trial" : "default",
             false,
             List.of());
-    var state = new SubscriberState(row, 1, List.of(), false, 0, List.of(), List.of());
+    var state = new SubscriberState(row, 1, List.of(), 0, false, 0, List.of(), List.of());
     return new Answer.Page(List.of(state), List.of(), -1);
   }
 }

@@ -41,7 +41,7 @@ class ComparisonTest {
     var subscriber = new Subscriber(IMSI, 0, keys, 0, version, "default", false, List.of());
     return new Answer.Page(
         List.of(
-            new SubscriberState(subscriber, version, List.of(), false, 0, List.of(), List.of())),
+            new SubscriberState(subscriber, version, List.of(), 0, false, 0, List.of(), List.of())),
         List.of(),
         -1);
   }
@@ -66,6 +66,20 @@ class ComparisonTest {
   void forgivesASiteThatWasOnlyBehind() {
     assertThat(compare(reading -> page(reading < 2 ? 0 : 1, 0)))
         .isEqualTo(new AuditResult(1, 0, 0, List.of()));
+  }
+
+  @Test
+  void doesNotJudgeAPhoneThatReturnsBetweenTwoReadings() {
+    SubscriberState same = ((Answer.Page) page(1, 0)).subscribers().getFirst();
+    IntFunction<Answer> purgedAfterEachUlr =
+        reading ->
+            new Answer.Page(
+                List.of(
+                    new SubscriberState(
+                        same.subscriber(), 1, List.of(), reading, true, 0, List.of(), List.of())),
+                List.of(),
+                -1);
+    assertThat(compare(purgedAfterEachUlr)).isEqualTo(new AuditResult(1, 1, 0, List.of()));
   }
 
   @Test

@@ -1,0 +1,13 @@
+# An IMSI of 208/01 whose MSIN began with 5 was taken for one of 208/15
+
+**Found by.** An independent tester of the fix for roaming bans (`bug-roaming-ban-and-a-longer-mnc.md`), which caused it.
+
+**How it showed.** Such a subscriber, who may not roam, was refused in its own network, and its own HSS's CLR got 5003.
+
+**Cause.** Networks were compared as numbers, with the IMSI read at both lengths, so MNC 015 equalled MNC 15.
+
+**Fix.** An entry of `homePlmns` must begin the IMSI digit for digit. In a realm's name a leading zero counts as padding.
+
+**Cost.** A network whose three-digit MNC begins with 0 must be in `homePlmns` for a ban to hold in the two-digit network that begins alike.
+
+**Test.** `HomeNetworkTest.anImsiOfAnotherNetworkIsNotOursForTheFirstDigitOfItsMsin`.
