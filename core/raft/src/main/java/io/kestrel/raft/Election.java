@@ -59,6 +59,11 @@ final class Election {
     dueNanos -= pace.electionNanos() - 3 * pace.roundTripNanos() / 2;
   }
 
+  /** An owner that has just lost its quorum has no silence to wait for, and no turn. */
+  void soundAtOnce() {
+    dueNanos = env.nowNanos();
+  }
+
   void tick() {
     if (!hardState.isBallotDurable()) {
       // Nobody has heard our vote yet, so nobody is late.
@@ -72,7 +77,8 @@ final class Election {
     if (!founding.hasId()) {
       founding.drawId(); // Only a founder canvasses in term 0.
     } else if (!canvass.last().reaches(hardState.log.last())
-        || !recovery.allowsVoteFor(canvass.last())) {
+        || !recovery.allowsVoteFor(canvass.last())
+        || isPassedOver(site, canvass.last())) {
       // The first in line has a worse log, so we need not wait for our turn. One that already
       // stands is left alone: it may win the third vote, and we would unseat each other for ever.
       if (!canvass.binding() && !ownerAlive && stage == Stage.QUIET) {
@@ -80,6 +86,9 @@ final class Election {
       }
     } else if (!canvass.binding()) {
       if (!ownerAlive) {
+        if (stage == Stage.SOUNDING && yieldsTo(site, canvass.last())) {
+          stage = Stage.QUIET; // For this round alone, since that site may never hear us.
+        }
         peers.send(site, new Message.Vote(false, Position.START));
       }
     } else if (hardState.votedFor() == HardState.NOBODY) {
@@ -116,6 +125,20 @@ final class Election {
   /** Whether this replica could both win a site's vote and give it one, with no more to check. */
   boolean canPairWith(int site) {
     return !hardState.hasRecoveryNote() && peers.counts(site) && mayStand();
+  }
+
+  /**
+   * A suspended site that won would readmit itself on its own disk alone, while ours went on
+   * excusing it. So it gets our vote only for a better log, which means that our disk has lost
+   * data.
+   */
+  private boolean isPassedOver(int site, Position last) {
+    return hardState.suspension.latest() == site && hardState.log.last().reaches(last);
+  }
+
+  /** Two that sound at once would grant each other, both stand, and split the vote. */
+  private boolean yieldsTo(int site, Position last) {
+    return !hardState.log.last().reaches(last) || peers.rank(site) < peers.rank(peers.self);
   }
 
   private void sound() {

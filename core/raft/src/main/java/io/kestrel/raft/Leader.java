@@ -111,9 +111,13 @@ final class Leader implements Standing {
     second.stream();
   }
 
+  boolean hasQuorum() {
+    return first.makesMajority() || second.makesMajority();
+  }
+
   /** Returns false when this term as the owner is over. */
   boolean tick() {
-    if (!first.makesMajority() && !second.makesMajority()) {
+    if (!hasQuorum()) {
       env.count(Environment.Event.QUORUM_LOST);
       peers.dropHeld(); // Late heartbeats would put the next election off.
 

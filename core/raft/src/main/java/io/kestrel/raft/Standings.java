@@ -148,11 +148,14 @@ final class Standings<R> {
   }
 
   void leave() {
+    election.postpone(HardState.NOBODY);
     if (current instanceof Leader leader) {
       leader.close();
+      if (!leader.hasQuorum()) {
+        election.soundAtOnce();
+      }
     }
     forgetOwner(Standing.LOOKING);
-    election.postpone(HardState.NOBODY);
   }
 
   private void forgetOwner(Standing next) {

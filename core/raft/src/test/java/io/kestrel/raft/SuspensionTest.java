@@ -286,6 +286,43 @@ class SuspensionTest {
     assertAllIsKept();
   }
 
+  /** Site A, which never heard of C's readmission, would let an empty B recover without C. */
+  @Test
+  void aSuspendedSiteNeverReadmitsItselfBehindTheSurvivorsBack() {
+    suspendAndHear(C);
+    trio.cutOff[B] = true;
+    trio.run(1000 * MS);
+    Predicate<Envelope> canvassOfA =
+        envelope -> envelope.from() == A && envelope.message() instanceof Message.RequestVote;
+    trio.lost =
+        canvassOfA.or(envelope ->
+            envelope.from() == C && envelope.message() instanceof Message.AppendEntries);
+    trio.run(3000 * MS);
+    trio.waive(B, A, C);
+    trio.run(4000 * MS);
+
+    trio.cutOff[C] = true;
+    trio.cutOff[B] = false;
+    trio.restart(B, 0, false);
+    trio.run(4000 * MS);
+    trio.cutOff[A] = true;
+    trio.cutOff[C] = false;
+    trio.lost = _ -> false;
+    trio.run(4000 * MS);
+    Trio.Fate withoutA = trio.change(C);
+    if (withoutA.applied) {
+      acknowledged.add(withoutA.value);
+    }
+
+    trio.cutOff[C] = true;
+    trio.cutOff[A] = false;
+    trio.restart(B, 0, false);
+    trio.run(5000 * MS);
+    commitAt(A);
+    assertThat(trio.sites[A].values).containsSubsequence(acknowledged);
+    assertAllIsKept();
+  }
+
   private Replica<Long> replica(int site) {
     return trio.sites[site].replica;
   }
