@@ -1,0 +1,84 @@
+package io.kestrel.raft;
+
+import static io.kestrel.raft.Trio.MINUTE;
+import static io.kestrel.raft.Trio.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Cases that the replicas which are left cannot tell from another, with the opposite remedy. */
+class SecondFaultTest {
+  private static final int A = 0;
+  private static final int B = 1;
+  private static final int C = 2;
+
+  private final Trio trio = new Trio(1);
+
+  @Test
+  @ExpectedToFail(
+      value = "an old image looks like a reboot: journal/bug-waiver-beside-a-lost-disk.md",
+      withExceptions = AssertionError.class)
+  void aWaiverBesideAnOldImageLosesNothingUnannounced() {
+    int image = trio.sites[A].disk.size();
+    trio.cutOff[B] = true;
+    Trio.Fate acknowledged = trio.change(A);
+    trio.cutOff[C] = true;
+    trio.cutOff[B] = false;
+    trio.restart(A, image, false);
+    trio.run(2000 * MS);
+    trio.waive(C, A, B);
+    trio.run(4000 * MS);
+    assertKeptIfServed(acknowledged);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing that is left knows the successor: journal/bug-replaced-node-seeds-a-disk.md",
+      withExceptions = AssertionError.class)
+  void anEmptyDiskDoesNotRecoverFromAProcessThatWasReplacedUnannounced() {
+    trio.cutOff[C] = true;
+    trio.run(MINUTE + 1000 * MS);
+    List<byte[]> replaced = List.copyOf(trio.sites[A].disk);
+    trio.restart(A, 0, false);
+    trio.run(4000 * MS);
+    Trio.Fate acknowledged = trio.change(B);
+    trio.restart(B, 0, false);
+    trio.insert(A, replaced, true);
+    trio.run(4000 * MS);
+    assertKeptIfServed(acknowledged);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a reboot looks like an old disk: journal/bug-two-sites-wait-for-an-operator.md",
+      withExceptions = AssertionError.class)
+  void twoSitesGoOnAfterARebootInTheFirstMinuteOfTheThirdsLoss() {
+    trio.cutOff[C] = true;
+    trio.run(1000 * MS);
+    trio.reboot(A);
+    trio.run(2 * MINUTE);
+    assertThat(trio.change(B).applied).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a suspended site counts for nothing: journal/bug-two-sites-wait-for-an-operator.md",
+      withExceptions = AssertionError.class)
+  void aSuspendedSiteAndOneSurvivorGoOn() {
+    trio.cutOff[C] = true;
+    trio.run(MINUTE + 1000 * MS);
+    trio.cutOff[B] = true;
+    trio.run(1000 * MS);
+    trio.cutOff[C] = false;
+    trio.run(2 * MINUTE);
+    assertThat(trio.change(A).applied).isTrue();
+  }
+
+  private void assertKeptIfServed(Trio.Fate acknowledged) {
+    if (acknowledged.applied && trio.change(B).applied) {
+      assertThat(trio.sites[B].values).contains(acknowledged.value);
+    }
+  }
+}

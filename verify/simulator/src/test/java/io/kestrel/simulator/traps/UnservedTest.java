@@ -1,0 +1,56 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Requests that are known to be refused, although a site that could serve them runs. */
+class UnservedTest {
+  @Test
+  @ExpectedToFail(
+      value = "a reboot looks like an old disk: journal/bug-reboot-at-a-lone-site.md",
+      withExceptions = AssertionError.class)
+  void aLoneSiteAuthenticatesAfterAReboot() {
+    tell(s -> {
+      s.network.isolate(A);
+      s.reboot(A);
+      s.run(5000);
+      assertThat(s.await(s.first.fetch(ALICE, A, 1)).succeeded()).isTrue();
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "two flushes outlast a call: journal/bug-slow-disks-at-two-sites.md",
+      withExceptions = AssertionError.class)
+  void registrationGoesOnWithSlowDisksAtTwoSites() {
+    tell(s -> {
+      s.node(A).setSlow(1500 * MS);
+      s.node(B).setSlow(1500 * MS);
+      for (int i = 0; i < 5; i++) {
+        assertThat(s.await(s.first.register(ALICE, C)).succeeded()).isTrue();
+      }
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a returning phone waits in vain: journal/bug-slow-disk-holds-a-ulr.md",
+      withExceptions = AssertionError.class)
+  void aPhoneThatChangesMmeAsOneDiskHangsIsServed() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, B));
+      s.runUpTo(300);
+      s.node(B).setSlow(2000 * MS);
+      assertThat(s.await(s.second.register(ALICE, B)).succeeded()).isTrue();
+      assertThat(s.await(s.first.register(ALICE, B)).succeeded()).isTrue();
+    });
+  }
+}
