@@ -36,6 +36,13 @@ public final class SupersededException extends RuntimeException {
         false);
   }
 
+  public static SupersededException byReplacement() {
+    return new SupersededException(
+        "another process's cluster file says that this node's host has been replaced; leave this"
+            + " one stopped or, if it is the replacement, start it with that file",
+        false);
+  }
+
   static SupersededException byFounding(int partition) {
     return new SupersededException(
         "this data folder and the other two sites come from different uses of --create (partition "

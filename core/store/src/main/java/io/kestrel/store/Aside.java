@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
  * Numbered sets of second names for a store's files, as they were before something was discarded
  * that may be the only copy. The store never reads them.
  */
-final class Aside {
+public final class Aside {
   private static final Pattern PREFIX = Pattern.compile("^aside-(\\d{1,9})-");
 
   private Aside() {}
@@ -19,7 +19,7 @@ final class Aside {
     return PREFIX.matcher(name).replaceFirst("");
   }
 
-  static List<String> list(Folder folder) throws IOException {
+  public static List<String> list(Folder folder) throws IOException {
     return folder.list().stream().filter(name -> setOf(name) > 0).toList();
   }
 

@@ -78,6 +78,11 @@ public final class SiteCommand {
     @Option(names = "--confirm", paramLabel = "SITE", description = "The site's name again.")
     @Nullable String confirmation;
 
+    @Option(
+        names = "--accept-loss",
+        description = "Go on even though another site has lost a disk, and changes may go with it.")
+    boolean acceptsLoss;
+
     @Override
     protected void run(AdminClient api) {
       if (!site.equals(confirmation)) {
@@ -90,7 +95,8 @@ public final class SiteCommand {
         fail();
         return;
       }
-      int partitions = send(api, "POST", "waive?confirm=" + site).path("partitions").asInt();
+      String action = "waive?confirm=" + site + (acceptsLoss ? "&acceptLoss=true" : "");
+      int partitions = send(api, "POST", action).path("partitions").asInt();
       say(
           "%d partitions go on without site %s. Move the data folders of its silent nodes aside before you start them again."
               .formatted(partitions, site));

@@ -134,6 +134,7 @@ public record ClusterConfig(
    * @param shards its threads, best one for each core
    * @param leaving whether it gives its partitions to the site's other nodes
    * @param agent where the agent inside it listens
+   * @param replacements how often its host has been replaced, which shuts the earlier ones out
    */
   public record Node(
       int id,
@@ -141,12 +142,20 @@ public record ClusterConfig(
       @Default("7400") int port,
       @Default("4") int shards,
       @Default("false") boolean leaving,
-      @Nullable InnerAgent agent) {
+      @Nullable InnerAgent agent,
+      @Default("0") int replacements) {
     public Node {
+      requireRange("replacements", replacements, 0, Integer.MAX_VALUE - 1);
       requireRange("id", id, 1, HIGHEST_ID);
       requireHost("host", host);
       requireRange("shards", shards, 1, MOST_THREADS);
       requireRange("port", port, 1, Address.HIGHEST_PORT + 1L - shards);
+    }
+
+    /** A node on its first host. */
+    public Node(
+        int id, String host, int port, int shards, boolean leaving, @Nullable InnerAgent agent) {
+      this(id, host, port, shards, leaving, agent, 0);
     }
 
     public Address address(int shard) {

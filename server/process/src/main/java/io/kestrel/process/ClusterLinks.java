@@ -9,6 +9,7 @@ import io.kestrel.config.ConfigException;
 import io.kestrel.config.Configuration;
 import io.kestrel.config.Member;
 import io.kestrel.config.ProcessConfig;
+import io.kestrel.node.SupersededException;
 import io.kestrel.transport.LocalLink;
 import io.kestrel.transport.Reactor;
 import io.kestrel.transport.link.Complaints;
@@ -21,11 +22,12 @@ import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /** The links of all cores of a process. An agent is linked with every shard, and so is a shard. */
@@ -34,15 +36,21 @@ final class ClusterLinks {
   private final TrunkPlans.Shape self;
   private final List<LocalLink.End> cores = new ArrayList<>();
   private final AtomicReference<LinkTls> tls;
+  private final List<Endpoint> ownThreads;
   private Configuration configuration;
   private Set<PublicKey> authorities;
 
-  /** The first thread of each process. */
-  private volatile Set<Endpoint> members;
+  /** A new cluster file does not make this host its own successor. */
+  private final int ownReplacements;
+
+  /** By the first thread of each process: how often its host has been replaced. */
+  private volatile Map<Endpoint, Integer> members;
 
   ClusterLinks(Configuration configuration) throws IOException {
     this.configuration = configuration;
     members = membersOf(configuration);
+    ownThreads = firstThreadsOf(configuration.self());
+    ownReplacements = replacementsOf(configuration.self(), configuration.cluster());
     tls = new AtomicReference<>(loadTls(configuration));
     authorities = authoritiesOf(configuration);
     self = shapeOf(configuration.self());
@@ -52,6 +60,8 @@ final class ClusterLinks {
             configuration.cluster().timings().roundTripNanos(),
             tls::get,
             this::isMember,
+            this::replacementsOf,
+            () -> NodeProcess.onFailure(SupersededException.byReplacement()),
             new Complaints(LoggerFactory.getLogger(Links.class)::warn));
     links = new Links(settings);
   }
@@ -121,16 +131,35 @@ final class ClusterLinks {
   }
 
   private boolean isMember(Endpoint peer) {
-    return members.contains(new Endpoint(peer.role(), peer.site(), peer.process(), 0));
+    return members.containsKey(firstThreadOf(peer));
   }
 
-  private static Set<Endpoint> membersOf(Configuration configuration) {
-    return configuration.cluster().members().stream()
-        .flatMap(member ->
-            member.hasAgent()
-                ? Stream.of(member.endpoint(0), member.agentEndpoint(0))
-                : Stream.of(member.endpoint(0)))
-        .collect(Collectors.toSet());
+  private int replacementsOf(Endpoint core) {
+    Endpoint first = firstThreadOf(core);
+    return ownThreads.contains(first) ? ownReplacements : members.getOrDefault(first, 0);
+  }
+
+  private static int replacementsOf(Member member, ClusterConfig cluster) {
+    return member.isNode() ? cluster.node(member.site(), member.id()).replacements() : 0;
+  }
+
+  private static Endpoint firstThreadOf(Endpoint core) {
+    return new Endpoint(core.role(), core.site(), core.process(), 0);
+  }
+
+  private static List<Endpoint> firstThreadsOf(Member member) {
+    return member.hasAgent()
+        ? List.of(member.endpoint(0), member.agentEndpoint(0))
+        : List.of(member.endpoint(0));
+  }
+
+  private static Map<Endpoint, Integer> membersOf(Configuration configuration) {
+    Map<Endpoint, Integer> members = new HashMap<>();
+    for (Member member : configuration.cluster().members()) {
+      int replacements = replacementsOf(member, configuration.cluster());
+      firstThreadsOf(member).forEach(thread -> members.put(thread, replacements));
+    }
+    return members;
   }
 
   /** By key, since an authority's certificate can be renewed. */

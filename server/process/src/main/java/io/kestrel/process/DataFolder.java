@@ -7,6 +7,7 @@ import io.kestrel.store.file.MappedWitness;
 import io.kestrel.store.file.Reserve;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 final class DataFolder implements Closeable {
   private static final String SHARD = ".shard-";
+  private static final String FOUNDING = "founding";
 
   private final Path data;
   private final Path witnesses;
@@ -50,6 +52,21 @@ final class DataFolder implements Closeable {
 
   DiskFolder folder(int shard) throws IOException {
     return new DiskFolder(data.resolve(names.get(shard)), reserve.share());
+  }
+
+  /** Keeps the order to found a cluster, which a restart would otherwise forget. */
+  void beginFounding() throws IOException {
+    dataLock.create(FOUNDING, 0).close();
+    dataLock.syncNames();
+  }
+
+  boolean isFounding() {
+    return Files.exists(data.resolve(FOUNDING));
+  }
+
+  void endFounding() throws IOException {
+    dataLock.delete(FOUNDING);
+    dataLock.syncNames();
   }
 
   void refillReserve() throws IOException {

@@ -3,6 +3,7 @@ package io.kestrel.process;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ConfigException;
 import io.kestrel.config.Configuration;
+import io.kestrel.config.Member;
 import io.kestrel.node.Shard;
 import io.kestrel.node.ShardSettings;
 import io.kestrel.node.SupersededException;
@@ -20,7 +21,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -52,10 +55,14 @@ final class NodeProcess implements Service {
   private final ClusterLinks links;
   private final Threads<Shard> shards = new Threads<>();
   private final @Nullable AgentCores agent;
+
+  /** The partitions that are known to have a log here. */
+  private final Set<Integer> founded = ConcurrentHashMap.newKeySet();
+
   private volatile Keyring currentKey;
   private volatile Instant certificateExpiry;
 
-  NodeProcess(Configuration configuration, boolean founding)
+  NodeProcess(Configuration configuration, boolean create)
       throws IOException, InterruptedException {
     started = configuration;
     ClusterConfig.Node node = configuration.node();
@@ -71,6 +78,10 @@ final class NodeProcess implements Service {
             configuration.self(),
             node.shards(),
             configuration.cluster().partitions());
+    if (create) {
+      data.beginFounding();
+    }
+    boolean founding = data.isFounding();
     awaitTurnToStart(configuration.witnessDir().resolve("starts"));
     vitals = new Vitals(configuration.process().dataDir(), folders);
     List<Reactor> reactors = new ArrayList<>();
@@ -163,9 +174,28 @@ final class NodeProcess implements Service {
     try {
       data.refillReserve();
       vitals.measure(currentKey, certificateExpiry);
+      if (data.isFounding()) {
+        endFoundingIfDone();
+      }
     } catch (IOException e) {
       LOG.warn("Cannot measure the data folder: {}", e.toString());
     }
+  }
+
+  /** It goes by the shards' last answers, so that a busy one holds no measurement up. */
+  private void endFoundingIfDone() throws IOException {
+    Member self = started.self();
+    long placedHere =
+        started.cluster().topology().placement(self.site()).stream()
+            .filter(shard -> shard.process() == self.id())
+            .count();
+    if (founded.size() >= placedHere) {
+      data.endFounding();
+    }
+    shards.tell(shard ->
+        shard.status().replicas().stream()
+            .filter(replica -> replica.appliedIndex() > 0)
+            .forEach(replica -> founded.add(replica.partition())));
   }
 
   private CompletableFuture<Shard> replay(int index, Reactor reactor, boolean founding)
@@ -199,7 +229,7 @@ final class NodeProcess implements Service {
         reactor);
   }
 
-  private static void onFailure(Throwable failure) {
+  static void onFailure(Throwable failure) {
     if (failure instanceof SupersededException) {
       LOG.error("Stopping for good: {}", failure.getMessage());
       Runtime.getRuntime().halt(SUPERSEDED);

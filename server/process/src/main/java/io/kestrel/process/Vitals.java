@@ -1,6 +1,7 @@
 package io.kestrel.process;
 
 import io.kestrel.protocol.Counter;
+import io.kestrel.store.Aside;
 import io.kestrel.store.Folder;
 import io.kestrel.store.Keyring;
 import java.io.IOException;
@@ -46,6 +47,7 @@ final class Vitals {
                 "cpu_millis_total",
                 ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis()),
             new Counter("certificate_expiry_seconds", certificateExpiry.getEpochSecond()),
+            new Counter("files_aside", filesAside()),
             // Half of it, since Prometheus holds 53 bits.
             new Counter("master_key_id", currentKey.currentId() >>> Integer.SIZE),
             new Counter("old_key_needed", opensAll(currentKey) ? 0 : 1));
@@ -58,6 +60,14 @@ final class Vitals {
       }
     }
     return true;
+  }
+
+  private long filesAside() throws IOException {
+    long files = 0;
+    for (Folder folder : folders) {
+      files += Aside.list(folder).size();
+    }
+    return files;
   }
 
   /** ZGC and Shenandoah report their concurrent cycles as collectors of their own. */

@@ -176,7 +176,7 @@ public final class LabFolder {
   }
 
   /** Makes what a reboot, or a copy of the folder, has lost. */
-  void prepare() throws IOException {
+  public void prepare() throws IOException {
     PrivateFiles.createFolder(root.resolve("logs"));
     PrivateFiles.createFolder(memory);
     Path link = root.resolve("run");

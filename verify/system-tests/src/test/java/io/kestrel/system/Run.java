@@ -53,6 +53,11 @@ record Run(int exitCode, String output) {
     return of(builder);
   }
 
+  /** Launched, and left running. */
+  static Process started(String words, Object... rest) throws IOException {
+    return start(launcher(words, rest));
+  }
+
   private static ProcessBuilder launcher(String words, Object... rest) {
     Stream<String> launcher = Stream.of(System.getProperty("hss.launcher"));
     return new ProcessBuilder(Stream.concat(launcher, arguments(words, rest)).toList());
@@ -77,13 +82,17 @@ record Run(int exitCode, String output) {
   }
 
   private static Run of(ProcessBuilder builder) throws IOException, InterruptedException {
+    Process process = start(builder);
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    return new Run(process.waitFor(), output.strip());
+  }
+
+  private static Process start(ProcessBuilder builder) throws IOException {
     builder.redirectErrorStream(true);
     builder.environment().keySet().removeAll(List.of("HSS_ADMIN", "HSS_TOKEN_FILE", "HSS_CA"));
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     builder.environment().put("HSS_CLASSPATH", System.getProperty("java.class.path"));
     builder.environment().remove("JAVA_TOOL_OPTIONS"); // The JVM would announce it.
-    Process process = builder.start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    return new Run(process.waitFor(), output.strip());
+    return builder.start();
   }
 }

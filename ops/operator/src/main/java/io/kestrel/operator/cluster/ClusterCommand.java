@@ -105,7 +105,10 @@ public final class ClusterCommand {
       throws Exception {
     files.editor().move(files.editor().node(name), host);
     files.update();
-    System.out.println("Make sure that the old " + name + " is off. Then start the new one.");
+    System.out.println(
+        "Copy the folders to all hosts, which shuts the old "
+            + name
+            + " out. Then start the new one.");
   }
 
   @Command(name = "renew-certificates", description = "Give every process a new certificate.")

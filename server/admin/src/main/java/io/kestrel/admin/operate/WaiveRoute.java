@@ -31,7 +31,8 @@ public final class WaiveRoute {
       throw ApiException.invalid(
           "waiving a site gives up changes that only it has: repeat its name as ?confirm=");
     }
-    List<Integer> partitions = waivable(Survey.take(cluster), site);
+    List<Integer> partitions =
+        waivable(Survey.take(cluster), site, "true".equals(http.queryParam("acceptLoss")));
     var order = new Maintenance.Waive(site, ThreadLocalRandom.current().nextLong());
     long lapsedNanos = cluster.nowNanos() + 2 * cluster.timings().callNanos();
     cluster.runAll(
@@ -54,7 +55,7 @@ public final class WaiveRoute {
     http.json(Map.of("waived", name, "partitions", waived));
   }
 
-  private static List<Integer> waivable(Survey survey, int site) {
+  private static List<Integer> waivable(Survey survey, int site, boolean acceptsLoss) {
     List<Blockage> blocked =
         survey.blockages().stream().filter(each -> each.awaited().site() == site).toList();
     if (blocked.isEmpty()) {
@@ -63,13 +64,19 @@ public final class WaiveRoute {
               ? "that site still answers, and no partition waits for a silent node of it"
               : "no partition waits for that site");
     }
-    List<Integer> partitions =
-        blocked.stream().filter(Blockage::waivable).map(Blockage::partition).toList();
-    if (partitions.isEmpty()) {
+    List<Blockage> waivable = blocked.stream().filter(Blockage::waivable).toList();
+    if (waivable.isEmpty()) {
       throw refusal(
           "a waiver needs both other sites to agree, and one of them does not answer this agent");
     }
-    return partitions;
+    List<String> lostDisks = survey.lostDisks(waivable);
+    if (!lostDisks.isEmpty() && !acceptsLoss) {
+      throw refusal(
+          String.join(", ", lostDisks)
+              + " lost data, so that site may have the only copy of acknowledged changes. Bring it"
+              + " back or, if its disks are gone for good, add --accept-loss (acceptLoss=true)");
+    }
+    return waivable.stream().map(Blockage::partition).toList();
   }
 
   private static ApiException refusal(String reason) {

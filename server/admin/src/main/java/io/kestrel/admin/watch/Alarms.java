@@ -127,12 +127,18 @@ final class Alarms {
       String name = sites.get(site).name();
       List<Blockage> waivable =
           all.stream().filter(each -> each.waivable() && each.awaited().site() == lost).toList();
+      List<String> lostDisks = survey.lostDisks(waivable);
+      String advice =
+          lostDisks.isEmpty()
+              ? "bring that back or, if it is lost for good, run `hss site waive %s --confirm %s`"
+                  .formatted(name, name)
+              : "bring that back with its disk, which may have the only copy of changes that %s lost"
+                  .formatted(String.join(", ", lostDisks));
       raiseIf(
           !waivable.isEmpty(),
           Kind.RECOVERY_BLOCKED,
           name,
-          "%s: bring that back or, if it is lost for good, run `hss site waive %s --confirm %s`"
-              .formatted(describe(survey, waivable), name, name));
+          describe(survey, waivable) + ": " + advice);
     }
   }
 

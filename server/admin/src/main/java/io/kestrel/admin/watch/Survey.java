@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -126,6 +127,32 @@ public final class Survey {
       }
     }
     return blockages;
+  }
+
+  /**
+   * The nodes that have lost data of these partitions, so that the awaited site may have the only
+   * copy. A suspended site's loss does not count. A disk that was put back during a reboot looks
+   * whole, and is not named.
+   */
+  public List<String> lostDisks(List<Blockage> blockages) {
+    int[] withData = sitesBy((site, replica) -> replica.appliedIndex() > 0 ? 1 << site : 0);
+    int[] suspended = sitesBy((site, replica) -> replica.suspendedSites() & ~(1 << site));
+    Set<Integer> partitions = new HashSet<>();
+    blockages.forEach(each -> partitions.add(each.partition()));
+    Set<String> nodes = new TreeSet<>();
+    reports.forEach((shard, report) -> {
+      boolean repaired = shard(shard).counter("files_aside") > 0;
+      for (ReplicaStatus replica : report.replicas()) {
+        if (partitions.contains(replica.partition())
+            && replica.readiness() == Readiness.RECOVERING
+            && (repaired || replica.appliedIndex() == 0)
+            && withData[replica.partition()] != 0
+            && (suspended[replica.partition()] & 1 << shard.site()) == 0) {
+          nodes.add(nodeName(shard));
+        }
+      }
+    });
+    return List.copyOf(nodes);
   }
 
   /** The partitions in which some replica takes a site as waived. */

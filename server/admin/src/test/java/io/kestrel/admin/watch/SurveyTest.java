@@ -121,6 +121,39 @@ class SurveyTest {
   }
 
   @Test
+  void noWaiverIsSuggestedBesideAnEmptyOrRepairedDisk() {
+    var repaired =
+        new Answer.Status(
+            awaiting(1 << 2, List.of()).replicas(),
+            List.of(new Counter("files_aside", 3)),
+            List.of(B));
+    for (Answer.Status lost : List.of(replica(Readiness.RECOVERING, 0, 1 << 2, 0), repaired)) {
+      assertThat(blocked(seenFromA(Map.of(A, lost, B, replica(Readiness.ISOLATED, 1, 0, 0)))))
+          .singleElement()
+          .asString()
+          .contains("wait for c-node1", "only copy of changes that a-node1 lost")
+          .doesNotContain("waive");
+    }
+  }
+
+  @Test
+  void theEmptyDiskOfASuspendedSiteHasLostNothing() {
+    Answer.Status empty = replica(Readiness.RECOVERING, 0, 1 << 2, 0);
+    assertThat(blocked(seenFromA(Map.of(A, empty, B, replica(Readiness.ISOLATED, 1, 1 << 2, 1)))))
+        .singleElement()
+        .asString()
+        .contains("hss site waive c --confirm c");
+  }
+
+  private static Answer.Status replica(
+      Readiness readiness, long appliedIndex, int awaited, int suspended) {
+    var replica =
+        new ReplicaStatus(
+            0, readiness, -1, 1, appliedIndex, 0, 0, 0, 0, 16, 0, awaited, suspended, 0);
+    return new Answer.Status(List.of(replica), List.of(), List.of(A, B));
+  }
+
+  @Test
   void aSiteThatIsAloneIsNotToldToWaive() {
     assertThat(blocked(seenFromA(Map.of(A, awaiting(0b110, List.of())))))
         .singleElement()

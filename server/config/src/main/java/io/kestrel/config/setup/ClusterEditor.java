@@ -53,15 +53,17 @@ public final class ClusterEditor {
 
   /**
    * The node keeps its id, and so its partitions. Its agent's addresses on the old host move with
-   * it.
+   * it, and the old host is shut out.
    */
   public void move(Member node, String host) throws IOException {
     int index = indexOf(node);
-    ClusterConfig.InnerAgent agent = ClusterConfig.read(file).node(node.site(), node.id()).agent();
+    ClusterConfig.Node old = ClusterConfig.read(file).node(node.site(), node.id());
+    ClusterConfig.InnerAgent agent = old.agent();
     edit(
         node.site(),
         (document, nodes) -> {
           document.set(nodes.get(index), "host", host);
+          document.set(nodes.get(index), "replacements", old.replacements() + 1);
           if (agent != null) {
             document.set(nodes.get(index), "agent", document.plain(agent.moved(node.host(), host)));
           }

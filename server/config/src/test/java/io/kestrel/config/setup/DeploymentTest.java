@@ -96,6 +96,14 @@ class DeploymentTest {
   }
 
   @Test
+  void eachReplacementOfAHostIsCounted() throws Exception {
+    var editor = new ClusterEditor(clusterFile);
+    editor.move(editor.node("a-node1"), "192.0.2.13");
+    editor.move(editor.node("a-node1"), "192.0.2.13");
+    assertThat(ClusterConfig.read(clusterFile).node(0, 1).replacements()).isEqualTo(2);
+  }
+
+  @Test
   void twoAgentsShareNeitherAnIdNorAnAddress() throws Exception {
     var editor = new ClusterEditor(clusterFile);
     Files.writeString(

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** One end's part in the exchange of hellos. */
 final class Handshake {
   static final String STRANGER = "it is not in the cluster file";
+  static final String REPLACED = "it runs on a host that has been replaced; stop it";
 
   /** Null if the other end dialled. */
   final @Nullable Dialler dialler;
@@ -64,6 +65,11 @@ final class Handshake {
   List<TrunkPlan.Ends> conclude(Hello sent, Hello theirs) {
     sent.requireMatch(theirs);
     require(settings.isMember().test(theirs.from()), STRANGER);
+    require(!settings.isReplaced(theirs), REPLACED);
+    if (theirs.peerReplacements() > sent.replacements()) {
+      settings.onReplaced().run();
+      throw new MalformedException("its cluster file says that this host has been replaced");
+    }
     require(
         theirs.knowsPeer(),
         "its cluster file does not list " + self.commonName() + "; give both the same file");

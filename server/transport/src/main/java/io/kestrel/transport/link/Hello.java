@@ -15,6 +15,8 @@ import java.util.List;
  * @param trunk drawn by the dialler, and the same on all connections of a trunk
  * @param links what the dialler asks a new trunk to carry, or the part of that which the other end
  *     takes on; none for a further connection
+ * @param replacements how often the sender's host had been replaced when it started
+ * @param peerReplacements the same for the receiver, by the sender's cluster file
  */
 record Hello(
     int minVersion,
@@ -25,7 +27,9 @@ record Hello(
     long roundTripNanos,
     boolean knowsPeer,
     long trunk,
-    List<TrunkPlan.Ends> links)
+    List<TrunkPlan.Ends> links,
+    int replacements,
+    int peerReplacements)
     implements Encodable {
   static final int MIN_VERSION = 6;
   static final int MAX_VERSION = 6;
@@ -41,7 +45,9 @@ record Hello(
         settings.roundTripNanos(),
         settings.isMember().test(to),
         trunk,
-        links);
+        links,
+        settings.replacements().applyAsInt(from),
+        settings.replacements().applyAsInt(to));
   }
 
   static Hello decode(Decoder in) {
@@ -55,14 +61,16 @@ record Hello(
         in.getBoolean(),
         // Versions before 5 end here, and must still be told why they are refused.
         in.remaining() > 0 ? in.getLong() : 0,
-        in.remaining() > 0 ? in.getAll(TrunkPlan.Ends::decode) : List.of());
+        in.remaining() > 0 ? in.getAll(TrunkPlan.Ends::decode) : List.of(),
+        in.remaining() > 0 ? in.getInt() : 0,
+        in.remaining() > 0 ? in.getInt() : 0);
   }
 
   @Override
   public void encode(Encoder out) {
     out.putShort(minVersion).putShort(maxVersion).put(from).put(to);
     out.putInt(partitions).putLong(roundTripNanos).putBoolean(knowsPeer);
-    out.putLong(trunk).putAll(links, out::put);
+    out.putLong(trunk).putAll(links, out::put).putInt(replacements).putInt(peerReplacements);
   }
 
   /** Throws, with the reason, unless the peer's hello is a counterpart of ours. */

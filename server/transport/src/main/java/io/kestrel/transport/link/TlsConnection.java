@@ -172,7 +172,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Strand
           .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
           .maxMessagesPerRead(1);
     }
-    trunk = thread.join(this, ours, links, handshake.dialler);
+    trunk = thread.join(this, ours, theirs, links, handshake.dialler);
   }
 
   private static boolean carriesCalls(TrunkPlan.Ends ends) {

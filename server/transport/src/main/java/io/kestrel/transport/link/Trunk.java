@@ -20,6 +20,7 @@ final class Trunk {
   final Strands strands;
 
   private final Trunks thread;
+  private final Hello theirs;
   private final List<TrunkLink> links = new ArrayList<>();
   private final Frames batches = new Frames(Link.MAX_MESSAGE_BYTES + 2 * TrunkLink.BATCH_BYTES);
   private final Runnable awaitWrite;
@@ -28,10 +29,11 @@ final class Trunk {
   private int silentSweeps;
 
   /** Only the end that has the dialler can add connections. */
-  Trunk(Trunks thread, long id, Endpoint peer, boolean far, @Nullable Dialler dialler) {
+  Trunk(Trunks thread, long id, Hello theirs, boolean far, @Nullable Dialler dialler) {
     this.thread = thread;
     this.id = id;
-    this.peer = peer;
+    this.theirs = theirs;
+    peer = theirs.from();
     // A copy that is asked for then comes soon after TCP's first repair, should that be late.
     var received = new Reassembly(this::receive, thread.settings.roundTripNanos() / 3);
     strands = new Strands(far, dialler == null ? null : dialler::widen, received);
@@ -85,6 +87,8 @@ final class Trunk {
       close(paused ? "a thread here does not take what it sends" : "it fell silent");
     } else if (!thread.settings.isMember().test(peer)) {
       close(Handshake.STRANGER);
+    } else if (thread.settings.isReplaced(theirs)) {
+      close(Handshake.REPLACED);
     }
   }
 

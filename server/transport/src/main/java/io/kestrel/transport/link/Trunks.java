@@ -84,7 +84,11 @@ final class Trunks {
 
   /** Opens a trunk with these links on the connection, or with none adds it to an open one. */
   Trunk join(
-      TlsConnection connection, Hello ours, List<TrunkPlan.Ends> links, @Nullable Dialler dialler) {
+      TlsConnection connection,
+      Hello ours,
+      Hello theirs,
+      List<TrunkPlan.Ends> links,
+      @Nullable Dialler dialler) {
     callers.remove(connection);
     calling.remove(connection);
     Trunk trunk = open.get(ours.trunk());
@@ -95,8 +99,7 @@ final class Trunks {
     if (links.isEmpty() || trunk != null) {
       throw new MalformedException("a further connection came after the first had closed");
     }
-    trunk =
-        new Trunk(this, ours.trunk(), ours.to(), ours.from().site() != ours.to().site(), dialler);
+    trunk = new Trunk(this, ours.trunk(), theirs, ours.from().site() != ours.to().site(), dialler);
     for (TrunkPlan.Ends ends : links) {
       Endpoint self = dialler != null ? ends.dialling() : ends.accepting();
       Endpoint other = dialler != null ? ends.accepting() : ends.dialling();

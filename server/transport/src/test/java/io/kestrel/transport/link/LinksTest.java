@@ -5,6 +5,7 @@ import static io.kestrel.codec.Endpoint.Role.NODE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.codec.Core;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class LinksTest {
@@ -239,6 +241,22 @@ class LinksTest {
   }
 
   @Test
+  void aReplacedHostLosesItsLinkAndIsToldWhileItsSuccessorGetsOne() throws Exception {
+    Peer old = new Peer(SHARD);
+    Peer agent = connect(old);
+    agent.replaced = SHARD;
+    assertThat(agent.next()).isEqualTo("close");
+    agent.awaitComplaint("node-0-1: it runs on a host that has been replaced");
+    assertThat(List.of(old.next(), old.next())).containsExactly("close", "replaced");
+    assertThat(agent.events.poll(1, SECONDS)).isNull();
+
+    Peer successor = new Peer(SHARD);
+    successor.replaced = SHARD;
+    agent.dial(SHARD, successor.listen());
+    assertThat(agent.next()).isEqualTo("open");
+  }
+
+  @Test
   void aProcessThatIsRefusedLearnsWhy() throws Exception {
     Peer node = new Peer(SHARD);
     node.welcoming = false;
@@ -359,15 +377,27 @@ class LinksTest {
 
   @Test
   void wireVersionsMustOverlap() {
-    Hello ours = new Hello(2, 3, SHARD, LOOP, 16, 0, true, 0, List.of());
-    ours.requireMatch(new Hello(1, 2, LOOP, SHARD, 16, 0, true, 0, List.of()));
-    ours.requireMatch(new Hello(3, 9, LOOP, SHARD, 16, 0, true, 0, List.of()));
+    Hello ours = new Hello(2, 3, SHARD, LOOP, 16, 0, true, 0, List.of(), 0, 0);
+    ours.requireMatch(new Hello(1, 2, LOOP, SHARD, 16, 0, true, 0, List.of(), 0, 0));
+    ours.requireMatch(new Hello(3, 9, LOOP, SHARD, 16, 0, true, 0, List.of(), 0, 0));
     for (int version : new int[] {1, 4}) {
-      Hello theirs = new Hello(version, version, LOOP, SHARD, 16, 0, true, 0, List.of());
+      Hello theirs = new Hello(version, version, LOOP, SHARD, 16, 0, true, 0, List.of(), 0, 0);
       assertThatThrownBy(() -> ours.requireMatch(theirs))
           .isInstanceOf(MalformedException.class)
           .hasMessageContaining("we speak 2 to 3");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the releases have no link: journal/bug-upgrade-refuses-ulrs.md",
+      withExceptions = AssertionError.class)
+  void theWireVersionOfTheLastReleaseIsStillSpoken() {
+    Hello ours =
+        new Hello(
+            Hello.MIN_VERSION, Hello.MAX_VERSION, SHARD, LOOP, 16, 0, true, 0, List.of(), 0, 0);
+    Hello ofTheLastRelease = new Hello(4, 4, LOOP, SHARD, 16, 0, true, 0, List.of(), 0, 0);
+    assertThatCode(() -> ours.requireMatch(ofTheLastRelease)).doesNotThrowAnyException();
   }
 
   @Test
@@ -450,6 +480,7 @@ class LinksTest {
     volatile Link link;
     volatile boolean heartbeats = true;
     volatile boolean welcoming = true;
+    volatile Endpoint replaced;
     private int turns;
 
     Peer(Endpoint self) throws Exception {
@@ -471,6 +502,8 @@ class LinksTest {
                 return tls;
               },
               _ -> welcoming,
+              process -> process.equals(replaced) ? 1 : 0,
+              () -> events.add("replaced"),
               new Complaints(complaints::add));
       this.self = self;
       links = new Links(settings);

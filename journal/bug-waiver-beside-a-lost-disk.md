@@ -1,0 +1,18 @@
+# A waiver beside a lost disk was accepted like a harmless one
+
+**Found by** a reading of the manual, and shown on real processes by an independent tester of disks. **Fixed** for an empty or damaged disk. **No fix is possible** for an old image that is booted.
+
+**How it showed.** With b down, a and c stored a subscriber. c died, and a lost its disk. The alarm advised the waiver, word for word as after a plain reboot. It got 200, and the subscriber then got 404.
+
+**Cause.** Nothing asked why the partitions waited. The change was by then on c's disk alone, and the waiver gave that up.
+
+**Fix.** The survey names each node that is recovering with no log, or with [files set aside](bug-damage-deleted-the-log.md), while a site is awaited. A suspended site does not count, since it held nothing alone.
+The alarm then asks for the silent node's disk, and advises no waiver. The waiver gets 409, and changes nothing. If c's disks are gone too, the change has no copy left, and `--accept-loss` ends the wait.
+
+**Cost.** That one more option, also where nothing turns out to be lost, and where the files that are set aside come from an earlier repair.
+
+**What is left.** A machine that boots from an older image has no witness, like any that reboots, and its files are sound. Take two histories: a and c stored a change and a was put back to just before it; or there was no change, and a rebooted.
+a's and b's disks and memories are the same in both, and only c knows the difference. So the waiver must be refused in both or accepted in both, and the second is the case that waivers exist for. The runbook lists it. The waived node keeps its folder.
+The check also misses an empty disk that had begun to copy from c when c died.
+
+**Tests.** `LostNodesTest.aWaiverBesideAnEmptyDiskIsRefusedUntilTheLossIsAccepted`, and two in `SurveyTest`. `SecondFaultTest.aWaiverBesideAnOldImageLosesNothingUnannounced` is expected to fail.
