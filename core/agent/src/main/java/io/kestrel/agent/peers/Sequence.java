@@ -31,7 +31,8 @@ public final class Sequence {
   }
 
   private void runDue() {
-    while (!places.isEmpty() && places.getFirst().step instanceof Runnable step) {
+    Runnable step;
+    while (!places.isEmpty() && (step = places.getFirst().step) != null) {
       places.removeFirst();
       step.run();
     }
