@@ -146,6 +146,22 @@ class EvidenceTrapsTest {
     });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 2150, 2250, 2350})
+  void aPhoneWhoseAttemptsJustMissTheGapBetweenTwoCancelsGetsInByItsThird(int millis) {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      Unchecked.answerWithin(s.first, 100_000 * SECOND);
+      s.succeed(s.second.register(ALICE, B));
+      s.run(millis);
+      for (int attempts = 1; !s.await(s.first.register(ALICE, C)).succeeded(); attempts++) {
+        assertThat(attempts).isLessThan(3);
+        s.run(10_000); // T3411.
+      }
+      Unchecked.answerWithin(s.first, 0);
+    });
+  }
+
   @Test
   void aCancelOnTheWireOutlastsItsAgentAndStillComesFirst() {
     tell(s -> {
