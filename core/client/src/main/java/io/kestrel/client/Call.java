@@ -163,6 +163,8 @@ public abstract class Call {
               Maintenance.Cancel _,
               Maintenance.Suspect _,
               Maintenance.EndSuspicion _,
+              Maintenance.RaiseSurcharge _,
+              Maintenance.EndSurcharge _,
               Maintenance.Drain _ ->
               true;
           case Request.UpdateLocation _,
@@ -185,6 +187,7 @@ public abstract class Call {
           Provision.Get _,
           Provision.GetProfiles _,
           Provision.Scan _,
+          Maintenance.GetSurcharge _,
           Maintenance.GetStatus _ ->
           false;
       default -> true;

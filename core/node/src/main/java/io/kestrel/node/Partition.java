@@ -11,6 +11,7 @@ import io.kestrel.node.link.ToShard;
 import io.kestrel.node.notice.Deliveries;
 import io.kestrel.node.procedure.Authentication;
 import io.kestrel.node.procedure.Chore;
+import io.kestrel.node.procedure.KeyWatch;
 import io.kestrel.node.procedure.Procedures;
 import io.kestrel.node.state.Command;
 import io.kestrel.node.state.PartitionLog;
@@ -40,6 +41,7 @@ final class Partition implements Checkpoints.Subject {
   private final int id;
   private final Services shard;
   private final Context context;
+  private final KeyWatch keys;
   private final Procedures procedures;
   private final Chore laneChore;
   private final Chore sweepChore;
@@ -61,9 +63,9 @@ final class Partition implements Checkpoints.Subject {
     replica = new Replica<>(id, context.site(), shard.pace, env, machine);
     log = new PartitionLog(context, replica, machine);
     lane = new Lane(context, shard.memory, env);
-    procedures =
-        new Procedures(
-            context, log, lane, new Authentication(context, log, lane, shard.vectors), deliveries);
+    keys = new KeyWatch(context, log);
+    var authentication = new Authentication(context, log, lane, shard.vectors, replica::waiver);
+    procedures = new Procedures(context, log, lane, authentication, keys, deliveries);
     laneChore = new Chore(context, log);
     sweepChore = new Chore(context, log);
 
@@ -262,11 +264,13 @@ final class Partition implements Checkpoints.Subject {
     if (owned) {
       ownedNanos = context.nowNanos();
     }
-    if (shard.neighbours.reachesAnotherSite(id)) {
+    boolean inTouch = shard.neighbours.reachesAnotherSite(id);
+    if (inTouch) {
       inTouchNanos = context.nowNanos();
     }
     log.setRefusing(!owned && (isCutOff() || isApart()));
     log.setBetterElsewhere(isLagging() && shard.neighbours.anotherSiteServes(id));
+    keys.tick(inTouch, owned && !log.isOwner() && shard.neighbours.servesAt(replica.owner(), id));
   }
 
   /** A change of owner takes several flushes in a row, which a slow disk makes too long. */
@@ -308,6 +312,10 @@ final class Partition implements Checkpoints.Subject {
       enter(Phase.RUNNING);
       context.count(Stat.RECOVERIES_FINISHED);
     }
+    if (replica.isRecovering() && lane.isRecovered(state.epochs, replica.waiver())) {
+      lane.openRecovered(state.epochs);
+      replica.finishRecovery();
+    }
     if (replica.owner() == Replica.NO_OWNER || replica.isBehind()) {
       return;
     }
@@ -329,12 +337,7 @@ final class Partition implements Checkpoints.Subject {
     if (recovery == null) {
       laneChore.query(() -> lane.beginRecovery(log.state().epochs));
     } else {
-      laneChore.submit(
-          recovery,
-          () -> {
-            lane.openRecovered(log.state().epochs);
-            replica.finishRecovery();
-          });
+      laneChore.submit(recovery);
     }
   }
 

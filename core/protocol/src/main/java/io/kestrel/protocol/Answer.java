@@ -165,6 +165,13 @@ public sealed interface Answer extends Encodable {
     }
   }
 
+  record Surcharged(Surcharge surcharge) implements Answer {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(60).put(surcharge);
+    }
+  }
+
   static Answer decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
@@ -191,6 +198,7 @@ public sealed interface Answer extends Encodable {
               in.getAll(Endpoint::decode));
       case 14 -> new Forgotten(in.getInt());
       case 30 -> new Mmes(in.getAll(Host::decode));
+      case 60 -> new Surcharged(Surcharge.decode(in));
       default -> throw MalformedException.unknown("Answer", tag);
     };
   }

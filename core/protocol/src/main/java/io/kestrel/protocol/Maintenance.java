@@ -86,6 +86,35 @@ public sealed interface Maintenance extends Request {
     }
   }
 
+  /**
+   * Makes a partition's surcharge at least this high. Answered with {@link Answer.Done}.
+   *
+   * @param liftsStored whether the subscribers that are already stored rise by as much
+   */
+  record RaiseSurcharge(int partition, Surcharge least, boolean liftsStored)
+      implements Maintenance, Partitioned, Change {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(60).putShort(partition).put(least).putBoolean(liftsStored);
+    }
+  }
+
+  /** Declares that no lost subscriber will come back. Answered with {@link Answer.Done}. */
+  record EndSurcharge(int partition) implements Maintenance, Partitioned, Change {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(61).putShort(partition);
+    }
+  }
+
+  /** Answered with {@link Answer.Surcharged}. */
+  record GetSurcharge(int partition) implements Maintenance, Partitioned {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(62).putShort(partition);
+    }
+  }
+
   static Maintenance decode(int tag, Decoder in) {
     return switch (tag) {
       case 17 -> new Drain(in.getShort(), in.getByte(), in.getBoolean());
@@ -96,6 +125,9 @@ public sealed interface Maintenance extends Request {
       case 41 -> new Suspect(in.getShort(), in.getAll(Host::decode));
       case 42 -> new EndSuspicion(in.getShort());
       case 43 -> new GetMmes(in.getShort());
+      case 60 -> new RaiseSurcharge(in.getShort(), Surcharge.decode(in), in.getBoolean());
+      case 61 -> new EndSurcharge(in.getShort());
+      case 62 -> new GetSurcharge(in.getShort());
       default -> throw MalformedException.unknown("Maintenance", tag);
     };
   }

@@ -44,6 +44,9 @@ public sealed interface Request extends Encodable
           Maintenance.Forget,
           Maintenance.Suspect,
           Maintenance.EndSuspicion,
+          Maintenance.RaiseSurcharge,
+          Maintenance.EndSurcharge,
+          Maintenance.GetSurcharge,
           Maintenance.GetMmes {
     int partition();
   }
@@ -65,6 +68,8 @@ public sealed interface Request extends Encodable
           Maintenance.Forget,
           Maintenance.Cancel,
           Maintenance.Suspect,
+          Maintenance.RaiseSurcharge,
+          Maintenance.EndSurcharge,
           Maintenance.EndSuspicion {}
 
   /**
@@ -283,7 +288,7 @@ public sealed interface Request extends Encodable
       }
       case 3, 4, 6 -> PeerReport.decode(tag, in);
       case 8, 9, 10, 11, 12, 13, 14, 15, 16 -> Provision.decode(tag, in);
-      case 17, 18, 19, 21, 40, 41, 42, 43 -> Maintenance.decode(tag, in);
+      case 17, 18, 19, 21, 40, 41, 42, 43, 60, 61, 62 -> Maintenance.decode(tag, in);
       default -> throw MalformedException.unknown("Request", tag);
     };
   }

@@ -81,6 +81,9 @@ public final class Timings {
     check(
         callNanos() > blockedNanos() + 2 * roundTripNanos,
         "a ULR that has waited can still commit");
+    check(
+        callNanos() > keyLeaseNanos() + electionNanos() + 4 * roundTripNanos,
+        "a change of keys outlasts an election and a lease");
     check(duplicateNanos() > retransmissionNanos(), "a retransmission is known as a duplicate");
   }
 
@@ -156,6 +159,14 @@ public final class Timings {
    */
   public long duplicateNanos() {
     return 232_000 * MS;
+  }
+
+  /**
+   * A replica that was current this recently authenticates without asking. So a change of keys
+   * waits this long for a site that has not applied it.
+   */
+  public long keyLeaseNanos() {
+    return 280 * MS + 6 * roundTripNanos;
   }
 
   /** A node answers every call within this time of the request's arrival at the agent. */

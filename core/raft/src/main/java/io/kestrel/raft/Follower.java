@@ -20,6 +20,7 @@ final class Follower implements Standing {
   private long acceptedIndex;
   private long acceptedNanos;
   private long everywhereIndex;
+  private long unanimousIndex;
   private long trimIndex;
   private boolean inStep;
 
@@ -51,9 +52,14 @@ final class Follower implements Standing {
     return everywhereIndex;
   }
 
+  long unanimousIndex() {
+    return unanimousIndex;
+  }
+
   void onAppend(Message.AppendEntries append) {
     ownerClock.observe(append.ownerNanos(), env.nowNanos());
     everywhereIndex = append.everywhereIndex();
+    unanimousIndex = append.unanimousIndex();
     trimIndex = append.trimIndex();
     if (snapshotReceiver.isComplete()) {
       return;
@@ -134,7 +140,9 @@ final class Follower implements Standing {
       acceptedIndex = matchIndex();
     }
     acceptedNanos = env.nowNanos();
+    long unapplied = Math.max(0, acceptedIndex - applier.appliedIndex());
     peers.send(
-        ownerSite, new Message.Accepted(acceptedIndex, inStep ? env.fitness() : Fitness.UNFIT));
+        ownerSite,
+        new Message.Accepted(acceptedIndex, unapplied, inStep ? env.fitness() : Fitness.UNFIT));
   }
 }

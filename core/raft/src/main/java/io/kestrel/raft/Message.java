@@ -20,6 +20,7 @@ public sealed interface Message extends Encodable {
    * @param round rises whenever the owner goes back, so that it can ignore older rejections
    * @param trimIndex no follower needs the entries up to here
    * @param everywhereIndex every site in touch with the owner has the entries up to here
+   * @param unanimousIndex all three sites have applied the entries up to here
    */
   record AppendEntries(
       int round,
@@ -28,6 +29,7 @@ public sealed interface Message extends Encodable {
       long commitIndex,
       long trimIndex,
       long everywhereIndex,
+      long unanimousIndex,
       long ownerNanos)
       implements Message {
 
@@ -40,6 +42,7 @@ public sealed interface Message extends Encodable {
       out.putVarLong(lastIndex - commitIndex)
           .putVarLong(commitIndex - trimIndex)
           .putVarLong(commitIndex - everywhereIndex)
+          .putVarLong(commitIndex - unanimousIndex)
           .putLong(ownerNanos);
     }
 
@@ -56,16 +59,20 @@ public sealed interface Message extends Encodable {
           commitIndex,
           commitIndex - in.getVarLong(),
           commitIndex - in.getVarLong(),
+          commitIndex - in.getVarLong(),
           in.getLong());
     }
   }
 
-  /** The follower has the owner's log on disk up to this index. */
-  record Accepted(long matchIndex, Fitness fitness) implements ToLeader {
+  /**
+   * The follower has the owner's log on disk up to this index, and has applied all but the last
+   * few.
+   */
+  record Accepted(long matchIndex, long unapplied, Fitness fitness) implements ToLeader {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(2).putVarLong(matchIndex).putEnum(fitness);
+      out.putByte(2).putVarLong(matchIndex).putVarLong(unapplied).putEnum(fitness);
     }
   }
 
@@ -295,7 +302,7 @@ public sealed interface Message extends Encodable {
     int tag = in.getByte();
     return switch (tag) {
       case 1 -> AppendEntries.decode(in);
-      case 2 -> new Accepted(in.getVarLong(), Fitness.decode(in));
+      case 2 -> new Accepted(in.getVarLong(), in.getVarLong(), Fitness.decode(in));
       case 3 -> new Rejected(in.getInt(), in.getLong());
       case 4 -> new Forward(in.getLong(), Entry.decode(in));
       case 5 -> new Declined(in.getLong());

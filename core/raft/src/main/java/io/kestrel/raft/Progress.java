@@ -18,6 +18,7 @@ final class Progress {
   private long startIndex;
   private long sentIndex;
   private long matchIndex;
+  private long appliedIndex;
 
   /** The follower needs the entries after this index, as far as we know. */
   private long neededIndex;
@@ -52,6 +53,7 @@ final class Progress {
   void forget() {
     resumeAfter(hardState.durableIndex());
     matchIndex = 0;
+    appliedIndex = 0;
     neededIndex = hardState.log.baseIndex();
     fit = false;
   }
@@ -65,6 +67,12 @@ final class Progress {
 
   long matchIndex() {
     return matchIndex;
+  }
+
+  /** The owner and both followers have applied the entries up to here. */
+  long unanimousIndex() {
+    long otherIndex = leader.feed(peers.third(site)).appliedIndex;
+    return Math.min(applier.appliedIndex(), Math.min(appliedIndex, otherIndex));
   }
 
   /** The entries up to here are of no more use to this follower. */
@@ -107,6 +115,7 @@ final class Progress {
 
     heardNanos = env.nowNanos();
     matchIndex = Math.max(matchIndex, accepted.matchIndex());
+    appliedIndex = Math.max(appliedIndex, accepted.matchIndex() - accepted.unapplied());
     neededIndex = Math.max(neededIndex, matchIndex);
     sentIndex = Math.max(sentIndex, matchIndex);
     if (needsState
@@ -203,6 +212,7 @@ final class Progress {
             hardState.commitIndex(),
             hardState.log.baseIndex(),
             leader.everywhereIndex(),
+            unanimousIndex(),
             sentNanos));
   }
 }

@@ -359,6 +359,15 @@ public final class Replica<R> {
     };
   }
 
+  /** All three sites have applied the entries up to here. */
+  public long unanimousIndex() {
+    return switch (standings.current()) {
+      case Leader leader -> leader.feed(peers.sites.getFirst()).unanimousIndex();
+      case Follower follower -> follower.unanimousIndex();
+      case Standing.Orphan _, Standing.Looking _ -> 0;
+    };
+  }
+
   /** How far the slower follower is behind, if this is the owner. */
   public long lagEntries() {
     return standings.current() instanceof Leader leader ? leader.lagEntries() : 0;

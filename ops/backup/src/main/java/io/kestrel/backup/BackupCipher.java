@@ -34,11 +34,13 @@ final class BackupCipher {
     SUBSCRIBERS,
     END,
     /** Since format 2. */
-    MMES
+    MMES,
+    /** Since format 3. */
+    SURCHARGE
   }
 
   private static final byte[] MAGIC = "KHSSBACK".getBytes(US_ASCII);
-  private static final short VERSION = 2;
+  private static final short VERSION = 3;
   private static final int TIME_OFFSET = 10;
   private static final int CAPSULE_OFFSET = 18;
   private static final int HEADER_BYTES = 50;

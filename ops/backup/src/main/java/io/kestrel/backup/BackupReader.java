@@ -4,6 +4,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Surcharge;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -34,6 +35,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   private final Map<String, Profile> profiles = new TreeMap<>();
   private final Deque<Entry> entries = new ArrayDeque<>();
   private List<Host> mmes = List.of();
+  private Surcharge surcharge = Surcharge.NONE;
   private long frames;
   private boolean ended;
 
@@ -64,6 +66,11 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   /** Known once every entry has been read. Format 1 names none. */
   public List<Host> mmes() {
     return mmes;
+  }
+
+  /** Known once every entry has been read. Formats 1 and 2 have none. */
+  public Surcharge surcharge() {
+    return surcharge;
   }
 
   @Override
@@ -97,6 +104,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
         frame.getAll(Subscriber::decode).forEach(each -> entries.add(new Entry(each, true)));
       }
       case MMES -> mmes = frame.getAll(Host::decode);
+      case SURCHARGE -> surcharge = Surcharge.decode(frame);
       case END -> ended = true;
     }
   }

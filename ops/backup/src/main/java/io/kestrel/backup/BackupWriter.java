@@ -6,6 +6,7 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Surcharge;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -56,6 +57,10 @@ public final class BackupWriter {
   public void writeMmes(List<Host> mmes) throws IOException {
     Encoder frame = new Encoder().putEnum(BackupCipher.Kind.MMES);
     write(frame.putAll(mmes, frame::put));
+  }
+
+  public void writeSurcharge(Surcharge surcharge) throws IOException {
+    write(new Encoder().putEnum(BackupCipher.Kind.SURCHARGE).put(surcharge));
   }
 
   public void writeSubscribers(List<Subscriber> subscribers, List<Subscriber> deleted)

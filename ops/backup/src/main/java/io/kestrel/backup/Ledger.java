@@ -18,7 +18,7 @@ import java.util.List;
  * The backups and restores so far, in a file that lives with the backups and so outlives a cluster.
  *
  * <pre>
- * time | backup's id | jump, or 0 when the backup was taken | id of the cluster's master key
+ * time | backup's id | jump, or 0 for a backup or the end of a restore | id of the cluster's master key
  * </pre>
  *
  * <p>Releases up to 0.2.0 wrote only restores, without the key. They can read these lines too.
@@ -35,8 +35,12 @@ public final class Ledger {
     this.file = file;
   }
 
+  public List<Restore> lines() throws IOException {
+    return read().stream().map(Line::restore).toList();
+  }
+
   public List<Restore> restores() throws IOException {
-    return read().stream().map(Line::restore).filter(each -> each.jump() != 0).toList();
+    return lines().stream().filter(each -> each.jump() != 0).toList();
   }
 
   /** If not, this is not the ledger in which that backup's restores were written. */
@@ -50,11 +54,15 @@ public final class Ledger {
   }
 
   /** Notes a new backup, so that its restore can tell this ledger from a lost one. */
-  public void appendBackup(Path backup, String masterKeyId) throws IOException {
+  public void appendBackup(Path backup, Instant began, String masterKeyId) throws IOException {
     try (InputStream in = Files.newInputStream(backup)) {
-      byte[] header = BackupCipher.readHeader(in);
-      append(new Restore(BackupCipher.takenOf(header), BackupCipher.idOf(header), 0), masterKeyId);
+      append(new Restore(began, BackupCipher.idOf(BackupCipher.readHeader(in)), 0), masterKeyId);
     }
+  }
+
+  /** Notes that a restore has loaded all, so that later backups need not jump over it again. */
+  public void appendEnd(String backupId, String masterKeyId) throws IOException {
+    append(new Restore(Instant.now(), backupId, 0), masterKeyId);
   }
 
   /** Puts the restore on disk. Nothing may be restored before this returns. */

@@ -2,14 +2,16 @@ package io.kestrel.backup;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * How far a restore raises every SEQ, so as to pass all that were issued since the backup.
  *
  * <p>It assumes that, restores aside, no subscriber's SEQ rose by more than {@link #STEP} plus
- * {@link #SEQS_PER_SECOND} for each second that has passed. A restore of another backup started at
- * most its own jump above what had been issued by then, and one of this backup started above all.
+ * {@link #SEQS_PER_SECOND} for each second that has passed. Each restore started at most its own
+ * jump above what had been issued when its backup was taken.
  */
 public final class RestoreRule {
   /**
@@ -24,7 +26,10 @@ public final class RestoreRule {
   /** Clocks of different machines may differ by this much. */
   private static final Duration CLOCK_SLACK = Duration.ofHours(1);
 
-  /** A restore that was begun, whether or not it ended. */
+  /**
+   * A line of the ledger: a restore that was begun. With a jump of 0, a backup's first line says
+   * when it began, and any later one that a restore of it has ended.
+   */
   public record Restore(Instant time, String backupId, long jump) {}
 
   private RestoreRule() {}
@@ -32,9 +37,9 @@ public final class RestoreRule {
   /**
    * The jump for a restore now.
    *
-   * @param earlier every earlier restore of this cluster's backups, oldest first
+   * @param ledger the lines for this cluster's backups, oldest first
    */
-  public static long jump(String backupId, Instant taken, Instant now, List<Restore> earlier) {
+  public static long jump(String backupId, Instant taken, Instant now, List<Restore> ledger) {
     if (now.plus(CLOCK_SLACK).isBefore(taken)) {
       throw new IllegalStateException(
           "this machine's clock says "
@@ -43,16 +48,46 @@ public final class RestoreRule {
               + taken
               + ": set the clock");
     }
+    // How far SEQs may have been above this backup's: by now, and in each backup.
     long reached = 0;
+    Map<String, Long> inBackup = new HashMap<>(Map.of(backupId, 0L));
     Instant since = taken;
-    for (Restore restore : earlier) {
-      if (restore.backupId().equals(backupId)) {
-        reached = restore.jump();
-        since = restore.time();
-      } else if (reached > 0 || restore.time().plus(CLOCK_SLACK).isAfter(taken)) {
-        reached += restore.jump();
+    int held = linesHeldBy(backupId, ledger);
+    for (int at = 0; at < ledger.size(); at++) {
+      Restore line = ledger.get(at);
+      long byThen = reached + growth(since, line.time());
+      if (at < held) {
+        inBackup.put(line.backupId(), 0L);
+      } else if (line.jump() == 0) {
+        inBackup.putIfAbsent(line.backupId(), byThen);
+      } else if (reached > 0
+          || line.backupId().equals(backupId)
+          || line.time().plus(CLOCK_SLACK).isAfter(taken)) {
+        reached = Math.max(byThen, inBackup.getOrDefault(line.backupId(), byThen) + line.jump());
+        since = line.time();
       }
     }
-    return reached + STEP + SEQS_PER_SECOND * Math.max(0, Duration.between(since, now).toSeconds());
+    return reached + STEP + growth(since, now);
+  }
+
+  /** The lines up to the last restore that had ended when the backup began. It has their jumps. */
+  private static int linesHeldBy(String backupId, List<Restore> ledger) {
+    List<String> ids = ledger.stream().map(Restore::backupId).toList();
+    int own = ids.indexOf(backupId);
+    if (own < 0 || ledger.get(own).jump() != 0) {
+      return 0;
+    }
+    for (int at = own - 1; at >= 0; at--) {
+      Restore line = ledger.get(at);
+      boolean isEnd = line.jump() == 0 && ids.indexOf(line.backupId()) < at;
+      if (isEnd && line.time().isBefore(ledger.get(own).time())) {
+        return at + 1;
+      }
+    }
+    return 0;
+  }
+
+  private static long growth(Instant from, Instant to) {
+    return SEQS_PER_SECOND * Math.max(0, Duration.between(from, to).toSeconds());
   }
 }

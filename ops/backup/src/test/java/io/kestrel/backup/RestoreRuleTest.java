@@ -31,6 +31,11 @@ class RestoreRuleTest {
     var random = new Random(seed);
     List<Backup> backups = new ArrayList<>(List.of(new Backup("first", START, 0)));
     List<Restore> ledger = new ArrayList<>();
+    // Earlier releases noted neither backups nor ends.
+    boolean notesAll = seed % 2 == 0;
+    if (notesAll) {
+      ledger.add(new Restore(START, "first", 0));
+    }
     Instant now = START;
     long seq = 0;
     for (int step = 0; step < 14; step++) {
@@ -39,6 +44,9 @@ class RestoreRuleTest {
       seq += random.nextBoolean() ? 0 : seconds * RestoreRule.SEQS_PER_SECOND + 34 * EPOCH;
       if (random.nextBoolean()) {
         backups.add(new Backup("b" + step, now, seq));
+        if (notesAll) {
+          ledger.add(new Restore(now, "b" + step, 0));
+        }
         continue;
       }
       Backup backup = backups.get(random.nextInt(backups.size()));
@@ -47,6 +55,9 @@ class RestoreRuleTest {
         return true;
       }
       ledger.add(new Restore(now, backup.id, jump));
+      if (notesAll && random.nextBoolean()) {
+        ledger.add(new Restore(now, backup.id, 0));
+      }
       seq = backup.seq + jump;
     }
     return false;
@@ -60,6 +71,39 @@ class RestoreRuleTest {
   @Test
   void thatCheckCatchesARuleWithoutItsLedger() {
     assertThat(LongStream.range(0, 100).filter(seed -> repeatsAnSqn(seed, false))).isNotEmpty();
+  }
+
+  @Test
+  void eachLinkOfAChainOfBackupsAndRestoresCostsOneStep() {
+    List<Restore> ledger = new ArrayList<>();
+    for (int link = 0; link < 10; link++) {
+      Instant time = START.plusSeconds(60L * link);
+      ledger.add(new Restore(time, "b" + link, 0));
+      long jump = RestoreRule.jump("b" + link, time, time, ledger);
+      assertThat(jump).isEqualTo(RestoreRule.STEP);
+      ledger.add(new Restore(time, "b" + link, jump));
+      ledger.add(new Restore(time.plusSeconds(30), "b" + link, 0));
+    }
+  }
+
+  @Test
+  void twoBackupsRestoredInTurnCostOneStepEachTime() {
+    var ledger = new ArrayList<>(List.of(new Restore(START, "b0", 0), new Restore(START, "b1", 0)));
+    for (int n = 1; n <= 7; n++) {
+      long jump = RestoreRule.jump("b" + n % 2, START, START, ledger);
+      assertThat(jump).isEqualTo(n * RestoreRule.STEP);
+      ledger.add(new Restore(START, "b" + n % 2, jump));
+    }
+  }
+
+  @Test
+  void aBackupThatBeganDuringARestoreJumpsOverIt() {
+    var ledger =
+        List.of(
+            new Restore(START, "first", RestoreRule.STEP),
+            new Restore(START.plusMillis(500), "first", 0),
+            new Restore(START.plusMillis(400), "second", 0));
+    assertThat(RestoreRule.jump("second", START, START, ledger)).isEqualTo(2 * RestoreRule.STEP);
   }
 
   @Test
@@ -96,7 +140,7 @@ class RestoreRuleTest {
                 # Kestrel HSS restores, format 1: time, backup, SEQ jump. Keep it with the backups.
                 2027-01-01T00:00:00Z b 8391360
                 """));
-    ledger.appendBackup(Path.of("src/test/resources/format-1.backup"), "0badc0de");
+    ledger.appendBackup(Path.of("src/test/resources/format-1.backup"), START, "0badc0de");
     assertThat(ledger.restores()).containsExactly(new Restore(START, "b", 8391360));
     assertThat(ledger.lists("b")).isTrue();
     assertThat(ledger.lists("c")).isFalse();

@@ -15,6 +15,7 @@ import io.kestrel.admin.operate.CancelRoutes;
 import io.kestrel.admin.operate.CopiesRoutes;
 import io.kestrel.admin.operate.ForgetRoute;
 import io.kestrel.admin.operate.SiteRoutes;
+import io.kestrel.admin.operate.SurchargeRoutes;
 import io.kestrel.admin.operate.WaiveRoute;
 import io.kestrel.admin.provision.BulkRoute;
 import io.kestrel.admin.provision.CheckRoute;
@@ -123,6 +124,11 @@ final class Routes {
     http.delete("/v1/peers/{host}/notices", new ForgetRoute(cluster)::delete);
     http.get("/v1/audit/{partition}", new AuditRoute(cluster)::get);
     http.post("/v1/backup", new BackupRoute(cluster, backupKey)::post);
+
+    var surcharge = new SurchargeRoutes(cluster);
+    http.get("/v1/surcharge", surcharge::get);
+    http.post("/v1/surcharge", surcharge::raise);
+    http.delete("/v1/surcharge", surcharge::end);
 
     var cancels = new CancelRoutes(cluster);
     http.post("/v1/subscribers/{imsi}/cancel", cancels::cancel);

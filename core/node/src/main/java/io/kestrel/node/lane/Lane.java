@@ -58,6 +58,12 @@ public final class Lane {
   private LaneRecord.Epoch durable = written;
   private boolean open;
 
+  /** The epoch with which this run opened. One subscriber's need of later ones moves no other. */
+  private long firstEpoch;
+
+  /** Names this run's recovery, so that the log can tell its copies. */
+  private long recoveryId;
+
   /**
    * The count of restarts under which this site last issued, or -1 until a recovery has read it.
    */
@@ -100,19 +106,28 @@ public final class Lane {
   /** Begins a recovery from a current read of the log. */
   public void beginRecovery(Epochs epochs) {
     formerRestarts = Math.max(written.restarts(), epochs.restarts(context.site()));
+    recoveryId = context.random.nextLong(1, Long.MAX_VALUE);
   }
 
   /** The command that ends a recovery which has begun. It may be submitted more than once. */
   public @Nullable Command recovery(long waiver) {
     return formerRestarts < 0
         ? null
-        : new Command.RecoverLane(context.site(), formerRestarts, waiver);
+        : new Command.RecoverLane(context.site(), formerRestarts, waiver, recoveryId);
   }
 
-  /** Opens a lane whose own {@link Command.RecoverLane} has just been applied. */
+  /** Whether the log has this lane's recovery, however its proposals ended. */
+  public boolean isRecovered(Epochs epochs, long waiver) {
+    return formerRestarts >= 0
+        && epochs.hasRecovered(context.site(), recoveryId)
+        && !epochs.isNew(waiver);
+  }
+
+  /** Opens a lane that {@link #isRecovered}. */
   public void openRecovered(Epochs epochs) {
     int restarts = epochs.restarts(context.site());
-    // A command that was applied twice would bring back the half whose tail the crash lost.
+    // A recovery of an earlier run, applied late, would bring back the half that the crash cut
+    // short.
     boolean sameHalf = (restarts - formerRestarts) % 2 == 0;
     boolean tableLost = written.restarts() == 0 && formerRestarts > 0;
     restarts += (sameHalf ? 1 : 0) + (tableLost ? EMPTY_DISK_RESTARTS : 0);
@@ -160,7 +175,7 @@ public final class Lane {
 
   public long nextSeq(int row, long offset, Epochs epochs) {
     long last = row < rows.size() ? rows.get(row, LAST_SEQ) : 0;
-    return Math.max(last + 1, windowEnd(offset, epochs) - epochs.windowSeqs());
+    return Math.max(last + 1, offset + Math.max(firstEpoch, epochs.epoch()) * epochs.windowSeqs());
   }
 
   /** The next SEQ for an operator. A lane that is not yet open will first take a new epoch. */
@@ -271,6 +286,7 @@ public final class Lane {
         epoch,
         () -> {
           durable = epoch;
+          firstEpoch = open ? firstEpoch : epoch.epoch();
           open = true;
           List<Runnable> ready = List.copyOf(waiting);
           waiting.clear();

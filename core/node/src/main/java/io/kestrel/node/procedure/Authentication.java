@@ -5,6 +5,7 @@ import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.lane.Lane;
 import io.kestrel.node.state.Command;
+import io.kestrel.node.state.Epochs;
 import io.kestrel.node.state.PartitionLog;
 import io.kestrel.node.state.PartitionState;
 import io.kestrel.node.state.SubscriberTable;
@@ -15,23 +16,25 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import org.agrona.collections.LongHashSet;
 
 /** Answers AIRs (TS 29.272 5.2.3.1.3). The usual one waits for no disk and no other site. */
 public final class Authentication {
   private static final int MAX_TRIES = 5;
 
-  /** Keeps the walk counter in the low bits of its SEQs, which makes each of them new. */
-  private static final long WALK_STRIDE = 1 << 16;
-
   /** A resynchronisation through the log lands one to two times this far above the card. */
   private static final long LEAD_SEQS = 1 << 22;
+
+  /** The range of the lead where the window has no room for that one. */
+  private static final long MIN_SHORT_LEAD_SEQS = 1 << 8;
+
+  private static final long MAX_SHORT_LEAD_SEQS = 1 << 12;
 
   private record Call(
       Request.Authenticate request, long arrivedNanos, Consumer<Answer> reply, int tries) {
     int vectors() {
-      return request.eutranVectors() + request.utranVectors();
+      return vectorsOf(request);
     }
   }
 
@@ -40,24 +43,37 @@ public final class Authentication {
   private final Lane lane;
   private final VectorMaker maker;
 
-  private final LongHashSet raising = new LongHashSet();
+  private final LongSupplier waiver;
+  private final Raises raises;
 
   /** The calls that wait for the log or the disk. One that is no longer here has been answered. */
   private final Set<Call> waiting = new LinkedHashSet<>();
 
-  public Authentication(Context context, PartitionLog log, Lane lane, VectorMaker maker) {
+  public Authentication(
+      Context context, PartitionLog log, Lane lane, VectorMaker maker, LongSupplier waiver) {
     this.context = context;
     this.log = log;
     this.lane = lane;
     this.maker = maker;
+    this.waiver = waiver;
+    raises = new Raises(context, log);
   }
 
   void serve(Request.Authenticate request, long arrivedNanos, Consumer<Answer> reply) {
     attempt(new Call(request, arrivedNanos, reply, 1));
   }
 
+  /** Leaves an AIR to another site. The lane opens all the same, since a split may follow. */
+  void sendOn(Consumer<Answer> reply) {
+    if (!lane.isOpen()) {
+      lane.beginOpening(log.state().epochs);
+    }
+    reply.accept(Refusal.NOT_HERE.answer());
+  }
+
   /** Sends the waiting calls on, if this replica has begun to lag since they came. */
   void tick() {
+    raises.tick();
     if (!waiting.isEmpty() && log.isBetterElsewhere()) {
       List<Call> calls = List.copyOf(waiting);
       waiting.clear();
@@ -132,19 +148,20 @@ public final class Authentication {
     useKeysOf(row);
     long cardSeq = cardSeq(call);
     // TS 33.102 6.3.5: a counter that the card would accept is left alone, which disarms replays.
-    long seq = Math.max(lane.nextSeq(row, offset, state.epochs), cardSeq + 1);
+    long nextSeq = lane.nextSeq(row, offset, state.epochs);
+    boolean ahead = cardSeq >= nextSeq;
+    long seq = ahead ? cardSeq + 1 + shortLead(state.epochs) : nextSeq;
     long room = lane.windowEnd(offset, state.epochs) - seq - count;
-    if (seq + count > Sqn.MAX_SEQ) {
-      refuse(call);
-    } else if (cardSeq >= 0 && seq + count - 1 - cardSeq > Sqn.DELTA) {
-      await(call, () -> walkUp(call, cardSeq));
+    if (seq + count > Sqn.MAX_SEQ || (cardSeq >= 0 && seq + count - 1 - cardSeq > Sqn.DELTA)) {
+      // A lane at the end of the range has only the spare IND left, which serves any other card.
+      await(call, () -> walkUp(call, Math.max(cardSeq, 0), state.epochs.boundFor(offset)));
     } else if (room < 0) {
-      await(call, () -> makeRoom(call, seq, seq == cardSeq + 1 ? leadAbove(seq) : 0));
+      await(call, () -> makeRoom(call, seq, ahead ? leadAbove(seq) : 0));
     } else {
-      answer(call, seq, lane.issue(row, offset, state.epochs, seq, count, call.request.hostKey()));
-      long imsi = call.request.imsi();
-      if (room < state.epochs.windowSeqs() / 2 && raising.add(imsi)) {
-        raiseOffset(imsi, seq + count, context.nowNanos(), _ -> raising.remove(imsi));
+      int ind = lane.issue(row, offset, state.epochs, seq, count, call.request.hostKey());
+      answer(call, call.request, seq, ind);
+      if (ahead || room < state.epochs.windowSeqs() / 2) {
+        raises.raiseSoon(call.request.imsi(), seq + count);
       }
     }
   }
@@ -170,9 +187,16 @@ public final class Authentication {
     return Math.min(context.random.nextLong(LEAD_SEQS, 2 * LEAD_SEQS), (Sqn.MAX_SEQ - seq) / 2);
   }
 
+  /** Passes the spare vectors that a lost life of this cluster gave out just above the card. */
+  private long shortLead(Epochs epochs) {
+    return epochs.surcharge().totalSeqs() == 0
+        ? 0
+        : context.random.nextLong(MIN_SHORT_LEAD_SEQS, MAX_SHORT_LEAD_SEQS);
+  }
+
   /** Moves the window up through the log or, in a split and with no lead, by the lane's epochs. */
   private void makeRoom(Call call, long seq, long lead) {
-    raiseOffset(
+    raises.raise(
         call.request.imsi(),
         seq + lead,
         call.arrivedNanos,
@@ -192,20 +216,21 @@ public final class Authentication {
         });
   }
 
-  private void raiseOffset(long imsi, long seq, long bornNanos, Consumer<Answer> done) {
+  /**
+   * We never go down to a card that is more than Δ behind. All MMEs share the spare IND, so one
+   * gets vectors to hold only at the last step, after which no other needs that IND.
+   */
+  private void walkUp(Call call, long cardSeq, long boundSeq) {
+    if (!Walks.hasRoomAbove(cardSeq)) {
+      waiting.remove(call);
+      refuse(call);
+      return;
+    }
+    Request.Authenticate served =
+        Walks.isLastStep(cardSeq, boundSeq) ? call.request : oneOfEachKind(call.request);
+    int count = vectorsOf(served);
     log.submit(
-        new Command.RaiseOffset(imsi, seq),
-        bornNanos,
-        answer -> {
-          context.count(Stat.OFFSETS_RAISED, answer instanceof Answer.Done ? 1 : 0);
-          done.accept(answer);
-        });
-  }
-
-  /** We never go down to a card that is more than Δ behind. It is brought up by half of Δ. */
-  private void walkUp(Call call, long cardSeq) {
-    log.submit(
-        new Command.Walk(call.request.imsi(), call.vectors()),
+        new Command.Walk(served.imsi(), count, waiver.getAsLong()),
         call.arrivedNanos,
         answer -> {
           if (!waiting.remove(call)) {
@@ -216,20 +241,39 @@ public final class Authentication {
             return;
           }
           context.count(Stat.CARDS_WALKED_UP);
-          int row = log.state().subscribers.find(call.request.imsi());
-          long base = (cardSeq + Sqn.DELTA / 2) / WALK_STRIDE * WALK_STRIDE;
+          PartitionState state = log.state();
+          int row = state.subscribers.find(served.imsi());
+          int earlier = state.subscribers.walks(row) - count;
           useKeysOf(row);
-          answer(call, base + log.state().subscribers.walks(row) - call.vectors(), Lane.SPARE_IND);
+          answer(
+              call,
+              served,
+              Walks.firstSeq(cardSeq, state.epochs.surcharge(), earlier),
+              Lane.SPARE_IND);
         });
+  }
+
+  private static Request.Authenticate oneOfEachKind(Request.Authenticate air) {
+    return new Request.Authenticate(
+        air.imsi(),
+        air.hostKey(),
+        air.visitedPlmn(),
+        Math.min(1, air.eutranVectors()),
+        Math.min(1, air.utranVectors()),
+        air.resynchronisation());
+  }
+
+  private static int vectorsOf(Request.Authenticate air) {
+    return air.eutranVectors() + air.utranVectors();
   }
 
   private void useKeysOf(int row) {
     maker.useKeysOf(log.state().subscribers, row);
   }
 
-  private void answer(Call call, long firstSeq, int ind) {
-    context.count(Stat.VECTORS, call.vectors());
-    call.reply.accept(maker.make(call.request, firstSeq, ind));
+  private void answer(Call call, Request.Authenticate served, long firstSeq, int ind) {
+    context.count(Stat.VECTORS, vectorsOf(served));
+    call.reply.accept(maker.make(served, firstSeq, ind));
   }
 
   private void retry(Call call) {

@@ -3,7 +3,6 @@ package io.kestrel.node.procedure;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.state.Command;
 import io.kestrel.node.state.PartitionLog;
-import io.kestrel.protocol.Answer;
 
 /** A command that a replica submits of its own accord: one at a time, and not too often. */
 public final class Chore {
@@ -35,26 +34,14 @@ public final class Chore {
     }
   }
 
-  public void submit(Command command) {
-    submit(command, () -> {});
-  }
-
   /** Does nothing if it is too soon. The caller asks again for as long as the need lasts. */
-  public void submit(Command command, Runnable applied) {
+  public void submit(Command command) {
     if (underWay || (submitted && context.nanosSince(submittedNanos) < GAP_NANOS)) {
       return;
     }
     submitted = true;
     underWay = true;
     submittedNanos = context.nowNanos();
-    log.submit(
-        command,
-        submittedNanos,
-        answer -> {
-          underWay = false;
-          if (answer instanceof Answer.Done) {
-            applied.run();
-          }
-        });
+    log.submit(command, submittedNanos, _ -> underWay = false);
   }
 }

@@ -26,6 +26,7 @@ public final class Procedures {
   private final Context context;
   private final PartitionLog log;
   private final Authentication authentication;
+  private final KeyWatch keys;
   private final Deliveries deliveries;
   private final LocationUpdates updates;
   private final SmsRouting routing;
@@ -37,10 +38,12 @@ public final class Procedures {
       PartitionLog log,
       Lane lane,
       Authentication authentication,
+      KeyWatch keys,
       Deliveries deliveries) {
     this.context = context;
     this.log = log;
     this.authentication = authentication;
+    this.keys = keys;
     this.deliveries = deliveries;
     updates = new LocationUpdates(context, log);
     routing = new SmsRouting(context, log);
@@ -49,7 +52,7 @@ public final class Procedures {
 
   public void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
     switch (request) {
-      case Request.Authenticate air -> authentication.serve(air, arrivedNanos, reply);
+      case Request.Authenticate air -> authenticate(air, true, arrivedNanos, reply);
       case Request.UpdateLocation ulr -> register(ulr, 0, arrivedNanos, reply);
       case Request.HeldUp(long ageNanos, Request.UpdateLocation ulr) ->
           register(ulr, log.indexAt(arrivedNanos - ageNanos), arrivedNanos, reply);
@@ -64,11 +67,18 @@ public final class Procedures {
           read(scan.fresh(), arrivedNanos, reply, () -> log.state().records.scan(scan, nextSeq));
       case Maintenance.GetMmes _ ->
           read(true, arrivedNanos, reply, () -> log.state().records.mmes());
+      case Maintenance.GetSurcharge _ ->
+          read(
+              true,
+              arrivedNanos,
+              reply,
+              () -> new Answer.Surcharged(log.state().epochs.surcharge()));
       case Provision.GetProfiles _ ->
           read(
               true, arrivedNanos, reply, () -> new Answer.Profiles(log.state().records.profiles()));
-      case Provision.Put put -> provision(put, arrivedNanos, reply);
-      case Provision.Delete delete -> provision(delete, arrivedNanos, reply);
+      case Provision.Put put ->
+          provision(put, put.subscriber().keys().length > 0, arrivedNanos, reply);
+      case Provision.Delete delete -> provision(delete, true, arrivedNanos, reply);
       case Request.Change change -> change(change, arrivedNanos, reply);
       case Maintenance.GetStatus _, Maintenance.Waive _ -> reply.accept(Refusal.NOT_HERE.answer());
     }
@@ -125,27 +135,55 @@ public final class Procedures {
     }
   }
 
-  /** Each site authenticates from its own copy, so a change waits briefly for the third as well. */
-  private void provision(Request.Change request, long arrivedNanos, Consumer<Answer> reply) {
+  private void authenticate(
+      Request.Authenticate air, boolean mayWait, long arrivedNanos, Consumer<Answer> reply) {
+    switch (keys.verdict(mayWait)) {
+      case SERVE -> authentication.serve(air, arrivedNanos, reply);
+      case GO_ELSEWHERE -> authentication.sendOn(reply);
+      case WAIT ->
+          hold(
+              context.timings.keyLeaseNanos(),
+              () -> keys.verdict(true) != KeyWatch.Verdict.WAIT,
+              () -> authenticate(air, false, arrivedNanos, reply));
+    }
+  }
+
+  /**
+   * Each site authenticates from its own copy, so a change waits briefly for the third as well. One
+   * that may end a SIM's keys, or may repeat one that did, waits out the {@link KeyWatch}'s lease.
+   */
+  private void provision(
+      Request.Change request, boolean setsKeys, long arrivedNanos, Consumer<Answer> reply) {
     change(
         request,
         arrivedNanos,
         outcome -> {
+          long index = log.appliedIndex();
+          long leftNanos = context.timings.callNanos() - context.nanosSince(arrivedNanos);
           if (outcome instanceof Answer.Refused
-              || (outcome instanceof Answer.Stored stored && stored.created())) {
+              || (outcome instanceof Answer.Stored stored && stored.version() == 1)) {
             reply.accept(outcome);
+          } else if (setsKeys) {
+            long leaseNanos = context.timings.keyLeaseNanos();
+            BooleanSupplier applied = () -> log.unanimousIndex() >= index;
+            hold(
+                Math.min(leaseNanos, leftNanos),
+                applied,
+                () ->
+                    reply.accept(
+                        leaseNanos <= leftNanos || applied.getAsBoolean()
+                            ? outcome
+                            : Refusal.FATE_UNKNOWN.answer()));
           } else {
-            long index = log.appliedIndex();
-            long waitNanos =
-                Math.min(
-                    context.timings.electionNanos(),
-                    context.timings.callNanos() - context.nanosSince(arrivedNanos));
-            held.add(
-                new Held(
-                    context.nowNanos() + waitNanos,
-                    () -> log.everywhereIndex() >= index,
-                    () -> reply.accept(outcome)));
+            hold(
+                Math.min(context.timings.electionNanos(), leftNanos),
+                () -> log.everywhereIndex() >= index,
+                () -> reply.accept(outcome));
           }
         });
+  }
+
+  private void hold(long nanos, BooleanSupplier releasesEarly, Runnable answer) {
+    held.add(new Held(context.nowNanos() + nanos, releasesEarly, answer));
   }
 }

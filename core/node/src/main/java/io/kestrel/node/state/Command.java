@@ -5,6 +5,7 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
@@ -24,7 +25,8 @@ public sealed interface Command extends Encodable {
       return request instanceof Provision.Put
           || request instanceof Provision.Delete
           || request instanceof Provision.PutProfile
-          || request instanceof Provision.DeleteProfile;
+          || request instanceof Provision.DeleteProfile
+          || request instanceof Maintenance.RaiseSurcharge;
     }
 
     @Override
@@ -154,12 +156,15 @@ public sealed interface Command extends Encodable {
     }
   }
 
-  /** Reserves SEQs on the spare IND for a card that is far behind. */
-  record Walk(long imsi, int vectors) implements Command {
+  /**
+   * Reserves SEQs on the spare IND for a card that is far behind. It names any waiver in force,
+   * since that may have set the count of walks back.
+   */
+  record Walk(long imsi, int vectors, long waiver) implements Command {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(4).putLong(imsi).putByte(vectors);
+      out.putByte(61).putLong(imsi).putByte(vectors).putLong(waiver);
     }
   }
 
@@ -173,7 +178,10 @@ public sealed interface Command extends Encodable {
   }
 
   /** A lane that may have forgotten its epoch starts above the ceiling. */
-  record RecoverLane(int site, int restarts, long waiver) implements Command {
+  record RecoverLane(int site, int restarts, long waiver, long id) implements Command {
+    /** Before format 6, each copy of a recovery counted. */
+    static final long NO_ID = 0;
+
     static final long NO_WAIVER = 0;
 
     /** Format 1 does not say which. */
@@ -181,7 +189,7 @@ public sealed interface Command extends Encodable {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(12).putByte(site).putInt(restarts).putLong(waiver);
+      out.putByte(60).putByte(site).putInt(restarts).putLong(waiver).putLong(id);
     }
   }
 
@@ -222,7 +230,6 @@ public sealed interface Command extends Encodable {
       case 1 -> new Call(in.getByte(), LoggedChanges.read(in));
 
       case 3 -> new RaiseOffset(in.getLong(), in.getLong());
-      case 4 -> new Walk(in.getLong(), in.getByte());
       case 5 -> new ReportEpoch(in.getByte(), in.getLong(), in.getInt());
 
       case 7 -> new Sweep();
@@ -239,16 +246,21 @@ public sealed interface Command extends Encodable {
               in.getInt(),
               in.getByte());
       case 11 -> new EndDebts(in.getAll(EndDebts.Answered::decode));
-      case 12 -> new RecoverLane(in.getByte(), in.getInt(), in.getLong());
       case 20 -> new Settle(in.getByte(), Settlement.decode(in));
       case 21 -> Overtaken.decode(in);
+      case 60 -> new RecoverLane(in.getByte(), in.getInt(), in.getLong(), in.getLong());
+      case 61 -> new Walk(in.getLong(), in.getByte(), in.getLong());
+      // Only logs of formats up to 5 have these two.
+      case 4 -> new Walk(in.getLong(), in.getByte(), RecoverLane.NO_WAIVER);
+      case 12 -> new RecoverLane(in.getByte(), in.getInt(), in.getLong(), RecoverLane.NO_ID);
       // Only logs of format 1 have these two.
       case 2 -> new EndDebts(List.of(EndDebts.Answered.decode(in)));
       case 6 ->
           new RecoverLane(
               in.getByte(),
               in.getInt(),
-              in.getBoolean() ? RecoverLane.SOME_WAIVER : RecoverLane.NO_WAIVER);
+              in.getBoolean() ? RecoverLane.SOME_WAIVER : RecoverLane.NO_WAIVER,
+              RecoverLane.NO_ID);
       default -> throw MalformedException.unknown("Command", tag);
     };
   }

@@ -4,6 +4,7 @@ import static io.kestrel.codec.Endpoint.SITES;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Surcharge;
 import java.util.Arrays;
 
 /**
@@ -26,7 +27,12 @@ public final class Epochs {
 
   private final Rules rules;
   private final int[] restarts = new int[SITES];
+
+  /** The id of each site's last recovery. */
+  private final long[] recoveries = new long[SITES];
+
   private long epoch;
+  private Surcharge surcharge = Surcharge.NONE;
 
   /** A waived site commits nothing more, so one jump covers it however many recoveries follow. */
   long coveredWaiver;
@@ -52,13 +58,26 @@ public final class Epochs {
     return restarts[site];
   }
 
+  public boolean hasRecovered(int site, long recoveryId) {
+    return recoveries[site] == recoveryId;
+  }
+
+  public Surcharge surcharge() {
+    return surcharge;
+  }
+
+  /** The offset for a write that names this SEQ as used. Lost history may have gone on from it. */
+  long offsetAfter(long usedSeq) {
+    return offsetFor(usedSeq + surcharge.seqs() + 1);
+  }
+
   /** The offset whose window starts at this SEQ now. Any lane's window is then at least as high. */
   long offsetFor(long seq) {
     return seq - epoch * rules.windowSeqs();
   }
 
   /** A SEQ that no lane has passed. */
-  long boundFor(long offset) {
+  public long boundFor(long offset) {
     return offset + (ceiling() + 1) * rules.windowSeqs();
   }
 
@@ -67,13 +86,50 @@ public final class Epochs {
     restarts[report.site()] = Math.max(restarts[report.site()], report.restarts());
   }
 
+  /** A copy of the site's last recovery spends no more of the cards' range. */
   void recover(Command.RecoverLane lane) {
-    boolean newWaiver =
-        lane.waiver() == Command.RecoverLane.SOME_WAIVER
-            || (lane.waiver() != Command.RecoverLane.NO_WAIVER && lane.waiver() != coveredWaiver);
-    coveredWaiver = newWaiver ? lane.waiver() : coveredWaiver;
-    epoch = ceiling() + 1 + (newWaiver ? WAIVER_EPOCHS : 0);
-    restarts[lane.site()] = Math.max(restarts[lane.site()], lane.restarts()) + 1;
+    boolean named = lane.id() != Command.RecoverLane.NO_ID;
+    if (named) {
+      coverWaiver(lane.waiver());
+    } else if (isNew(lane.waiver())) {
+      jumpOver(lane.waiver());
+    }
+    if (!named || !hasRecovered(lane.site(), lane.id())) {
+      recoveries[lane.site()] = lane.id();
+      epoch = ceiling() + 1;
+      restarts[lane.site()] = Math.max(restarts[lane.site()], lane.restarts()) + 1;
+    }
+  }
+
+  /** Passes what a waived site may have issued, also to subscribers that were lost with it. */
+  void coverWaiver(long waiver) {
+    if (isNew(waiver)) {
+      jumpOver(waiver);
+      surcharge = surcharge.plus(WAIVER_EPOCHS * rules.windowSeqs());
+    }
+  }
+
+  void raiseSurcharge(Surcharge least, boolean liftsStored) {
+    Surcharge raised = surcharge.max(least);
+    if (liftsStored) {
+      epoch += Math.ceilDiv(raised.seqs() - surcharge.seqs(), rules.windowSeqs());
+    }
+    surcharge = raised;
+  }
+
+  void endSurcharge() {
+    surcharge = surcharge.ended();
+  }
+
+  /** What format 6 added. */
+  void saveRecoveries(Encoder out) {
+    out.put(surcharge);
+    Arrays.stream(recoveries).forEach(out::putLong);
+  }
+
+  void loadRecoveries(Decoder in) {
+    surcharge = Surcharge.decode(in);
+    Arrays.setAll(recoveries, _ -> in.getLong());
   }
 
   void save(Encoder out) {
@@ -84,5 +140,16 @@ public final class Epochs {
   void load(Decoder in) {
     epoch = in.getLong();
     Arrays.setAll(restarts, _ -> in.getInt());
+  }
+
+  /** Whether no jump has covered this waiver yet. */
+  public boolean isNew(long waiver) {
+    return waiver == Command.RecoverLane.SOME_WAIVER
+        || (waiver != Command.RecoverLane.NO_WAIVER && waiver != coveredWaiver);
+  }
+
+  private void jumpOver(long waiver) {
+    coveredWaiver = waiver;
+    epoch += WAIVER_EPOCHS;
   }
 }

@@ -13,6 +13,10 @@ final class Extras {
   private static final Column SECOND_WAITING = WALKS.next(Catalogue.ID_BITS);
   private static final Column THIRD_WAITING = SECOND_WAITING.next(Catalogue.ID_BITS);
   private static final Column FOURTH_WAITING = THIRD_WAITING.next(Catalogue.ID_BITS);
+
+  /** The count's upper bits. Before format 6 they were spare, and 0. */
+  static final Column MORE_WALKS = FOURTH_WAITING.next(6);
+
   private static final List<Column> WAITING =
       List.of(SECOND_WAITING, THIRD_WAITING, FOURTH_WAITING);
 
@@ -20,7 +24,7 @@ final class Extras {
   final KeyIndex index;
 
   Extras(Memory memory) {
-    rows = new Rows(FOURTH_WAITING.end(), memory);
+    rows = new Rows(MORE_WALKS.end(), memory);
     index = new KeyIndex(rows, SUBSCRIBER, memory);
   }
 

@@ -13,6 +13,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Surcharge;
 
 /**
  * The bytes of a caller's change in the log. They are apart from those on a link, which may change
@@ -65,6 +66,12 @@ final class LoggedChanges {
       case Maintenance.Suspect suspect ->
           out.putByte(41).putShort(suspect.partition()).putAll(suspect.mmes(), out::put);
       case Maintenance.EndSuspicion end -> out.putByte(42).putShort(end.partition());
+      case Maintenance.RaiseSurcharge raise ->
+          out.putByte(60)
+              .putShort(raise.partition())
+              .put(raise.least())
+              .putBoolean(raise.liftsStored());
+      case Maintenance.EndSurcharge end -> out.putByte(61).putShort(end.partition());
       case PeerReport.Notify nor ->
           out.putByte(50)
               .putLong(nor.imsi())
@@ -113,6 +120,9 @@ final class LoggedChanges {
       case 40 -> new Maintenance.Cancel(in.getLong());
       case 41 -> new Maintenance.Suspect(in.getShort(), in.getAll(Host::decode));
       case 42 -> new Maintenance.EndSuspicion(in.getShort());
+      case 60 ->
+          new Maintenance.RaiseSurcharge(in.getShort(), Surcharge.decode(in), in.getBoolean());
+      case 61 -> new Maintenance.EndSurcharge(in.getShort());
       default -> readReport(tag, in);
     };
   }

@@ -69,9 +69,14 @@ public final class PartitionLog {
     return replica.appliedIndex();
   }
 
-  /** Every site that is in touch has applied the entries up to here. */
+  /** Every site that is in touch has the entries up to here. */
   public long everywhereIndex() {
     return replica.everywhereIndex();
+  }
+
+  /** All three sites have applied the entries up to here. */
+  public long unanimousIndex() {
+    return replica.unanimousIndex();
   }
 
   /** While no owner can be expected, everything that needs one fails at once. */

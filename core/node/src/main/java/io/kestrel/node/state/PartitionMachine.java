@@ -14,7 +14,7 @@ import io.kestrel.raft.StateMachine;
 
 /** Applies the log's commands to a partition's state. */
 public final class PartitionMachine implements StateMachine<Answer> {
-  private static final int MAX_WALKS = 0xffff;
+  private static final int MAX_EARLIER_WALKS = 0xffff;
 
   private final Context context;
   final Commons commons;
@@ -81,7 +81,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
         return state.registrations.updateOvertaken(index, horizons, late.site(), late.request());
       }
       case Command.Walk walk -> {
-        return walk(walk);
+        return walk(horizons, walk);
       }
       case Command.Settle settle ->
           state.notices.settle(index, horizons, settle.site(), settle.batch());
@@ -171,6 +171,14 @@ public final class PartitionMachine implements StateMachine<Answer> {
       case Provision.Delete delete -> state.provisioner.delete(index, horizons, delete);
       case Provision.PutProfile put -> state.provisioner.putProfile(horizons, put.profile());
       case Provision.DeleteProfile delete -> state.profiles.delete(delete.name());
+      case Maintenance.RaiseSurcharge raise -> {
+        state.epochs.raiseSurcharge(raise.least(), raise.liftsStored());
+        yield Answer.DONE;
+      }
+      case Maintenance.EndSurcharge _ -> {
+        state.epochs.endSurcharge();
+        yield Answer.DONE;
+      }
       case Maintenance.Drain drain -> {
         state.drainedSites =
             state.drainedSites & ~(1 << drain.site()) | (drain.drained() ? 1 << drain.site() : 0);
@@ -179,10 +187,11 @@ public final class PartitionMachine implements StateMachine<Answer> {
     };
   }
 
-  private Answer walk(Command.Walk walk) {
+  private Answer walk(Horizons horizons, Command.Walk walk) {
+    state.epochs.coverWaiver(walk.waiver());
+    int most = horizons.format6() ? SubscriberTable.MAX_WALKS : MAX_EARLIER_WALKS;
     int row = state.subscribers.find(walk.imsi());
-    if (row == SubscriberTable.NO_ROW
-        || state.subscribers.walks(row) + walk.vectors() > MAX_WALKS) {
+    if (row == SubscriberTable.NO_ROW || state.subscribers.walks(row) + walk.vectors() > most) {
       return Refusal.VECTORS_UNAVAILABLE.answer();
     }
     state.subscribers.setWalks(row, state.subscribers.walks(row) + walk.vectors());

@@ -49,7 +49,7 @@ final class Provisioner {
     } else {
       change(row, index, horizons, profile, wanted);
     }
-    table.raiseOffset(row, state.epochs.offsetFor(wanted.seq() + 1));
+    table.raiseOffset(row, state.epochs.offsetAfter(wanted.seq()));
     return new Answer.Stored(table.version(row), created);
   }
 

@@ -28,7 +28,8 @@ final class Snapshot implements StateMachine.Source {
     EXTRAS,
     SUBSCRIBERS,
     NUMBERS,
-    FORGOTTEN
+    FORGOTTEN,
+    RECOVERIES
   }
 
   private final ArrayDeque<Encodable> others = new ArrayDeque<>();
@@ -55,6 +56,9 @@ final class Snapshot implements StateMachine.Source {
     others.add(out -> out.putEnum(Kind.SIZES).putInt(subscriberRows).putInt(numberRows));
     long waiver = state.epochs.coveredWaiver;
     others.add(out -> out.putEnum(Kind.WAIVER).putLong(waiver));
+    Encoder recoveries = new Encoder().putEnum(Kind.RECOVERIES);
+    state.epochs.saveRecoveries(recoveries);
+    others.add(out -> out.putRaw(recoveries.array(), 0, recoveries.size()));
     long forgottenIndex = state.notices.forgottenIndex;
     others.add(out -> out.putEnum(Kind.FORGOTTEN).putLong(forgottenIndex));
     Encoder unlocated = new Encoder().putEnum(Kind.UNLOCATED);
@@ -84,6 +88,7 @@ final class Snapshot implements StateMachine.Source {
         state.centres.load(in, ServiceCentre::decode);
       }
       case WAIVER -> state.epochs.coveredWaiver = in.getLong();
+      case RECOVERIES -> state.epochs.loadRecoveries(in);
       case FORGOTTEN -> state.notices.forgottenIndex = in.getLong();
       case UNLOCATED -> state.unlocated.load(in);
       case SIZES -> {

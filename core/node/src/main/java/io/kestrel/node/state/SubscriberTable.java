@@ -17,6 +17,7 @@ import io.kestrel.store.Rows;
 public final class SubscriberTable {
   public static final int NO_ROW = -1;
   static final int MAX_WAITING = 4;
+  public static final int MAX_WALKS = (1 << Extras.WALKS.bits() + Extras.MORE_WALKS.bits()) - 1;
 
   /** The bits of a row's flags. */
   enum Flag {
@@ -154,11 +155,12 @@ public final class SubscriberTable {
 
   /** How many SEQs were ever reserved on the spare IND. */
   public int walks(int row) {
-    return extra(row, Extras.WALKS);
+    return extra(row, Extras.MORE_WALKS) << Extras.WALKS.bits() | extra(row, Extras.WALKS);
   }
 
   void setWalks(int row, int walks) {
-    setExtra(row, Extras.WALKS, walks);
+    setExtra(row, Extras.WALKS, walks % (1 << Extras.WALKS.bits()));
+    setExtra(row, Extras.MORE_WALKS, walks >> Extras.WALKS.bits());
   }
 
   long msisdn(int row) {

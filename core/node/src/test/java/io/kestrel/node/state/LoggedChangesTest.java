@@ -14,6 +14,8 @@ import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Surcharge;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
@@ -46,7 +48,10 @@ class LoggedChangesTest {
 
   @Test
   void everyChangeComesBackFromTheLogAsItCameFromTheLink() {
-    for (Request.Change change : ONE_OF_EACH) {
+    List<Request.Change> changes = new ArrayList<>(ONE_OF_EACH);
+    changes.add(new Maintenance.RaiseSurcharge(1, new Surcharge(2, 3), true));
+    changes.add(new Maintenance.EndSurcharge(1));
+    for (Request.Change change : changes) {
       var logged = new Decoder(LoggedChanges.write(change, new Encoder()).toBytes());
       assertThat(LoggedChanges.read(logged))
           .usingRecursiveComparison()

@@ -22,6 +22,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.Timings;
 import io.kestrel.raft.StateMachine;
 import io.kestrel.store.Memory;
@@ -260,6 +261,29 @@ class PartitionMachineTest {
   }
 
   @Test
+  void aCopyOfARecoveryChangesNothingEvenAfterASnapshot() {
+    var recovery = new Command.RecoverLane(1, 0, 7, 42);
+    apply(recovery);
+    copyState();
+    apply(recovery);
+    Epochs epochs = machine.state().epochs;
+    assertThat(epochs.epoch()).isEqualTo(17 + 1024);
+    assertThat(epochs.restarts(1)).isOne();
+    assertThat(epochs.surcharge()).isEqualTo(Surcharge.NONE.plus(1024 << 14));
+  }
+
+  @Test
+  void theCountOfWalksGoesBeyondSixteenBits() {
+    provision(ALICE);
+    for (int walk = 0; walk < 14_000; walk++) {
+      assertThat(apply(new Command.Walk(ALICE, 5, Command.RecoverLane.NO_WAIVER)))
+          .isEqualTo(Answer.DONE);
+    }
+    copyState();
+    assertThat(machine.state().subscribers.walks(row(ALICE))).isEqualTo(70_000);
+  }
+
+  @Test
   void anUnreadableEntryIsNotTakenForTheFaultOfALink() {
     byte[] entry = encode(new Command.Sweep(), 0, 0);
     new Horizons(0, false, 0, 0).writeInto(entry, 0);
@@ -286,7 +310,9 @@ class PartitionMachineTest {
   private long epochsSpentOnRecovery(long waiver) {
     long before = machine.state().epochs.epoch();
     applyAt(
-        ++index, HorizonsTest.earlierEntry(0, false, false, new Command.RecoverLane(0, 0, waiver)));
+        ++index,
+        HorizonsTest.earlierEntry(
+            0, false, false, new Command.RecoverLane(0, 0, waiver, Command.RecoverLane.NO_ID)));
     return machine.state().epochs.epoch() - before;
   }
 
@@ -314,6 +340,12 @@ class PartitionMachineTest {
   private Answer call(Request.Change request, Horizons horizons) {
     byte[] entry = encode(new Command.Call(0, request), 0, 0);
     horizons.writeInto(entry, 0);
+    return applyAt(++index, entry);
+  }
+
+  private Answer apply(Command command) {
+    byte[] entry = encode(command, 0, 0);
+    new Horizons(index, false, index, index).writeInto(entry, 0);
     return applyAt(++index, entry);
   }
 

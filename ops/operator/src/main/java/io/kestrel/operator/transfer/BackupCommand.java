@@ -9,6 +9,7 @@ import io.kestrel.operator.TerminalProgress;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.Instant;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -24,6 +25,7 @@ public final class BackupCommand extends ApiCommand {
   @Override
   protected void run(AdminClient api) throws IOException {
     long began = System.nanoTime();
+    Instant time = Instant.now();
     String masterKeyId = LedgerOption.masterKeyId(api.status());
     try (var backup = PrivateFile.createNew(file);
         TerminalProgress progress = TerminalProgress.ofBytes("Backup", -1);
@@ -33,7 +35,7 @@ public final class BackupCommand extends ApiCommand {
         throw new IOException(
             "the backup broke off, so nothing was kept: see 'hss status' and try again");
       }
-      new Ledger(ledger.fileFor(file)).appendBackup(backup.draft(), masterKeyId);
+      new Ledger(ledger.fileFor(file)).appendBackup(backup.draft(), time, masterKeyId);
       backup.commit();
       say(
           "Wrote %s, %,d bytes, in %.1f s. Keep %s with it."

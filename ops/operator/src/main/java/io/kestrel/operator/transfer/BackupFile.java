@@ -6,6 +6,7 @@ import io.kestrel.config.Secrets;
 import io.kestrel.operator.TerminalProgress;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -29,6 +30,7 @@ record BackupFile(
     List<Profile> profiles,
     Set<String> lackedProfiles,
     List<Host> mmes,
+    Surcharge surcharge,
     long subscribers,
     long deleted) {
   interface Reading<T> {
@@ -62,6 +64,7 @@ record BackupFile(
               reader.profiles(),
               lacked,
               reader.mmes(),
+              reader.surcharge(),
               entries - deleted,
               deleted);
         });

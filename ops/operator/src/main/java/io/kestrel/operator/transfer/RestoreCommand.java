@@ -95,6 +95,7 @@ public final class RestoreCommand extends ApiCommand {
     if (!new Restorer(api, backup, restore.jump(), this::warn).run()) {
       fail();
     }
+    ledger().appendEnd(backup.id(), masterKeyId);
     if (restoring) {
       suspectMmes(api, backup);
     }
@@ -102,8 +103,7 @@ public final class RestoreCommand extends ApiCommand {
         "Restored in %.1f s. Keep %s with the backups."
             .formatted((System.nanoTime() - began) / 1e9, ledger.fileFor(file)));
     if (restoring) {
-      say(
-          "Import any later subscribers. Then run 'hss cluster open --out FOLDER', and 'hss reset'.");
+      say("Repeat any later changes. Then run 'hss cluster open --out FOLDER', and 'hss reset'.");
     }
   }
 
@@ -159,7 +159,7 @@ public final class RestoreCommand extends ApiCommand {
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     List<Restore> earlier = ledger().restores();
     long jump =
-        RestoreRule.jump(backup.id(), backup.taken(), now, earlier)
+        RestoreRule.jump(backup.id(), backup.taken(), now, ledger().lines())
             + Fields.inRange("--extra-jump", requireNonNullElse(extraJump, 0L), 0, 16 * Sqn.DELTA);
     say(backup.toString());
     if (!backup.lackedProfiles().isEmpty()) {
@@ -173,6 +173,10 @@ public final class RestoreCommand extends ApiCommand {
             .formatted(jump, 100.0 * jump / Sqn.DELTA, earlier.size()));
     if (jump >= Sqn.DELTA) {
       warn("Cards will refuse their first vectors, and be walked up through resynchronisations.");
+    }
+    if (backup.surcharge().plus(jump).seqs() >= Sqn.DELTA) {
+      warn(
+          "New SIMs will resynchronise as they attach, until you end the surcharge: see docs/backup.md.");
     }
     return new Restore(now, backup.id(), jump);
   }

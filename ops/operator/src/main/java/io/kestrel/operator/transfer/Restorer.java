@@ -7,6 +7,7 @@ import io.kestrel.backup.BackupReader;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Iterator;
@@ -41,6 +42,7 @@ final class Restorer {
 
   /** Whether all went back as it was. */
   boolean run() throws IOException {
+    api.call("POST", "/v1/surcharge", backup.surcharge().plus(jump), Surcharge.class);
     backup.profiles().forEach(api::restoreProfile);
     var refused = new LongHashSet();
     send("Restore", rows -> rows.map(this::toWrite), error -> refused.add(error.line()));
@@ -171,11 +173,19 @@ final class Restorer {
             msisdn,
             s.keys(),
             s.amf(),
-            s.seq() + jump,
+            seqToWrite(s),
             backup.lackedProfiles().contains(s.profile()) ? Profile.DEFAULT.name() : s.profile(),
             s.barred(),
             s.staticAddresses()),
         s.imsi());
+  }
+
+  /**
+   * The cluster adds its surcharge, which is now the backup's and the jump. One more takes off the
+   * mark of a bound that the cluster showed.
+   */
+  private long seqToWrite(Subscriber s) {
+    return Math.max(0, s.seq() - backup.surcharge().seqs()) + 1;
   }
 
   private String delete(String imsi) {

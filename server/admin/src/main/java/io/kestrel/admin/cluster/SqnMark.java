@@ -1,5 +1,6 @@
 package io.kestrel.admin.cluster;
 
+import io.kestrel.aka.Sqn;
 import io.kestrel.api.Fields;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.protocol.Answer;
@@ -40,8 +41,11 @@ public record SqnMark(long bits) {
     return sqn != null && Fields.seqOf(sqn) >= SEQS && sqn == Fields.sqnOf(Fields.seqOf(sqn));
   }
 
+  /** A bound beyond the range is shown as the highest SQN, which has no room for a mark. */
   public boolean isOn(@Nullable Long sqn, long imsi) {
-    return sqn != null && mayBeOn(sqn) && Fields.seqOf(sqn) % SEQS == bitsFor(imsi);
+    return sqn != null
+        && mayBeOn(sqn)
+        && (Fields.seqOf(sqn) % SEQS == bitsFor(imsi) || Fields.seqOf(sqn) == Sqn.MAX_SEQ);
   }
 
   /** Whether the SQN is one that was shown for this subscriber, now or earlier. */

@@ -41,6 +41,7 @@ public final class BackupRoute {
               http.contentType("application/octet-stream").res().getOutputStream(), key, began);
       new BackupScan(cluster::askAll, cluster.topology().partitions(), backup).copy(mark::putOn);
       backup.writeMmes(new CancelRoutes(cluster).knownMmes());
+      backup.writeSurcharge(new SurchargeRoutes(cluster).highest());
       backup.finish();
     } finally {
       running.release();

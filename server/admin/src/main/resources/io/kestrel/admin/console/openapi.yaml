@@ -249,6 +249,23 @@ paths:
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MmeList"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/surcharge:
+    get:
+      summary: The SEQs that are added to every written sqn, since a restore or a waiver
+      responses:
+        "200": {description: The highest of any partition, content: {application/json: {schema: {$ref: "#/components/schemas/Surcharge"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Raise the surcharge to at least this, as a restore does
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Surcharge"}}}}
+      responses:
+        "200": {description: The highest of any partition, content: {application/json: {schema: {$ref: "#/components/schemas/Surcharge"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Declare that no subscriber or sqn that a restore or a waiver lost will be written again
+      responses:
+        "200": {description: The highest of any partition, content: {application/json: {schema: {$ref: "#/components/schemas/Surcharge"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/reset:
     post:
       summary: Send a Reset to each MME that this agent can reach, and answer at the end
@@ -277,6 +294,12 @@ components:
         as a number that is taken, 412 a failed condition, 503 try again.
       content: {application/json: {schema: {type: object, properties: {error: {type: string}}}}}
   schemas:
+    Surcharge:
+      type: object
+      required: [seqs, totalSeqs]
+      properties:
+        seqs: {type: integer, format: int64, minimum: 0}
+        totalSeqs: {type: integer, format: int64, minimum: 0, description: Includes what was ended}
     MmeList:
       type: object
       required: [mmes]

@@ -1,5 +1,6 @@
 package io.kestrel.load.procedure;
 
+import io.kestrel.aka.Sqn;
 import io.kestrel.aka.Vector;
 import io.kestrel.check.Event;
 import io.kestrel.check.Procedure;
@@ -18,8 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An AIR (TS 29.272 clause 5.2.3.1). Every vector of its answer is verified. */
 public final class VectorRequest extends Exchange {
+  /** A step that walks a card up has one vector on this IND, unless it is the last. */
+  private static final int WALK_IND = 30;
+
   private final byte @Nullable [] resynchronisation;
-  private final long[] sqns;
+  private long[] sqns;
 
   public VectorRequest(
       Pool pool, Client mme, int subscriber, int count, byte @Nullable [] resynchronisation) {
@@ -68,7 +72,13 @@ public final class VectorRequest extends Exchange {
     AvpReader info = answer.avps().require(Avp.AUTHENTICATION_INFO).group();
     for (int i = 0; i < sqns.length; i++) {
       int at = i * Vector.BYTES;
-      AvpReader vector = info.require(Avp.E_UTRAN_VECTOR).group();
+      if (i != 1 || Sqn.ind(sqns[0]) != WALK_IND) {
+        info.require(Avp.E_UTRAN_VECTOR);
+      } else if (!info.find(Avp.E_UTRAN_VECTOR)) {
+        sqns = new long[] {sqns[0]};
+        break;
+      }
+      AvpReader vector = info.group();
       copy(vector.require(Avp.RAND), at, at + Vector.XRES);
       copy(vector.require(Avp.XRES), at + Vector.XRES, at + Vector.AUTN);
       copy(vector.require(Avp.AUTN), at + Vector.AUTN, at + Vector.KEYS);

@@ -1,5 +1,6 @@
 package io.kestrel.simulator.traffic;
 
+import io.kestrel.aka.Sqn;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
 import io.kestrel.check.TestSubscribers;
@@ -7,6 +8,7 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
+import io.kestrel.node.lane.Lane;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -102,11 +104,15 @@ final class Authenticator {
 
   private void hold(int subscriber, Message answer, boolean utran, int asked) {
     List<byte[]> vectors = Messages.vectors(answer, utran);
-    if (vectors.size() != asked) {
-      throw new Violation("RIGHT_ANSWER " + vectors.size() + " vectors in place of " + asked);
-    }
     for (byte[] vector : vectors) {
       held(subscriber).add(new Held(vector, phones.verify(subscriber, vector, utran), utran));
+    }
+    boolean stepOfAWalk =
+        asked > 0
+            && vectors.size() == 1
+            && Sqn.ind(held(subscriber).getLast().sqn) == Lane.SPARE_IND;
+    if (vectors.size() != asked && !stepOfAWalk) {
+      throw new Violation("RIGHT_ANSWER " + vectors.size() + " vectors in place of " + asked);
     }
   }
 

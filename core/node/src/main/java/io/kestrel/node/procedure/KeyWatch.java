@@ -1,0 +1,71 @@
+package io.kestrel.node.procedure;
+
+import io.kestrel.node.context.Context;
+import io.kestrel.node.state.PartitionLog;
+
+/**
+ * Says whether an AIR may be answered from this copy's keys. A change of keys is acknowledged only
+ * once every site has applied it, or after a lease. So a copy that was current less than a lease
+ * ago has every acknowledged one.
+ */
+public final class KeyWatch {
+  /** What to do with an AIR. */
+  enum Verdict {
+    SERVE,
+    WAIT,
+    GO_ELSEWHERE
+  }
+
+  private final Context context;
+  private final PartitionLog log;
+  private final long leaseNanos;
+  private long tickNanos;
+
+  /** Since the last start, pause or cut, after which it has yet to hear what it missed. */
+  private long askingSinceNanos;
+
+  private boolean inTouch;
+  private boolean ownerServes;
+
+  public KeyWatch(Context context, PartitionLog log) {
+    this.context = context;
+    this.log = log;
+    leaseNanos = context.timings.keyLeaseNanos();
+    tickNanos = context.nowNanos();
+    askingSinceNanos = tickNanos;
+  }
+
+  /**
+   * Keeps the lease.
+   *
+   * @param nowInTouch whether another site is heard
+   * @param ownerServesElsewhere whether another site owns the partition, is heard and serves
+   */
+  public void tick(boolean nowInTouch, boolean ownerServesElsewhere) {
+    if (wasPaused() || (nowInTouch && !inTouch)) {
+      askingSinceNanos = context.nowNanos();
+    }
+    tickNanos = context.nowNanos();
+    inTouch = nowInTouch;
+    ownerServes = ownerServesElsewhere;
+    log.keepCurrent(leaseNanos / 3);
+  }
+
+  /** A site that has asked in vain must still authenticate, unless it knows of a better one. */
+  Verdict verdict(boolean mayWait) {
+    if (log.stalenessNanos() < leaseNanos) {
+      return Verdict.SERVE;
+    }
+    if (log.isBetterElsewhere()) {
+      return Verdict.GO_ELSEWHERE;
+    }
+    if (mayWait && (wasPaused() || context.nanosSince(askingSinceNanos) < leaseNanos)) {
+      return Verdict.WAIT;
+    }
+    return ownerServes ? Verdict.GO_ELSEWHERE : Verdict.SERVE;
+  }
+
+  private boolean wasPaused() {
+    return context.nanosSince(tickNanos) > context.timings.suspectNanos();
+  }
+}

@@ -1,0 +1,57 @@
+package io.kestrel.admin.operate;
+
+import io.javalin.http.Context;
+import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Refusals;
+import io.kestrel.admin.provision.Bodies;
+import io.kestrel.aka.Sqn;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.Fields;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Surcharge;
+import java.util.function.IntFunction;
+
+/** Shows, raises and ends the {@link Surcharge}, of which each partition has its own. */
+public final class SurchargeRoutes {
+  private static final long MAX_SEQS = 1024 * Sqn.DELTA;
+
+  private final Cluster cluster;
+
+  public SurchargeRoutes(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  public void get(Context http) {
+    http.json(highest());
+  }
+
+  /** A cluster that is not open yet has issued nothing, so what it holds has come back early. */
+  public void raise(Context http) {
+    Surcharge least = Bodies.parse(http, Surcharge.class);
+    Fields.inRange("totalSeqs", least.totalSeqs(), 0, MAX_SEQS);
+    Fields.inRange("seqs", least.seqs(), 0, least.totalSeqs());
+    change(
+        http, partition -> new Maintenance.RaiseSurcharge(partition, least, cluster.isRestoring()));
+  }
+
+  public void end(Context http) {
+    change(http, Maintenance.EndSurcharge::new);
+  }
+
+  Surcharge highest() {
+    return cluster.askEveryPartition(Maintenance.GetSurcharge::new).stream()
+        .map(answer -> Refusals.expect(answer, Answer.Surcharged.class).surcharge())
+        .reduce(Surcharge.NONE, Surcharge::max);
+  }
+
+  private void change(Context http, IntFunction<Request> change) {
+    if (!cluster.askEveryPartition(change).stream().allMatch(Answer.DONE::equals)) {
+      throw new ApiException(
+          ApiException.UNAVAILABLE,
+          "the surcharge may have changed in only some partitions: try again");
+    }
+    get(http);
+  }
+}

@@ -1,0 +1,125 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.world.World.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.aka.Vector;
+import io.kestrel.check.Freshness;
+import io.kestrel.check.Range;
+import io.kestrel.check.Sims;
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+
+/**
+ * A SIM that the checker does not watch, for stories in which its subscriber is lost or changed.
+ */
+final class Card {
+  private static final int INDEX = 50;
+  private static final long IMSI = TestSubscribers.packedImsi(INDEX);
+
+  private final Story story;
+  private final long keySeed;
+  private final Sims sims;
+
+  /** All cards have one IMSI. The seed picks the keys. */
+  Card(Story story, long keySeed) {
+    this.story = story;
+    this.keySeed = keySeed;
+    sims = new Sims(new Range(0, INDEX + 1), keySeed, Sims.NO_AGE_LIMIT);
+  }
+
+  /** Stores this card's keys through site A. */
+  Card put(long usedSeq) {
+    byte[] keys = new TestSubscribers(keySeed).keys(INDEX);
+    var subscriber =
+        new Subscriber(IMSI, Digits.NONE, keys, 0x8000, usedSeq, "default", false, List.of());
+    Answer outcome = call(A, new Provision.Put(subscriber, version()), answer -> answer);
+    assertThat(outcome).isInstanceOf(Answer.Stored.class);
+    return this;
+  }
+
+  /** The checker expects no subscriber but its own at the end. */
+  void delete() {
+    story.heal();
+    story.succeed(story.operator.call(A, new Provision.Delete(IMSI, version())));
+  }
+
+  boolean isStored() {
+    return call(A, new Provision.Get(IMSI, true), answer -> answer) instanceof Answer.Found;
+  }
+
+  void advance(long seqs) {
+    sims.advance(INDEX, seqs);
+  }
+
+  boolean accepts(long sqn) {
+    return sims.challenge(INDEX, sqn) == Freshness.FRESH;
+  }
+
+  /** The SQNs of an answer, which has none if it is a refusal. Other keys give {@code FORGED}. */
+  List<Long> fetch(int site, int vectors) {
+    return ask(site, vectors, new byte[0]);
+  }
+
+  List<Long> resynchronise(int site, int vectors) {
+    return ask(site, vectors, sims.resynchronisation(INDEX, new byte[Vector.BYTES], 0));
+  }
+
+  /** Authenticates with at most one resynchronisation, and returns the SQNs that are left. */
+  List<Long> attach(int site) {
+    List<Long> sqns = fetch(site, 3);
+    assertThat(sqns).as("the first answer").isNotEmpty();
+    if (!accepts(sqns.getFirst())) {
+      sqns = resynchronise(site, 3);
+      assertThat(!sqns.isEmpty() && accepts(sqns.getFirst())).as("the second passes").isTrue();
+    }
+    return sqns.subList(1, sqns.size());
+  }
+
+  private int version() {
+    return call(
+        A,
+        new Provision.Get(IMSI, true),
+        answer ->
+            answer instanceof Answer.Found found
+                ? found.state().version()
+                : ((Answer.Missing) answer).version());
+  }
+
+  private List<Long> ask(int site, int vectors, byte[] auts) {
+    var air = new Request.Authenticate(IMSI, 1 + site, TestSubscribers.PLMN, vectors, 0, auts);
+    return call(site, air, this::sqnsOf);
+  }
+
+  private List<Long> sqnsOf(Answer answer) {
+    List<Long> sqns = new ArrayList<>();
+    if (answer instanceof Answer.Vectors(byte[] bytes, int offset, int length, int _)) {
+      for (int at = offset; at < offset + length; at += Vector.BYTES) {
+        sqns.add(sims.verify(INDEX, TestSubscribers.PLMN, bytes, at));
+      }
+    }
+    return sqns;
+  }
+
+  /** An answer is valid only while it is being given. */
+  private <T> T call(int site, Request request, Function<Answer, T> reader) {
+    var result = new AtomicReference<T>();
+    story
+        .agent(site)
+        .administer(
+            (client, done) -> client.call(request, client.nowNanos(), done),
+            answer -> result.set(reader.apply(answer)));
+    story.world.runUntil(() -> result.get() != null, 5 * SECOND);
+    return requireNonNull(result.get());
+  }
+}

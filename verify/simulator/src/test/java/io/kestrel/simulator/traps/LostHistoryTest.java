@@ -1,0 +1,150 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.aka.Sqn;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Surcharge;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** What a waiver or a restore has lost must not bring its SQNs back. */
+class LostHistoryTest {
+  private static final long JUMP = 1 << 25;
+
+  @Test
+  void aSubscriberThatAWaiverLostComesBackAboveItsSqns() {
+    tell(s -> {
+      Card card = new Card(s, 1);
+      List<Long> before = loseByWaiver(s, () -> card.put(5000).fetch(A, 3));
+      assertThat(card.isStored()).isFalse();
+      long after = card.put(5000).fetch(A, 1).getFirst();
+      assertThat(after).isGreaterThan(Collections.max(before));
+      assertThat(card.accepts(after)).isTrue();
+      card.delete();
+    });
+  }
+
+  @Test
+  void aWalkThatAWaiverLostIsNotRepeated() {
+    tell(s -> {
+      Card card = new Card(s, 1).put(3 * Sqn.DELTA);
+      List<Long> before = loseByWaiver(s, () -> card.resynchronise(A, 1));
+      assertThat(card.resynchronise(A, 1)).isNotEmpty().doesNotContainAnyElementsOf(before);
+      card.delete();
+    });
+  }
+
+  @Test
+  void eachLifeGivesAReplayedSubscriberOtherSqns() {
+    assertThat(inLives(s -> new Card(s, 1).put(5000).fetch(A, 3)))
+        .hasSize(36)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void eachLifeWalksACardWithOtherSqns() {
+    assertThat(inLives(s -> new Card(s, 1).put(3 * Sqn.DELTA).resynchronise(A, 1)))
+        .hasSize(12)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aSubscriberThatComesBackBeforeTheRestoreRisesWithIt() {
+    tell(s -> {
+      Card card = new Card(s, 1).put(0);
+      s.succeed(
+          s.operator.call(A, new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(JUMP), true)));
+      assertThat(Sqn.seq(card.fetch(A, 1).getFirst())).isBetween(JUMP, JUMP + JUMP / 100);
+      card.delete();
+    });
+  }
+
+  @Test
+  void aNewCardAttachesAfterAnyNumberOfRestores() {
+    tell(s -> {
+      restore(s, 20 * JUMP);
+      Card card = new Card(s, 1).put(0);
+      List.of(A, B, C).forEach(card::attach);
+      assertThat(card.accepts(card.fetch(A, 1).getFirst())).isTrue();
+      card.delete();
+      endSurcharge(s);
+    });
+  }
+
+  @Test
+  void aNewCardStartsLowOnceTheSurchargeIsEnded() {
+    tell(s -> {
+      restore(s, 20 * JUMP);
+      endSurcharge(s);
+      Card card = new Card(s, 1).put(0);
+      assertThat(card.accepts(card.fetch(A, 1).getFirst())).isTrue();
+      card.delete();
+    });
+  }
+
+  @Test
+  void aLoneSitePassesTheSpareVectorsOfACardBeyondTheJump() {
+    tell(s -> {
+      restore(s, JUMP);
+      Card card = new Card(s, 1).put(0);
+      s.run(500);
+      s.network.isolate(B);
+      s.run(2000);
+      card.advance(JUMP + 150_000);
+      long sqn = card.resynchronise(B, 1).getFirst();
+      assertThat(Sqn.seq(sqn)).isGreaterThan(JUMP + 150_000 + 100);
+      assertThat(card.accepts(sqn)).isTrue();
+      card.delete();
+    });
+  }
+
+  /** Each telling is a cluster that was restored once more often than the one before. */
+  private static List<Long> inLives(Function<Story, List<Long>> life) {
+    List<List<Long>> lives = new ArrayList<>();
+    tell(s -> {
+      restore(s, lives.size() * JUMP);
+      lives.add(life.apply(s));
+      new Card(s, 1).delete();
+      endSurcharge(s);
+    });
+    return lives.stream().flatMap(List::stream).toList();
+  }
+
+  private static void restore(Story s, long jumps) {
+    s.succeed(
+        s.operator.call(A, new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(jumps), false)));
+  }
+
+  /** Every story ends with new SIMs, whose first vectors must pass. */
+  private static void endSurcharge(Story s) {
+    s.succeed(s.operator.call(A, new Maintenance.EndSurcharge(0)));
+  }
+
+  /** B misses what happens, C is lost, and A comes back on an older disk. */
+  private static List<Long> loseByWaiver(Story s, Supplier<List<Long>> history) {
+    s.run(500);
+    var old = s.node(A).copyDisks();
+    s.network.isolate(B);
+    s.run(1000);
+    List<Long> issued = history.get();
+    assertThat(issued).isNotEmpty();
+    s.node(C).kill();
+    s.restore(A, old);
+    s.network.heal();
+    s.run(3000);
+    s.operator.waive(A, C, shard -> shard.site() != C);
+    s.run(5000);
+    s.wipe(C);
+    s.heal();
+    return issued;
+  }
+}

@@ -1,0 +1,74 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.check.Sims;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Once new keys are acknowledged, a site that can reach the others never uses the old ones. */
+class SimSwapTrapsTest {
+  @Test
+  void aSiteThatResumesAsksFirst() {
+    swap(s -> s.node(C).pause(), s -> s.node(C).resume());
+  }
+
+  @Test
+  void aSiteThatRestartsAsksFirst() {
+    swap(
+        s -> s.node(C).kill(),
+        s -> {
+          s.node(C).start();
+          s.runUpTo(300);
+        });
+  }
+
+  @Test
+  void aSiteWhoseDiskLagsSendsTheAirOn() {
+    swap(s -> s.node(C).setSlow(1_000_000_000), _ -> {});
+  }
+
+  @Test
+  void aSiteThatIsCutOffStillAuthenticates() {
+    tell(s -> {
+      Card old = new Card(s, 1).put(0);
+      old.attach(C);
+      s.run(500);
+      s.network.isolate(C);
+      new Card(s, 2).put(0);
+      assertThat(old.accepts(old.fetch(C, 1).getFirst())).isTrue();
+      old.delete();
+    });
+  }
+
+  @Test
+  void aSwapWaitsForNoLeaseWhileAllSitesAnswer() {
+    tell(s -> {
+      new Card(s, 1).put(0).attach(B);
+      long before = s.world.nowNanos();
+      Card card = new Card(s, 2).put(0);
+      assertThat(s.world.nowNanos() - before).isLessThan(400_000_000);
+      assertThat(card.fetch(B, 1)).isNotEmpty().doesNotContain(Sims.FORGED);
+      card.delete();
+    });
+  }
+
+  private static void swap(Consumer<Story> before, Consumer<Story> after) {
+    tell(s -> {
+      Card old = new Card(s, 1).put(0);
+      old.attach(A);
+      old.attach(C);
+      s.run(500);
+      before.accept(s);
+      s.runUpTo(1000);
+      Card card = new Card(s, 2).put(0);
+      after.accept(s);
+      assertThat(card.fetch(C, 1)).isNotEmpty().doesNotContain(Sims.FORGED);
+      card.delete();
+    });
+  }
+}
