@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayQueue;
+import org.agrona.collections.LongHashSet;
 
 /**
  * A shard's notices that are ready to be claimed, by peer. They stay while there is no route to the
@@ -18,6 +19,9 @@ public final class Backlog {
 
   /** How many notices a tick looks at for one peer. Another replica may have claimed them. */
   private static final int LOOKS_PER_TICK = 1000;
+
+  /** A queue this much longer than twice its partition's notices is cleared of outdated ones. */
+  private static final int SLACK = 64;
 
   private static final long PROBE_NANOS = 1_000_000_000L;
 
@@ -84,10 +88,27 @@ public final class Backlog {
   }
 
   void add(long hostKey, Owed.Kind kind, Deliveries partition, long notice) {
-    queueFor(hostKey, kind)
-        .ready
-        .computeIfAbsent(partition, _ -> new LongArrayQueue())
-        .addLong(notice);
+    LongArrayQueue notices =
+        queueFor(hostKey, kind).ready.computeIfAbsent(partition, _ -> new LongArrayQueue());
+    // Nothing leaves while the peer is away, and each newer debt comes under a new name.
+    if (notices.size() >= 2 * partition.size() + SLACK) {
+      var kept = new LongHashSet();
+      for (int left = notices.size(); left > 0; left--) {
+        long next = notices.removeLong();
+        if (partition.stillWaits(next) && kept.add(next)) {
+          notices.addLong(next);
+        }
+      }
+    }
+    notices.addLong(notice);
+  }
+
+  /** How many names of notices it holds, outdated ones included. */
+  public long size() {
+    return queues.values().stream()
+        .flatMap(queue -> queue.ready.values().stream())
+        .mapToLong(LongArrayQueue::size)
+        .sum();
   }
 
   void removeAll(Deliveries partition) {

@@ -253,7 +253,11 @@ public final class Deliveries implements OwedNotices.Listener {
     return (int) (notice >>> Integer.SIZE);
   }
 
-  private boolean stillWaits(long notice) {
+  int size() {
+    return notices().size();
+  }
+
+  boolean stillWaits(long notice) {
     return notices().isWaiting(rowOf(notice)) && nameOf(rowOf(notice)) == (notice & ~DEFERRED);
   }
 

@@ -56,6 +56,10 @@ public final class Belief {
     return view != null;
   }
 
+  public boolean holdsUplink(int bitsPerSecond) {
+    return view != null && Integer.valueOf(bitsPerSecond).equals(view.items().get("uplink"));
+  }
+
   /**
    * What is wrong with it, once all is quiet.
    *

@@ -37,6 +37,7 @@ public record Clients(
       int mmeCount,
       boolean varied) {
     Phones phones = new Phones(world, history, subscribers);
+    var causes = new Causes(world);
     List<AgentHost> all = cluster.agents();
     Port relay =
         varied && world.chance(0.3)
@@ -57,7 +58,7 @@ public record Clients(
         List<AgentHost> agents = varied && number > 0 && world.chance(0.5) ? some(world, all) : all;
         port = new Port(world, Mme.host(number), Application.S6A.id(), agents);
       }
-      mmes.add(new Mme(world, history, phones, port, number));
+      mmes.add(new Mme(world, history, causes, phones, port, number));
       mmes.getLast().throttle(varied && world.chance(0.2) ? 0.1 : 0);
     }
     var centre =
@@ -67,8 +68,8 @@ public record Clients(
         mmes,
         centre,
         phones,
-        new Operator(cluster, history, phones),
-        new ForgottenNotices(world, cluster, history.jumps()));
+        new Operator(cluster, history, causes, phones),
+        new ForgottenNotices(world, cluster, history.jumps(), causes));
   }
 
   public List<Port> ports() {

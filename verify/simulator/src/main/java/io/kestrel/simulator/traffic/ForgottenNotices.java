@@ -10,26 +10,30 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
  * The notices that the operator was told he had dropped. A peer may be left wrong about that many
- * subscribers of the partition and no more, and about none that it has registered since.
+ * subscribers of the partition and no more, and about none that it has registered since. A command
+ * in doubt gives no count, so each subscriber must also have had a call that can have made its
+ * notice owed by then.
  */
 public final class ForgottenNotices {
-  private static final long UNCOUNTED = Integer.MAX_VALUE;
-
   private record Debtor(String peer, int partition) {}
 
-  private record Drop(Debtor debtor, long notices, long latestNanos) {}
+  /** {@code notices} is empty for a command in doubt. */
+  private record Drop(Debtor debtor, OptionalLong notices, long latestNanos) {}
 
   private final World world;
   private final Cluster cluster;
   private final ClockJumps jumps;
+  private final Causes causes;
   private final List<Drop> drops = new ArrayList<>();
   private final Map<Debtor, Set<Integer>> excused = new HashMap<>();
 
-  ForgottenNotices(World world, Cluster cluster, ClockJumps jumps) {
+  ForgottenNotices(World world, Cluster cluster, ClockJumps jumps, Causes causes) {
+    this.causes = causes;
     this.world = world;
     this.cluster = cluster;
     this.jumps = jumps;
@@ -43,36 +47,43 @@ public final class ForgottenNotices {
   }
 
   public boolean excusesUpdate(Mme mme, int subscriber) {
-    return excuses(Mme.host(mme.number()), subscriber, mme.belief(subscriber).registeredNanos());
+    return excuses(
+        Mme.host(mme.number()), mme.number(), subscriber, mme.belief(subscriber).registeredNanos());
   }
 
   public boolean excusesAlert(int subscriber, long waitingSinceNanos) {
-    return excuses(SmsCentre.HOST, subscriber, waitingSinceNanos);
+    return excuses(SmsCentre.HOST, Causes.NO_MME, subscriber, waitingSinceNanos);
   }
 
   void onEnded(String peer, int partition, Reply forget) {
     var debtor = new Debtor(peer, partition);
     if (forget.outcome() == Outcome.IN_DOUBT) {
-      drops.add(new Drop(debtor, UNCOUNTED, world.nowNanos() + Timings.DEFAULT.answerNanos()));
+      drops.add(
+          new Drop(debtor, OptionalLong.empty(), world.nowNanos() + Timings.DEFAULT.answerNanos()));
     } else if (forget.value() > 0) {
-      drops.add(new Drop(debtor, forget.value(), world.nowNanos()));
+      drops.add(new Drop(debtor, OptionalLong.of(forget.value()), world.nowNanos()));
     }
   }
 
-  private boolean excuses(String peer, int subscriber, long sinceNanos) {
+  private boolean excuses(String peer, int mme, int subscriber, long sinceNanos) {
     var debtor =
         new Debtor(peer, cluster.topology().partitionOf(TestSubscribers.packedImsi(subscriber)));
     List<Drop> own = drops.stream().filter(drop -> drop.debtor.equals(debtor)).toList();
-    if (own.stream().noneMatch(drop -> drop.latestNanos >= sinceNanos)) {
+    List<Drop> fitting =
+        own.stream()
+            .filter(drop -> drop.latestNanos >= sinceNanos)
+            .filter(drop -> causes.any(subscriber, mme, sinceNanos, drop.latestNanos))
+            .toList();
+    if (fitting.isEmpty()) {
       return false;
     }
+    cluster.tally().add("excused: forgotten notice", 1);
     // A jump of a clock has excuses of its own, which would use up the count.
-    if (jumps.haveHappened()) {
+    if (jumps.haveHappened() || fitting.stream().anyMatch(drop -> drop.notices.isEmpty())) {
       return true;
     }
     Set<Integer> subscribers = excused.computeIfAbsent(debtor, _ -> new HashSet<>());
     subscribers.add(subscriber);
-    cluster.tally().add("excused: forgotten notice", 1);
-    return subscribers.size() <= own.stream().mapToLong(Drop::notices).sum();
+    return subscribers.size() <= own.stream().mapToLong(drop -> drop.notices.orElse(0)).sum();
   }
 }

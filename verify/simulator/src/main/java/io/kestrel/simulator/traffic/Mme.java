@@ -40,6 +40,7 @@ public final class Mme {
 
   private final World world;
   private final History history;
+  private final Causes causes;
   private final Port port;
   private final int number;
   private final Authenticator authenticator;
@@ -49,7 +50,8 @@ public final class Mme {
   private double throttledShare;
   private int resetsAccepted;
 
-  Mme(World world, History history, Phones phones, Port port, int number) {
+  Mme(World world, History history, Causes causes, Phones phones, Port port, int number) {
+    this.causes = causes;
     this.world = world;
     this.history = history;
     this.port = port;
@@ -116,7 +118,10 @@ public final class Mme {
   /** A NOR that says that the phone can take texts again. */
   public Reply notifyReadyForSm(int subscriber, int site, boolean memoryAvailable) {
     MessageWriter out = begin(Command.NOTIFY, subscriber).putInt32(Avp.NOR_FLAGS, READY_FOR_SM);
-    return port.send(site, out.putInt32(Avp.ALERT_REASON, memoryAvailable ? 1 : 0));
+    return causes.follow(
+        each -> each == subscriber,
+        number,
+        port.send(site, out.putInt32(Avp.ALERT_REASON, memoryAvailable ? 1 : 0)));
   }
 
   public Reply purge(int subscriber, int site) {
@@ -143,7 +148,7 @@ public final class Mme {
     }
     var update = new Update(subscriber, visit, sites.getFirst(), timeoutNanos);
     update.transmit(leg, sites.subList(1, sites.size()));
-    return update.reply;
+    return causes.follow(each -> each == subscriber, number, update.reply);
   }
 
   Reply removeSmsRegistration(int subscriber, int site) {

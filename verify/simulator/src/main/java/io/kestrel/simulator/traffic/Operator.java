@@ -41,12 +41,14 @@ public final class Operator {
 
   private final Cluster cluster;
   private final History history;
+  private final Causes causes;
   private final Phones phones;
   private final TestSubscribers rule = new TestSubscribers(Phones.KEY_SEED);
   private long lastOrderId;
   private @Nullable IntConsumer ambush;
 
-  Operator(Cluster cluster, History history, Phones phones) {
+  Operator(Cluster cluster, History history, Causes causes, Phones phones) {
+    this.causes = causes;
     this.cluster = cluster;
     this.history = history;
     this.phones = phones;
@@ -71,7 +73,8 @@ public final class Operator {
 
   public Reply delete(int subscriber, int site) {
     long call = history.sent(Procedure.DELETE, subscriber, 0, site);
-    return record(run(site, remove(subscriber), Operator::outcome), List.of(call));
+    return record(
+        change(TestSubscribers.packedImsi(subscriber), site, remove(subscriber)), List.of(call));
   }
 
   /** Gives a contender a number in place of any other. */
@@ -131,12 +134,23 @@ public final class Operator {
       ambush.accept(site);
       ambush = null;
     }
-    return run(
-        site, (client, done) -> client.call(request, client.nowNanos(), done), Operator::outcome);
+    BiConsumer<NodeClient, Consumer<Answer>> call =
+        (client, done) -> client.call(request, client.nowNanos(), done);
+    return switch (request) {
+      case Maintenance.Cancel cancel -> change(cancel.imsi(), site, call);
+      case Provision.PutProfile put ->
+          causes.follow(
+              each ->
+                  cluster.topology().partitionOf(TestSubscribers.packedImsi(each))
+                      == put.partition(),
+              Causes.NO_MME,
+              run(site, call, Operator::outcome));
+      default -> run(site, call, Operator::outcome);
+    };
   }
 
   Reply putCustomer(int customer, Line line, int site) {
-    return run(site, put(customer, line, 0), Operator::outcome);
+    return change(TestSubscribers.packedImsi(customer), site, put(customer, line, 0));
   }
 
   /** A profile that is in use counts as refused. */
@@ -149,7 +163,7 @@ public final class Operator {
   }
 
   Reply deleteCustomer(int customer, int site) {
-    return run(site, remove(customer), Operator::outcome);
+    return change(TestSubscribers.packedImsi(customer), site, remove(customer));
   }
 
   private BiConsumer<NodeClient, Consumer<Answer>> put(int subscriber, long msisdn, long seq) {
@@ -195,6 +209,13 @@ public final class Operator {
               reply.end(outcome, summary, answer instanceof Answer.Forgotten f ? f.notices() : 0);
             });
     return reply;
+  }
+
+  private Reply change(long imsi, int site, BiConsumer<NodeClient, Consumer<Answer>> call) {
+    return causes.follow(
+        each -> TestSubscribers.packedImsi(each) == imsi,
+        Causes.NO_MME,
+        run(site, call, Operator::outcome));
   }
 
   private Reply record(Reply reply, List<Long> calls) {

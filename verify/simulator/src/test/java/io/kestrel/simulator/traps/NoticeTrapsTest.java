@@ -1,0 +1,42 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.tell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.node.Tuning;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Changes of subscription, over a longer time than a random run has. */
+class NoticeTrapsTest {
+  private static final int PHONES = 24;
+
+  @Test
+  void whatIsKeptForAnAbsentMmeDoesNotGrowWithTheChangesThatItMisses() {
+    tell(
+        1,
+        Tuning.DEFAULT,
+        PHONES,
+        s -> {
+          attachAll(s);
+          s.first.port().setAway(true);
+          for (int edit = 1; edit <= 20; edit++) {
+            s.succeed(s.operator.setUplink(0, A, edit));
+            s.run(1500);
+          }
+          assertThat(s.cluster.total("notices_queued")).isBetween(1L, 3L * (2 * PHONES + 64));
+          long entries = s.cluster.appliedEntries();
+          s.run(20_000);
+          assertThat(s.cluster.appliedEntries()).isEqualTo(entries);
+          s.first.port().setAway(false);
+          s.run(8000);
+          assertThat(IntStream.range(0, PHONES))
+              .allMatch(each -> s.first.belief(each).holdsUplink(20));
+        });
+  }
+
+  private static void attachAll(Story s) {
+    IntStream.range(0, PHONES).forEach(phone -> s.succeed(s.first.register(phone, A)));
+  }
+}
