@@ -13,6 +13,8 @@ from .record import FORMAT, Event, Fault, Outcome, Plan
 
 # An agent notices a longer delay on the way to it.
 UNNOTICED_SECONDS = 1.5
+# A step that walks a card up has one vector on this IND, unless it is the last.
+WALK_IND = 30
 
 
 @dataclass(slots=True)
@@ -260,5 +262,6 @@ class History:
             call.sqns.append(milenage.sqn(vector.rand, vector.autn))
             if vector != milenage.vector(vector.rand, call.sqns[-1]):
                 call.wrong = "a wrong MAC, AMF, XRES or KASME"
-        if len(vectors) != (call.wanted if call.result == d.SUCCESS else 0):
+        wanted = 1 if [sqn % sim.SLOTS for sqn in call.sqns] == [WALK_IND] else call.wanted
+        if len(vectors) != (wanted if call.result == d.SUCCESS else 0):
             call.wrong = f"{len(vectors)} vectors for {call.wanted}"

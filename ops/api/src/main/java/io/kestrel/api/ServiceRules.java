@@ -1,5 +1,6 @@
 package io.kestrel.api;
 
+import io.kestrel.aka.Sqn;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
@@ -20,6 +21,7 @@ public final class ServiceRules {
   /** The query parameter with which a restore puts values back unjudged. */
   public static final String VERBATIM = "verbatim";
 
+  private static final long LEAST_SEQS_LEFT = 1 << 16;
   private static final String IPV4 = "ipv4";
   private static final String IPV6 = "ipv6";
 
@@ -44,6 +46,10 @@ public final class ServiceRules {
       Subscriber wanted,
       @Nullable Subscriber stored,
       Function<String, @Nullable Profile> profiles) {
+    if (wanted.seq() > Sqn.MAX_SEQ - LEAST_SEQS_LEFT) {
+      throw ApiException.invalid(
+          "sqn is at the top of its range, as a blank field is, and no write could lower it again");
+    }
     // No country code begins with 0 (E.164), and SMS centres ask for the international form.
     if ((stored == null || stored.msisdn() != wanted.msisdn())
         && Digits.unpack(wanted.msisdn()).startsWith("0")) {

@@ -23,6 +23,13 @@ class ServiceRulesTest {
     return Json.parse(json.replace('\'', '"').getBytes(UTF_8), type);
   }
 
+  @Test
+  void anSqnAtTheTopOfTheRangeIsRefused() {
+    Subscriber blank = subscriber("{'sqn': 281474976710655}");
+    assertThatThrownBy(() -> ServiceRules.check(blank, null, _ -> PROFILE))
+        .hasMessageContaining("sqn is at the top");
+  }
+
   private static Profile profile(String json) {
     return parse(json, ProfileSpec.class).toNamed("default");
   }

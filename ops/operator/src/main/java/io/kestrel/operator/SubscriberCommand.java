@@ -123,7 +123,7 @@ public final class SubscriberCommand {
           view.version(),
           requireNonNullElse(state.mme(), "none") + (state.purged() ? " (purged)" : ""),
           state.nextSeq(),
-          "0x" + HexFormat.of().toHexDigits(Sqn.of(state.nextSeq(), 0), 12),
+          "0x" + HexFormat.of().toHexDigits(Sqn.of(Math.min(state.nextSeq(), Sqn.MAX_SEQ), 0), 12),
           state.noticesOwed().isEmpty() ? "nobody" : String.join(", ", state.noticesOwed()));
     }
   }

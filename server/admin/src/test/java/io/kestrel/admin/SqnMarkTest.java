@@ -3,10 +3,12 @@ package io.kestrel.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.admin.cluster.SqnMark;
+import io.kestrel.aka.Sqn;
 import io.kestrel.api.Fields;
 import io.kestrel.protocol.Subscriber;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SqnMarkTest {
   private static final SqnMark OURS = new SqnMark(500);
@@ -36,6 +38,27 @@ class SqnMarkTest {
                         2, 0, new byte[0], 0, STORED.seq(), "default", false, List.of())),
                 shown(OURS, STORED.withSeq(9_000_001))))
         .noneMatch(sqn -> OURS.wasShown(sqn, STORED));
+  }
+
+  @Test
+  void anSqnBelowEveryBoundIsRealEvenIfItHasTheMark() {
+    assertThat(OURS.wasShown(shown(OURS, STORED) - (1 << 21), STORED)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "it equals a bound that may have been shown: journal/bug-real-sqn-taken-for-a-bound.md",
+      withExceptions = AssertionError.class)
+  void anOlderCardsSqnIsRealEvenIfItHasTheMark() {
+    Subscriber older = STORED.withSeq(9_000_001);
+    assertThat(OURS.wasShown(shown(OURS, older) - (1 << 21), older)).isFalse();
+  }
+
+  @Test
+  void aBoundBeyondTheRangeIsKnownWhenItComesBack() {
+    Subscriber nearTop = STORED.withSeq(Sqn.MAX_SEQ - 10);
+    assertThat(OURS.wasShown(shown(OURS, nearTop), nearTop)).isTrue();
   }
 
   private static long shown(SqnMark mark, Subscriber stored) {

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public record SqnMark(long bits) {
   private static final long SEQS = 1 << 16;
 
+  /** Every bound lies 17 epochs or more above 0, so none is ever shown below this. */
+  private static final long LEAST_SHOWN = 5 * SEQS;
+
   /** The mark is the first claim on this key of the number directory. No digits pack to it. */
   private static final long KEY = 1;
 
@@ -38,7 +41,9 @@ public record SqnMark(long bits) {
 
   /** Whether any cluster could have shown this SQN. A young card's never counts. */
   public static boolean mayBeOn(@Nullable Long sqn) {
-    return sqn != null && Fields.seqOf(sqn) >= SEQS && sqn == Fields.sqnOf(Fields.seqOf(sqn));
+    return sqn != null
+        && Fields.seqOf(sqn) >= LEAST_SHOWN
+        && sqn == Fields.sqnOf(Fields.seqOf(sqn));
   }
 
   /** A bound beyond the range is shown as the highest SQN, which has no room for a mark. */
@@ -62,7 +67,7 @@ public record SqnMark(long bits) {
   }
 
   private long above(Subscriber stored) {
-    return (stored.seq() / SEQS + 1) * SEQS + bitsFor(stored.imsi());
+    return Math.max(LEAST_SHOWN, (stored.seq() / SEQS + 1) * SEQS) + bitsFor(stored.imsi());
   }
 
   /** A bound that is copied to another subscriber, with its card's keys, must count there. */

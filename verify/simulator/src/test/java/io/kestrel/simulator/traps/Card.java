@@ -68,11 +68,15 @@ final class Card {
 
   /** The SQNs of an answer, which has none if it is a refusal. Other keys give {@code FORGED}. */
   List<Long> fetch(int site, int vectors) {
-    return ask(site, vectors, new byte[0]);
+    return fetchAs(1 + site, site, vectors);
+  }
+
+  List<Long> fetchAs(long mme, int site, int vectors) {
+    return ask(mme, site, vectors, new byte[0]);
   }
 
   List<Long> resynchronise(int site, int vectors) {
-    return ask(site, vectors, sims.resynchronisation(INDEX, new byte[Vector.BYTES], 0));
+    return ask(1 + site, site, vectors, sims.resynchronisation(INDEX, new byte[Vector.BYTES], 0));
   }
 
   /** Authenticates with at most one resynchronisation, and returns the SQNs that are left. */
@@ -96,8 +100,8 @@ final class Card {
                 : ((Answer.Missing) answer).version());
   }
 
-  private List<Long> ask(int site, int vectors, byte[] auts) {
-    var air = new Request.Authenticate(IMSI, 1 + site, TestSubscribers.PLMN, vectors, 0, auts);
+  private List<Long> ask(long mme, int site, int vectors, byte[] auts) {
+    var air = new Request.Authenticate(IMSI, mme, TestSubscribers.PLMN, vectors, 0, auts);
     return call(site, air, this::sqnsOf);
   }
 

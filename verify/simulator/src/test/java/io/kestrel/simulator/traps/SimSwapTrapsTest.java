@@ -14,7 +14,19 @@ import org.junit.jupiter.api.Test;
 class SimSwapTrapsTest {
   @Test
   void aSiteThatResumesAsksFirst() {
-    swap(s -> s.node(C).pause(), s -> s.node(C).resume());
+    swap(
+        s -> {
+          s.node(C).pause();
+          s.stall(s.node(A), s.node(C));
+          s.stall(s.node(B), s.node(C));
+        },
+        s -> {
+          // What the others sent meanwhile takes a moment to follow.
+          s.world.after(
+              150_000_000, () -> s.network.sockets().forEach(each -> each.setStalled(false)));
+          s.node(C).resume();
+          s.runUpTo(100);
+        });
   }
 
   @Test

@@ -1,0 +1,100 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.aka.Sqn;
+import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Surcharge;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The open bugs of sequence numbers. */
+class SqnLimitsTest {
+  private static final long JUMP = 1 << 25;
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing records how far it went: journal/bug-card-beyond-the-jump.md",
+      withExceptions = AssertionError.class)
+  void aCardThatWentBeyondTheJumpGetsNoSqnAgain() {
+    List<Long> lost = new ArrayList<>();
+    tell(s -> {
+      Card card = new Card(s, 1).put(JUMP);
+      lost.addAll(card.fetch(A, 3));
+      card.delete();
+    });
+    tell(s -> {
+      var restore = new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(JUMP), false);
+      s.succeed(s.operator.call(A, restore));
+      Card card = new Card(s, 1).put(0);
+      assertThat(card.fetch(A, 3)).doesNotContainAnyElementsOf(lost);
+      card.delete();
+    });
+  }
+
+  /** A second telling has the same memory, disks and clock as the first, as an image has. */
+  @Test
+  @ExpectedToFail(
+      value = "the copy cannot tell that it is one: journal/bug-memory-image-repeats-sqns.md",
+      withExceptions = AssertionError.class)
+  void aMachineThatGoesOnTwiceFromOneImageRepeatsNoSqn() {
+    List<Long> first = new ArrayList<>();
+    tell(s -> first.add(s.seqFrom(A)));
+    tell(s -> assertThat(s.seqFrom(A)).isNotIn(first));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "there are more MMEs than INDs: journal/bug-fifth-mme-spoils-a-held-vector.md",
+      withExceptions = AssertionError.class)
+  void aHeldVectorOutlastsFiveOtherMmes() {
+    tell(s -> {
+      Card card = new Card(s, 1).put(0);
+      long held = card.attach(A).getFirst();
+      for (long mme = 10; mme < 15; mme++) {
+        card.accepts(card.fetchAs(mme, A, 3).getLast());
+      }
+      assertThat(card.accepts(held)).isTrue();
+      card.delete();
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each recovery must pass the ceiling: journal/bug-idle-card-falls-out-of-range.md",
+      withExceptions = AssertionError.class)
+  void aThousandRebootsLeaveAnIdleCardInRange() {
+    tell(s -> {
+      long before = s.replica(A).epoch();
+      s.reboot(C);
+      s.run(3000);
+      s.heal();
+      long seqs = (s.replica(A).epoch() - before) * Tuning.DEFAULT.windowSeqs();
+      assertThat(1000 * seqs).isLessThan(Sqn.DELTA);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no lane may pass the ceiling: journal/bug-lone-site-runs-out-of-epochs.md",
+      withExceptions = AssertionError.class)
+  void aLoneSiteAuthenticatesAfterSeventeenRestarts() {
+    tell(s -> {
+      Card card = new Card(s, 1).put(0);
+      s.run(500);
+      s.network.isolate(C);
+      for (int restart = 1; restart <= 17; restart++) {
+        s.restart(C);
+        s.run(1000);
+        assertThat(card.fetch(C, 1)).as("after restart %d", restart).isNotEmpty();
+      }
+      card.delete();
+    });
+  }
+}
