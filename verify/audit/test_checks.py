@@ -181,6 +181,8 @@ class Story:
     def bars(self) -> None:
         self.admin("PUT", {"msisdn": sim.msisdn_of(TALE), "sqn": 0}, 201, {"version": 1})
         self.register(B, False)
+        self.call(CENTRE, 0, d.RDR, d.rdr(sim.msisdn_of(TALE), "absent"), d.SUCCESS)
+        self.query(2, TALE, B if self.flaw == "lost report" else None)
         self.admin("PATCH", {"barred": True}, 200, {"version": 2})
         if self.flaw != "barred and still served":
             self.cancel(B, TALE)
@@ -198,7 +200,7 @@ class Story:
         self.query(2, TALE, None if self.flaw == "a stranger's purge" else A)
         self.call(B, 1, d.NOR, d.nor(imsi, "remove"), d.SUCCESS if self.flaw == "a stranger's NOR" else d.UNKNOWN_NODE)
         self.call(CENTRE, 0, d.RDR, d.rdr(msisdn, "absent"), d.SUCCESS)
-        self.query(2, TALE, A if self.flaw == "lost report" else None)
+        self.query(2, TALE, None if self.flaw == "outdated report believed" else A)
         self.call(A, 1, d.NOR, d.nor(imsi, "present"), d.SUCCESS)
         if self.flaw != "no alert":
             self.tell(CENTRE, d.ALR, d.avp(d.USER_IDENTIFIER, d.avp(d.MSISDN, d.tbcd(msisdn))))
@@ -320,6 +322,7 @@ FLAWS = {
     "a stranger's purge": {"stories"},
     "a stranger's NOR": {"stories"},
     "lost report": {"stories"},
+    "outdated report believed": {"stories"},
     "lost purge": {"stories"},
     "no alert": {"alerts"},
     "a purge's copy": {"take_back"},

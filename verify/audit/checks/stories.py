@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from .. import diameter as d
 from ..history import Call, History, Http, short
 from .registration import STRAGGLER_SECONDS
-from .subscriber import UNDOING, State, Step, by_itself, outcomes
+from .subscriber import UNDOING, State, Step, by_itself, outcomes, owes_alert
 from .verdicts import Verdicts
 
 
@@ -78,7 +78,7 @@ def _fits(steps: list[Step], allowance: float, last_alert: float) -> bool:
             for told, after in outcomes(state, step):
                 late = step.action in UNDOING and state.registered > step.latest + allowance and after != state
                 same_mme = step.action == "register" and step.host == state.mme
-                unalerted = state.waiting and not after.waiting and step.start > last_alert
+                unalerted = step.start > last_alert and owes_alert(state, after)
                 wrong = step.told not in (None, told) or late and not same_mme or unalerted
                 if not wrong and search(left - {n}, after):
                     return True

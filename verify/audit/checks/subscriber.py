@@ -6,6 +6,9 @@ from typing import NamedTuple
 
 from .. import diameter as d
 
+RETURNED, HAS_MEMORY = 1, 2
+NEWS_SECONDS = 70
+
 
 class State(NamedTuple):
     mme: str | None = None
@@ -18,9 +21,16 @@ class State(NamedTuple):
     waiting: bool = False
     registered: float = -math.inf
     """When the ULR that it rests on was sent."""
+    news: int = 0
+    """What an MME has said that a report of a failed text may be older than: RETURNED or HAS_MEMORY."""
+    heard: float = -math.inf
+    """When the last ULR or NOR was sent."""
 
     def unregistered(self) -> "State":
         return self._replace(mme=None, enforces=False, sms=False, purged=False)
+
+    def hearing(self, news: int, time: float) -> "State":
+        return self._replace(news=max(news, self.news), heard=max(time, self.heard))
 
     def alerting(self) -> "State":
         return self._replace(absent=False, waiting=self.waiting and self.full)
@@ -49,6 +59,11 @@ def by_itself(state: State) -> Iterator[State]:
         yield state.unregistered()
 
 
+def owes_alert(before: State, after: State) -> bool:
+    """The centre leaves the list, or joins it by a report that is doubted."""
+    return before.waiting != after.waiting and not (after.waiting and (after.absent or after.full))
+
+
 def outcomes(state: State, step: Step) -> Iterator[tuple[tuple[object, ...], State]]:
     """Each answer that is right in this state, with the state that follows."""
     serves, done = step.host == state.mme, (d.SUCCESS,)
@@ -57,6 +72,8 @@ def outcomes(state: State, step: Step) -> Iterator[tuple[tuple[object, ...], Sta
             yield (d.NOT_ALLOWED,), state
         case "register":
             there = state._replace(mme=step.host, enforces=step.enforces, sms=True, purged=False)
+            if state.registered > -math.inf or state.waiting:
+                there = there.hearing(RETURNED, step.first_sent)
             yield (
                 (d.SUCCESS, state.barred),
                 there._replace(registered=max(step.first_sent, state.registered)).alerting(),
@@ -68,15 +85,19 @@ def outcomes(state: State, step: Step) -> Iterator[tuple[tuple[object, ...], Sta
         case "present" | "memory" | "remove" if not serves:
             yield (d.UNKNOWN_NODE,), state
         case "present":
-            yield done, state.alerting()
+            yield done, state.hearing(RETURNED, step.start).alerting()
         case "memory":
-            yield done, state._replace(full=False).alerting()
+            yield done, state.hearing(HAS_MEMORY, step.start)._replace(full=False).alerting()
         case "remove":
             yield done, state._replace(sms=False)
-        case "absent":
-            yield done, state._replace(absent=True, waiting=True)
-        case "full":
-            yield done, state._replace(full=True, absent=False, waiting=True)
+        case "absent" | "full":
+            full = step.action == "full"
+            doubted = state.sms and not state.purged and state.news >= (HAS_MEMORY if full else RETURNED)
+            if doubted:
+                yield done, state._replace(waiting=True)
+            if not doubted or step.end > state.heard + NEWS_SECONDS:
+                news = min(state.news, RETURNED) if full else 0
+                yield done, state._replace(full=state.full or full, absent=not full, waiting=True, news=news)
         case "delivered":
             yield done, state._replace(full=False).alerting()
         case "query" | "text" if state.barred:

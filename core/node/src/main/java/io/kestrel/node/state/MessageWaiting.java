@@ -16,6 +16,11 @@ import java.util.List;
 /** Where a text goes, and who is alerted when it could not (TS 29.338 5.2, TS 23.040 3.2.6). */
 public final class MessageWaiting {
 
+  // A row needs no reason for an absence while MNRF is clear. It then holds one of these in its
+  // place, if a report of a failed text may be older than the last word of the phone.
+  private static final int RETURNED = Absence.UNEXPLAINED - 1;
+  private static final int RETURNED_WITH_MEMORY = Absence.UNEXPLAINED - 2;
+
   private final PartitionState state;
 
   MessageWaiting(PartitionState state) {
@@ -24,6 +29,10 @@ public final class MessageWaiting {
 
   /** Answers an SRR without changing anything. */
   public Answer route(Request.RouteSms request) {
+    return route(request, true);
+  }
+
+  private Answer route(Request.RouteSms request, boolean byHost) {
     SubscriberTable table = state.subscribers;
     int row = find(request.imsi(), request.msisdn());
     if (row == SubscriberTable.NO_ROW) {
@@ -38,7 +47,8 @@ public final class MessageWaiting {
     ServingNode mme = state.registrations.mme(row);
     boolean notReachable = table.has(row, Flag.NOT_REACHABLE);
     boolean stored =
-        !request.waitingCentre().isEmpty() && placeOf(row, request.waitingCentre().getFirst()) >= 0;
+        !request.waitingCentre().isEmpty()
+            && placeOf(row, request.waitingCentre().getFirst(), byHost) >= 0;
     int status =
         (stored ? 0 : MwdStatus.SC_ADDRESS_NOT_INCLUDED)
             | (notReachable ? MwdStatus.MNRF : 0)
@@ -63,7 +73,7 @@ public final class MessageWaiting {
   }
 
   Answer routeOrStore(Request.RouteSms request) {
-    Answer answer = route(request);
+    Answer answer = route(request, false);
     if (!mustStore(request, answer)) {
       return answer;
     }
@@ -71,8 +81,8 @@ public final class MessageWaiting {
     if (!state.subscribers.has(row, Flag.MEMORY_FULL)) {
       state.subscribers.set(row, Flag.NOT_REACHABLE, true);
     }
-    store(row, request.waitingCentre().getFirst());
-    return route(request);
+    store(row, false, request.waitingCentre().getFirst());
+    return route(request, false);
   }
 
   Answer reportDelivery(long index, Horizons horizons, int site, PeerReport.ReportDelivery report) {
@@ -81,8 +91,8 @@ public final class MessageWaiting {
     if (row == SubscriberTable.NO_ROW) {
       return Refusal.USER_UNKNOWN.answer();
     }
+    int place = placeOf(row, report.centre(), horizons.format6());
     if (report.cause() == PeerReport.DeliveryCause.DELIVERED) {
-      int place = placeOf(row, report.centre());
       // The centre may be waiting anew, for a later text whose request overtook this report. So it
       // is alerted with the others. Earlier releases did that only for a late report, or never.
       if (place >= 0 && !horizons.format5() && !(horizons.stale() && horizons.guardsReports())) {
@@ -93,11 +103,24 @@ public final class MessageWaiting {
       if (table.registeredIndex(row) > horizons.stragglerIndex()) {
         return Refusal.BUSY.answer(); // The phone has been heard of since.
       }
-      if (!store(row, report.centre())) {
+      if (!store(row, horizons.format6(), report.centre())) {
         return Refusal.WAITING_LIST_FULL.answer();
       }
-      table.setAbsence(row, report.absence());
       boolean full = report.cause() == PeerReport.DeliveryCause.MEMORY_FULL;
+      if (mayBeOutdated(row, horizons, full)) {
+        // Its next try reaches the MME, which will send a NOR if that fails too. The centre stays
+        // on the list for that, and so is not asked to try a third time.
+        if (place < 0) {
+          state.notices.oweAlert(table.imsi(row), report.centre(), site, index, horizons);
+          state.notices.holdAlert(table.imsi(row), report.centre());
+        }
+        return Answer.DONE;
+      }
+      if (!full || !horizons.format6()) {
+        table.setAbsence(row, report.absence());
+      } else if (table.absence(row) == RETURNED_WITH_MEMORY) {
+        table.setAbsence(row, RETURNED);
+      }
       table.set(row, Flag.NOT_REACHABLE, !full);
       table.set(row, Flag.MEMORY_FULL, full || table.has(row, Flag.MEMORY_FULL));
     }
@@ -110,11 +133,33 @@ public final class MessageWaiting {
     if (horizons.guardsReports()) {
       state.subscribers.setRegisteredIndex(row, index);
     }
-    onReachable(row, site, memoryAvailable);
+    onReachable(row, index, horizons, site, memoryAvailable);
+  }
+
+  /** An MME has found the phone, or room in it. */
+  void onReturned(int row, Horizons horizons, boolean memoryAvailable) {
+    if (horizons.format6()) {
+      boolean room = memoryAvailable || state.subscribers.absence(row) == RETURNED_WITH_MEMORY;
+      state.subscribers.setAbsence(row, room ? RETURNED_WITH_MEMORY : RETURNED);
+    }
+  }
+
+  /**
+   * Whether the text may have failed before the phone was last heard of. No MME would then end the
+   * absence, since none knows of it. An RDR names neither the MME nor the time of the failure.
+   */
+  private boolean mayBeOutdated(int row, Horizons horizons, boolean full) {
+    SubscriberTable table = state.subscribers;
+    return horizons.format6()
+        && (table.absence(row) == RETURNED_WITH_MEMORY || (table.absence(row) == RETURNED && !full))
+        && table.registeredIndex(row) > horizons.retransmissionIndex()
+        && !table.has(row, Flag.NOT_REACHABLE)
+        && !table.has(row, Flag.PURGED)
+        && state.smsRegistrations.exists(row, state.registrations.mme(row));
   }
 
   /** The phone is back. Unless its memory is still full, every waiting centre is owed an alert. */
-  void onReachable(int row, int site, boolean memoryAvailable) {
+  void onReachable(int row, long index, Horizons horizons, int site, boolean memoryAvailable) {
     SubscriberTable table = state.subscribers;
     table.set(row, Flag.NOT_REACHABLE, false);
     if (table.has(row, Flag.MEMORY_FULL) && !memoryAvailable) {
@@ -123,7 +168,7 @@ public final class MessageWaiting {
     for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
       int id = table.waiting(row, place);
       if (id != Catalogue.NONE) {
-        state.notices.oweAlert(table.imsi(row), state.centres.get(id), site);
+        state.notices.oweAlert(table.imsi(row), state.centres.get(id), site, index, horizons);
       }
     }
     clear(row);
@@ -156,9 +201,16 @@ public final class MessageWaiting {
     return confirmed ? row : SubscriberTable.NO_ROW;
   }
 
-  private boolean store(int row, ServiceCentre centre) {
-    if (placeOf(row, centre) >= 0) {
+  private boolean store(int row, boolean byHost, ServiceCentre centre) {
+    if (placeOf(row, centre, byHost) >= 0) {
       return true;
+    }
+    // In a full list, another host of the same address gives way. It may have been retired.
+    int twin = placeOf(row, centre, false);
+    if (twin >= 0
+        && waiting(row).size() == SubscriberTable.MAX_WAITING
+        && state.centres.hasRoomFor(centre)) {
+      vacate(row, twin);
     }
     for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
       if (state.subscribers.waiting(row, place) == Catalogue.NONE
@@ -175,10 +227,12 @@ public final class MessageWaiting {
     state.subscribers.setWaiting(row, place, Catalogue.NONE);
   }
 
-  private int placeOf(int row, ServiceCentre centre) {
+  private int placeOf(int row, ServiceCentre centre, boolean byHost) {
     for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
       int id = state.subscribers.waiting(row, place);
-      if (id != Catalogue.NONE && state.centres.get(id).address() == centre.address()) {
+      if (id != Catalogue.NONE
+          && state.centres.get(id).address() == centre.address()
+          && (!byHost || state.centres.get(id).host().key() == centre.host().key())) {
         return place;
       }
     }

@@ -157,16 +157,25 @@ public final class OwedNotices {
     onDebt(row);
   }
 
-  void oweAlert(long imsi, ServiceCentre centre, int site) {
-    int row = table.first(imsi);
-    while (row != NONE
-        && (table.kind(row) != Owed.Kind.ALERT || table.centreAddress(row) != centre.address())) {
-      row = table.after(row);
-    }
+  /**
+   * An answer that tells the centre to wait may still be on its way, through any site. So no copy
+   * is final until this entry is quiet.
+   */
+  void oweAlert(long imsi, ServiceCentre centre, int site, long index, Horizons horizons) {
+    int row = findAlert(imsi, centre, horizons.format6());
     row = row == NONE ? table.add(imsi, centre.host(), centre.address()) : row;
     long carrier = Carrier.of(Carrier.ANY_ROUTE, site);
-    table.setDebt(row, Owed.Kind.ALERT, centre.host(), carrier, 0, Withdrawn.NOTHING);
+    long answerIndex = horizons.format6() ? index : 0;
+    table.setDebt(row, Owed.Kind.ALERT, centre.host(), carrier, answerIndex, Withdrawn.NOTHING);
     onDebt(row);
+  }
+
+  /** Lets the answer of this entry leave ahead of an alert that it has just made owed. */
+  void holdAlert(long imsi, ServiceCentre centre) {
+    int row = findAlert(imsi, centre, true);
+    if (due.removeInt(row)) {
+      leaveToClaim(row, CopyOutcome.UNWRITTEN);
+    }
   }
 
   /**
@@ -233,9 +242,9 @@ public final class OwedNotices {
     for (int i = 0; i < due.size(); i++) {
       int row = due.getInt(i);
       // The ULA of this very entry has yet to leave. And an earlier format names no serving site.
-      if (table.answerIndex(row) == index || horizons.servingSites() == 0) {
-        table.setId(row, ++lastId);
-        listener.onWaiting(row, CopyOutcome.UNWRITTEN, false);
+      if ((table.answerIndex(row) == index && table.kind(row) != Owed.Kind.ALERT)
+          || horizons.servingSites() == 0) {
+        leaveToClaim(row, CopyOutcome.UNWRITTEN);
       } else {
         authorise(row, firstCarrier(row, horizons), index, horizons, 0);
       }
@@ -294,6 +303,11 @@ public final class OwedNotices {
     if (!copy.owed()) {
       table.clearDebt(row);
     }
+  }
+
+  private void leaveToClaim(int row, CopyOutcome asAfter) {
+    table.setId(row, ++lastId);
+    listener.onWaiting(row, asAfter, false);
   }
 
   private void onDebt(int row) {
@@ -363,6 +377,17 @@ public final class OwedNotices {
 
   private boolean isLive(int row) {
     return copies.row(table.id(row)) == row;
+  }
+
+  private int findAlert(long imsi, ServiceCentre centre, boolean byHost) {
+    int row = table.first(imsi);
+    while (row != NONE
+        && (table.kind(row) != Owed.Kind.ALERT
+            || table.centreAddress(row) != centre.address()
+            || (byHost && table.target(row).key() != centre.host().key()))) {
+      row = table.after(row);
+    }
+    return row;
   }
 
   private int findForMme(long imsi, long hostKey) {

@@ -97,10 +97,12 @@ public final class Registrations {
     }
     boolean copy = overtaken || isCopy(row, horizons, request);
     boolean uncheckable = isUncheckable(row, horizons);
+    // Otherwise no text can have failed yet.
+    boolean returned = hasRegistered(row) || table.waiting(row, 0) != Catalogue.NONE;
     if (!copy) {
       table.rememberRequest(row, request.requestKey());
     } else if (overtaken) {
-      rememberOnce(row, request);
+      rememberOnce(row, horizons, request);
     }
     table.setCarrier(row, otherCarrier ? Carrier.of(Carrier.ANY_ROUTE, site) : carrier);
     table.setRegisteredIndex(row, index);
@@ -121,7 +123,10 @@ public final class Registrations {
     table.set(row, Flag.PURGED, false);
     table.set(row, Flag.ROAMING, horizons.format5() && request.roaming());
     if (!smsDenied && (keepsSms || request.mme().smsNumber() != Digits.NONE)) {
-      state.messageWaiting.onReachable(row, site, false);
+      if (returned) {
+        state.messageWaiting.onReturned(row, horizons, false);
+      }
+      state.messageWaiting.onReachable(row, index, horizons, site, false);
     }
     return Answer.DONE;
   }
@@ -143,7 +148,7 @@ public final class Registrations {
     if (isAttachedAt(row, host)) {
       return accept(row, index, horizons, site, request, true);
     }
-    rememberOnce(row, request);
+    rememberOnce(row, horizons, request);
     long carrier = Carrier.of(request.connection(), site);
     if (state.notices.onReturn(request.imsi(), host.key(), carrier, horizons.quietIndex())) {
       carrier = Carrier.of(Carrier.ANY_ROUTE, site);
@@ -194,6 +199,7 @@ public final class Registrations {
       }
       setMme(row, state.mmes.acquire(withoutSms));
     } else if (request.readyForSm()) {
+      state.messageWaiting.onReturned(row, horizons, request.memoryAvailable());
       state.messageWaiting.onReportedReachable(
           row, index, horizons, site, request.memoryAvailable());
     }
@@ -250,6 +256,11 @@ public final class Registrations {
     return true;
   }
 
+  /** Whether a ULR of the subscriber is remembered. An empty place has the key 0. */
+  boolean hasRegistered(int row) {
+    return state.subscribers.requestAge(row, 0) != 0;
+  }
+
   @Nullable ServingNode mme(int row) {
     int id = state.subscribers.mme(row);
     return id == Catalogue.NONE ? null : state.mmes.get(id);
@@ -283,10 +294,11 @@ public final class Registrations {
   }
 
   /** Its agent may have sent another copy, which must not take effect after the ULA. */
-  private void rememberOnce(int row, Request.UpdateLocation overtaken) {
-    if (state.subscribers.requestAge(row, overtaken.requestKey()) < 0) {
-      state.subscribers.rememberRequest(row, overtaken.requestKey());
+  private void rememberOnce(int row, Horizons horizons, Request.UpdateLocation overtaken) {
+    if (state.subscribers.requestAge(row, overtaken.requestKey()) >= 0) {
+      return;
     }
+    state.subscribers.rememberRequest(row, overtaken.requestKey());
   }
 
   /** Tells each waiting ULR that would have left no trace, had it come just before this one. */

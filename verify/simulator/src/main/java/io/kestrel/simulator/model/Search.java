@@ -4,6 +4,7 @@ import io.kestrel.protocol.Timings;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
@@ -25,6 +26,9 @@ final class Search {
 
   private static final Step WITHDRAW = new Step.Withdraw();
 
+  private static final List<Step> AGEING =
+      List.of(new Step.Age(Waiting.News.RETURNED), new Step.Age(Waiting.News.NONE));
+
   private final int width;
   private final Map<Long, Step> open = new LinkedHashMap<>();
 
@@ -33,6 +37,9 @@ final class Search {
 
   private States states = new States();
   private boolean exhaustive = true;
+
+  /** Whether the run has lasted long enough for any news to be old. */
+  private boolean late;
 
   Search(Account first, int width) {
     this.width = width;
@@ -122,6 +129,7 @@ final class Search {
   }
 
   private void expire(long nanos) {
+    late = nanos >= Timings.DEFAULT.retransmissionNanos();
     if (!doubts.isEmpty() && Collections.min(doubts.values()) < nanos) {
       addSuccessors();
       doubts.values().removeIf(untilNanos -> untilNanos < nanos);
@@ -171,6 +179,11 @@ final class Search {
           }
         };
     unseen.accept(WITHDRAW);
+    if (late
+        && Stream.concat(open.values().stream(), doubts.keySet().stream())
+            .anyMatch(Step.Report.class::isInstance)) {
+      AGEING.forEach(unseen);
+    }
     doubts.keySet().forEach(unseen);
     open.forEach((call, step) -> {
       Step.Effect effect = step.apply(account);

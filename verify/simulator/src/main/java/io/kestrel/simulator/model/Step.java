@@ -3,6 +3,7 @@ package io.kestrel.simulator.model;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.protocol.Profile;
+import io.kestrel.simulator.model.Waiting.News;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -131,6 +132,14 @@ public sealed interface Step {
     }
   }
 
+  /** News that is older than any retransmission casts no more doubt on a report. */
+  record Age(News left) implements Step {
+    @Override
+    public Effect applyToKnown(Account account) {
+      return done(account.with(account.waiting().believingAtMost(left)));
+    }
+  }
+
   /** ULR (TS 29.272 5.2.1.1.3). A bar refuses nothing: these MMEs announce that they enforce it. */
   record Register(int mme, Visit visit) implements Step {
     @Override
@@ -149,7 +158,10 @@ public sealed interface Step {
       Attachment old = account.attachment();
       boolean kept = visit.texts() == Visit.Texts.UNSAID && old.isServedBy(mme) && old.sms();
       boolean sms = profile.sms() && (kept || visit.texts() == Visit.Texts.REQUIRED);
-      Waiting waiting = sms ? account.waiting().reachable(false) : account.waiting();
+      Waiting waiting = account.waiting();
+      boolean returned = waiting.news() != News.NEVER_REGISTERED || waiting.centres() != 0;
+      waiting = waiting.heard(sms && returned ? News.RETURNED : News.NONE);
+      waiting = sms ? waiting.reachable(false) : waiting;
       return done(account.with(new Attachment(mme, sms, false, visit.abroad())).with(waiting));
     }
   }
@@ -169,7 +181,8 @@ public sealed interface Step {
   record Ready(int mme, boolean memoryAvailable) implements Step {
     @Override
     public Effect applyToKnown(Account account) {
-      return notified(account, mme, account.with(account.waiting().reachable(memoryAvailable)));
+      Waiting waiting = account.waiting().heard(memoryAvailable ? News.HAS_MEMORY : News.RETURNED);
+      return notified(account, mme, account.with(waiting.reachable(memoryAvailable)));
     }
   }
 
@@ -212,7 +225,10 @@ public sealed interface Step {
     }
   }
 
-  /** RDR (TS 29.338 5.2.3.3). A delivery alerts every waiting centre, its own too. */
+  /**
+   * RDR (TS 29.338 5.2.3.3). A delivery alerts every waiting centre, its own too. A failure that
+   * may be older than an MME's last news sets no flag, and its centre is asked to try once more.
+   */
   record Report(long msisdn, int centre, DeliveryCause cause, boolean singleAttempt)
       implements Step {
     @Override
@@ -232,6 +248,14 @@ public sealed interface Step {
       }
       // A phone that reports a full memory has been reached.
       boolean full = cause == DeliveryCause.MEMORY_FULL;
+      Attachment at = account.attachment();
+      if (at.sms()
+          && !at.purged()
+          && waiting.news().compareTo(full ? News.HAS_MEMORY : News.RETURNED) >= 0) {
+        return done(
+            account.waiting().has(centre) ? account : account.with(waiting.retrying(centre)));
+      }
+      waiting = waiting.believingAtMost(full ? News.RETURNED : News.NONE);
       return done(account.with(waiting.withFlags(!full, full || waiting.memoryFull())));
     }
   }

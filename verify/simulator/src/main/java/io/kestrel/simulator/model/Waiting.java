@@ -5,11 +5,20 @@ package io.kestrel.simulator.model;
  *
  * @param due the centres that are owed an alert, and have not had it
  * @param released the centres that were ever owed one, and so may get a copy
+ * @param news what an MME has lately said, and a report of a failed text may be older than
  */
 public record Waiting(
-    int centres, boolean notReachable, boolean memoryFull, int due, int released) {
+    int centres, boolean notReachable, boolean memoryFull, int due, int released, News news) {
+  /** Each includes the one before. */
+  public enum News {
+    NEVER_REGISTERED,
+    NONE,
+    RETURNED,
+    HAS_MEMORY
+  }
+
   private static final int MAX_CENTRES = 4;
-  static final Waiting NONE = new Waiting(0, false, false, 0, 0);
+  static final Waiting NONE = new Waiting(0, false, false, 0, 0, News.NEVER_REGISTERED);
 
   boolean has(int centre) {
     return (centres & 1 << centre) != 0;
@@ -21,30 +30,48 @@ public record Waiting(
   }
 
   Waiting withFlags(boolean absent, boolean full) {
-    return new Waiting(centres, absent, full, due, released);
+    return new Waiting(centres, absent, full, due, released, news);
   }
 
   /** The phone is back. Nobody is alerted while its memory stays full. */
   Waiting reachable(boolean memoryAvailable) {
     return memoryFull && !memoryAvailable
         ? withFlags(false, true)
-        : new Waiting(0, false, false, due | centres, released | centres);
+        : new Waiting(0, false, false, due | centres, released | centres, news);
+  }
+
+  Waiting heard(News latest) {
+    return withNews(latest.compareTo(news) > 0 ? latest : news);
+  }
+
+  Waiting believingAtMost(News most) {
+    return withNews(most.compareTo(news) < 0 ? most : news);
+  }
+
+  private Waiting withNews(News next) {
+    return new Waiting(centres, notReachable, memoryFull, due, released, next);
+  }
+
+  /** The centre is asked to try again, and stays on the list. */
+  Waiting retrying(int centre) {
+    int bit = 1 << centre;
+    return new Waiting(centres | bit, notReachable, memoryFull, due | bit, released | bit, news);
   }
 
   Waiting alerted(int centre) {
-    return new Waiting(centres, notReachable, memoryFull, due & ~(1 << centre), released);
+    return new Waiting(centres, notReachable, memoryFull, due & ~(1 << centre), released, news);
   }
 
   Waiting deleted() {
-    return new Waiting(0, false, false, 0, released);
+    return new Waiting(0, false, false, 0, released, news);
   }
 
   Waiting forgotten() {
-    return new Waiting(centres, notReachable, memoryFull, 0, released);
+    return new Waiting(centres, notReachable, memoryFull, 0, released, news);
   }
 
   Waiting withoutAlerts() {
-    return new Waiting(centres, notReachable, memoryFull, 0, 0);
+    return new Waiting(centres, notReachable, memoryFull, 0, 0, news);
   }
 
   /**
@@ -56,6 +83,6 @@ public record Waiting(
   }
 
   private Waiting withCentres(int next) {
-    return new Waiting(next, notReachable, memoryFull, due, released);
+    return new Waiting(next, notReachable, memoryFull, due, released, news);
   }
 }

@@ -123,7 +123,11 @@ public final class Customers {
           case Step.RemoveSms nor -> mme(nor.mme()).removeSmsRegistration(customer, site);
           case Step.Query srr -> clients.centre().send(customer, srr, site);
           case Step.Report rdr -> clients.centre().send(rdr, site);
-          case Step.PutProfile _, Step.DeleteProfile _, Step.ForgetAlerts _, Step.Withdraw _ ->
+          case Step.PutProfile _,
+              Step.DeleteProfile _,
+              Step.ForgetAlerts _,
+              Step.Withdraw _,
+              Step.Age _ ->
               throw new IllegalArgumentException(step + " is no one customer's request");
         };
     follow(customer, step, reply);

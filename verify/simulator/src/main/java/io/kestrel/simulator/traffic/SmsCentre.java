@@ -16,7 +16,6 @@ import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.simulator.model.Step;
 import io.kestrel.simulator.world.World;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -37,7 +36,6 @@ public final class SmsCentre {
   private final History history;
   private final Port port;
   private final Map<String, Long> awaited = new TreeMap<>();
-  private final Map<String, Integer> alerts = new HashMap<>();
   private BiConsumer<Integer, Integer> onCustomerAlert = (_, _) -> {};
   private int lastEndToEndId;
 
@@ -67,7 +65,6 @@ public final class SmsCentre {
   public Reply queryAndWait(int subscriber, int site) {
     String msisdn = TestSubscribers.msisdn(subscriber);
     long askedNanos = world.nowNanos();
-    int alertsBefore = alerts.getOrDefault(msisdn, 0);
     MessageWriter out =
         begin().putTbcd(Avp.MSISDN, msisdn).putTbcd(Avp.SC_ADDRESS, ADDRESS_PREFIX + 0);
     return ask(
@@ -77,8 +74,7 @@ public final class SmsCentre {
         site,
         Messages::servingMme,
         answer -> {
-          // An alert may overtake the answer through another site.
-          if (Messages.isCentreStored(answer) && alerts.getOrDefault(msisdn, 0) == alertsBefore) {
+          if (Messages.isCentreStored(answer)) {
             awaited.merge(msisdn, askedNanos, Math::max);
           }
         });
@@ -180,7 +176,6 @@ public final class SmsCentre {
       onCustomerAlert.accept(customer, numberOf(request.avps().require(Avp.SC_ADDRESS).tbcd()));
     } else {
       awaited.remove(name);
-      alerts.merge(name, 1, Integer::sum);
     }
     return Result.SUCCESS;
   }

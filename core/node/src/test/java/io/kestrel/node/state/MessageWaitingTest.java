@@ -1,0 +1,118 @@
+package io.kestrel.node.state;
+
+import static io.kestrel.node.state.OnePhone.CENTRE;
+import static io.kestrel.node.state.OnePhone.FIRST;
+import static io.kestrel.node.state.OnePhone.IMSI;
+import static io.kestrel.node.state.OnePhone.NUMBER;
+import static io.kestrel.node.state.OnePhone.SECOND;
+import static io.kestrel.protocol.PeerReport.DeliveryCause.ABSENT;
+import static io.kestrel.protocol.PeerReport.DeliveryCause.MEMORY_FULL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No phone is left absent that can be reached, and no centre is left waiting for it. */
+class MessageWaitingTest {
+  private static final ServiceCentre TWIN = new ServiceCentre(new Host("twin", "realm"), NUMBER);
+
+  private final OnePhone phone = new OnePhone();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"moves", "attaches again", "answers its MME", "was cancelled"})
+  void aReportThatThePhoneHasOvertakenHoldsNoTextBack(String how) {
+    phone.register(FIRST);
+    phone.waitLong();
+    switch (how) {
+      case "moves" -> phone.register(SECOND);
+      case "attaches again" -> phone.register(FIRST);
+      case "answers its MME" -> notifyReady(false);
+      default -> {
+        phone.put(NUMBER, 1);
+        phone.register(FIRST);
+      }
+    }
+    phone.reload();
+    phone.report(CENTRE, ABSENT);
+    phone.report(TWIN, ABSENT);
+    assertThat(phone.route()).isInstanceOf(Answer.SmsRoute.class);
+    assertThat(alerted()).containsExactlyInAnyOrder(CENTRE.host(), TWIN.host());
+  }
+
+  @Test
+  void aReportOfAnAbsenceThatTheFirstAttachEndedHoldsNoTextBack() {
+    askToWait(CENTRE);
+    phone.register(FIRST);
+    phone.report(CENTRE, ABSENT);
+    assertThat(phone.route()).isInstanceOf(Answer.SmsRoute.class);
+  }
+
+  @Test
+  void aPhoneThatIsAbsentAfterAMoveCostsOneAlertUntilItIsBack() {
+    phone.register(SECOND);
+    phone.register(FIRST);
+    phone.report(CENTRE, ABSENT);
+    assertThat(phone.call(new Maintenance.Forget(0, CENTRE.host().key())))
+        .isEqualTo(new Answer.Forgotten(1));
+    phone.report(CENTRE, ABSENT);
+    assertThat(alerted()).isEmpty();
+
+    phone.waitLong();
+    phone.report(CENTRE, ABSENT);
+    assertThat(phone.route()).isInstanceOf(Answer.Absent.class);
+    assertThat(alerted()).isEmpty();
+    notifyReady(false);
+    assertThat(alerted()).containsExactly(CENTRE.host());
+  }
+
+  @Test
+  void aFullMemoryIsDoubtedOnlyAfterTheMmeHasReportedRoom() {
+    phone.register(SECOND);
+    phone.register(FIRST);
+    phone.report(CENTRE, MEMORY_FULL);
+    assertThat(alerted()).isEmpty();
+    notifyReady(true);
+    phone.report(TWIN, MEMORY_FULL);
+    assertThat(alerted()).containsExactlyInAnyOrder(CENTRE.host(), TWIN.host());
+  }
+
+  @Test
+  void anAlertIsOwedUntilNoAnswerCanBeBehindIt() {
+    askToWait(CENTRE);
+    phone.register(FIRST);
+    phone.acceptNotices();
+    assertThat(alerted()).containsExactly(CENTRE.host());
+    settle();
+    assertThat(alerted()).isEmpty();
+  }
+
+  private void settle() {
+    phone.waitLong();
+    phone.acceptNotices();
+  }
+
+  private void askToWait(ServiceCentre centre) {
+    assertThat(phone.call(new Request.RouteSms(IMSI, NUMBER, List.of(centre), false)))
+        .isInstanceOfSatisfying(
+            Answer.Absent.class, absent -> assertThat(absent.centreStored()).isTrue());
+  }
+
+  private void notifyReady(boolean memoryAvailable) {
+    phone.call(new PeerReport.Notify(IMSI, FIRST.key(), true, memoryAvailable, false, "", 0));
+  }
+
+  private List<Host> alerted() {
+    return phone.owed().stream()
+        .filter(owed -> owed.kind() == Owed.Kind.ALERT)
+        .map(Owed::target)
+        .toList();
+  }
+}
