@@ -35,6 +35,14 @@ public enum Refusal {
   /** As {@link #FATE_UNKNOWN}, for a copy of a ULR that may be older than the registration. */
   OLD_COPY;
 
+  /** Whether it is what the subscription says to a ULR. */
+  public boolean deniesService() {
+    return switch (this) {
+      case USER_UNKNOWN, NO_EPS_SUBSCRIPTION, RAT_NOT_ALLOWED, ROAMING_NOT_ALLOWED, BARRED -> true;
+      default -> false;
+    };
+  }
+
   public boolean matches(Answer answer) {
     return answer instanceof Answer.Refused(Refusal reason) && reason == this;
   }

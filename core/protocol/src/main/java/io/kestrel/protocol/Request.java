@@ -112,7 +112,8 @@ public sealed interface Request extends Encodable
    * @param connection the Diameter connection that will carry the ULA; in the log, its route
    * @param retransmitted whether it had the T flag, or was held up on its way
    * @param ratRestriction the Access-Restriction-Data bits that bar the request's RAT-Type
-   * @param flags {@link #ROAMING}, {@link #IGNORES_BARS}, {@link #KEEPS_SMS} and {@link #missing}
+   * @param flags {@link #ROAMING}, {@link #IGNORES_BARS}, {@link #KEEPS_SMS}, {@link #REPEATED} and
+   *     {@link #missing}
    */
   record UpdateLocation(
       long imsi,
@@ -135,7 +136,21 @@ public sealed interface Request extends Encodable
     /** It asks for no change in the MME's registration for SMS. */
     public static final int KEEPS_SMS = 4;
 
+    /**
+     * Its agent has given up an earlier attempt, which may take effect before or after this one.
+     */
+    public static final int REPEATED = 8;
+
     private static final int FEATURES_SHIFT = 4;
+
+    public UpdateLocation repeated() {
+      return new UpdateLocation(
+          imsi, mme, requestKey, connection, retransmitted, ratRestriction, flags | REPEATED);
+    }
+
+    public boolean isRepeated() {
+      return (flags & REPEATED) != 0;
+    }
 
     /** The flags for these {@link MissingFeatures}. */
     public static int missing(int features) {

@@ -156,9 +156,19 @@ final class LocationUpdates {
         block();
       } else if (reason == Refusal.STRAGGLER && !gaveWay && isOvertaken()) {
         submit();
+      } else if (reason == Refusal.OLD_COPY && !gaveWay && succeededEarlier()) {
+        gaveWay = true;
+        submit(true);
       } else {
         refuse(reason);
       }
+    }
+
+    /** Whether an attempt that its agent gave up took effect, and was then superseded. */
+    private boolean succeededEarlier() {
+      return request.isRepeated()
+          && !request.retransmitted()
+          && log.state().registrations.wasAppliedAfter(log.indexAt(arrivedNanos), request);
     }
 
     private Subscription subscription() {

@@ -3,6 +3,7 @@ package io.kestrel.node.state;
 import io.kestrel.node.state.SubscriberTable.Flag;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.MwdStatus;
 import io.kestrel.protocol.PeerReport;
@@ -72,8 +73,8 @@ public final class MessageWaiting {
         && !request.waitingCentre().isEmpty();
   }
 
-  Answer routeOrStore(Request.RouteSms request) {
-    Answer answer = route(request, false);
+  Answer routeOrStore(Horizons horizons, Request.RouteSms request) {
+    Answer answer = route(request, horizons.format6());
     if (!mustStore(request, answer)) {
       return answer;
     }
@@ -81,8 +82,8 @@ public final class MessageWaiting {
     if (!state.subscribers.has(row, Flag.MEMORY_FULL)) {
       state.subscribers.set(row, Flag.NOT_REACHABLE, true);
     }
-    store(row, false, request.waitingCentre().getFirst());
-    return route(request, false);
+    store(row, horizons, request.waitingCentre().getFirst());
+    return route(request, horizons.format6());
   }
 
   Answer reportDelivery(long index, Horizons horizons, int site, PeerReport.ReportDelivery report) {
@@ -103,7 +104,7 @@ public final class MessageWaiting {
       if (table.registeredIndex(row) > horizons.stragglerIndex()) {
         return Refusal.BUSY.answer(); // The phone has been heard of since.
       }
-      if (!store(row, horizons.format6(), report.centre())) {
+      if (!store(row, horizons, report.centre())) {
         return Refusal.WAITING_LIST_FULL.answer();
       }
       boolean full = report.cause() == PeerReport.DeliveryCause.MEMORY_FULL;
@@ -112,7 +113,7 @@ public final class MessageWaiting {
         // on the list for that, and so is not asked to try a third time.
         if (place < 0) {
           state.notices.oweAlert(table.imsi(row), report.centre(), site, index, horizons);
-          state.notices.holdAlert(table.imsi(row), report.centre());
+          state.notices.holdAlert(table.imsi(row), report.centre(), CopyOutcome.UNWRITTEN);
         }
         return Answer.DONE;
       }
@@ -171,12 +172,37 @@ public final class MessageWaiting {
         state.notices.oweAlert(table.imsi(row), state.centres.get(id), site, index, horizons);
       }
     }
-    clear(row);
+    table.set(row, Flag.MEMORY_FULL, false);
+    vacateAll(row);
   }
 
-  void clear(int row) {
+  /** The centres go on waiting, for the next subscriber with the IMSI or the number. */
+  void onDeleted(int row, Horizons horizons) {
     state.subscribers.set(row, Flag.NOT_REACHABLE, false);
     state.subscribers.set(row, Flag.MEMORY_FULL, false);
+    if (!horizons.format6()) {
+      vacateAll(row);
+    }
+  }
+
+  /**
+   * Another subscriber is about to get a number that this one had. Centres queue by number, so each
+   * is asked to try again, once that has had time to be stored.
+   */
+  void onNumberTaken(int row, long index, Horizons horizons, int site, long msisdn) {
+    if (!horizons.format6()) {
+      return;
+    }
+    for (ServiceCentre centre : waiting(row)) {
+      state.notices.oweAlert(Owed.subjectOf(msisdn), centre, site, index, horizons);
+      state.notices.holdAlert(Owed.subjectOf(msisdn), centre, CopyOutcome.ACCEPTED);
+    }
+    if (state.subscribers.msisdn(row) == Digits.NONE) {
+      vacateAll(row);
+    }
+  }
+
+  private void vacateAll(int row) {
     for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
       vacate(row, place);
     }
@@ -201,8 +227,8 @@ public final class MessageWaiting {
     return confirmed ? row : SubscriberTable.NO_ROW;
   }
 
-  private boolean store(int row, boolean byHost, ServiceCentre centre) {
-    if (placeOf(row, centre, byHost) >= 0) {
+  private boolean store(int row, Horizons horizons, ServiceCentre centre) {
+    if (placeOf(row, centre, horizons.format6()) >= 0) {
       return true;
     }
     // In a full list, another host of the same address gives way. It may have been retired.

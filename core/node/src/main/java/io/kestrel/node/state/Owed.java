@@ -8,6 +8,7 @@ import io.kestrel.protocol.Host;
 /**
  * A notice that is owed to a peer.
  *
+ * @param imsi or the {@link #subjectOf} a number that has gone to another subscriber
  * @param carrier the {@link Carrier} of the target's last ULA
  * @param answerIndex the entry that this ULA answers, or 0 if it can no longer be on its way
  */
@@ -27,6 +28,11 @@ public record Owed(
     WITHDRAWAL,
     UPDATE,
     ALERT
+  }
+
+  /** What stands for a number in place of an IMSI. It is negative, and its own inverse. */
+  static long subjectOf(long msisdn) {
+    return ~msisdn;
   }
 
   public static Owed decode(Decoder in) {

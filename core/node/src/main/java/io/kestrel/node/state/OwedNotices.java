@@ -170,11 +170,11 @@ public final class OwedNotices {
     onDebt(row);
   }
 
-  /** Lets the answer of this entry leave ahead of an alert that it has just made owed. */
-  void holdAlert(long imsi, ServiceCentre centre) {
+  /** Lets an alert that this entry has made owed rest first, as after a copy that had ended so. */
+  void holdAlert(long imsi, ServiceCentre centre, CopyOutcome asAfter) {
     int row = findAlert(imsi, centre, true);
     if (due.removeInt(row)) {
-      leaveToClaim(row, CopyOutcome.UNWRITTEN);
+      leaveToClaim(row, asAfter);
     }
   }
 

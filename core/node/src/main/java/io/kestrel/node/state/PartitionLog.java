@@ -139,7 +139,8 @@ public final class PartitionLog {
       return;
     }
     submission.arrivalIndex = arrivalIndex;
-    submission.sentIndex = sentIndex;
+    // An owner that has lately started cannot tell what is old.
+    submission.sentIndex = Math.max(sentIndex, machine.timeline.retransmissionIndex());
     submission.askedNanos = context.nowNanos();
     replica.propose(submission);
   }

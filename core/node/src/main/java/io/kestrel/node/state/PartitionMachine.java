@@ -64,7 +64,9 @@ public final class PartitionMachine implements StateMachine<Answer> {
   public Answer apply(long index, Decoder in) {
     Horizons horizons = Horizons.decode(in);
     state.notices.beginEntry(horizons);
-    Answer result = execute(index, horizons, readCommand(index, in));
+    Command command = readCommand(index, in);
+    timeline.learn(horizons, command);
+    Answer result = execute(index, horizons, command);
     state.notices.endEntry(index, horizons);
     return result;
   }
@@ -153,7 +155,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
       case PeerReport.Purge purge -> state.registrations.purge(index, horizons, purge);
       case Request.EnforceBar bar -> state.registrations.enforceBar(index, horizons, bar);
       case PeerReport.Notify notify -> state.registrations.notify(index, horizons, site, notify);
-      case Request.RouteSms route -> state.messageWaiting.routeOrStore(route);
+      case Request.RouteSms route -> state.messageWaiting.routeOrStore(horizons, route);
       case PeerReport.ReportDelivery report ->
           state.messageWaiting.reportDelivery(index, horizons, site, report);
       case Request.Retransmitted copy ->
@@ -166,7 +168,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
       case Maintenance.Suspect suspect -> state.unlocated.suspect(suspect.mmes());
       case Maintenance.EndSuspicion _ -> state.unlocated.end();
       case Provision.ClaimNumber claim -> state.numbers.claim(claim);
-      case Provision.Disown disown -> state.provisioner.disown(disown);
+      case Provision.Disown disown -> state.provisioner.disown(index, horizons, site, disown);
       case Provision.Put put -> state.provisioner.put(index, horizons, put);
       case Provision.Delete delete -> state.provisioner.delete(index, horizons, delete);
       case Provision.PutProfile put -> state.provisioner.putProfile(horizons, put.profile());

@@ -72,7 +72,7 @@ final class Provisioner {
     state.registrations.cutOff(row, index, horizons);
     state.registrations.withdraw(
         row, index, horizons); // Also where none served it, for stragglers.
-    state.messageWaiting.clear(row);
+    state.messageWaiting.onDeleted(row, horizons);
     for (Owed owed : state.notices.of(request.imsi())) {
       if (owed.kind() == Owed.Kind.ALERT) {
         state.notices.remove(owed.imsi(), owed.id());
@@ -115,12 +115,13 @@ final class Provisioner {
     return state.profiles.put(profile);
   }
 
-  Answer disown(Provision.Disown request) {
+  Answer disown(long index, Horizons horizons, int site, Provision.Disown request) {
     int row = state.subscribers.findOrAdd(request.imsi());
     if (state.subscribers.msisdn(row) == request.msisdn()) {
       return Refusal.CONFLICT.answer();
     }
     state.subscribers.raiseVersion(row);
+    state.messageWaiting.onNumberTaken(row, index, horizons, site, request.msisdn());
     return Answer.DONE;
   }
 
@@ -181,6 +182,9 @@ final class Provisioner {
         state.subscribers.raiseVersion(row);
       }
       return;
+    }
+    if (horizons.format6() && !wanted.keepsKeysOf(before)) {
+      state.subscribers.set(row, Flag.MEMORY_FULL, false); // A new card never reports free memory.
     }
     Profiles.Slot from = state.profiles.get(state.subscribers.profile(row));
     Profiles.Slot to = state.profiles.get(profile);

@@ -48,7 +48,10 @@ public final class Records {
       case WITHDRAWAL -> new Notice.Cancel(true, mayAttach(owed.imsi()));
       case ALERT ->
           new Notice.Alert(
-              state.subscribers.msisdn(state.subscribers.find(owed.imsi())), owed.centreAddress());
+              owed.imsi() < 0
+                  ? Owed.subjectOf(owed.imsi())
+                  : state.subscribers.msisdn(state.subscribers.find(owed.imsi())),
+              owed.centreAddress());
       case UPDATE -> {
         int row = state.subscribers.find(owed.imsi());
         Subscription now = subscription(row);

@@ -29,7 +29,8 @@ final class Snapshot implements StateMachine.Source {
     SUBSCRIBERS,
     NUMBERS,
     FORGOTTEN,
-    RECOVERIES
+    RECOVERIES,
+    REQUESTS
   }
 
   private final ArrayDeque<Encodable> others = new ArrayDeque<>();
@@ -64,6 +65,9 @@ final class Snapshot implements StateMachine.Source {
     Encoder unlocated = new Encoder().putEnum(Kind.UNLOCATED);
     state.unlocated.save(unlocated);
     others.add(out -> out.putRaw(unlocated.array(), 0, unlocated.size()));
+    Encodable requests = state.registrations.earlier.saved();
+    Encodable denied = state.registrations.denied.saved();
+    others.add(out -> out.putEnum(Kind.REQUESTS).put(requests).put(denied));
     addInChunks(Kind.NOTICES, state.notices.all());
     addInChunks(Kind.COPIES, state.notices.savedCopies());
     addInChunks(
@@ -91,6 +95,10 @@ final class Snapshot implements StateMachine.Source {
       case RECOVERIES -> state.epochs.loadRecoveries(in);
       case FORGOTTEN -> state.notices.forgottenIndex = in.getLong();
       case UNLOCATED -> state.unlocated.load(in);
+      case REQUESTS -> {
+        state.registrations.earlier.load(in);
+        state.registrations.denied.load(in);
+      }
       case SIZES -> {
         state.subscribers.index.reserve(in.getInt());
         state.numbers.index.reserve(in.getInt());

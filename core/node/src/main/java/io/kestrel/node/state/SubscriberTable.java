@@ -17,6 +17,7 @@ import io.kestrel.store.Rows;
 public final class SubscriberTable {
   public static final int NO_ROW = -1;
   static final int MAX_WAITING = 4;
+  static final int MAX_REQUESTS = 3;
   public static final int MAX_WALKS = (1 << Extras.WALKS.bits() + Extras.MORE_WALKS.bits()) - 1;
 
   /** The bits of a row's flags. */
@@ -55,7 +56,7 @@ public final class SubscriberTable {
   /** The keys of the last three ULRs, newest first. */
   private static final int REQUESTS = CARRIER + Long.BYTES;
 
-  private static final int ROW_BYTES = REQUESTS + 3 * Long.BYTES;
+  private static final int ROW_BYTES = REQUESTS + MAX_REQUESTS * Long.BYTES;
 
   /** An offset is a SEQ less some windows, so it may be negative. The lowest stands for none. */
   private static final long NO_OFFSET = -1L << OFFSET.bits() - 1;
@@ -250,7 +251,16 @@ public final class SubscriberTable {
 
   /** No ULR that has been forgotten was applied after this entry. */
   long forgottenIndex(int row) {
-    return requestIndex(row, (ROW_BYTES - REQUESTS) / Long.BYTES);
+    return requestIndex(row, MAX_REQUESTS);
+  }
+
+  /** The key that the next ULR will push out, or 0. */
+  long oldestRequest(int row) {
+    return storedPart(rows.getLong(row, ROW_BYTES - Long.BYTES));
+  }
+
+  static long storedPart(long requestKey) {
+    return requestKey & ~INDEX_MASK;
   }
 
   /** Call it before the registration's index is set. */
@@ -259,6 +269,13 @@ public final class SubscriberTable {
       rows.putLong(row, at, rows.getLong(row, at - Long.BYTES));
     }
     rows.putLong(row, REQUESTS, requestKey & ~INDEX_MASK | registeredIndex(row) & INDEX_MASK);
+  }
+
+  /** Remembers a ULR as the one before the latest. */
+  void rememberEarlierRequest(int row, long requestKey) {
+    long latest = rows.getLong(row, REQUESTS);
+    rows.putLong(row, REQUESTS, requestKey & ~INDEX_MASK | latest & INDEX_MASK);
+    rememberRequest(row, latest);
   }
 
   /** The id of a waiting SMS centre, or 0. */

@@ -1,5 +1,6 @@
 package io.kestrel.node.state;
 
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
 
 /** How far this replica had applied at moments of the recent past. */
@@ -22,8 +23,9 @@ final class Timeline {
   void mark(long nowNanos, long appliedIndex) {
     latest.mark(nowNanos, appliedIndex);
     if (fine.mark(nowNanos, appliedIndex)) {
-      retransmissionIndex = fine.indexAt(nowNanos - timings.retransmissionNanos());
-      quietIndex = fine.indexAt(nowNanos - timings.quietNanos());
+      raise(
+          fine.indexAt(nowNanos - timings.retransmissionNanos()),
+          fine.indexAt(nowNanos - timings.quietNanos()));
       if (coarse.mark(nowNanos, appliedIndex)) {
         expiredIndex = coarse.indexAt(nowNanos - timings.duplicateNanos());
       }
@@ -42,6 +44,27 @@ final class Timeline {
         true,
         true,
         servingSites);
+  }
+
+  /** A replica has no marks from before its start, but others have put theirs into the log. */
+  void learn(Horizons horizons, Command command) {
+    // The retransmission index of such a ULR is its own.
+    boolean dated =
+        switch (command) {
+          case Command.Register ulr -> ulr.retransmitted();
+          case Command.Call(int _, Request.UpdateLocation ulr) -> ulr.retransmitted();
+          default -> false;
+        };
+    raise(dated ? 0 : horizons.retransmissionIndex(), horizons.quietIndex());
+  }
+
+  private void raise(long retransmission, long quiet) {
+    retransmissionIndex = Math.max(retransmissionIndex, retransmission);
+    quietIndex = Math.max(quietIndex, quiet);
+  }
+
+  long retransmissionIndex() {
+    return retransmissionIndex;
   }
 
   long quietIndex() {

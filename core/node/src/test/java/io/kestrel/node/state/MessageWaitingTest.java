@@ -10,12 +10,16 @@ import static io.kestrel.protocol.PeerReport.DeliveryCause.MEMORY_FULL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,6 +89,23 @@ class MessageWaitingTest {
   }
 
   @Test
+  void eachHostOfOneAddressIsAlerted() {
+    askToWait(CENTRE);
+    askToWait(TWIN);
+    phone.register(FIRST);
+    assertThat(alerted()).containsExactlyInAnyOrder(CENTRE.host(), TWIN.host());
+  }
+
+  @Test
+  void aFullListStillTakesTheLatestHostOfAnAddress() {
+    IntStream.range(0, SubscriberTable.MAX_WAITING)
+        .forEach(i -> askToWait(new ServiceCentre(new Host("retired" + i, "realm"), NUMBER)));
+    askToWait(CENTRE);
+    phone.register(FIRST);
+    assertThat(alerted()).contains(CENTRE.host());
+  }
+
+  @Test
   void anAlertIsOwedUntilNoAnswerCanBeBehindIt() {
     askToWait(CENTRE);
     phone.register(FIRST);
@@ -92,6 +113,40 @@ class MessageWaitingTest {
     assertThat(alerted()).containsExactly(CENTRE.host());
     settle();
     assertThat(alerted()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCentreIsAlertedWhenItsNumberGoesToAnotherSubscriber(boolean deleted) {
+    askToWait(CENTRE);
+    if (deleted) {
+      phone.delete();
+    } else {
+      phone.put(Digits.NONE, 0);
+    }
+    assertThat(phone.call(new Provision.Disown(IMSI, NUMBER))).isEqualTo(Answer.DONE);
+    phone.reload();
+    assertThat(phone.state().notices.all())
+        .map(phone.state().records::notice)
+        .containsExactly(new Notice.Alert(NUMBER, CENTRE.address()));
+  }
+
+  @Test
+  void aCentreWaitsThroughADeletionOfItsSubscriber() {
+    askToWait(CENTRE);
+    phone.delete();
+    phone.put(NUMBER, 1);
+    phone.register(FIRST);
+    assertThat(alerted()).containsExactly(CENTRE.host());
+  }
+
+  @Test
+  void aNewSimHasRoomForTexts() {
+    phone.register(FIRST);
+    phone.report(CENTRE, MEMORY_FULL);
+    phone.put(NUMBER, 1);
+    phone.register(FIRST);
+    assertThat(alerted()).containsExactly(CENTRE.host());
   }
 
   private void settle() {

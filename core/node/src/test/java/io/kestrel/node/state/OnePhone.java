@@ -112,9 +112,22 @@ final class OnePhone {
     return apply(new Command.Call(0, request));
   }
 
+  /** For a request that arrived after an earlier entry. */
+  Answer call(Request.Change request, long arrivalIndex) {
+    return apply(new Command.Call(0, request), arrivalIndex);
+  }
+
+  long index() {
+    return index;
+  }
+
   Answer apply(Command command) {
+    return apply(command, index);
+  }
+
+  private Answer apply(Command command, long arrivalIndex) {
     byte[] entry = Horizons.reserve(new Encoder(), 0, 0).put(command).toBytes();
-    new Horizons(index, false, longAgo, longAgo).writeInto(entry, 0);
+    new Horizons(arrivalIndex, false, longAgo, longAgo).writeInto(entry, 0);
     return machine.apply(++index, new Decoder(entry));
   }
 }

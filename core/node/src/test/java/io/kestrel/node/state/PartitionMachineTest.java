@@ -53,7 +53,7 @@ class PartitionMachineTest {
         copyState();
       }
     }
-    assertThat(copyState()).isLessThan(4096);
+    assertThat(copyState()).isLessThan(4096 + 2 * Long.BYTES * EarlierRequests.CAPACITY);
     assertThat(servingNode(BOB)).isEqualTo(steady);
   }
 
@@ -222,6 +222,9 @@ class PartitionMachineTest {
     long arrivalIndex = index;
     var first = new Request.UpdateLocation(ALICE, mme(1), Hashes.mix(-1), 1, false, 0, 0);
     call(first);
+    for (int i = 0; i < EarlierRequests.CAPACITY; i++) {
+      register(ALICE, mme(2));
+    }
     for (int other : List.of(2, 3, 1)) {
       register(ALICE, mme(other));
     }

@@ -37,7 +37,7 @@ public sealed interface Step {
         || this instanceof DeleteProfile;
   }
 
-  /** The operator's PUT. New keys detach the old SIM. */
+  /** The operator's PUT. New keys detach the old SIM, and the new one has room for texts. */
   record Put(Line line) implements Step {
     @Override
     public Effect apply(Account account) {
@@ -51,7 +51,9 @@ public sealed interface Step {
       }
       boolean sameSim = old.line() == null || old.line().spareSim() == line.spareSim();
       Attachment attachment = sameSim ? old.attachment() : Attachment.NONE;
-      return done(new Account(old.profiles(), line, attachment, old.waiting()));
+      Waiting waiting = old.waiting();
+      waiting = waiting.withFlags(waiting.notReachable(), waiting.memoryFull() && sameSim);
+      return done(new Account(old.profiles(), line, attachment, waiting));
     }
   }
 

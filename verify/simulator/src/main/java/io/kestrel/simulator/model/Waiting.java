@@ -63,7 +63,7 @@ public record Waiting(
   }
 
   Waiting deleted() {
-    return new Waiting(0, false, false, 0, released, news);
+    return new Waiting(centres, false, false, 0, released, news);
   }
 
   Waiting forgotten() {

@@ -11,10 +11,11 @@ import java.util.Map;
 
 /**
  * What a jump of some process's clock excuses. A ULR that is under way can look younger by the
- * length of the jump. It may then straggle for that much longer, or take effect a second time.
+ * length of the jump. It may then straggle for that much longer, but takes effect only once.
  *
- * <p>So each ULR has a twin in the history, under the negative of its number. The twin ends as
- * refused once no copy can be left, unless a clock has jumped meanwhile.
+ * <p>A ULR that its MME has given up may still meet a jump. So each has a twin in the history,
+ * under the negative of its number, which ends with it if it has an answer. Otherwise the twin ends
+ * as refused once no copy can be left, unless a clock has jumped meanwhile.
  */
 public final class ClockJumps {
   /** Time for a process to read its peers' clocks again. */
@@ -23,6 +24,7 @@ public final class ClockJumps {
   private final World world;
   private final Checker checker;
   private final Map<Long, Event.Sent> twins = new LinkedHashMap<>();
+  private final Map<Long, Event.Sent> open = new LinkedHashMap<>();
   private boolean expected;
   private long misreadUntilNanos;
   private long misreadByNanos;
@@ -49,6 +51,7 @@ public final class ClockJumps {
     misreadByNanos = jumpNanos + (world.nowNanos() < misreadUntilNanos ? misreadByNanos : 0);
     misreadUntilNanos = world.nowNanos() + MISREAD_NANOS;
     twins.values().forEach(twin -> checker.allowDelay(twin, jumpNanos));
+    open.values().forEach(sent -> checker.allowDelay(sent, jumpNanos));
   }
 
   void onSent(Event.Sent sent) {
@@ -63,16 +66,19 @@ public final class ClockJumps {
               sent.site());
       twins.put(sent.call(), twin);
       checker.accept(twin);
-      checker.allowDelay(twin, sent.nanos() < misreadUntilNanos ? misreadByNanos : 0);
+      open.put(sent.call(), sent);
+      long allowedNanos = sent.nanos() < misreadUntilNanos ? misreadByNanos : 0;
+      checker.allowDelay(twin, allowedNanos);
+      checker.allowDelay(sent, allowedNanos);
     }
   }
 
   void onEnded(Event.Sent sent, Outcome outcome) {
-    if (!twins.containsKey(sent.call())) {
+    if (open.remove(sent.call()) == null) {
       return;
     }
-    if (outcome == Outcome.REFUSED) {
-      endTwin(sent, false); // Busy means that nothing happened, whatever the clocks do.
+    if (outcome != Outcome.IN_DOUBT) {
+      endTwin(sent, false);
     } else {
       world.after(
           Timings.DEFAULT.answerNanos(), () -> endTwin(sent, sent.nanos() < misreadUntilNanos));

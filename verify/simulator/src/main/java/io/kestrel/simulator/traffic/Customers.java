@@ -169,7 +169,7 @@ public final class Customers {
                 && !a.isDueWithdrawal()
                 && !a.isDueSmsRemoval()
                 && a.profiles().equals(shared)
-                && a.waiting().centres() == centres;
+                && (line == null || a.waiting().centres() == centres);
     if (!of(customer).mayBe(fits, world.nowNanos())) {
       throw violation(
           "RECORD",

@@ -5,7 +5,9 @@ import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.Mme;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.Unchecked;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ways to misjudge which registrations came before a request. */
@@ -45,27 +48,89 @@ class ArrivalTrapsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {A, B, C})
-  void aPurRightAfterItsUlaSucceedsAtAnySite(int site) {
+  @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true"})
+  void aPurRightAfterItsUlaSucceedsAtAnySite(int site, boolean cut) {
     tell(s -> {
+      if (cut) {
+        s.network.cut(A, C);
+        s.run(3000);
+      }
       s.succeed(s.first.register(ALICE, B));
       s.run(5);
       s.succeed(s.first.purge(ALICE, site));
     });
   }
 
-  @Test
-  void ulrsThatWereAnsweredBeforeAnotherWasSentDoNotOvertakeIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {A, B, C})
+  void aPurYieldsToAUlrThatFollowsItAtOnce(int site) {
     tell(s -> {
-      Mme third = s.clients.mmes().getFirst();
-      s.succeed(third.register(ALICE, B));
-      List<Reply> four =
-          IntStream.range(0, 4)
-              .mapToObj(_ -> Unchecked.send(third.port(), B, Unchecked.ulr(third, ALICE)))
-              .toList();
-      four.forEach(s::succeed);
-      s.run(15);
-      s.succeed(s.first.register(ALICE, B));
+      s.succeed(s.first.register(ALICE, A));
+      s.run(500);
+      Unchecked.send(s.first.port(), C, Unchecked.pur(s.first, ALICE));
+      s.run(3);
+      s.runUpTo(40);
+      s.succeed(s.first.register(ALICE, site));
+      s.run(1000);
+      s.assertServedOnlyBy(s.first);
     });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {A, B, C})
+  void ulrsThatWereAnsweredBeforeAnotherWasSentDoNotOvertakeIt(int site) {
+    tell(s -> {
+      s.succeed(third(s).register(ALICE, B));
+      registerFourTimes(s, B);
+      s.succeed(s.first.register(ALICE, site));
+    });
+  }
+
+  @Test
+  void aDelayedUlrDoesNotYieldToOneThatWasAnsweredBeforeItWasSent() {
+    tell(s -> {
+      s.succeed(s.second.register(ALICE, B));
+      s.run(15);
+      s.cluster.hosts(A).forEach(Host::pause);
+      s.cluster.hosts(C).forEach(Host::pause);
+      Reply delayed = s.first.register(ALICE, B);
+      s.run(550);
+      s.heal();
+      s.await(delayed);
+      assertThat(s.cluster.total("updates_refused_straggler_total")).isZero();
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {A, B})
+  void aRestartedOwnerKnowsThatARegistrationIsOld(int site) {
+    tell(s -> {
+      s.succeed(s.second.register(ALICE, B));
+      s.run(75_000);
+      s.restart(A);
+      s.run(15_000);
+      assertThat(s.replica(B).owner()).isEqualTo(A);
+      if (site == A) {
+        s.succeed(s.second.register(BOB, C));
+        s.run(100);
+      }
+      var again = Unchecked.pur(s.second, ALICE).markRetransmitted();
+      assertThat(Unchecked.summary(s.await(Unchecked.send(s.second.port(), site, again))))
+          .isEqualTo("2001");
+      // The closing checks know nothing of that PUR.
+      s.succeed(s.second.register(ALICE, B));
+    });
+  }
+
+  private static void registerFourTimes(Story s, int site) {
+    List<Reply> four =
+        IntStream.range(0, 4)
+            .mapToObj(_ -> Unchecked.send(third(s).port(), site, Unchecked.ulr(third(s), ALICE)))
+            .toList();
+    four.forEach(s::succeed);
+  }
+
+  private static Mme third(Story s) {
+    return s.clients.mmes().getFirst();
   }
 }
