@@ -49,12 +49,12 @@ final class Notices {
     }
     Copy copy = new Copy(shard, link, deliver);
     Host target = copy.target();
-    if (!link.takes(application) || !link.mayDeliver(target.name(), application)) {
+    if (!link.mayDeliver(target.name(), application)) {
       copy.noteMiss();
       drop(shard, deliver);
       return;
     }
-    if (!canSendNow(link, deliver)) {
+    if (!link.takes(application) || !canSendNow(link, deliver)) {
       drop(shard, deliver);
       return;
     }

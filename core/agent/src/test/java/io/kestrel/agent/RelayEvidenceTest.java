@@ -44,6 +44,30 @@ class RelayEvidenceTest {
   }
 
   @Test
+  void ourOwnStopIsNotARelaysFailure() {
+    Rig rig = new Rig();
+    TestPeer relay = rig.open("dra");
+    relay.originHost = FAR;
+    rig.agent.stop(() -> {});
+    rig.deliver(1, relay, 400 * MS, new Notice.Cancel(false));
+    assertThat(rig.told(ToNode.Tried.class)).isEmpty();
+  }
+
+  /** Another connection of the relay may have failed meanwhile, which counts against all. */
+  @Test
+  void theShardsHearOfASuccessAgainEverySecond() {
+    Rig rig = new Rig();
+    TestPeer relay = rig.open("dra");
+    relay.originHost = FAR;
+    for (int i = 0; i < 4; i++) {
+      rig.deliver(1, relay, 400 * MS, new Notice.Cancel(false));
+      relay.write(relay.answer(relay.read(), Result.SUCCESS));
+      rig.advance(600 * MS);
+    }
+    assertThat(rig.told(ToNode.Tried.class)).hasSize(2);
+  }
+
+  @Test
   void aRangeThatHasMovedIsResetInTheNameThatItsMmeHasStored() {
     List<PeerRule> rules = List.of(PeerRule.of("old.epc.example", Role.HSS), Rig.ANYONE);
     var route = new Route("", "00101", "00101", List.of("old.epc.example"));

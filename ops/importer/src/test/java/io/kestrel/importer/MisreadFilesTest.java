@@ -115,6 +115,9 @@ class MisreadFilesTest extends Reading {
         "Cipher: NO_PADDING",
         "Authentication key and PIN are AES encrypted",
         "Everything but the PIN is encrypted",
+        "Sensitive data (incl. PIN, PUK, ADM) encrypted with AES128",
+        "Encrypted: KI1 OPC1 KIC1 KID1",
+        "Encrypted fields: A4KI, ADM1",
         "Ki must be decrypted before loading",
         "Decrypt the keys first",
         "Batch 202701071405: Ki and OPc encrypted with AES",
@@ -215,6 +218,41 @@ class MisreadFilesTest extends Reading {
     List<Row> rows = read(Format.CSV, "imsi,ki,opc,msisdn\n$IMSI,$K,$OPC," + number);
     assertThat(rows).hasOnlyElementsOfType(Row.Good.class);
     assertThat(write(rows).msisdn()).matches("\\+?447700900555");
+  }
+
+  @Test
+  void onlyTheAlgorithmForLteMustBeMilenage() throws IOException {
+    for (String heading :
+        List.of("Authentication algorithm used for 3G/4G: TUAK", "Algo: TUAK (not Milenage)")) {
+      assertThatThrownBy(() -> read(Format.CSV, "# " + heading + "\n" + TABLE))
+          .hasMessageContaining("Milenage");
+    }
+    card(read(Format.CSV, "# Algo_2G: COMP128-1\n" + TABLE));
+  }
+
+  @Test
+  void aSecondHeaderBehindACommentsMarkIsNotPassedOver() {
+    assertThatThrownBy(() -> read(Format.CSV, TABLE + "#imsi,opc,ki\n$IMSI,$OPC,$K"))
+        .hasMessageContaining("line 3");
+    String vendor = "var_Out: IMSI/KI/OPC\n$IMSI $K $OPC\nMARK var_Out: IMSI/OPC/KI\n$IMSI $OPC $K";
+    for (String mark : List.of("*", "#")) {
+      assertThatThrownBy(() -> read(Format.VENDOR, vendor.replace("MARK", mark)))
+          .hasMessageContaining("line 3");
+    }
+  }
+
+  @Test
+  void aNoteOfTwoLinesMayMentionAnIccid() throws IOException {
+    String note = "\"one\nICCID 8944000000000000001, replaced\"";
+    List<Row> rows = read(Format.CSV, "imsi,ki,opc,note\n$IMSI,$K,$OPC," + note);
+    assertThat(rows).singleElement().isInstanceOf(Row.Good.class);
+  }
+
+  @Test
+  void aDamagedFirstRowOfSrsranIsNamed() throws IOException {
+    assertThat(read(Format.SRSRAN, "ue1,mil,1.01E+12,,opc,,8000,1234,7,dynamic"))
+        .singleElement()
+        .isInstanceOf(Row.Bad.class);
   }
 
   private static SubscriberWrite write(List<Row> rows) {

@@ -128,6 +128,7 @@ public final class PeerLink implements Peer.Handler {
     Role role = Handler.roleFor(application);
     PeerRule rule = opened().origin.rule();
     return rule.has(role)
+        && opened().remote.applications().contains(application)
         && (host.equalsIgnoreCase(host())
             || (origins.mayCarry(rule, opened().description.tls(), host)
                 && origins.ruleFor(host, rule).has(role)));

@@ -11,7 +11,7 @@ public final class RelayRecord {
   /** Failures come in bursts, and each report goes to every shard. */
   private static final long REPORT_GAP_NANOS = 1_000_000_000L;
 
-  private record Last(boolean reached, long nanos) {}
+  private record Last(boolean reached, long nanos, long reportedNanos) {}
 
   private final Map<Long, Last> hosts = new HashMap<>();
   private final NodeClient client;
@@ -22,32 +22,33 @@ public final class RelayRecord {
     this.connection = connection;
   }
 
-  /** The host itself has answered through this connection. */
+  /** The host has answered. That is told again, since another connection may have failed since. */
   public void onReached(long hostKey) {
-    Last last = note(hostKey, true);
-    if (!last.reached) {
-      client.tried(connection, hostKey, true);
+    Last last = hosts.get(hostKey);
+    if (last != null && last.reached && !isDue(last)) {
+      hosts.put(hostKey, new Last(true, client.nowNanos(), last.reportedNanos));
+    } else {
+      report(hostKey, true);
     }
   }
 
   /** A request of this time did not get the host's answer. An answer since then outweighs that. */
   public void onMissed(long hostKey, long sentNanos) {
     Last last = hosts.get(hostKey);
-    if (last == null
-        || (last.reached
-            ? sentNanos - last.nanos >= 0
-            : client.nowNanos() - last.nanos >= REPORT_GAP_NANOS)) {
-      note(hostKey, false);
-      client.tried(connection, hostKey, false);
+    if (last == null || (last.reached ? sentNanos - last.nanos >= 0 : isDue(last))) {
+      report(hostKey, false);
     }
   }
 
-  /** Returns the earlier news. With none, another connection of this relay may have failed. */
-  private Last note(long hostKey, boolean reached) {
+  private boolean isDue(Last last) {
+    return client.nowNanos() - last.reportedNanos >= REPORT_GAP_NANOS;
+  }
+
+  private void report(long hostKey, boolean reached) {
     if (hosts.size() > MAX_HOSTS) {
       hosts.clear();
     }
-    Last last = hosts.put(hostKey, new Last(reached, client.nowNanos()));
-    return last == null ? new Last(false, 0) : last;
+    hosts.put(hostKey, new Last(reached, client.nowNanos(), client.nowNanos()));
+    client.tried(connection, hostKey, reached);
   }
 }

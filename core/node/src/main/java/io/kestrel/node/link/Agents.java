@@ -24,6 +24,12 @@ public final class Agents {
   /** The bound on what is remembered of relays. Forgetting costs only some copies in vain. */
   private static final int MAX_REMEMBERED = 4096;
 
+  /** How long a host may take to reconnect, before a relay that never carried it is tried. */
+  private static final long RETURN_NANOS = 5_000_000_000L;
+
+  /** The peer that led to a host, and when its connection ended. */
+  private record Departure(long peerKey, long nanos) {}
+
   private final class Agent {
     final Link link;
     final PeerClock clock = new PeerClock();
@@ -110,6 +116,7 @@ public final class Agents {
   /** The peers that have carried other hosts, and so may lead anywhere after a reconnection. */
   private final LongHashSet relays = new LongHashSet();
 
+  private final Long2ObjectHashMap<Departure> departures = new Long2ObjectHashMap<>();
   private long linksOpened;
   private long lastMiss;
 
@@ -228,6 +235,19 @@ public final class Agents {
     if (seen != null && !seen.hasMissed(hostKey)) {
       return seen;
     }
+    Departure left = seen == null ? departures.get(hostKey) : null;
+    if (left != null) {
+      List<Route> same =
+          routesWith(left.peerKey).stream()
+              .filter(route -> route.hostKeys.contains(ToNode.Reaches.ANY_HOST))
+              .toList();
+      Route again = pick(same, hostKey, attempt);
+      if (again == null
+          ? context.nanosSince(left.nanos) < RETURN_NANOS
+          : !again.hasMissed(hostKey)) {
+        return again;
+      }
+    }
     Route any = pick(ToNode.Reaches.ANY_HOST, hostKey, attempt);
     return seen == null || (any != null && any.doubt(hostKey) < seen.doubt(hostKey)) ? any : seen;
   }
@@ -249,7 +269,10 @@ public final class Agents {
   }
 
   private @Nullable Route pick(long listedUnder, long hostKey, int attempt) {
-    List<Route> routes = byHost.getOrDefault(listedUnder, List.of());
+    return pick(byHost.getOrDefault(listedUnder, List.of()), hostKey, attempt);
+  }
+
+  private static @Nullable Route pick(List<Route> routes, long hostKey, int attempt) {
     Route best = null;
     for (int i = 0; i < routes.size(); i++) {
       Route route = routes.get((attempt + i) % routes.size());
@@ -289,7 +312,12 @@ public final class Agents {
     byConnection.remove(route.connection);
     byId.remove(route.id);
     route.agent.routes.remove(route);
+    if (departures.size() > MAX_REMEMBERED) {
+      departures.clear();
+    }
+    var departure = new Departure(route.peerKey, context.nowNanos());
     route.hostKeys.forEachLong(hostKey -> {
+      departures.put(hostKey, departure);
       List<Route> routes = byHost.get(hostKey);
       routes.remove(route);
       if (routes.isEmpty()) {

@@ -78,11 +78,15 @@ public final class Backlog {
         if (context.nanosSince(queue.claimedNanos) > MEMORY_NANOS) {
           each.remove();
         }
-      } else if (agents.toward(queue.hostKey, 0) == null) {
+        continue;
+      }
+      Agents.Route way = agents.toward(queue.hostKey, 0);
+      if (way == null) {
         queue.absentNanos = context.nowNanos();
       } else if (context.nanosSince(queue.absentNanos) >= RETURN_NANOS) {
         boolean probeDue = context.nanosSince(queue.claimedNanos) >= PROBE_NANOS;
-        claim(queue, !queue.failing ? CLAIMS_PER_TICK : probeDue ? 1 : 0);
+        boolean sound = !queue.failing && !way.hasMissed(queue.hostKey);
+        claim(queue, sound ? CLAIMS_PER_TICK : probeDue ? 1 : 0);
       }
     }
   }

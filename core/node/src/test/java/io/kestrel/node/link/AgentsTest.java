@@ -20,10 +20,10 @@ class AgentsTest implements Link {
   private static final long DRA1 = 101;
   private static final long DRA2 = 102;
 
-  private final Agents agents =
-      new Agents(
-          new Context(
-              new Endpoint(Endpoint.Role.NODE, 0, 1, 0), Timings.DEFAULT, new SplittableRandom(1)));
+  private final Context context =
+      new Context(
+          new Endpoint(Endpoint.Role.NODE, 0, 1, 0), Timings.DEFAULT, new SplittableRandom(1));
+  private final Agents agents = new Agents(context);
 
   @BeforeEach
   void open() {
@@ -66,6 +66,28 @@ class AgentsTest implements Link {
     assertThat(agents.toward(MME, 0)).isNull();
     connect(4, DRA1, MAY_RELAY);
     assertThat(agents.toward(MME, 0)).isEqualTo(route(4));
+  }
+
+  @Test
+  void aHostThatHasJustLeftMayReturnBeforeAStrangeRelayIsTried() {
+    connect(1, MME);
+    connect(2, DRA2, ANY_HOST);
+    agents.onDisconnected(1);
+    assertThat(agents.toward(MME, 0)).isNull();
+    context.setTime(5_000_000_000L);
+    assertThat(agents.toward(MME, 0)).isEqualTo(route(2));
+  }
+
+  @Test
+  void theRelayThatLastCarriedAHostComesBeforeAStrangeOne() {
+    connect(1, DRA1, ANY_HOST);
+    connect(2, DRA2, ANY_HOST);
+    connect(3, DRA1, ANY_HOST, MME);
+    agents.onDisconnected(3);
+    assertThat(agents.toward(MME, 0)).isEqualTo(route(1));
+    assertThat(agents.toward(MME, 1)).isEqualTo(route(1));
+    agents.onTried(new ToNode.Tried(1, MME, false));
+    assertThat(agents.toward(MME, 0)).isEqualTo(route(2));
   }
 
   private void connect(long connection, long... hostKeys) {

@@ -36,11 +36,22 @@ final class CsvReader implements RowReader {
         change(Header.find(text, header));
       } else if (row != null) {
         return signs.onRow(row, line.text());
+      } else if (isOtherHeaderInAComment(line)) {
+        throw new IOException(
+            "line %d names other columns, but is a comment: remove its mark, or the line"
+                .formatted(line.number()));
       } else {
         text.skip(line);
       }
     }
     return null;
+  }
+
+  private boolean isOtherHeaderInAComment(Text.Line line) {
+    List<String> cells = Text.cells(line.text().replaceFirst("\\s*#+\\s*", ""), header.separator());
+    return cells.size() == header.cells().size()
+        && Columns.isHeader(cells)
+        && !cells.equals(header.cells());
   }
 
   private Row read(Text.Line line) throws IOException {

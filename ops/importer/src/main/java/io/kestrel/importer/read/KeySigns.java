@@ -36,9 +36,12 @@ final class KeySigns {
   private static final Pattern OTHER_SECRET =
       Pattern.compile("\\b(ota|kic|kid|kik|pin|puk|adm|scp)[0-9]*\\b( (transport )?keys?\\b)?");
 
-  private static final Pattern OUR_SECRET =
+  /** Words that tell how those are protected. Any other may name our keys as well. */
+  private static final Pattern HOW =
       Pattern.compile(
-          "\\b(e?ki|k|e?opc?|keys?|all|auth\\w*|secrets?|every\\w*|others?|rest|but|except)\\b");
+          "\\b(transport|alg\\w*|enc(r[yi]pt\\w*)?|c[iy]pher\\w*|wrapp\\w*|index|idx|num|number|no|id|label"
+              + "|name|ref|version|method|mode|kcv|aes[0-9]*|3?des3?|tdes|cbc|ecb|yes|true"
+              + "|is|are|and|the|with|by|under|[0-9]\\p{XDigit}*)\\b");
 
   /** What the name of a setting is made of. Any other word may say that the keys are encrypted. */
   private static final String SETTING =
@@ -63,7 +66,9 @@ final class KeySigns {
               + ")[\"\\s,;|*]*+|\\W*+transport[\\w ]{0,30}[:=][\\s,;]*+");
 
   private static final Pattern OTHER_ALGORITHM =
-      Pattern.compile("\\b(alg|auth)\\w* (\\w+ ){0,2}(tuak|xor|comp ?128)");
+      Pattern.compile("\\b(alg|auth).*\\b(tuak|xor|comp ?128)");
+  private static final Pattern FOR_GSM_ALONE =
+      Pattern.compile("(?!.*\\b([345]g|lte|umts|usim)\\b).*\\b(2g|gsm)\\b.*");
   private static final Pattern CARD_DATA = Pattern.compile("\\p{XDigit}{12,}");
   private static final Pattern KEY = Pattern.compile("\\p{XDigit}{24}");
   private static final int MAX_SETTING_CHARS = 15;
@@ -82,14 +87,16 @@ final class KeySigns {
     String words = NO_SIGN.matcher(words(text)).replaceAll("");
     String rest = OTHER_SECRET.matcher(words).replaceAll("");
     return ENCRYPTION.matcher(words).find()
-        && (rest.equals(words) || OUR_SECRET.matcher(rest).find());
+        && (rest.equals(words) || !HOW.matcher(rest).replaceAll("").isBlank());
   }
 
   /** Whether the text, as in {@code Algo: TUAK}, says that the cards do not run Milenage. */
   static boolean namesOtherAlgorithm(String text) {
     // srsRAN's stock comment lists the choices.
-    String words = words(text).replace("valid algorithms", "");
-    return OTHER_ALGORITHM.matcher(words).find() && !words.matches(".*\\bmil(enage)?\\b.*");
+    String words = words(text).replaceAll("valid algorithms.*|not milenage", "");
+    return OTHER_ALGORITHM.matcher(words).find()
+        && !FOR_GSM_ALONE.matcher(words).matches()
+        && !words.matches(".*\\bmil(enage)?\\b.*");
   }
 
   /** Whether the line has an IMSI or a key, as a row does even when it is damaged. */

@@ -41,6 +41,7 @@ final class SrsranReader implements RowReader {
   private static final List<Cell> LEFT_OUT = List.of(Cell.AUTH, Cell.SQN);
 
   private static final Pattern IP_ALLOC = Pattern.compile("(?i)dynamic|([0-9]+\\.){3}[0-9]+");
+  private static final Pattern DAMAGED_IMSI = Pattern.compile("[0-9][eE]\\+1[0-9]");
   private static final int MAX_QCI = 254;
 
   private final Text text;
@@ -67,13 +68,17 @@ final class SrsranReader implements RowReader {
   /** Skips titles and headers above the first card, and comments that a spreadsheet has quoted. */
   private Text.@Nullable Line nextRecord() throws IOException {
     for (Text.Line line; (line = text.readUncommented()) != null; ) {
-      if (!line.text().startsWith("\"#") && (cardsBegan || KeySigns.hasCardData(line.text()))) {
+      if (!line.text().startsWith("\"#") && (cardsBegan || isRow(line.text()))) {
         cardsBegan = true;
         return line;
       }
       text.skip(line);
     }
     return null;
+  }
+
+  private static boolean isRow(String line) {
+    return KeySigns.hasCardData(line) || DAMAGED_IMSI.matcher(line).find();
   }
 
   private static List<String> cells(String record) {

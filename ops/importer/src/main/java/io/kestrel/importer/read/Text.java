@@ -12,6 +12,7 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -26,6 +27,7 @@ final class Text {
   static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|', BLANKS);
 
   private static final int MAX_RECORD_CHARS = 64 * 1024;
+  private static final Pattern BARE_NUMBER = Pattern.compile("\\W*\\p{XDigit}{12,}\\s*");
   private static final Pattern BLANK_RUN = Pattern.compile("\\s+");
   private static final Pattern EMPTY_ROW = Pattern.compile("[\",;\t| ]*");
   private static final CsvFactory CSV = new CsvFactory().enable(CsvParser.Feature.TRIM_SPACES);
@@ -113,7 +115,10 @@ final class Text {
   }
 
   private static boolean isRowLike(String text, char separator) {
-    return text.indexOf(separator) >= 0 && KeySigns.hasCardData(text);
+    return text.indexOf(separator) >= 0
+        && (KeySigns.isCard(text)
+            || Arrays.stream(text.split("[\n\"" + separator + "]", -1))
+                .anyMatch(cell -> BARE_NUMBER.matcher(cell).matches()));
   }
 
   private @Nullable Line readAny() throws IOException {

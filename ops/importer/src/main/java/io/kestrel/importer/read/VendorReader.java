@@ -41,16 +41,16 @@ final class VendorReader implements RowReader {
 
   @Override
   public @Nullable Row next() throws IOException {
-    for (Text.Line line; (line = text.readUncommented()) != null; ) {
-      if (line.text().stripLeading().startsWith("*")) {
+    for (Text.Line line; (line = text.read()) != null; ) {
+      if (isVarOut(line)) {
+        throw new IOException(
+            "line " + line.number() + " begins a second batch: import each batch by itself");
+      }
+      if (line.isComment() || line.text().stripLeading().startsWith("*")) {
         text.skip(line);
         continue;
       }
       Row row = columns.read(line.number(), Text.cells(line.text(), Text.BLANKS));
-      if (row instanceof Row.Bad && isVarOut(line)) {
-        throw new IOException(
-            "line " + line.number() + " begins a second batch: import each batch by itself");
-      }
       rows++;
       return signs.onRow(row, line.text());
     }

@@ -1,6 +1,7 @@
 package io.kestrel.simulator.traffic;
 
 import io.kestrel.check.TestSubscribers;
+import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
@@ -76,6 +77,11 @@ public final class Unchecked {
   /** Has a relay sit on the messages of one command. */
   public static void delay(Port relay, Command command, long nanos) {
     relay.setDelays(message -> message.command() == command ? nanos : 0);
+  }
+
+  /** Connects a proxy that offers S6c alone. */
+  public static Port connectSmsProxy(World world, List<AgentHost> agents) {
+    return new Port(world, "proxy." + Mme.host(0).split("\\.", 2)[1], Application.S6C.id(), agents);
   }
 
   /** Connects a relay that has nobody behind it. */

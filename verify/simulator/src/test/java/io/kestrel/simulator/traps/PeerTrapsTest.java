@@ -9,14 +9,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.node.Tuning;
 import io.kestrel.simulator.traffic.Port;
 import io.kestrel.simulator.traffic.Unchecked;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Peers that fail over late, throttle us, or die behind a relay. */
 class PeerTrapsTest {
+  private static final int PHONES = 60;
+
   @Test
   void aRetransmittedPurDoesNotPurgeALaterRegistration() {
     tell(s -> {
@@ -114,6 +119,37 @@ class PeerTrapsTest {
       assertThat(s.cluster.total("notices_sent_total") - sent).isBetween(1L, 3L);
       s.first.port().setAway(false);
     });
+  }
+
+  @Test
+  void anSmsProxyDrawsOnlyProbesOfAnAbsentMmesCancels() {
+    tell(1, Tuning.DEFAULT, PHONES, s -> assertThat(claimsBesideAnSmsProxy(s)).isBetween(1L, 35L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A relay that cannot carry a notice counts as a way for it",
+      withExceptions = AssertionError.class)
+  void anSmsProxyDrawsNoneOfAnAbsentMmesCancels() {
+    tell(1, Tuning.DEFAULT, PHONES, s -> assertThat(claimsBesideAnSmsProxy(s)).isZero());
+  }
+
+  /** In ten seconds, while an MME is away and owed the cancels of all subscribers. */
+  private static long claimsBesideAnSmsProxy(Story s) {
+    Port proxy = Unchecked.connectSmsProxy(s.world, s.cluster.agents());
+    s.run(1000);
+    send(s, proxy, A, Unchecked.srr(ALICE));
+    IntStream.range(ALICE, PHONES).forEach(phone -> s.succeed(s.first.register(phone, A)));
+    s.run(3000);
+    s.first.port().setAway(true);
+    s.run(500);
+    IntStream.range(ALICE, PHONES).forEach(phone -> s.succeed(s.second.register(phone, B)));
+    s.run(15_000);
+    long before = s.cluster.total("notices_claimed_total");
+    s.run(10_000);
+    long claims = s.cluster.total("notices_claimed_total") - before;
+    s.first.port().setAway(false);
+    return claims;
   }
 
   private static String route(Story s) {
