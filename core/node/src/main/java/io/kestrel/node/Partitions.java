@@ -100,7 +100,7 @@ final class Partitions implements Replay {
   void tick() {
     for (int i = hosted.size() - 1; i >= 0; i--) {
       Partition partition = hosted.get(i);
-      if (partition.isSuperseded()) {
+      if (partition.isSuperseded() || isReplacedWhileApart(partition)) {
         drop(partition);
       } else {
         partition.tick();
@@ -125,10 +125,10 @@ final class Partitions implements Replay {
     for (int id = 0; id < byId.length; id++) {
       if (byId[id] == null && shard.placement.isHere(id) && !shard.stopping) {
         Neighbour holder = shard.placement.siblingWith(id);
-        if (holder != null && moves++ < MAX_MOVES) {
-          holder.send(new ToShard.Want(id));
-        } else if (shard.placement.isVacant(id)) {
+        if (shard.placement.isVacant(id)) {
           create(id).start(false);
+        } else if (holder != null && moves++ < MAX_MOVES) {
+          holder.send(new ToShard.Want(id));
         }
       }
     }
@@ -180,6 +180,13 @@ final class Partitions implements Replay {
     if (kind == RecordKind.CREATE) {
       add(new Partition(id, shard, before));
     }
+  }
+
+  /** A full disk's replica hears no other site, so only its sibling can tell it. */
+  private boolean isReplacedWhileApart(Partition partition) {
+    return partition.isApart()
+        && !shard.placement.isHere(partition.id())
+        && shard.neighbours.servesAt(shard.context.site(), partition.id());
   }
 
   /** Whether the other sites have given this shard all that it should hold, with none waived. */

@@ -47,12 +47,14 @@ final class Placement {
   }
 
   /**
-   * Whether no other shard of this site can have a copy that is needed. One that is not heard may,
-   * unless the site is suspended: every change is then on both other disks.
+   * Whether no other shard of this site can have a copy that is needed. One that is not heard, or
+   * that cannot write and so cannot hand over, may, unless the site is suspended: every change is
+   * then on both other disks.
    */
   boolean isVacant(int partition) {
+    Neighbour holder = siblingWith(partition);
     return isOnNoSibling(partition)
-        || (siblingWith(partition) == null && neighbours.haveSuspendedUs(partition));
+        || ((holder == null || !holder.canWrite()) && neighbours.haveSuspendedUs(partition));
   }
 
   /** Whether every other shard of this site has said that it lacks the partition. */

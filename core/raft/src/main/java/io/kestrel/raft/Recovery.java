@@ -61,7 +61,7 @@ final class Recovery {
   }
 
   void inherit(Bequest left) {
-    if (asking) {
+    if (hardState.hasRecoveryNote()) {
       bequest = left;
       peers.sites.forEach(site -> learn(site, left.generations().get(site)));
     }
@@ -75,7 +75,7 @@ final class Recovery {
   /** Whether a log has everything that this replica may once have acknowledged. */
   boolean allowsVoteFor(Position last) {
     for (Message.Report report : reports) {
-      if (report != null && hardState.hasRecoveryNote() && !last.reaches(report.last())) {
+      if (report != null && isBoundByReports() && !last.reaches(report.last())) {
         return false;
       }
     }
@@ -210,10 +210,18 @@ final class Recovery {
     return bequest != null && bequest.generations().get(peers.self) == formerGeneration;
   }
 
+  /**
+   * A report only bounds what the former self acknowledged, and may name entries that die with its
+   * sender. An heir knows it exactly.
+   */
+  private boolean isBoundByReports() {
+    return hardState.hasRecoveryNote() && !isHeir();
+  }
+
   private boolean hasBestLog(int site) {
     Message.Report report = reports[site];
     Message.Report other = reports[peers.third(site)];
-    return hardState.hasRecoveryNote()
+    return isBoundByReports()
         && report != null
         && !hardState.log.last().reaches(report.last())
         && (other == null || !other.last().reaches(report.last()));

@@ -56,6 +56,7 @@ public final class GroupCommit {
   /** When the last flush that has ended began. */
   private long provenNanos;
 
+  private long lastFlushNanos;
   private long meanFlushNanos;
   private long totalBytes;
 
@@ -129,8 +130,9 @@ public final class GroupCommit {
     return totalBytes;
   }
 
+  /** A flush that outlasts every call is of no use, even though it ends. */
   public boolean canWrite() {
-    return !isFull() && !isHung();
+    return !isFull() && !isHung() && lastFlushNanos < context.timings.callNanos();
   }
 
   public boolean isStalled() {
@@ -188,6 +190,7 @@ public final class GroupCommit {
               (Math.min(context.nanosSince(sealedNanos), context.timings.stallNanos())
                       - meanFlushNanos)
                   / 8;
+          lastFlushNanos = context.nanosSince(sealedNanos);
           provenNanos = sealedNanos;
           flushing = false;
 

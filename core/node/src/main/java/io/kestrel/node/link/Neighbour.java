@@ -68,6 +68,11 @@ public final class Neighbour {
     }
   }
 
+  /** Whether its disk takes changes, by its last heartbeat. */
+  public boolean canWrite() {
+    return canWrite;
+  }
+
   public boolean isWritable() {
     return link.isWritable();
   }

@@ -5,6 +5,7 @@ import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.node.Tuning;
@@ -44,6 +45,31 @@ class MoveTrapsTest {
       s.run(2500);
       s.succeed(s.first.register(ALICE, A + B - lost));
     });
+  }
+
+  /** The owner's report to the new replica names entries that it will never send. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOtherTwoSitesGoOnWhenABusyOwnerFailsAfterItsReport(boolean onlyItsDisk) {
+    tell(
+        1,
+        Tuning.DEFAULT,
+        SUBSCRIBERS,
+        s -> {
+          beginMove(s);
+          awaitRelease(s);
+          s.node(A).setSlow(40 * MS);
+          for (int subscriber = ALICE + 1; s.replica(C).term() == 0; subscriber++) {
+            s.first.register(subscriber, A);
+            s.run(10);
+          }
+          s.node(A).setSlow(8000 * MS);
+          if (!onlyItsDisk) {
+            s.cluster.hosts(A).forEach(Host::pause);
+          }
+          s.run(4000);
+          s.succeed(s.first.register(ALICE, B));
+        });
   }
 
   /** The simulation's checker fails the story if an acknowledged registration is missing. */

@@ -9,6 +9,8 @@ import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.simulator.cluster.NodeHost;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +39,48 @@ class SickSiteTest {
           s.node(C).setSlow(0);
           s.run(20_000); // The flush that hangs must end first.
           assertThat(s.replica(B).suspendedSites()).isZero();
+        });
+  }
+
+  @Test
+  void aDiskIsSuspendedThoughAFlushEndsNowAndThen() {
+    tell(
+        1,
+        IMPATIENT,
+        s -> {
+          s.node(C).setSlow(3200 * MS);
+          for (int round = 0; round < 10; round++) {
+            s.succeed(s.first.register(ALICE, A));
+            s.run(500);
+          }
+          assertThat(s.replica(B).suspendedSites()).isEqualTo(1 << C);
+          s.node(C).setSlow(0);
+          s.run(4000);
+          assertThat(s.replica(B).suspendedSites()).isZero();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAddedNodeTakesOverFromOneThatCannotWrite(boolean hung) {
+    tell(
+        1,
+        IMPATIENT,
+        s -> {
+          NodeHost sick = s.node(C);
+          sick.setFull(!hung);
+          sick.setSlow(hung ? 12_000 * MS : 0);
+          s.succeed(s.first.register(ALICE, A));
+          s.run(500);
+          NodeHost added = s.cluster.addNode(C);
+          s.cluster.markLeaving(sick);
+          s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+          added.start();
+          s.run(6000);
+          assertThat(s.cluster.replica(C, 0).map(ReplicaStatus::readiness))
+              .contains(Readiness.SERVING);
+          assertThat(sick.status().getFirst().replicas()).isEmpty();
+          sick.setFull(false);
         });
   }
 
