@@ -116,6 +116,9 @@ final class Partitions implements Replay {
       keyChanged = false;
       store.deleteAside();
     }
+    if (shard.log.needsProbe()) {
+      RecordKind.FILLER.write(0, NOTHING, shard.log);
+    }
     checkpoints.tick();
   }
 

@@ -130,9 +130,13 @@ public final class GroupCommit {
     return totalBytes;
   }
 
-  /** A flush that outlasts every call is of no use, even though it ends. */
   public boolean canWrite() {
-    return !isFull() && !isHung() && lastFlushNanos < context.timings.callNanos();
+    return !isFull() && !isHung() && !isCrawling();
+  }
+
+  /** Whether the disk is idle, and only another flush can show that it is well again. */
+  public boolean needsProbe() {
+    return isCrawling() && !flushing && isAtBoundary();
   }
 
   public boolean isStalled() {
@@ -196,6 +200,11 @@ public final class GroupCommit {
 
           finish(batch);
         });
+  }
+
+  /** A flush that outlasts every call is of no use, even though it ends. */
+  private boolean isCrawling() {
+    return lastFlushNanos >= context.timings.callNanos();
   }
 
   private boolean isHung() {
