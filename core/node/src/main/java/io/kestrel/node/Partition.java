@@ -48,6 +48,8 @@ final class Partition implements Checkpoints.Subject {
   private Checkpoints.Mark mark;
   private ToShard.Hosting announced;
   private Phase phase = Phase.RECOVERING;
+
+  // In listening time: our own pause cuts nobody off.
   private long ownedNanos;
   private long inTouchNanos;
 
@@ -83,7 +85,7 @@ final class Partition implements Checkpoints.Subject {
       enter(Phase.RUNNING);
     }
 
-    ownedNanos = context.nowNanos() - context.timings.callNanos();
+    ownedNanos = context.listenedNanos() - context.timings.callNanos();
     inTouchNanos = ownedNanos;
     announce(hosting());
   }
@@ -262,11 +264,11 @@ final class Partition implements Checkpoints.Subject {
   private void watchOwner() {
     boolean owned = replica.owner() != Replica.NO_OWNER;
     if (owned) {
-      ownedNanos = context.nowNanos();
+      ownedNanos = context.listenedNanos();
     }
     boolean inTouch = shard.neighbours.reachesAnotherSite(id);
     if (inTouch) {
-      inTouchNanos = context.nowNanos();
+      inTouchNanos = context.listenedNanos();
     }
     log.setRefusing(!owned && (isCutOff() || isApart()));
     log.setBetterElsewhere(isLagging() && shard.neighbours.anotherSiteServes(id));
@@ -282,7 +284,7 @@ final class Partition implements Checkpoints.Subject {
   }
 
   private boolean isCutOff() {
-    return context.nanosSince(inTouchNanos)
+    return context.listenedNanos() - inTouchNanos
         > context.timings.electionNanos() - context.timings.suspectNanos();
   }
 
@@ -299,7 +301,7 @@ final class Partition implements Checkpoints.Subject {
     if (phase != Phase.RUNNING) {
       return Readiness.RECOVERING;
     }
-    boolean ownerless = context.nanosSince(ownedNanos) >= context.timings.callNanos();
+    boolean ownerless = context.listenedNanos() - ownedNanos >= context.timings.callNanos();
     // Until it has once been current, it could neither send a copy nor disown it.
     boolean unready = isCutOff() || ownerless || isLagging() || !log.wasEverCurrent();
     return unready ? Readiness.ISOLATED : Readiness.SERVING;

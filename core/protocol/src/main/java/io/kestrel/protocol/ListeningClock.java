@@ -11,7 +11,7 @@ public final class ListeningClock {
     turnNanos = nowNanos;
   }
 
-  long nanos() {
+  public long nanos() {
     return listenedNanos;
   }
 }

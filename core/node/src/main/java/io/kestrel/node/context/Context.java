@@ -40,6 +40,11 @@ public final class Context {
     listening.advance(nanos);
   }
 
+  /** A time that stands still while this thread is paused. */
+  public long listenedNanos() {
+    return listening.nanos();
+  }
+
   public Contact newContact() {
     return new Contact(listening, timings);
   }

@@ -203,6 +203,7 @@ paths:
       description: Both other sites must agree. 409 means that nothing was done, and 503 that the outcome is partly unknown.
       parameters:
         - {name: confirm, in: query, required: true, description: The site's name, schema: {type: string}}
+        - {name: acceptLoss, in: query, description: Go on although another site has lost a disk, schema: {type: boolean}}
       responses:
         "200": {description: Done}
         default: {$ref: "#/components/responses/Error"}

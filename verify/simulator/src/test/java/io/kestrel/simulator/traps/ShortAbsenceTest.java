@@ -1,0 +1,37 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.tell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Readiness;
+import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.traffic.Reply;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that is back after a moment costs no request. */
+class ShortAbsenceTest {
+  @ParameterizedTest
+  @ValueSource(ints = {A, B})
+  void aSiteThatHasPausedDoesNotTakeItselfForCutOff(int site) {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, site));
+      for (int pause = 0; pause < 20; pause++) { // Only some begin with the queued heartbeats.
+        Reply underWay = s.query(site);
+        s.run(10);
+        s.cluster.hosts(site).forEach(Host::pause);
+        s.run(700);
+        s.cluster.hosts(site).forEach(Host::resume);
+        for (int millis = 0; millis < 50; millis++) {
+          s.run(1);
+          assertThat(s.replica(site).readiness()).isEqualTo(Readiness.SERVING);
+        }
+        s.succeed(underWay);
+        s.run(7000); // Ownership returns.
+      }
+    });
+  }
+}
