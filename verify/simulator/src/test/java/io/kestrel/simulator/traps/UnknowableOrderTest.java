@@ -89,6 +89,7 @@ class UnknowableOrderTest {
       Port relay = Unchecked.connectRelay(s.world, List.of(s.agent(A)));
       Unchecked.listen(s.first, relay, new ArrayList<>());
       Unchecked.delay(relay, Command.CANCEL_LOCATION, 40 * SECOND);
+      s.run(500);
       s.succeed(Unchecked.send(relay, A, Unchecked.ulr(s.first, ALICE)));
       s.succeed(s.second.register(ALICE, B));
       s.run(1000);
