@@ -33,6 +33,7 @@ final class Dispatcher {
       new PriorityQueue<>((one, other) -> Long.signum(one.untilNanos - other.untilNanos));
 
   private long lastRetryNanos;
+  private boolean closed;
 
   Dispatcher(Timings timings, Function<Call, @Nullable ShardLink> router) {
     this.timings = timings;
@@ -42,7 +43,7 @@ final class Dispatcher {
   void start(Call call, long nowNanos) {
     call.deadlineNanos = nowNanos + timings.callNanos() + 2 * timings.roundTripNanos();
     calls.add(call);
-    if (calls.size() > MAX_CALLS) {
+    if (closed || calls.size() > MAX_CALLS) {
       enqueue(refused, call);
     } else {
       attempt(call, nowNanos);
@@ -95,6 +96,10 @@ final class Dispatcher {
       }
       finish(late, late.honest(BUSY));
     }
+  }
+
+  void close() {
+    closed = true;
   }
 
   int inFlight() {

@@ -129,6 +129,11 @@ public final class NodeClient implements Core {
     return replicas.isAnyServing();
   }
 
+  /** Each call from now on is BUSY. Those under way go on to their answers. */
+  public void refuseNewCalls() {
+    dispatcher.close();
+  }
+
   public int inFlight() {
     return dispatcher.inFlight();
   }

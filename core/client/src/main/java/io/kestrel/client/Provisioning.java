@@ -38,9 +38,9 @@ public final class Provisioning {
     new Put(subscriber, ifVersion, done).begin();
   }
 
-  /** An unconditional {@link #put} that saves a round trip if the IMSI was never seen. */
+  /** A {@link #put} on {@link #ABSENT} that saves a round trip if the IMSI was never seen. */
   public void putLikelyNew(Subscriber subscriber, Consumer<Answer> done) {
-    new Put(subscriber, OptionalInt.empty(), done).writeOn(0, false);
+    new Put(subscriber, OptionalInt.of(ABSENT), done).writeOn(0, false);
   }
 
   /** The answer is {@link Answer.Done} or a refusal: USER_UNKNOWN, CONFLICT or a transient one. */

@@ -51,12 +51,12 @@ class ProvisioningTest {
   }
 
   @Test
-  void aLikelyNewSubscriberTakesTwoCallsAndAnOldOneStillWorks() {
+  void aLikelyNewSubscriberTakesTwoCallsAndAnOldOneIsLeftAlone() {
     world.provisioning.putLikelyNew(subscriber(1, 100), world.answers::add);
     assertThat(world.settle()).isEqualTo(new Answer.Stored(1, true));
     assertThat(world.served).isEqualTo(2);
     world.provisioning.putLikelyNew(subscriber(1, 100), world.answers::add);
-    assertThat(world.settle()).isEqualTo(new Answer.Stored(2, false));
+    assertThat(world.settle()).isEqualTo(CONFLICT.answer());
   }
 
   @Test

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -70,6 +72,25 @@ public final class Json {
 
   public static <T> T parse(byte[] bytes, Class<T> type) {
     return parse(bytes, 0, bytes.length, type);
+  }
+
+  /** For a change of some fields, where null could mean "keep it" or "remove it" (RFC 7396). */
+  public static <T> T parseWithoutNulls(byte[] bytes, int offset, int length, Class<T> type) {
+    T value = parse(bytes, offset, length, type);
+    try (JsonParser fields = MAPPER.createParser(bytes, offset, length)) {
+      fields.nextToken();
+      for (String name; (name = fields.nextFieldName()) != null; fields.skipChildren()) {
+        if (fields.nextToken() == JsonToken.VALUE_NULL) {
+          throw ApiException.invalid(
+              printable(name)
+                  + " is null: leave a field out to keep it. To remove them, give \"\" for msisdn"
+                  + " and {} for staticAddresses");
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return value;
   }
 
   public static byte[] bytes(Object value) {

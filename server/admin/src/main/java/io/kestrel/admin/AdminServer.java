@@ -1,5 +1,7 @@
 package io.kestrel.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
 import io.javalin.json.JavalinJackson;
@@ -9,6 +11,7 @@ import io.kestrel.admin.access.Token;
 import io.kestrel.admin.access.TokenCheck;
 import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.provision.Condition;
 import io.kestrel.admin.watch.AgentCounts;
 import io.kestrel.admin.watch.Metrics;
 import io.kestrel.admin.watch.Pulse;
@@ -26,6 +29,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP server. Each request has a virtual thread, which waits for the nodes' answers. */
 public final class AdminServer implements AutoCloseable {
@@ -43,6 +47,7 @@ public final class AdminServer implements AutoCloseable {
   private final Optional<SslContextFactory.Server> tls;
   private final Javalin http;
   private final AtomicReference<Optional<Path>> backupKey;
+  private @Nullable Drain drain;
 
   /**
    * Starts to listen.
@@ -63,6 +68,8 @@ public final class AdminServer implements AutoCloseable {
     http = Javalin.create(config -> configure(config, settings));
     var routes = new Routes(http, cluster);
     routes.guard(gate, audit);
+    http.before("/v1/*", audit::begin);
+    http.beforeMatched("/v1/*", Condition::refuseUnheeded);
     routes.watch(metrics, counts, new Pulse(agents.stream().map(AgentThread::executor).toList()));
     routes.provision(audit);
     backupKey = new AtomicReference<>(settings.backupKey());
@@ -70,7 +77,7 @@ public final class AdminServer implements AutoCloseable {
     try {
       http.start();
     } catch (JavalinBindException e) {
-      close();
+      release();
       throw new BindException(
           "the admin API cannot listen on "
               + settings.listen().getHostString()
@@ -119,8 +126,22 @@ public final class AdminServer implements AutoCloseable {
     cluster.setRestoring(restoring);
   }
 
+  /** Closes the port, and each connection once its request is answered. It does not wait. */
+  public void beginStop() {
+    if (drain == null) {
+      drain = new Drain(http.jettyServer().server().getConnectors()[0], cluster);
+    }
+  }
+
+  /** Lets the requests under way end, which takes a few seconds at most. */
   @Override
   public void close() throws IOException {
+    beginStop();
+    requireNonNull(drain).await();
+    release();
+  }
+
+  private void release() throws IOException {
     http.stop();
     metrics.close();
     audit.close();

@@ -26,8 +26,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
-/** The node of a one-partition cluster, with one profile, where every subscriber exists. */
-final class PlayedNode implements Link {
+/** The only node of a cluster, with one profile, where every subscriber exists. */
+class PlayedNode implements Link {
   final List<Request> served = new CopyOnWriteArrayList<>();
   volatile Profile profile = Profile.DEFAULT;
 
@@ -44,7 +44,9 @@ final class PlayedNode implements Link {
   PlayedNode(NodeClient client) {
     this.client = client;
     client.onOpen(this);
-    say(new ToAgent.Hosting(0, 1, Readiness.SERVING));
+    for (int partition = 0; partition < client.topology().partitions(); partition++) {
+      say(new ToAgent.Hosting(partition, 1, Readiness.SERVING));
+    }
   }
 
   /** One turn of the client's thread. */

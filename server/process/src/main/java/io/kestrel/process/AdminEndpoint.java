@@ -98,6 +98,10 @@ final class AdminEndpoint implements Closeable {
     return reactor;
   }
 
+  void beginStop() {
+    server.beginStop();
+  }
+
   @Override
   public void close() throws IOException {
     server.close();

@@ -81,6 +81,7 @@ final class AgentCores {
 
   /** Sends the peers away, and returns once their requests are answered. The reactors go on. */
   void stop() throws IOException {
+    admin.beginStop();
     diameter.close();
     agents.stop(Agent::stop);
     admin.close();

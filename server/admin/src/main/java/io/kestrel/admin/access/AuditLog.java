@@ -3,6 +3,7 @@ package io.kestrel.admin.access;
 import static java.util.Objects.requireNonNull;
 
 import io.javalin.http.Context;
+import io.kestrel.api.ApiException;
 import io.kestrel.api.Json;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class AuditLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
   private static final String DETAIL = "auditDetail";
+  private static final String TRAIL = "auditTrail";
 
   record Entry(
       String time,
@@ -42,6 +45,7 @@ public final class AuditLog implements AutoCloseable {
 
   private final OutputStream file;
   private final AtomicLong lost = new AtomicLong();
+  private final Set<Trail> open = ConcurrentHashMap.newKeySet();
 
   public AuditLog(Path path) throws IOException {
     // It holds IMSIs and numbers.
@@ -59,8 +63,20 @@ public final class AuditLog implements AutoCloseable {
     http.attribute(DETAIL, detail);
   }
 
+  /** From now on the request gets its entry even if the log is closed before it ends. */
+  public void begin(Context http) {
+    if (!TokenCheck.isRead(http)) {
+      Trail trail = trailOf(http);
+      http.attribute(TRAIL, trail);
+      open.add(trail);
+    }
+  }
+
   public void record(Context http) {
-    if (TokenCheck.holder(http) != null && !TokenCheck.isRead(http)) {
+    Trail begun = http.attribute(TRAIL);
+    if (TokenCheck.holder(http) != null
+        && !TokenCheck.isRead(http)
+        && (begun == null || open.remove(begun))) {
       trailOf(http).add(http.statusCode(), http.attribute(DETAIL));
     }
   }
@@ -97,6 +113,11 @@ public final class AuditLog implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    for (Trail unfinished : Set.copyOf(open)) {
+      if (open.remove(unfinished)) {
+        unfinished.add(ApiException.UNAVAILABLE, null);
+      }
+    }
     file.close();
   }
 }

@@ -38,9 +38,11 @@ public final class Cluster {
   private final Provisioning provisioning;
   private final List<String> siteNames;
   private final int site;
+  private final Object profileQueue = new Object();
   private volatile Topology topology;
   private volatile boolean restoring;
   private volatile boolean starting;
+  private volatile boolean closed;
   private volatile @Nullable SqnMark sqnMark;
 
   public Cluster(
@@ -73,6 +75,21 @@ public final class Cluster {
     return restoring;
   }
 
+  /** Makes no more calls, so that each request ends once its present one has. */
+  public void close() {
+    closed = true;
+    reactor.execute(client::refuseNewCalls);
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  /** Whether no call awaits its answer. */
+  public boolean isIdle() {
+    return CompletableFuture.supplyAsync(client::inFlight, reactor).join() == 0;
+  }
+
   public Topology topology() {
     return topology;
   }
@@ -102,6 +119,11 @@ public final class Cluster {
   /** For use inside an {@link Operation} alone. */
   public Provisioning provisioning() {
     return provisioning;
+  }
+
+  /** The monitor on which this agent's requests queue, so that one at most polls for the lease. */
+  public Object profileQueue() {
+    return profileQueue;
   }
 
   /** It is asked for once: it never changes, and another cluster takes a restart of the agent. */
@@ -162,7 +184,7 @@ public final class Cluster {
   public Answer run(Operation operation) {
     for (int attempt = 1; ; attempt++) {
       Answer answer = runAll(List.of(operation)).getFirst();
-      if (attempt == ATTEMPTS || !Refusals.isBusy(answer)) {
+      if (attempt == ATTEMPTS || closed || !Refusals.isBusy(answer)) {
         return answer;
       }
       LockSupport.parkNanos(RETRY_PAUSE_NANOS);
@@ -205,7 +227,7 @@ public final class Cluster {
   public List<Answer> repeatAll(List<Operation> calls) {
     List<Answer> answers = new ArrayList<>(runAll(calls));
     for (int attempt = 1;
-        attempt < ATTEMPTS && answers.stream().anyMatch(Refusals::isTransient);
+        attempt < ATTEMPTS && !closed && answers.stream().anyMatch(Refusals::isTransient);
         attempt++) {
       LockSupport.parkNanos(RETRY_PAUSE_NANOS);
       List<Integer> open =

@@ -13,13 +13,22 @@ public final class Bodies {
   private Bodies() {}
 
   public static <T> T parse(Context http, Class<T> type) {
+    return Json.parse(read(http), type);
+  }
+
+  static <T> T parseWithoutNulls(Context http, Class<T> type) {
+    byte[] bytes = read(http);
+    return Json.parseWithoutNulls(bytes, 0, bytes.length, type);
+  }
+
+  private static byte[] read(Context http) {
     try {
       byte[] bytes = http.bodyInputStream().readNBytes(MAX_BYTES + 1);
       if (bytes.length > MAX_BYTES) {
         throw new ApiException(
             HttpStatus.CONTENT_TOO_LARGE.getCode(), "a body can have " + MAX_BYTES + " bytes");
       }
-      return Json.parse(bytes, type);
+      return bytes;
     } catch (IOException e) {
       throw ApiException.invalid("the body broke off");
     }

@@ -19,7 +19,9 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,9 @@ final class BulkLoad {
 
     /** Goes on once no earlier row can still ask for a number that this one is about to free. */
     void beforeFreeing(long msisdn, Runnable next);
+
+    /** Ends the attempt with an answer that it takes a blocking call to find. */
+    void answerWith(Supplier<Answer> answer);
   }
 
   private record Write(long imsi, long msisdn, Operation operation) {}
@@ -86,12 +91,18 @@ final class BulkLoad {
     public void beforeFreeing(long msisdn, Runnable next) {
       replies.add(() -> onFreeing(this, msisdn, next));
     }
+
+    @Override
+    public void answerWith(Supplier<Answer> answer) {
+      replies.add(() -> onAnswer(this, answer.get()));
+    }
   }
 
   private final Executor reactor;
 
   private final int windowRows;
   private final long patienceNanos;
+  private final BooleanSupplier stopped;
 
   private final ArrayDeque<Row> window = new ArrayDeque<>();
   private final Long2ObjectHashMap<Row> lastByImsi = new Long2ObjectHashMap<>();
@@ -113,10 +124,11 @@ final class BulkLoad {
   private long failed;
 
   /**
-   * A load gives up when its oldest row has found the cluster busy for longer than its patience.
+   * A load gives up when its oldest row has found the cluster busy for longer than its patience, or
+   * when its agent has stopped making calls.
    */
-  BulkLoad(Executor reactor, int windowRows, Duration patience) {
-
+  BulkLoad(Executor reactor, int windowRows, Duration patience, BooleanSupplier stopped) {
+    this.stopped = stopped;
     this.reactor = reactor;
     this.windowRows = windowRows;
     this.patienceNanos = patience.toNanos();
@@ -149,7 +161,7 @@ final class BulkLoad {
   private Row admit(Row row) {
     if (window.size() >= windowRows) {
       shrinkWindowTo(windowRows - 1);
-    } else if (batch.isEmpty()) {
+    } else if (batch.isEmpty() || stopped.getAsBoolean()) {
       advance();
     }
     window.add(row);
@@ -167,11 +179,7 @@ final class BulkLoad {
     progressNanos = System.nanoTime();
     for (advance(); window.size() > rows; advance()) {
       if (System.nanoTime() - progressNanos > patienceNanos) {
-        throw new ApiException(
-            ApiException.UNAVAILABLE,
-            "the cluster stopped taking changes at line "
-                + window.getFirst().line
-                + ": sending the rows again is safe");
+        throw brokenOff("the cluster stopped taking changes");
       }
       flush();
       // Polling gathers the replies, and spares the reactor a wake-up for each.
@@ -191,6 +199,15 @@ final class BulkLoad {
       window.removeFirst();
       progressNanos = nowNanos;
     }
+    if (!window.isEmpty() && stopped.getAsBoolean()) {
+      throw brokenOff("this agent was stopped");
+    }
+  }
+
+  private ApiException brokenOff(String why) {
+    return new ApiException(
+        ApiException.UNAVAILABLE,
+        why + " at line " + window.getFirst().line + ": sending the rows again is safe");
   }
 
   private void onAnswer(Row row, Answer answer) {

@@ -46,8 +46,9 @@ public final class BulkRoute {
           ApiException.UNAVAILABLE, "this agent already runs " + MAX_LOADS + " bulk loads");
     }
     try {
-      var writes = new BulkWrites(cluster, existing(http), isVerbatim(http), audit.trailOf(http));
-      BulkResult result = load(http.bodyInputStream(), writes);
+      Existing existing = existing(http);
+      var writes = new BulkWrites(cluster, existing, isVerbatim(http), audit.trailOf(http));
+      BulkResult result = load(http.bodyInputStream(), existing, writes);
       AuditLog.note(
           http,
           new BulkResult(
@@ -55,7 +56,9 @@ public final class BulkRoute {
       http.json(result);
     } catch (ApiException e) {
       // Most clients read no answer until they have sent everything.
-      http.bodyInputStream().transferTo(OutputStream.nullOutputStream());
+      if (!cluster.isClosed()) {
+        http.bodyInputStream().transferTo(OutputStream.nullOutputStream());
+      }
       throw e;
     } finally {
       loads.release();
@@ -75,8 +78,9 @@ public final class BulkRoute {
         .orElseThrow(() -> ApiException.invalid("existing must be replace, merge, keep or raise"));
   }
 
-  private BulkResult load(InputStream body, BulkWrites writes) throws IOException {
-    var load = new BulkLoad(cluster.reactor(), WINDOW_ROWS, PATIENCE);
+  private BulkResult load(InputStream body, Existing existing, BulkWrites writes)
+      throws IOException {
+    var load = new BulkLoad(cluster.reactor(), WINDOW_ROWS, PATIENCE, cluster::isClosed);
     Lines.read(
         body,
         new Lines.Listener() {
@@ -86,7 +90,10 @@ public final class BulkRoute {
             SubscriberWrite row;
             Subscriber subscriber;
             try {
-              row = Json.parse(bytes, offset, length, SubscriberWrite.class);
+              row =
+                  existing == Existing.MERGE
+                      ? Json.parseWithoutNulls(bytes, offset, length, SubscriberWrite.class)
+                      : Json.parse(bytes, offset, length, SubscriberWrite.class);
               line = requireNonNullElse(row.line(), number);
               subscriber = row.toSubscriber(Fields.imsi(row.imsi()));
             } catch (ApiException e) {

@@ -29,6 +29,7 @@ final class BulkWrites {
   private final SqnMark mark;
   private final boolean verbatim;
   private final AuditLog.Trail audit;
+  private final MissingProfiles missing;
 
   /** Read when the first row needs them, before that row is handed to the reactor. */
   private volatile Map<String, Profile> profiles = Map.of();
@@ -39,6 +40,7 @@ final class BulkWrites {
     this.verbatim = verbatim;
     this.mark = cluster.sqnMark();
     this.audit = audit;
+    missing = new MissingProfiles(cluster);
   }
 
   /**
@@ -67,6 +69,9 @@ final class BulkWrites {
     /** An attempt found no such subscriber and wrote one, and then its answer was lost. */
     private boolean mayHaveAdded;
 
+    /** The same without the read, so that only a first version that is this row tells. */
+    private boolean mayHaveAddedUnread;
+
     RowWrite(SubscriberWrite row, Subscriber fresh) {
       this.row = row;
       this.fresh = fresh;
@@ -74,7 +79,15 @@ final class BulkWrites {
 
     @Override
     public void start(Consumer<Answer> answered, BulkLoad.Turn turn) {
-      Consumer<Answer> done = answer -> answered.accept(mayHaveAdded ? asAdded(answer) : answer);
+      Consumer<Answer> done =
+          answer -> {
+            if (Refusal.UNKNOWN_PROFILE.matches(answer)) {
+              turn.answerWith(
+                  () -> missing.exists(fresh.profile()) ? Refusal.BUSY.answer() : answer);
+            } else {
+              answered.accept(mayHaveAdded ? asAdded(answer) : answer);
+            }
+          };
       if (existing == Existing.MERGE) {
         update(row::over, done, turn);
       } else if (existing == Existing.RAISE) {
@@ -84,8 +97,22 @@ final class BulkWrites {
       } else if (mark.isOn(row.sqn(), fresh.imsi())) {
         update(_ -> fresh, done, turn);
       } else if (isAllowed(fresh, null, turn)) {
-        cluster.provisioning().putLikelyNew(fresh, audited(fresh, null, done));
+        replace(done, turn);
       }
+    }
+
+    /** Only a subscriber that turns out to exist is read, for the number that it gives up. */
+    private void replace(Consumer<Answer> done, BulkLoad.Turn turn) {
+      Consumer<Answer> otherwise =
+          answer -> {
+            mayHaveAddedUnread |= Refusal.FATE_UNKNOWN.matches(answer);
+            if (Refusal.CONFLICT.matches(answer)) {
+              update(_ -> fresh, done, turn);
+            } else {
+              done.accept(answer);
+            }
+          };
+      cluster.provisioning().putLikelyNew(fresh, audited(fresh, null, otherwise));
     }
 
     private void add(Consumer<Answer> done, BulkLoad.Turn turn) {
@@ -112,6 +139,10 @@ final class BulkWrites {
               when existing == Existing.RAISE && hasOtherKeys(fresh, state.subscriber()) ->
               done.accept(answer);
           case Answer.Found(SubscriberState state) -> {
+            mayHaveAdded |=
+                mayHaveAddedUnread
+                    && state.version() == 1
+                    && fresh.changesNothingIn(state.subscriber());
             Subscriber wanted = change.apply(state.subscriber());
             boolean shown = mark.wasShown(row.sqn(), state.subscriber());
             put(shown ? wanted.withSeq(0) : wanted, state, againAfterRace, turn);

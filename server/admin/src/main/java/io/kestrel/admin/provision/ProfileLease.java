@@ -9,6 +9,7 @@ import io.kestrel.protocol.Request;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 
 /**
  * The right to change profiles, which one request in the cluster has at a time, so that nothing
@@ -39,8 +40,16 @@ final class ProfileLease implements AutoCloseable {
     this.endNanos = endNanos;
   }
 
-  /** Waits until no other request has it. */
-  static ProfileLease take(Cluster cluster) {
+  /** Waits until no other request has it, and holds it for the work. */
+  static <T> T hold(Cluster cluster, Function<ProfileLease, T> work) {
+    synchronized (cluster.profileQueue()) {
+      try (ProfileLease lease = take(cluster)) {
+        return work.apply(lease);
+      }
+    }
+  }
+
+  private static ProfileLease take(Cluster cluster) {
     // The directory keeps it in the place of an IMSI.
     long self = ThreadLocalRandom.current().nextLong(1, 1L << Digits.BITS);
     long callNanos = cluster.timings().callNanos();

@@ -1,6 +1,9 @@
 package io.kestrel.admin.provision;
 
+import static java.util.Objects.requireNonNull;
+
 import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
 import io.javalin.http.HttpStatus;
 import io.kestrel.admin.access.AuditLog;
 import io.kestrel.admin.cluster.Cluster;
@@ -19,17 +22,16 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes one subscriber. The ETag is the record's version. */
 public final class SubscriberRoutes {
-  private static final Pattern ETAG = Pattern.compile("\"?([0-9]{1,9})\"?");
-  private static final int PATCH_ATTEMPTS = 5;
+  private static final Duration RACE_PATIENCE = Duration.ofSeconds(20);
 
   private final Cluster cluster;
 
@@ -53,48 +55,62 @@ public final class SubscriberRoutes {
   }
 
   public void put(Context http) {
-    SubscriberWrite body = body(http);
-    Subscriber subscriber = body.toSubscriber(imsi(http));
-    Subscriber before = null;
-    if (SqnMark.mayBeOn(body.sqn())) {
-      Answer stored =
-          cluster.askAll(List.of(new Provision.Get(subscriber.imsi(), true))).getFirst();
-      if (!(stored instanceof Answer.Missing)) {
-        SubscriberState state = Refusals.expect(stored, Answer.Found.class).state();
-        before = state.subscriber();
-        subscriber = withoutShownSqn(body, subscriber, state);
-      }
+    SubscriberWrite body = Bodies.parse(http, SubscriberWrite.class);
+    Subscriber wanted = body.toSubscriber(imsi(http));
+    if (Condition.of(http).isEmpty() && !SqnMark.mayBeOn(body.sqn())) {
+      check(wanted, null);
+      answer(http, write(http, wanted, OptionalInt.empty()));
+    } else {
+      answer(http, onStored(http, stored -> write(http, body, wanted, stored)));
     }
-    check(subscriber, before);
-    OptionalInt ifVersion =
-        "*".equals(http.header("If-None-Match"))
-            ? OptionalInt.of(Provisioning.ABSENT)
-            : ifMatch(http);
-    answer(http, subscriber, write(subscriber, ifVersion));
   }
 
   public void patch(Context http) {
-    SubscriberWrite changes = body(http);
-    OptionalInt ifVersion = ifMatch(http);
-    for (int attempt = 1; ; attempt++) {
-      SubscriberState stored = read(imsi(http));
-      Subscriber subscriber = withoutShownSqn(changes, changes.over(stored.subscriber()), stored);
-      check(subscriber, stored.subscriber());
-      Answer answer = write(subscriber, OptionalInt.of(ifVersion.orElse(stored.version())));
-      if (!Refusal.CONFLICT.matches(answer) || ifVersion.isPresent() || attempt == PATCH_ATTEMPTS) {
-        answer(http, subscriber, answer);
-        return;
-      }
-    }
+    SubscriberWrite changes = Bodies.parseWithoutNulls(http, SubscriberWrite.class);
+    answer(
+        http,
+        onStored(
+            http,
+            stored ->
+                write(http, changes, changes.over(requireNonNull(stored).subscriber()), stored)));
   }
 
   public void delete(Context http) {
     long imsi = imsi(http);
-    OptionalInt ifVersion = ifMatch(http);
-    Answer answer = cluster.run(done -> cluster.provisioning().delete(imsi, ifVersion, done));
-
+    Answer answer =
+        Condition.of(http).isEmpty()
+            ? delete(imsi, OptionalInt.empty())
+            : onStored(http, stored -> delete(imsi, versionOf(stored)));
     Refusals.expect(answer, Answer.Done.class);
     http.json(Map.of("deleted", Digits.unpack(imsi)));
+  }
+
+  private Answer delete(long imsi, OptionalInt ifVersion) {
+    return cluster.run(done -> cluster.provisioning().delete(imsi, ifVersion, done));
+  }
+
+  /**
+   * Holds the request's condition against the record, and writes on the very version that was read.
+   * If another writer comes between, it starts again.
+   */
+  private Answer onStored(Context http, Function<@Nullable SubscriberState, Answer> write) {
+    Condition condition = Condition.of(http);
+    long beganNanos = System.nanoTime();
+    do {
+      SubscriberState stored = find(imsi(http));
+      if (stored == null && http.method() == HandlerType.PATCH) {
+        return Refusal.USER_UNKNOWN.answer();
+      }
+      if (!condition.holdsFor(stored == null ? null : Integer.toString(stored.version()))) {
+        return Refusal.CONFLICT.answer();
+      }
+      Answer answer = write.apply(stored);
+      if (!Refusal.CONFLICT.matches(answer)) {
+        return answer;
+      }
+    } while (System.nanoTime() - beganNanos < RACE_PATIENCE.toNanos());
+    throw new ApiException(
+        ApiException.UNAVAILABLE, "others keep changing this subscriber: send it again");
   }
 
   private Subscriber withoutShownSqn(
@@ -110,35 +126,44 @@ public final class SubscriberRoutes {
         wanted, stored, name -> ProfileRoutes.byName(cluster, wanted.imsi()).get(name));
   }
 
-  private Answer write(Subscriber subscriber, OptionalInt ifVersion) {
-    return cluster.run(done -> cluster.provisioning().put(subscriber, ifVersion, done));
+  private Answer write(
+      Context http, SubscriberWrite body, Subscriber wanted, @Nullable SubscriberState stored) {
+    Subscriber subscriber = stored == null ? wanted : withoutShownSqn(body, wanted, stored);
+    check(subscriber, stored == null ? null : stored.subscriber());
+    return write(http, subscriber, versionOf(stored));
   }
 
-  private void answer(Context http, Subscriber subscriber, Answer answer) {
+  private Answer write(Context http, Subscriber subscriber, OptionalInt ifVersion) {
     AuditLog.note(http, Change.to(subscriber));
+    Cluster.Operation put = done -> cluster.provisioning().put(subscriber, ifVersion, done);
+    Answer answer = cluster.run(put);
+    while (Refusal.UNKNOWN_PROFILE.matches(answer)
+        && ProfileCopies.mend(cluster, subscriber.profile())) {
+      answer = cluster.run(put);
+    }
+    return answer;
+  }
+
+  private static OptionalInt versionOf(@Nullable SubscriberState stored) {
+    return OptionalInt.of(stored == null ? Provisioning.ABSENT : stored.version());
+  }
+
+  private static void answer(Context http, Answer answer) {
     Answer.Stored stored = Refusals.expect(answer, Answer.Stored.class);
     tag(http, stored.version())
         .status(stored.created() ? HttpStatus.CREATED : HttpStatus.OK)
-        .json(new Written(Digits.unpack(subscriber.imsi()), stored.version(), stored.created()));
+        .json(new Written(Digits.unpack(imsi(http)), stored.version(), stored.created()));
   }
 
   private SubscriberState read(long imsi) {
     return cluster.ask(new Provision.Get(imsi, true), Answer.Found.class).state();
   }
 
-  private OptionalInt ifMatch(Context http) {
-    String header = http.header("If-Match");
-    if (header == null) {
-      return OptionalInt.empty();
-    }
-    if (header.equals("*")) {
-      return OptionalInt.of(read(imsi(http)).version());
-    }
-    Matcher etag = ETAG.matcher(header);
-    if (!etag.matches()) {
-      throw ApiException.invalid("If-Match must be one ETag from this API");
-    }
-    return OptionalInt.of(Integer.parseInt(etag.group(1)));
+  private @Nullable SubscriberState find(long imsi) {
+    Answer answer = cluster.askAll(List.of(new Provision.Get(imsi, true))).getFirst();
+    return answer instanceof Answer.Missing
+        ? null
+        : Refusals.expect(answer, Answer.Found.class).state();
   }
 
   private void show(Context http, SubscriberState state) {
@@ -151,9 +176,5 @@ public final class SubscriberRoutes {
 
   private static long imsi(Context http) {
     return Fields.imsi(http.pathParam("imsi"));
-  }
-
-  private static SubscriberWrite body(Context http) {
-    return Bodies.parse(http, SubscriberWrite.class);
   }
 }

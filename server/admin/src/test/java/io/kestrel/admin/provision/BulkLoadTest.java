@@ -61,7 +61,8 @@ class BulkLoadTest {
             answerAll();
           },
           windowRows,
-          Duration.ofSeconds(30));
+          Duration.ofSeconds(30),
+          () -> false);
     }
   }
 
@@ -127,7 +128,7 @@ class BulkLoadTest {
 
   @Test
   void givesUpOnAClusterThatStaysBusy() {
-    var load = new BulkLoad(Runnable::run, 10, Duration.ofMillis(50));
+    var load = new BulkLoad(Runnable::run, 10, Duration.ofMillis(50), () -> false);
 
     load.add(17, row(1, 2), (done, _) -> done.accept(Refusal.FATE_UNKNOWN.answer()));
     assertThatThrownBy(load::finish).hasMessageContaining("at line 17");

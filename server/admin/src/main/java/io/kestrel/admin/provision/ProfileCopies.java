@@ -1,0 +1,106 @@
+package io.kestrel.admin.provision;
+
+import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Refusals;
+import io.kestrel.api.ApiException;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Each partition's copy of one profile, as just read. The profile exists while any partition has
+ * it, and is what the first of those has.
+ */
+final class ProfileCopies {
+  private static final int MAX_ROUNDS = 8;
+
+  private final List<Optional<Profile>> copies;
+
+  private ProfileCopies(List<Optional<Profile>> copies) {
+    this.copies = copies;
+  }
+
+  static ProfileCopies read(Cluster cluster, String name) {
+    return new ProfileCopies(
+        cluster.askEveryPartition(Provision.GetProfiles::new).stream()
+            .map(answer ->
+                Refusals.expect(answer, Answer.Profiles.class).profiles().stream()
+                    .filter(copy -> copy.name().equals(name))
+                    .findFirst())
+            .toList());
+  }
+
+  /**
+   * For a subscriber's write that found no copy in its partition: whether the profile exists after
+   * all. If so, every partition now has it.
+   */
+  static boolean mend(Cluster cluster, String name) {
+    ProfileCopies found = read(cluster, name);
+    return (found.agree()
+            ? found.first()
+            : ProfileLease.hold(cluster, lease -> converge(cluster, lease, name)))
+        .isPresent();
+  }
+
+  /** Spreads the first copy until all agree, and returns it. */
+  static Optional<Profile> converge(Cluster cluster, ProfileLease lease, String name) {
+    for (int round = 0; round < MAX_ROUNDS; round++) {
+      ProfileCopies found = read(cluster, name);
+      Optional<Profile> first = found.first();
+      if (found.agree()) {
+        return first;
+      }
+      write(
+          lease,
+          first.orElseThrow(),
+          found.partitions().filter(at -> !found.copies.get(at).equals(first)));
+    }
+    throw new ApiException(
+        ApiException.UNAVAILABLE, "other agents keep changing this profile: send it again");
+  }
+
+  Optional<Profile> first() {
+    return copies.stream().flatMap(Optional::stream).findFirst();
+  }
+
+  boolean agree() {
+    return copies.stream().distinct().count() == 1;
+  }
+
+  void replace(ProfileLease lease, Profile profile) {
+    write(lease, profile, partitions());
+  }
+
+  /** Returns false if subscribers have it. Some partitions may have let it go all the same. */
+  boolean delete(ProfileLease lease, String name) {
+    List<Answer> answers =
+        lease.write(partitions().mapToObj(at -> new Provision.DeleteProfile(at, name)).toList());
+    if (answers.stream().anyMatch(Refusal.CONFLICT::matches)) {
+      return false;
+    }
+    Refusals.expectEverywhere(answers);
+    return true;
+  }
+
+  private IntStream partitions() {
+    return IntStream.range(0, copies.size());
+  }
+
+  private static void write(ProfileLease lease, Profile profile, IntStream partitions) {
+    List<Answer> answers =
+        lease.write(partitions.mapToObj(at -> new Provision.PutProfile(at, profile)).toList());
+    if (answers.stream().anyMatch(Refusal.CONFLICT::matches)) {
+      throw noRoom();
+    }
+    Refusals.expectEverywhere(answers);
+  }
+
+  private static ApiException noRoom() {
+    return new ApiException(
+        ApiException.CONFLICT, "the profiles would take too much room: delete unused ones");
+  }
+}

@@ -1,0 +1,95 @@
+package io.kestrel.admin;
+
+import io.kestrel.client.NodeClient;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
+import io.kestrel.protocol.Topology;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** A played node that keeps subscribers, and each partition's profiles. */
+final class StoringNode extends PlayedNode {
+  final Map<Long, Subscriber> subscribers = new ConcurrentHashMap<>();
+  final List<Map<String, Profile>> profiles;
+
+  private final Map<Long, Integer> versions = new ConcurrentHashMap<>();
+  private final Topology topology;
+
+  StoringNode(NodeClient client) {
+    super(client);
+    topology = client.topology();
+    profiles =
+        Stream.<Map<String, Profile>>generate(
+                () -> new ConcurrentHashMap<>(Map.of("default", Profile.DEFAULT)))
+            .limit(topology.partitions())
+            .toList();
+  }
+
+  /** Writes a record on whatever version it has. */
+  Answer.Stored store(Subscriber subscriber) {
+    boolean created = subscribers.put(subscriber.imsi(), subscriber) == null;
+    return new Answer.Stored(versions.merge(subscriber.imsi(), 1, Integer::sum), created);
+  }
+
+  @Override
+  Answer serve(Request request) {
+    return switch (request) {
+      case Provision.Get get -> get(get.imsi());
+      case Provision.Put put -> put(put);
+      case Provision.Disown(long imsi, long msisdn) ->
+          subscribers.containsKey(imsi) && subscribers.get(imsi).msisdn() == msisdn
+              ? Refusal.CONFLICT.answer()
+              : Answer.DONE;
+      case Provision.GetProfiles get ->
+          new Answer.Profiles(List.copyOf(profiles.get(get.partition()).values()));
+      case Provision.PutProfile(int partition, Profile wanted) -> {
+        profiles.get(partition).put(wanted.name(), wanted);
+        yield Answer.DONE;
+      }
+      case Provision.DeleteProfile(int partition, String name) -> {
+        if (isInUse(partition, name)) {
+          yield Refusal.CONFLICT.answer();
+        }
+        profiles.get(partition).remove(name);
+        yield Answer.DONE;
+      }
+      case Maintenance.Cancel _ -> new Answer.Mmes(List.of());
+      default -> super.serve(request);
+    };
+  }
+
+  private Answer get(long imsi) {
+    Subscriber stored = subscribers.get(imsi);
+    return stored == null
+        ? new Answer.Missing(0)
+        : new Answer.Found(
+            new SubscriberState(
+                stored, versions.get(imsi), List.of(), 0, false, 1, List.of(), List.of()));
+  }
+
+  private Answer put(Provision.Put put) {
+    Subscriber wanted = put.subscriber();
+    if (put.expectedVersion() != versions.getOrDefault(wanted.imsi(), 0)) {
+      return Refusal.CONFLICT.answer();
+    }
+    if (!profiles.get(topology.partitionOf(wanted.imsi())).containsKey(wanted.profile())) {
+      return Refusal.UNKNOWN_PROFILE.answer();
+    }
+    Answer stored = store(wanted);
+    return script.isEmpty() ? stored : script.remove();
+  }
+
+  private boolean isInUse(int partition, String name) {
+    return subscribers.values().stream()
+        .anyMatch(
+            one -> topology.partitionOf(one.imsi()) == partition && one.profile().equals(name));
+  }
+}

@@ -1,0 +1,253 @@
+package io.kestrel.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.admin.access.Token;
+import io.kestrel.client.NodeClient;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Timings;
+import io.kestrel.protocol.Topology;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Writes that meet a condition, a rival, a half-made change or a stop. */
+@Timeout(60)
+class WritesTest {
+  private static final Topology TOPOLOGY = new Topology(4, List.of());
+  private static final String IMSI = "001010000000001";
+  private static final String OTHER_IMSI = "001010000000002";
+  private static final String ALICE = "subscribers/" + IMSI;
+  private static final String GOLD = "profiles/gold";
+  private static final String BULK = "subscribers:bulk";
+
+  private final ScheduledExecutorService reactor = Executors.newSingleThreadScheduledExecutor();
+  private final NodeClient client = new NodeClient(0, TOPOLOGY, Timings.DEFAULT);
+  private final StoringNode node = new StoringNode(client);
+  private final HttpClient http = HttpClient.newHttpClient();
+  private volatile boolean paused;
+  @TempDir Path folder;
+  private AdminServer server;
+  private int port;
+
+  @BeforeEach
+  void start() throws IOException {
+    Runnable turn =
+        () -> {
+          if (!paused) {
+            node.turn(10_000_000);
+          }
+        };
+    var _ = reactor.scheduleWithFixedDelay(turn, 0, 1, TimeUnit.MILLISECONDS);
+    var settings =
+        new AdminSettings(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            Optional.empty(),
+            List.of(new Token("crm", "writer", true)),
+            List.of("a", "b", "c"),
+            0,
+            TOPOLOGY,
+            folder.resolve("audit.log"),
+            Optional.empty());
+    server = new AdminServer(settings, reactor, client, List.of());
+    port = server.port();
+    node.store(alice("default", false));
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    http.shutdownNow();
+    server.close();
+    reactor.close();
+  }
+
+  @Test
+  void aPatchNeverWritesOnAVersionThatItHasNotRead() {
+    barAfterReads(1);
+    assertThat(status("PATCH", ALICE, "{'amf': '9000'}", "If-Match", "\"2\"")).isEqualTo(412);
+    assertThat(stored().barred()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PATCH,X-None", "PATCH,If-Match", "PUT,If-Match"})
+  void aWriteThatAsksForNoVersionOutlastsItsRivals(String method, String header) {
+    barAfterReads(20);
+    assertThat(status(method, ALICE, "{'amf': '9000'}", header, "*")).isEqualTo(200);
+    assertThat(stored().amf()).isEqualTo(0x9000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PUT, profiles/default, If-None-Match, *, 412",
+    "DELETE, profiles/default/apns/internet, If-None-Match, *, 400",
+    "PATCH, " + ALICE + ", If-None-Match, *, 412",
+    "DELETE, " + ALICE + ", If-None-Match, *, 412",
+    "PUT, " + ALICE + ", If-None-Match, \"1\", 400",
+    "PUT, " + ALICE + ", If-Unmodified-Since, 2001, 400",
+    "PUT, subscribers/" + OTHER_IMSI + ", If-Match, \"0\", 412",
+    "PUT, subscribers/" + OTHER_IMSI + ", If-Match, *, 412",
+    "POST, " + ALICE + "/cancel, If-Match, \"7\", 400",
+    "POST, " + BULK + ", If-Match, \"7\", 400"
+  })
+  void noConditionIsIgnored(String method, String path, String header, String value, int status) {
+    assertThat(status(method, path, "{}", header, value)).isEqualTo(status);
+    assertThat(node.served)
+        .noneMatch(one -> one instanceof Provision.Put || one instanceof Provision.PutProfile);
+  }
+
+  @Test
+  void aNullInAChangeOfSomeFieldsIsRefused() {
+    assertThat(send("PATCH", ALICE, "{'msisdn': null}").join().body()).contains("msisdn is null");
+    assertThat(send("POST", BULK, row(IMSI, "'barred': null")).join().body())
+        .contains("barred is null");
+  }
+
+  @Test
+  void theRepeatOfAConditionalProfileChangeThatBrokeOffFinishesIt() {
+    String etag = send("PUT", GOLD, "{}").join().headers().firstValue("ETag").orElseThrow();
+    Profile old = node.profiles.getLast().get("gold");
+    assertThat(status("PUT", GOLD, "{'roaming': false}", "If-Match", etag)).isEqualTo(200);
+    node.profiles.getLast().put("gold", old);
+    assertThat(send("GET", "profiles", "").join().body()).contains("\"incomplete\":[\"gold\"]");
+
+    assertThat(status("PUT", GOLD, "{'roaming': false}", "If-Match", etag)).isEqualTo(412);
+    assertThat(node.profiles).noneMatch(copies -> copies.get("gold").roaming());
+  }
+
+  /** As a deletion leaves it that met a new subscriber, and whose agent then died. */
+  @ParameterizedTest
+  @CsvSource({"PATCH, " + ALICE, "POST, " + BULK})
+  void aProfileThatSomePartitionsLackCanBeGivenToAnyone(String method, String path) {
+    assertThat(status("PUT", GOLD, "{}")).isEqualTo(200);
+    node.profiles.get(TOPOLOGY.partitionOf(Digits.pack(IMSI))).remove("gold");
+    send(method, path, row(IMSI, "'profile': 'gold'")).join();
+    assertThat(stored().profile()).isEqualTo("gold");
+    assertThat(send(method, path, row(IMSI, "'profile': 'lead'")).join().body())
+        .contains("no such profile");
+  }
+
+  @Test
+  void aReplacingRowDoesNotGetANumberThatOnlyALaterRowFrees() {
+    assertThat(status("PATCH", ALICE, "{'msisdn': '4477'}")).isEqualTo(200);
+    String updated = "001010000000003";
+    assertThat(status("PUT", "subscribers/" + updated, "{}")).isEqualTo(201);
+    String rows =
+        row(updated, "'barred': true")
+            + row(OTHER_IMSI, "'msisdn': '4477'")
+            + row(IMSI, "'msisdn': ''");
+    assertThat(send("POST", BULK + "?existing=replace", rows).join().body())
+        .contains("\"created\":0", "\"updated\":2", "\"failed\":1");
+  }
+
+  @Test
+  void aReplacingRowWhoseAnswerWasLostCountsAsAdded() {
+    node.script.add(Refusal.FATE_UNKNOWN.answer());
+    assertThat(
+            send("POST", BULK + "?existing=replace", row(OTHER_IMSI, "'barred': false"))
+                .join()
+                .body())
+        .contains("\"created\":1", "\"updated\":0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PATCH, " + ALICE, "POST, " + BULK})
+  void aStopAnswersAndLogsTheWritesUnderWay(String method, String path) throws Exception {
+    paused = true;
+    var answer = send(method, path, row(IMSI, "'barred': true"));
+    while (reactor.submit(client::inFlight).get() == 0) {
+      Thread.sleep(1);
+    }
+    var stopping =
+        new FutureTask<>(() -> {
+          server.close();
+          return true;
+        });
+    Thread stopper = Thread.ofPlatform().start(stopping);
+    while (isListening()) {
+      Thread.sleep(1);
+    }
+    // A stop that does not wait for the write is over by then.
+    stopper.join(500);
+    paused = false;
+    stopping.get();
+    assertThat(Files.readAllLines(folder.resolve("audit.log")).getLast())
+        .contains("\"status\":" + answer.join().statusCode());
+    assertThat(Files.readString(folder.resolve("audit.log"))).contains("\"barred\":true");
+  }
+
+  private boolean isListening() {
+    try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** A rival writes just after each of the next reads. */
+  private void barAfterReads(int reads) {
+    var left = new AtomicInteger(reads);
+    node.afterAnswer =
+        request -> {
+          if (request instanceof Provision.Get && left.getAndDecrement() > 0) {
+            node.store(alice("default", true));
+          }
+        };
+  }
+
+  private Subscriber stored() {
+    return node.subscribers.get(Digits.pack(IMSI));
+  }
+
+  private static Subscriber alice(String profile, boolean barred) {
+    return new Subscriber(Digits.pack(IMSI), 0, new byte[32], 0, 1, profile, barred, List.of());
+  }
+
+  private static String row(String imsi, String fields) {
+    return "{'imsi': '" + imsi + "', " + fields + "}\n";
+  }
+
+  private int status(String method, String path, String body, String... headers) {
+    return send(method, path, body, headers).join().statusCode();
+  }
+
+  private CompletableFuture<HttpResponse<String>> send(
+      String method, String path, String body, String... headers) {
+    var request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/v1/" + path))
+            .header("Authorization", "Bearer writer")
+            .timeout(Duration.ofSeconds(30))
+            .method(method, BodyPublishers.ofString(body.replace('\'', '"')));
+    return http.sendAsync(
+        (headers.length == 0 ? request : request.headers(headers)).build(),
+        BodyHandlers.ofString());
+  }
+}
