@@ -50,7 +50,7 @@ final class Notices {
     Copy copy = new Copy(shard, link, deliver);
     Host target = copy.target();
     if (!link.mayDeliver(target.name(), application)) {
-      copy.noteMiss();
+      copy.noteUnfit();
       drop(shard, deliver);
       return;
     }
@@ -119,7 +119,13 @@ final class Notices {
       link.sendWatched(request);
     }
 
-    void noteMiss() {
+    void noteUnfit() {
+      if (isBehindRelay()) {
+        link.relayRecord().onUnfit(target().key());
+      }
+    }
+
+    private void noteMiss() {
       if (isBehindRelay()) {
         link.relayRecord().onMissed(target().key(), sentNanos);
       }
@@ -132,7 +138,11 @@ final class Notices {
         noteMiss();
       } else if (!link.isWordOf(target(), answer)) {
         link.onStrayAnswer(target(), answer);
-        noteMiss();
+        if (NoticeResults.isAcceptance(Result.orNone(answer))) {
+          noteUnfit();
+        } else {
+          noteMiss();
+        }
       } else {
         if (isBehindRelay()) {
           link.relayRecord().onReached(target().key());

@@ -14,6 +14,7 @@ import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.ToNode;
+import io.kestrel.protocol.ToNode.Tried.Fate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,8 +40,21 @@ class RelayEvidenceTest {
     rig.advance(10_100 * MS);
     assertThat(rig.told(ToNode.Tried.class))
         .allMatch(tried -> tried.hostKey() == Hashes.hostKey(FAR))
-        .extracting(ToNode.Tried::reached)
-        .containsExactly(false, true, false);
+        .extracting(ToNode.Tried::fate)
+        .containsExactly(Fate.MISSED, Fate.REACHED, Fate.MISSED);
+  }
+
+  @Test
+  void theShardsHearWhenAnotherHostObeysACancel() {
+    Rig rig = new Rig();
+    TestPeer relay = rig.open("dra");
+    relay.originHost = FAR;
+    rig.deliver(1, relay, 400 * MS, new Notice.Cancel(false));
+    relay.originHost = "winner." + Rig.REALM;
+    relay.write(relay.answer(relay.read(), Result.SUCCESS));
+    assertThat(rig.told(ToNode.Tried.class))
+        .extracting(ToNode.Tried::fate)
+        .containsExactly(Fate.UNFIT);
   }
 
   @Test

@@ -89,8 +89,8 @@ public final class NodeClient implements Core {
   }
 
   /** Tells every shard whether a relay has lately delivered to a host. */
-  public void tried(long connection, long hostKey, boolean reached) {
-    broadcast(new ToNode.Tried(connection, hostKey, reached));
+  public void tried(long connection, long hostKey, ToNode.Tried.Fate fate) {
+    broadcast(new ToNode.Tried(connection, hostKey, fate));
   }
 
   public void disconnected(long connection) {

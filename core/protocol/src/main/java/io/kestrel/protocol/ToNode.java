@@ -73,12 +73,21 @@ public sealed interface ToNode extends Encodable {
     }
   }
 
-  /** A relay has failed to deliver to a host, or has since succeeded. */
-  record Tried(long connection, long hostKey, boolean reached) implements ToNode {
+  /** How a relay has last fared with a host. */
+  record Tried(long connection, long hostKey, Fate fate) implements ToNode {
+    public enum Fate {
+      REACHED,
+      MISSED,
+
+      /** It may not carry the host's notices, or it gives them to another host, which obeys. */
+      UNFIT
+    }
+
+    private static final Fate[] FATES = Fate.values();
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(6).putLong(connection).putLong(hostKey).putBoolean(reached);
+      out.putByte(6).putLong(connection).putLong(hostKey).putEnum(fate);
     }
   }
 
@@ -100,7 +109,7 @@ public sealed interface ToNode extends Encodable {
       case 3 -> new Reaches(in.getLong(), in.getLong());
       case 4 -> new Disconnected(in.getLong());
       case 5 -> new Delivered(in.getShort(), in.getLong(), in.getEnum(Delivered.OUTCOMES));
-      case 6 -> new Tried(in.getLong(), in.getLong(), in.getBoolean());
+      case 6 -> new Tried(in.getLong(), in.getLong(), in.getEnum(Tried.FATES));
       default -> throw MalformedException.unknown("ToNode", tag);
     };
   }

@@ -1,6 +1,7 @@
 package io.kestrel.agent.peers;
 
 import io.kestrel.client.NodeClient;
+import io.kestrel.protocol.ToNode.Tried.Fate;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -11,7 +12,7 @@ public final class RelayRecord {
   /** Failures come in bursts, and each report goes to every shard. */
   private static final long REPORT_GAP_NANOS = 1_000_000_000L;
 
-  private record Last(boolean reached, long nanos, long reportedNanos) {}
+  private record Last(Fate fate, long nanos, long reportedNanos) {}
 
   private final Map<Long, Last> hosts = new HashMap<>();
   private final NodeClient client;
@@ -25,18 +26,25 @@ public final class RelayRecord {
   /** The host has answered. That is told again, since another connection may have failed since. */
   public void onReached(long hostKey) {
     Last last = hosts.get(hostKey);
-    if (last != null && last.reached && !isDue(last)) {
-      hosts.put(hostKey, new Last(true, client.nowNanos(), last.reportedNanos));
+    if (last != null && last.fate == Fate.REACHED && !isDue(last)) {
+      hosts.put(hostKey, new Last(Fate.REACHED, client.nowNanos(), last.reportedNanos));
     } else {
-      report(hostKey, true);
+      report(hostKey, Fate.REACHED);
     }
   }
 
   /** A request of this time did not get the host's answer. An answer since then outweighs that. */
   public void onMissed(long hostKey, long sentNanos) {
     Last last = hosts.get(hostKey);
-    if (last == null || (last.reached ? sentNanos - last.nanos >= 0 : isDue(last))) {
-      report(hostKey, false);
+    if (last == null || (last.fate == Fate.REACHED ? sentNanos - last.nanos >= 0 : isDue(last))) {
+      report(hostKey, Fate.MISSED);
+    }
+  }
+
+  public void onUnfit(long hostKey) {
+    Last last = hosts.get(hostKey);
+    if (last == null || last.fate != Fate.UNFIT || isDue(last)) {
+      report(hostKey, Fate.UNFIT);
     }
   }
 
@@ -44,11 +52,11 @@ public final class RelayRecord {
     return client.nowNanos() - last.reportedNanos >= REPORT_GAP_NANOS;
   }
 
-  private void report(long hostKey, boolean reached) {
+  private void report(long hostKey, Fate fate) {
     if (hosts.size() > MAX_HOSTS) {
       hosts.clear();
     }
-    hosts.put(hostKey, new Last(reached, client.nowNanos(), client.nowNanos()));
-    client.tried(connection, hostKey, reached);
+    hosts.put(hostKey, new Last(fate, client.nowNanos(), client.nowNanos()));
+    client.tried(connection, hostKey, fate);
   }
 }

@@ -56,6 +56,9 @@ public final class Agents {
     /** By host, the number of the last failure to deliver. A later one has a higher number. */
     private final Long2LongHashMap misses = new Long2LongHashMap(0);
 
+    /** The hosts that it is not tried for, unless it has carried them. */
+    private final LongHashSet unfit = new LongHashSet();
+
     private boolean mayRelay;
 
     /** Random, so that no later route has it, at this shard or any other. */
@@ -94,6 +97,10 @@ public final class Agents {
               imsi,
               isRelayed() ? target : null,
               notice));
+    }
+
+    private boolean mayLeadTo(long hostKey) {
+      return !unfit.contains(hostKey) || hostKeys.contains(hostKey);
     }
 
     private long doubt(long hostKey) {
@@ -183,9 +190,14 @@ public final class Agents {
     for (Route each : routesWith(route.peerKey)) {
       if (each.misses.size() > MAX_REMEMBERED) {
         each.misses.clear();
+        each.unfit.clear();
       }
-      if (tried.reached()) {
+      if (tried.fate() == ToNode.Tried.Fate.UNFIT) {
+        each.unfit.add(tried.hostKey());
+      }
+      if (tried.fate() == ToNode.Tried.Fate.REACHED) {
         each.misses.remove(tried.hostKey());
+        each.unfit.remove(tried.hostKey());
       } else {
         each.misses.put(tried.hostKey(), each.equals(route) ? lastMiss : lastMiss - 1);
       }
@@ -276,7 +288,9 @@ public final class Agents {
     Route best = null;
     for (int i = 0; i < routes.size(); i++) {
       Route route = routes.get((attempt + i) % routes.size());
-      if (route.isUsable() && (best == null || route.doubt(hostKey) < best.doubt(hostKey))) {
+      if (route.isUsable()
+          && route.mayLeadTo(hostKey)
+          && (best == null || route.doubt(hostKey) < best.doubt(hostKey))) {
         best = route;
       }
     }

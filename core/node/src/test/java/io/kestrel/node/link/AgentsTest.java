@@ -10,10 +10,12 @@ import io.kestrel.codec.Link;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToNode;
+import io.kestrel.protocol.ToNode.Tried.Fate;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AgentsTest implements Link {
   private static final long MME = 100;
@@ -37,9 +39,9 @@ class AgentsTest implements Link {
     connect(2, DRA1, ANY_HOST, MME);
     connect(3, DRA2, ANY_HOST);
     assertThat(agents.toward(MME, 0)).isIn(route(1), route(2));
-    agents.onTried(new ToNode.Tried(1, MME, false));
+    agents.onTried(new ToNode.Tried(1, MME, Fate.MISSED));
     assertThat(agents.toward(MME, 0)).isEqualTo(route(3));
-    agents.onTried(new ToNode.Tried(3, MME, false));
+    agents.onTried(new ToNode.Tried(3, MME, Fate.MISSED));
     assertThat(agents.toward(MME, 0)).as("the oldest failure").isEqualTo(route(2));
     connect(4, MME);
     assertThat(agents.toward(MME, 1)).isEqualTo(route(4));
@@ -49,11 +51,11 @@ class AgentsTest implements Link {
   void firstCopiesLeaveARelayOnlyForOneBehindWhichTheHostWasHeard() {
     connect(1, DRA1, ANY_HOST, MME);
     connect(2, DRA2, ANY_HOST);
-    agents.onTried(new ToNode.Tried(1, MME, false));
+    agents.onTried(new ToNode.Tried(1, MME, Fate.MISSED));
     assertThat(agents.hasMovedFrom(route(1), MME)).isFalse();
     connect(2, MME);
     assertThat(agents.hasMovedFrom(route(1), MME)).isTrue();
-    agents.onTried(new ToNode.Tried(1, MME, true));
+    agents.onTried(new ToNode.Tried(1, MME, Fate.REACHED));
     assertThat(agents.hasMovedFrom(route(1), MME)).isFalse();
   }
 
@@ -86,8 +88,28 @@ class AgentsTest implements Link {
     agents.onDisconnected(3);
     assertThat(agents.toward(MME, 0)).isEqualTo(route(1));
     assertThat(agents.toward(MME, 1)).isEqualTo(route(1));
-    agents.onTried(new ToNode.Tried(1, MME, false));
+    agents.onTried(new ToNode.Tried(1, MME, Fate.MISSED));
     assertThat(agents.toward(MME, 0)).isEqualTo(route(2));
+  }
+
+  @Test
+  void aRelayThatMisdeliversIsNoWayUntilItHasCarriedTheHost() {
+    connect(1, DRA1, ANY_HOST);
+    connect(2, DRA1, ANY_HOST);
+    agents.onTried(new ToNode.Tried(1, MME, Fate.UNFIT));
+    assertThat(agents.toward(MME, 0)).isNull();
+    connect(2, MME);
+    assertThat(agents.toward(MME, 0)).isEqualTo(route(2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A relay that once carried a host goes on giving its cancels to another",
+      withExceptions = AssertionError.class)
+  void aRelayThatMisdeliversIsNoWayThoughItOnceCarriedTheHost() {
+    connect(1, DRA1, ANY_HOST, MME);
+    agents.onTried(new ToNode.Tried(1, MME, Fate.UNFIT));
+    assertThat(agents.toward(MME, 0)).isNull();
   }
 
   private void connect(long connection, long... hostKeys) {

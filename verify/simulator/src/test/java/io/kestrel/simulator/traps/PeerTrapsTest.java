@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Peers that fail over late, throttle us, or die behind a relay. */
 class PeerTrapsTest {
@@ -122,14 +121,6 @@ class PeerTrapsTest {
   }
 
   @Test
-  void anSmsProxyDrawsOnlyProbesOfAnAbsentMmesCancels() {
-    tell(1, Tuning.DEFAULT, PHONES, s -> assertThat(claimsBesideAnSmsProxy(s)).isBetween(1L, 35L));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A relay that cannot carry a notice counts as a way for it",
-      withExceptions = AssertionError.class)
   void anSmsProxyDrawsNoneOfAnAbsentMmesCancels() {
     tell(1, Tuning.DEFAULT, PHONES, s -> assertThat(claimsBesideAnSmsProxy(s)).isZero());
   }
