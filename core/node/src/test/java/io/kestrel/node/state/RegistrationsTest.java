@@ -31,6 +31,17 @@ class RegistrationsTest {
     assertThat(phone.call(overtaken)).isEqualTo(Refusal.OLD_COPY.answer());
   }
 
+  /** The copy has waited, so it counts as having arrived after its first attempt. */
+  @Test
+  void aCopyOfTheStandingUlrOvertakesNoNewerOneHoweverManyItOvertook() {
+    Request.UpdateLocation standing = phone.ulr(SECOND);
+    phone.call(standing);
+    IntStream.range(0, 3).forEach(_ -> phone.apply(new Command.Overtaken(0, phone.ulr(FIRST))));
+    var newer = phone.state().registrations.overtakings.watch(phone.ulr(FIRST));
+    assertThat(phone.call(standing)).isEqualTo(Answer.DONE);
+    assertThat(newer.hasFired()).isFalse();
+  }
+
   /** As after a jump of a clock, the copy seems to have only just arrived. */
   @Test
   void aCopyIsKnownAfterItsRowHasForgottenIt() {
