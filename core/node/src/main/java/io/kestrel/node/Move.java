@@ -68,6 +68,7 @@ final class Move {
 
   /** A replica that restarts in mid-move may have been released already, and must not serve. */
   void start() {
+    stageNanos = shard.context.nowNanos() - shard.context.timings.electionNanos();
     leaving = mayHaveLeft(replica.isRecovering());
     mayBeReleased = leaving;
     if (leaving) {
@@ -88,7 +89,7 @@ final class Move {
     if (!leaving || !othersServe()) {
       return;
     }
-    if (stage == Stage.TAKING_PART && isAtRest() && hasOwnerElsewhere()) {
+    if (stage == Stage.TAKING_PART && hasHadTimeToRetry() && isAtRest() && hasOwnerElsewhere()) {
       enter(Stage.CHECKING);
     } else if (replica.isDispensable()
         && (stage == Stage.RELEASED || isAtRest())
@@ -157,6 +158,11 @@ final class Move {
     return hasFinishedWork.getAsBoolean()
         && !replica.hasProposals()
         && lane.isReported(log.state().epochs);
+  }
+
+  /** A proposal that a check has held up is repeated, and would hold up the next check in turn. */
+  private boolean hasHadTimeToRetry() {
+    return shard.context.nanosSince(stageNanos) >= shard.context.timings.electionNanos();
   }
 
   private boolean hasOwnerElsewhere() {

@@ -19,6 +19,7 @@ public final class KeyWatch {
   private final Context context;
   private final PartitionLog log;
   private final long leaseNanos;
+  private boolean ticked;
   private long tickNanos;
 
   /** Since the last start, pause or cut, after which it has yet to hear what it missed. */
@@ -31,8 +32,6 @@ public final class KeyWatch {
     this.context = context;
     this.log = log;
     leaseNanos = context.timings.keyLeaseNanos();
-    tickNanos = context.nowNanos();
-    askingSinceNanos = tickNanos;
   }
 
   /**
@@ -45,6 +44,7 @@ public final class KeyWatch {
     if (wasPaused() || (nowInTouch && !inTouch)) {
       askingSinceNanos = context.nowNanos();
     }
+    ticked = true;
     tickNanos = context.nowNanos();
     inTouch = nowInTouch;
     ownerServes = ownerServesElsewhere;
@@ -66,6 +66,6 @@ public final class KeyWatch {
   }
 
   private boolean wasPaused() {
-    return context.nanosSince(tickNanos) > context.timings.suspectNanos();
+    return !ticked || context.nanosSince(tickNanos) > context.timings.suspectNanos();
   }
 }

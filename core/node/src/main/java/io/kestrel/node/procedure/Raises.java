@@ -30,7 +30,6 @@ final class Raises {
   Raises(Context context, PartitionLog log) {
     this.context = context;
     this.log = log;
-    retriedNanos = context.nowNanos();
   }
 
   void raise(long imsi, long seq, long bornNanos, Consumer<Answer> done) {
@@ -54,7 +53,9 @@ final class Raises {
   }
 
   void tick() {
-    if (!failed.isEmpty() && context.nanosSince(retriedNanos) >= context.timings.heartbeatNanos()) {
+    if (failed.isEmpty()) {
+      retriedNanos = context.nowNanos();
+    } else if (context.nanosSince(retriedNanos) >= context.timings.heartbeatNanos()) {
       retriedNanos = context.nowNanos();
       tell(failed.removeFirst());
     }
@@ -69,6 +70,8 @@ final class Raises {
         answer -> {
           if (!(answer instanceof Answer.Done) || !untold.remove(imsi, seq)) {
             failed.add(imsi);
+          } else if (!failed.isEmpty()) {
+            tell(failed.removeFirst()); // The log is back, so the list need not wait for ticks.
           }
         });
   }

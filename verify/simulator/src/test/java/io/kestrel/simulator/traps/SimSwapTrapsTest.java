@@ -58,6 +58,16 @@ class SimSwapTrapsTest {
   }
 
   @Test
+  void aLoneSiteThatRestartsAsksOnlyOnce() {
+    tell(s -> {
+      s.network.isolate(C);
+      s.restart(C);
+      s.run(2000);
+      assertThat(s.millisOf(s.first.fetch(Story.ALICE, C, 1))).isLessThan(100);
+    });
+  }
+
+  @Test
   void aSwapWaitsForNoLeaseWhileAllSitesAnswer() {
     tell(s -> {
       new Card(s, 1).put(0).attach(B);
