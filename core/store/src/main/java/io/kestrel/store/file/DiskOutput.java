@@ -33,7 +33,8 @@ class DiskOutput implements Folder.Output {
     // Large batches would use a reserve up at once, and only double the bytes written.
     boolean small = dataEnd - syncedEnd < zeros.capacity() / 4;
     if (small && dataEnd > fileEnd) {
-      fileEnd = write(zeros.clear(), dataEnd);
+      int bytes = room.isFull() ? Reserve.SLICE_BYTES / 2 : Integer.MAX_VALUE;
+      fileEnd = write(zeros.clear().limit(Math.min(bytes, zeros.capacity())), dataEnd);
     }
     try {
       force();

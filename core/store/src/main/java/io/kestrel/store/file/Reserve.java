@@ -1,9 +1,11 @@
 package io.kestrel.store.file;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -24,6 +26,9 @@ public final class Reserve {
 
   /** No snapshot takes these. The logs spend some of the others before they stand still. */
   static final int LAST_PIECES = PIECES / 2;
+
+  /** The last pieces go in these, since every start of every shard needs one or two. */
+  static final int SLICE_BYTES = 32 << 10;
 
   private static final int MAX_PIECE_BYTES = 1 << 20;
 
@@ -47,12 +52,12 @@ public final class Reserve {
 
     @Override
     public <T> T write(Write<T> write) throws IOException {
-      return repeat(write, 0);
+      return repeat(write, true);
     }
 
     @Override
     public <T> T writeSnapshot(Write<T> write) throws IOException {
-      return repeat(write, LAST_PIECES);
+      return repeat(write, false);
     }
 
     @Override
@@ -120,7 +125,7 @@ public final class Reserve {
     noteFullness();
   }
 
-  private <T> T repeat(Room.Write<T> write, int keptPieces) throws IOException {
+  private <T> T repeat(Room.Write<T> write, boolean mayTakeLast) throws IOException {
     while (true) {
       try {
         return write.run();
@@ -128,19 +133,36 @@ public final class Reserve {
         if (!isLackOfRoom(e)) {
           throw e;
         }
-        if (!spendPiece(keptPieces)) {
+        if (!spendPiece(mayTakeLast)) {
           LockSupport.parkNanos(RETRY_PAUSE.toNanos());
         }
       }
     }
   }
 
-  private synchronized boolean spendPiece(int keptPieces) throws IOException {
-    if (pieces.size() <= keptPieces) {
+  private synchronized boolean spendPiece(boolean mayTakeLast) throws IOException {
+    if (pieces.size() > LAST_PIECES) {
+      Files.deleteIfExists(pieces.removeLast());
+    } else if (!mayTakeLast || !spendSlice()) {
       return false;
     }
-    Files.deleteIfExists(pieces.removeLast());
     noteFullness();
+    return true;
+  }
+
+  /** A piece that has been begun no longer counts as one, and lies just behind those that do. */
+  private boolean spendSlice() throws IOException {
+    if (Files.notExists(nextPiece()) && pieces.pollLast() == null) {
+      return false;
+    }
+    long leftBytes = Files.exists(nextPiece()) ? Files.size(nextPiece()) - SLICE_BYTES : 0;
+    if (leftBytes <= 0) {
+      Files.deleteIfExists(nextPiece());
+    } else {
+      try (FileChannel piece = FileChannel.open(nextPiece(), StandardOpenOption.WRITE)) {
+        piece.truncate(leftBytes);
+      }
+    }
     return true;
   }
 

@@ -58,6 +58,27 @@ class ReserveTest {
     assertThat(room.isFull()).isTrue();
   }
 
+  /** Whatever has filled the disk takes all that a write leaves of what was freed for it. */
+  @Test
+  void theLastPiecesAreEnoughForSeveralStartsOfManyShards() throws IOException {
+    long diskBytes = 1L << 30;
+    freeBytes = diskBytes;
+    new Reserve(directory, diskBytes, () -> freeBytes, _ -> {})
+        .share()
+        .write(failing(Reserve.PIECES - Reserve.LAST_PIECES));
+    freeBytes = 0;
+    for (int start = 0; start < 8; start++) {
+      Room room = new Reserve(directory, diskBytes, () -> freeBytes, _ -> {}).share();
+      for (int shard = 0; shard < 17; shard++) {
+        assertThat(directory).isNotEmptyDirectory();
+        room.write(failing(2));
+      }
+    }
+    freeBytes = diskBytes;
+    assertThat(new Reserve(directory, diskBytes, () -> freeBytes, _ -> {}).share().isFull())
+        .isFalse();
+  }
+
   @Test
   void anyOtherFailureIsNotRepeated() throws IOException {
     Room reserve = open().share();
