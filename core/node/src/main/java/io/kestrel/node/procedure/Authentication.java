@@ -132,7 +132,10 @@ public final class Authentication {
           if (!waiting.remove(call)) {
             return;
           }
-          if (!current) {
+          if (!current && !log.wasEverCurrent()) {
+            // After a start, the agent may reach other sites that this node has yet to hear.
+            call.reply.accept(Refusal.NOT_HERE.answer());
+          } else if (!current) {
             refuse(call);
           } else if (log.state().subscribers.find(call.request.imsi()) == SubscriberTable.NO_ROW) {
             call.reply.accept(Refusal.USER_UNKNOWN.answer());

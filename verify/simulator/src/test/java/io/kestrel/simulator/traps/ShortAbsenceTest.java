@@ -3,12 +3,14 @@ package io.kestrel.simulator.traps;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Readiness;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.Reply;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,6 +34,24 @@ class ShortAbsenceTest {
         s.succeed(underWay);
         s.run(7000); // Ownership returns.
       }
+    });
+  }
+
+  @Test
+  void aNodeThatHasYetToHearTheOtherSitesLeavesANewSubscriberToThem() {
+    tell(s -> {
+      s.succeed(s.operator.delete(ALICE, A));
+      s.run(500);
+      s.node(C).kill();
+      s.run(500);
+      s.succeed(s.operator.create(ALICE, A));
+      s.node(C).start();
+      for (int step = 0; step < 1000; step++) {
+        s.stall(s.node(A), s.node(C));
+        s.stall(s.node(B), s.node(C));
+        s.run(1);
+      }
+      s.succeed(s.first.fetch(ALICE, C, 1));
     });
   }
 }
