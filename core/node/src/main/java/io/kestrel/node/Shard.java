@@ -238,6 +238,7 @@ public final class Shard implements Core {
   }
 
   private void serve(Link link, ToNode.Call call) {
+    CallBounds.check(call.request());
     context.count(Stat.CALLS);
     switch (call.request()) {
       case Request.Keyed keyed ->

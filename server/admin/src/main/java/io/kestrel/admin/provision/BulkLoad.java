@@ -14,7 +14,9 @@ import io.kestrel.protocol.SubscriberState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -33,9 +35,14 @@ import org.jspecify.annotations.Nullable;
  * that an earlier row gives up without naming it, so a conflict is final only if every earlier
  * update had been stored before the row was sent. For the same reason, a row that frees a number
  * waits for the earlier rows that name it.
+ *
+ * <p>A slow cluster lets calls expire in its queues, and would do so again each time that they all
+ * came back. So busy answers narrow how far rows may run ahead of the oldest.
  */
 final class BulkLoad {
   private static final int BATCH_ROWS = 128;
+  private static final int MIN_LEAD_ROWS = 64;
+  private static final int ROWS_FOR_MORE_LEAD = 4;
   private static final long RETRY_PAUSE_NANOS = 100_000_000;
 
   /** Starts a row's work on the reactor's thread. It ends in one answer or one error. */
@@ -108,6 +115,8 @@ final class BulkLoad {
   private final Long2ObjectHashMap<Row> lastByImsi = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<Row> lastByNumber = new Long2ObjectHashMap<>();
   private final ArrayDeque<Row> retries = new ArrayDeque<>();
+  private final Queue<Row> tooFarAhead =
+      new PriorityQueue<>(Comparator.comparingLong(row -> row.place));
 
   /** Bounded by the window. */
   private final Queue<Runnable> replies = new ConcurrentLinkedQueue<>();
@@ -115,6 +124,9 @@ final class BulkLoad {
   private final List<BulkResult.LineError> errors = new ArrayList<>();
   private List<Row> batch = new ArrayList<>();
   private long admitted;
+  private long retired;
+  private int leadRows;
+  private long narrowedTurn;
   private long turn;
   private long lastUpdateTurn = -1;
   private long progressNanos = System.nanoTime();
@@ -131,6 +143,7 @@ final class BulkLoad {
     this.stopped = stopped;
     this.reactor = reactor;
     this.windowRows = windowRows;
+    leadRows = windowRows;
     this.patienceNanos = patience.toNanos();
   }
 
@@ -198,6 +211,12 @@ final class BulkLoad {
     while (!window.isEmpty() && retire(window.getFirst())) {
       window.removeFirst();
       progressNanos = nowNanos;
+      if (++retired % ROWS_FOR_MORE_LEAD == 0 && leadRows < windowRows) {
+        leadRows++;
+      }
+    }
+    while (!tooFarAhead.isEmpty() && tooFarAhead.element().place < retired + leadRows) {
+      send(tooFarAhead.remove());
     }
     if (!window.isEmpty() && stopped.getAsBoolean()) {
       throw brokenOff("this agent was stopped");
@@ -215,6 +234,10 @@ final class BulkLoad {
     if (Refusals.isTransient(answer)) {
       row.retryNanos = System.nanoTime() + RETRY_PAUSE_NANOS;
       retries.add(row);
+      if (row.sentTurn >= narrowedTurn) {
+        narrowedTurn = turn;
+        leadRows = Math.max(MIN_LEAD_ROWS, leadRows / 2);
+      }
     } else if (answer instanceof Answer.Claim) {
       row.conflict = answer;
     } else {
@@ -293,6 +316,10 @@ final class BulkLoad {
 
   private void send(Row row) {
     row.conflict = null;
+    if (row.place >= retired + leadRows) {
+      tooFarAhead.add(row);
+      return;
+    }
     row.sentTurn = turn;
     batch.add(row);
     if (batch.size() == BATCH_ROWS) {

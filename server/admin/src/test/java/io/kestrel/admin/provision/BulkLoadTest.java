@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -124,6 +126,25 @@ class BulkLoadTest {
     assertThat(load.finish())
         .extracting(BulkResult::created, BulkResult::updated, BulkResult::failed)
         .containsExactly(0L, 30L, 30L);
+  }
+
+  /** The cluster answers in rounds, and every call of a round that is too large has expired. */
+  @Test
+  void goesOnInAClusterThatIsTooSlowForAWholeWindow() throws InterruptedException {
+    var calls = new LinkedBlockingQueue<Consumer<Answer>>();
+    var load = new BulkLoad(Runnable::run, 4000, Duration.ofSeconds(20), () -> false);
+    for (int line = 1; line <= 4000; line++) {
+      load.add(line, row(line, 0), (done, _) -> calls.add(done));
+    }
+    var result = CompletableFuture.supplyAsync(load::finish, Thread::startVirtualThread);
+    while (!result.isDone()) {
+      Thread.sleep(200);
+      List<Consumer<Answer>> round = new ArrayList<>();
+      calls.drainTo(round);
+      Answer answer = round.size() > 1000 ? Refusal.BUSY.answer() : new Answer.Stored(1, true);
+      round.forEach(done -> done.accept(answer));
+    }
+    assertThat(result.join().created()).isEqualTo(4000);
   }
 
   @Test

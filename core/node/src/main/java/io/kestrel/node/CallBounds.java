@@ -1,0 +1,89 @@
+package io.kestrel.node;
+
+import static io.kestrel.protocol.Request.Authenticate.MAX_VECTORS;
+
+import io.kestrel.aka.Sqn;
+import io.kestrel.aka.Vector;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.StaticAddress;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Surcharge;
+import java.net.InetAddress;
+
+/**
+ * Refuses a call that no sound agent makes, before it can reach a table or the log. An entry that
+ * stopped one replica would stop all three, and again at each start.
+ */
+public final class CallBounds {
+  private CallBounds() {}
+
+  /** Throws {@link MalformedException}, which closes the caller's trunk. */
+  public static void check(Request request) {
+    if (request instanceof Request.Keyed keyed) {
+      digits(keyed.key());
+    }
+    switch (request) {
+      case Request.Authenticate air -> {
+        within("a count of vectors", air.eutranVectors(), 0, MAX_VECTORS);
+        within(
+            "a count of vectors", air.utranVectors(), air.eutranVectors() > 0 ? 0 : 1, MAX_VECTORS);
+        require("a host's key", air.hostKey() != 0);
+        int length = air.resynchronisation().length;
+        require("an AUTS", length == 0 || length == Vector.RESYNCHRONISATION_BYTES);
+      }
+      case Request.UpdateLocation ulr -> digits(ulr.mme().smsNumber());
+      case Request.HeldUp held -> {
+        within("an age", held.ageNanos(), 0, Long.MAX_VALUE / 2);
+        check(held.update());
+      }
+      case Request.Retransmitted copy -> check(copy.original());
+      case Request.RouteSms srr -> {
+        within("a count of centres", srr.waitingCentre().size(), 0, 1);
+        srr.waitingCentre().forEach(centre -> digits(centre.address()));
+      }
+      case PeerReport.ReportDelivery rdr -> digits(rdr.centre().address());
+      case Provision.Put put -> subscriber(put.subscriber());
+      case Maintenance.Drain drain -> within("a site", drain.site(), 0, Endpoint.SITES - 1);
+      case Maintenance.Waive waive -> within("a site", waive.site(), 0, Endpoint.SITES - 1);
+      case Maintenance.RaiseSurcharge(_, Surcharge least, _) -> {
+        within("a surcharge", least.totalSeqs(), 0, Sqn.MAX_SEQ);
+        within("a surcharge", least.seqs(), 0, least.totalSeqs());
+      }
+      default -> {}
+    }
+  }
+
+  private static void subscriber(Subscriber subscriber) {
+    digits(subscriber.msisdn());
+    // A record may lie past the range, as after a restore's jump, but no sum may overflow.
+    within("a SEQ", subscriber.seq(), 0, 2 * Sqn.MAX_SEQ);
+    for (StaticAddress fixed : subscriber.staticAddresses()) {
+      try {
+        var _ = InetAddress.ofLiteral(fixed.address());
+      } catch (IllegalArgumentException _) {
+        require("a static address", false);
+      }
+    }
+  }
+
+  /** A table would cut a wider number, and so keep one subscriber in another's name. */
+  private static void digits(long packed) {
+    within("a number", packed, 0, (1L << Digits.BITS) - 1);
+  }
+
+  private static void within(String what, long value, long least, long most) {
+    require(what, value >= least && value <= most);
+  }
+
+  private static void require(String what, boolean holds) {
+    if (!holds) {
+      throw new MalformedException("a call has " + what + " that is out of range");
+    }
+  }
+}
