@@ -105,6 +105,8 @@ final class Partition implements Checkpoints.Subject {
   void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
     if (phase != Phase.RUNNING || announced.readiness() == Readiness.GONE) {
       reply.accept(Refusal.NOT_HERE.answer());
+    } else if (request instanceof Request.Authenticate && mayHaveASuccessor()) {
+      reply.accept(Refusal.NOT_HERE.answer());
     } else if (isApart() && isBetterServedElsewhere(request)) {
       reply.accept(Refusal.NOT_HERE.answer());
     } else if (isApart() && request instanceof Request.Change) {
@@ -286,6 +288,11 @@ final class Partition implements Checkpoints.Subject {
   private boolean isCutOff() {
     return context.listenedNanos() - inTouchNanos
         > context.timings.electionNanos() - context.timings.suspectNanos();
+  }
+
+  /** One that was rebuilt while this node was down has passed our SEQs, on the same INDs. */
+  private boolean mayHaveASuccessor() {
+    return !log.wasEverCurrent() && shard.placement.mayHaveMoved(id);
   }
 
   /** Even an AIR is, since the keys may have changed. */

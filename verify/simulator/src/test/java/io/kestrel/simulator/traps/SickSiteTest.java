@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Nodes whose links are up, and whose replicas take no part. */
 class SickSiteTest {
 
-  private static final Tuning IMPATIENT = Tuning.DEFAULT.suspendingAfter(3000 * MS);
+  static final Tuning IMPATIENT = Tuning.DEFAULT.suspendingAfter(3000 * MS);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

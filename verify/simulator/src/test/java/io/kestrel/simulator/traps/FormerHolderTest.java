@@ -1,0 +1,73 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.simulator.cluster.NodeHost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A silent node's partition is rebuilt on another, and the node then starts with nobody to ask. */
+class FormerHolderTest {
+  private record Outcome(Card card, List<Long> issued, List<Long> late) {}
+
+  @Test
+  void itRepeatsNoSqnOfItsSuccessor() {
+    afterItsReturn(false, o -> assertThat(o.late).isNotEmpty().noneMatch(o.issued::contains));
+  }
+
+  @Test
+  void itGivesNoVectorIfItsFileSaysThatThePartitionIsToMove() {
+    afterItsReturn(true, o -> assertThat(o.late).isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "it looks like any restart in a split: journal/bug-former-holder-gives-stale-vectors.md",
+      withExceptions = AssertionError.class)
+  void itGivesNoStaleVectorIfItsFileIsOld() {
+    afterItsReturn(false, o -> assertThat(o.late).allMatch(o.card::accepts));
+  }
+
+  private static void afterItsReturn(boolean hasNewFile, Consumer<Outcome> check) {
+    tell(
+        1,
+        SickSiteTest.IMPATIENT,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          List<Long> issued = new ArrayList<>(card.fetch(C, 3));
+          s.run(500);
+          NodeHost former = s.node(C);
+          former.kill();
+          s.cluster.markLeaving(former);
+          NodeHost successor = s.cluster.addNode(C);
+          successor.start();
+          s.cluster.hosts().stream()
+              .filter(host -> hasNewFile || !host.equals(former))
+              .forEach(host -> host.reconfigure(s.cluster.topology()));
+          s.run(7000);
+          List<Long> late = new ArrayList<>();
+          for (long mme = 10; mme < 15; mme++) {
+            issued.addAll(card.fetchAs(mme, C, 3));
+          }
+          assertThat(issued).hasSize(18).allMatch(card::accepts);
+          s.network.isolate(C);
+          successor.kill();
+          former.start();
+          s.agent(C).restart();
+          s.run(3000);
+          for (long mme = 10; mme < 15; mme++) {
+            late.addAll(card.fetchAs(mme, C, 3));
+          }
+          check.accept(new Outcome(card, issued, late));
+          former.kill();
+          former.reconfigure(s.cluster.topology());
+          card.delete();
+        });
+  }
+}
