@@ -92,7 +92,7 @@ public final class Agent implements Core {
     Transactions transactions =
         new Transactions(
             peers, client, admission, new AnswerEncoder(origin, subscriptions), timings);
-    migration = new Migration(peers);
+    migration = new Migration(peers, client);
     relay =
         new Relay(
             peers, transactions, admission, migration, relayed -> switchboard.carry(this, relayed));

@@ -5,11 +5,17 @@ import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
+import io.kestrel.agent.settings.Route;
+import io.kestrel.client.NodeClient;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsiRange;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Request;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,14 +34,22 @@ public final class Migration {
    *
    * @param answered the names in which ULRs were answered
    * @param configured the peers that may have answered before this process started
+   * @param routed the ranges that another HSS has now
    */
-  public record Seen(List<Host> mmes, List<Host> answered, List<Host> configured) {}
+  public record Seen(
+      List<Host> mmes, List<Host> answered, List<Host> configured, List<ImsiRange> routed) {}
 
   private final Set<Host> mmes = new LinkedHashSet<>();
   private final Set<Host> answered = new LinkedHashSet<>();
-  private final Peers peers;
 
-  Migration(Peers peers) {
+  /** How many of those the cluster has, or is being sent. It keeps them for every agent. */
+  private int shared;
+
+  private final Peers peers;
+  private final NodeClient client;
+
+  Migration(Peers peers, NodeClient client) {
+    this.client = client;
     this.peers = peers;
   }
 
@@ -45,8 +59,15 @@ public final class Migration {
     }
   }
 
-  void noteUla(Message ula) {
-    if (answered.size() < MAX_NAMES && Result.orNone(ula).isSuccess()) {
+  /** The range may have been here before, and may come back. */
+  void noteUla(Request.RegisteredElsewhere ulr, Message ula) {
+    if (!Result.orNone(ula).isSuccess()) {
+      return;
+    }
+    if (peers.settings().routesAway(ulr.imsi())) {
+      client.call(ulr, client.nowNanos(), _ -> {});
+    }
+    if (answered.size() < MAX_NAMES) {
       try {
         answered.add(
             new Host(
@@ -55,6 +76,13 @@ public final class Migration {
       } catch (DiameterException nameless) {
         // The MME has then stored no name either.
       }
+    }
+    if (shared < answered.size()) {
+      shared = answered.size();
+      client.call(
+          new Maintenance.ShareHsses(List.copyOf(answered)),
+          client.nowNanos(),
+          answer -> shared = answer instanceof Answer.Mmes ? shared : 0);
     }
   }
 
@@ -69,7 +97,8 @@ public final class Migration {
         List.copyOf(answered),
         Stream.concat(peers.open().stream().map(PeerLink::peerHost), listed)
             .filter(host -> isFormerHss(host.name(), settings))
-            .toList());
+            .toList(),
+        settings.routes().stream().filter(Route::isByImsi).map(Route::range).toList());
   }
 
   private static boolean isFormerHss(String host, AgentSettings settings) {

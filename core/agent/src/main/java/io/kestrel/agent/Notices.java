@@ -43,6 +43,10 @@ final class Notices {
     PeerLink link = peers.find(deliver.connection());
     Application application =
         deliver.notice() instanceof Notice.Alert ? Application.S6C : Application.S6A;
+    if (belongsToOtherHss(deliver)) {
+      shard.send(deliver.ended(CopyOutcome.ACCEPTED));
+      return;
+    }
     if (link == null) {
       drop(shard, deliver);
       return;
@@ -72,6 +76,13 @@ final class Notices {
         }
       }
     }
+  }
+
+  /** While an IMSI is routed away, its subscription is the other HSS's to change or withdraw. */
+  private boolean belongsToOtherHss(ToAgent.Deliver deliver) {
+    return (deliver.notice() instanceof Notice.Update
+            || (deliver.notice() instanceof Notice.Cancel cancel && cancel.withdrawal()))
+        && peers.settings().routesAway(deliver.imsi());
   }
 
   private boolean canSendNow(PeerLink link, ToAgent.Deliver deliver) {

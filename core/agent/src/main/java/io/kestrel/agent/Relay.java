@@ -21,6 +21,7 @@ import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Request;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -68,8 +69,9 @@ final class Relay {
       case SERVE -> {
         Route way = peers.settings().routes().get(route);
         Relayed relayed = prepare(link, request);
-        relayed.migrating = request.command() == Command.UPDATE_LOCATION && way.isByImsi();
-        if (relayed.migrating) {
+        if (request.command() == Command.UPDATE_LOCATION && way.isByImsi()) {
+          relayed.migrating =
+              new Request.RegisteredElsewhere(link.fields().imsi(), origin.host().key());
           migration.noteMme(origin.host());
         }
         relayed.gate = admission.routeGate(route);
@@ -96,7 +98,7 @@ final class Relay {
     relayed.senderHopByHopId = request.hopByHopId();
     relayed.gate = null;
     relayed.fromHss = request.command().isFromHss();
-    relayed.migrating = false;
+    relayed.migrating = null;
     relayed.resends = MAX_RESENDS;
     relayed.failedHops.clear();
     MessageWriter copy = relayed.request.beginLike(request, 0);
@@ -171,8 +173,8 @@ final class Relay {
     if (answer == null) {
       refuse(relayed, undeliverable);
     } else {
-      if (relayed.migrating) {
-        migration.noteUla(answer);
+      if (relayed.migrating != null) {
+        migration.noteUla(relayed.migrating, answer);
       }
       sender
           .connection()

@@ -5,6 +5,7 @@ import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -34,8 +35,8 @@ final class Relayed implements Consumer<@Nullable Message> {
   /** Whether it is another HSS's request to one of our peers. */
   boolean fromHss;
 
-  /** Whether it is a ULR for a range that is to move here. */
-  boolean migrating;
+  /** If it is a ULR for a range that is to move here, what its success will mean. */
+  Request.@Nullable RegisteredElsewhere migrating;
 
   /** The relays that have said that they cannot deliver it. */
   final List<PeerLink> failedHops = new ArrayList<>();

@@ -62,11 +62,46 @@ public sealed interface Maintenance extends Request {
   /**
    * Adds MMEs that may serve subscribers who have never registered here, as after a restore.
    * Answered with {@link Answer.Done}, or refused as a conflict if they are too many.
+   *
+   * @param ranges of those subscribers; none stands for all
    */
-  record Suspect(int partition, List<Host> mmes) implements Maintenance, Partitioned, Change {
+  record Suspect(int partition, List<Host> mmes, List<ImsiRange> ranges)
+      implements Maintenance, Partitioned, Change {
+    public Suspect(int partition, List<Host> mmes) {
+      this(partition, mmes, List.of());
+    }
+
     @Override
     public void encode(Encoder out) {
-      out.putByte(41).putShort(partition).putAll(mmes, out::put);
+      out.putByte(41).putShort(partition).putAll(mmes, out::put).putAll(ranges, out::put);
+    }
+  }
+
+  /**
+   * Forgets where the subscribers are that lie in both lists, since another HSS has them now.
+   * Answered with {@link Answer.Done}.
+   */
+  record Release(int partition, List<ImsiRange> named, List<ImsiRange> routed)
+      implements Maintenance, Partitioned, Change {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(45).putShort(partition).putAll(named, out::put).putAll(routed, out::put);
+    }
+  }
+
+  /**
+   * Adds names of the HSS that we replace. Answered with an {@link Answer.Mmes} that lists them
+   * all.
+   */
+  record ShareHsses(List<Host> names) implements Maintenance, Partitioned, Change {
+    @Override
+    public int partition() {
+      return 0;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(47).putAll(names, out::put);
     }
   }
 
@@ -122,7 +157,10 @@ public sealed interface Maintenance extends Request {
       case 19 -> new Waive(in.getByte(), in.getLong());
       case 21 -> new Forget(in.getShort(), in.getLong());
       case 40 -> new Cancel(in.getLong());
-      case 41 -> new Suspect(in.getShort(), in.getAll(Host::decode));
+      case 41 -> new Suspect(in.getShort(), in.getAll(Host::decode), in.getAll(ImsiRange::decode));
+      case 47 -> new ShareHsses(in.getAll(Host::decode));
+      case 45 ->
+          new Release(in.getShort(), in.getAll(ImsiRange::decode), in.getAll(ImsiRange::decode));
       case 42 -> new EndSuspicion(in.getShort());
       case 43 -> new GetMmes(in.getShort());
       case 60 -> new RaiseSurcharge(in.getShort(), Surcharge.decode(in), in.getBoolean());

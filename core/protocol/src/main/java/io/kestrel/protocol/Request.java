@@ -21,6 +21,7 @@ public sealed interface Request extends Encodable
           UpdateLocation,
           HeldUp,
           EnforceBar,
+          RegisteredElsewhere,
           RouteSms,
           FindNumber,
           Retransmitted,
@@ -42,6 +43,8 @@ public sealed interface Request extends Encodable
           Provision.Scan,
           Maintenance.Drain,
           Maintenance.Forget,
+          Maintenance.ShareHsses,
+          Maintenance.Release,
           Maintenance.Suspect,
           Maintenance.EndSuspicion,
           Maintenance.RaiseSurcharge,
@@ -55,6 +58,7 @@ public sealed interface Request extends Encodable
   sealed interface Change extends Request
       permits UpdateLocation,
           EnforceBar,
+          RegisteredElsewhere,
           RouteSms,
           Retransmitted,
           PeerReport,
@@ -67,6 +71,8 @@ public sealed interface Request extends Encodable
           Maintenance.Drain,
           Maintenance.Forget,
           Maintenance.Cancel,
+          Maintenance.ShareHsses,
+          Maintenance.Release,
           Maintenance.Suspect,
           Maintenance.RaiseSurcharge,
           Maintenance.EndSurcharge,
@@ -220,6 +226,19 @@ public sealed interface Request extends Encodable
     }
   }
 
+  /** Another HSS has accepted a ULR that we routed to it. Answered with {@link Answer.Done}. */
+  record RegisteredElsewhere(long imsi, long hostKey) implements Keyed, Change {
+    @Override
+    public long key() {
+      return imsi;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(46).putLong(imsi).putLong(hostKey);
+    }
+  }
+
   /**
    * SRR. Answered with {@link Answer.SmsRoute} or {@link Answer.Absent}.
    *
@@ -294,6 +313,7 @@ public sealed interface Request extends Encodable
       case 7 -> new FindNumber(in.getLong(), in.getBoolean());
       case 20 -> new Retransmitted(PeerReport.decode(in.getByte(), in));
       case 22 -> new EnforceBar(in.getLong(), in.getLong());
+      case 46 -> new RegisteredElsewhere(in.getLong(), in.getLong());
       case 23 -> {
         long ageNanos = in.getLong();
         if (decode(in) instanceof UpdateLocation update) {
@@ -303,7 +323,7 @@ public sealed interface Request extends Encodable
       }
       case 3, 4, 6 -> PeerReport.decode(tag, in);
       case 8, 9, 10, 11, 12, 13, 14, 15, 16 -> Provision.decode(tag, in);
-      case 17, 18, 19, 21, 40, 41, 42, 43, 60, 61, 62 -> Maintenance.decode(tag, in);
+      case 17, 18, 19, 21, 40, 41, 42, 43, 45, 47, 60, 61, 62 -> Maintenance.decode(tag, in);
       default -> throw MalformedException.unknown("Request", tag);
     };
   }

@@ -13,6 +13,7 @@ import io.kestrel.interop.rig.Needs;
 import io.kestrel.interop.rig.OtpPeer;
 import io.kestrel.interop.rig.Phone;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Phones that must lose their service at once. */
@@ -21,6 +22,12 @@ class CutOffTest extends LabTest {
   private static final String WITHDRAWAL = "2";
   private static final String STAY_OFF = "1";
   private static final String ATTACH_AGAIN = "3";
+
+  /** The lab is shared, and another test's Reset leaves every new SIM unlocated. */
+  @BeforeEach
+  void finishResets() throws Exception {
+    lab.admin("b", "DELETE", "/v1/unlocated", "");
+  }
 
   @Test
   void newKeysDetachTheOldSim() throws Exception {
@@ -80,7 +87,7 @@ class CutOffTest extends LabTest {
       assertWithdrawn(mme, barred, STAY_OFF);
     }
     assertThat(cancel(found)).containsExactly(mmes.getFirst().host());
-    assertThat(cancel(lab.provision())).as("one that was added later").isEmpty();
+    assertThat(cancel(lab.provision())).as("one that is added again later").hasSize(mmes.size());
     lab.admin("b", "DELETE", "/v1/unlocated", "");
     assertThat(cancel(unused)).isEmpty();
   }

@@ -45,7 +45,7 @@ class FaultTest extends LabTest {
     Phone awaited = lab.provision();
     OtpPeer away = peer("owed", "a");
     for (Phone phone : List.of(moved, barred, deleted)) {
-      away.get(ulr(phone));
+      away.get(ulr(phone).enforcingBars());
     }
     assertThat(away.ask(srr(awaited)).result()).isEqualTo("E5550");
     away.close();

@@ -109,6 +109,16 @@ public record AgentSettings(
     return hssHost.equalsIgnoreCase(host) || peerHost.equalsIgnoreCase(host);
   }
 
+  /** Whether a route gives this IMSI to another HSS. */
+  public boolean routesAway(long imsi) {
+    for (Route route : routes) {
+      if (route.isByImsi() && route.matches("", imsi)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public boolean servesRealm(String name) {
     return realm.equals(name)
         || realm.equalsIgnoreCase(name)

@@ -1,6 +1,7 @@
 package io.kestrel.agent.settings;
 
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsiRange;
 import java.util.List;
 
 /**
@@ -39,12 +40,11 @@ public record Route(String realm, String firstImsi, String lastImsi, List<String
     if (!realm.isEmpty()) {
       return realm.equals(destinationRealm) || realm.equalsIgnoreCase(destinationRealm);
     }
-    // Packed digits follow a leading 1.
-    long lead = Math.powExact(10L, firstImsi.length());
-    long prefix = imsi;
-    while (prefix >= 2 * lead) {
-      prefix /= 10;
-    }
-    return Digits.pack(firstImsi) <= prefix && prefix <= Digits.pack(lastImsi);
+    return range().has(imsi);
+  }
+
+  /** Of a route by IMSI. */
+  public ImsiRange range() {
+    return ImsiRange.of(firstImsi, lastImsi);
   }
 }

@@ -79,6 +79,7 @@ public final class Procedures {
       case Provision.Put put ->
           provision(put, put.subscriber().keys().length > 0, arrivedNanos, reply);
       case Provision.Delete delete -> provision(delete, true, arrivedNanos, reply);
+      case Request.RegisteredElsewhere ulr -> depart(ulr, arrivedNanos, reply);
       case Request.Change change -> change(change, arrivedNanos, reply);
       case Maintenance.GetStatus _, Maintenance.Waive _ -> reply.accept(Refusal.NOT_HERE.answer());
     }
@@ -108,6 +109,19 @@ public final class Procedures {
 
   private void change(Request.Change request, long arrivedNanos, Consumer<Answer> done) {
     log.submit(new Command.Call(context.site(), request), arrivedNanos, done);
+  }
+
+  /** In a first migration none of these concerns us, and they need no entry. */
+  private void depart(Request.RegisteredElsewhere ulr, long arrivedNanos, Consumer<Answer> reply) {
+    log.query(
+        arrivedNanos,
+        current -> {
+          if (current && !log.state().departures.concerns(ulr.imsi())) {
+            reply.accept(Answer.DONE);
+          } else {
+            change(ulr, arrivedNanos, reply);
+          }
+        });
   }
 
   private void read(

@@ -5,6 +5,7 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
@@ -63,6 +64,19 @@ final class LoggedChanges {
           out.putByte(21).putShort(forget.partition()).putLong(forget.hostKey());
       case Request.EnforceBar bar -> out.putByte(22).putLong(bar.imsi()).putLong(bar.hostKey());
       case Maintenance.Cancel cancel -> out.putByte(40).putLong(cancel.imsi());
+      case Maintenance.ShareHsses share -> out.putByte(47).putAll(share.names(), out::put);
+      case Maintenance.Release release ->
+          out.putByte(45)
+              .putShort(release.partition())
+              .putAll(release.named(), out::put)
+              .putAll(release.routed(), out::put);
+      case Request.RegisteredElsewhere ulr ->
+          out.putByte(46).putLong(ulr.imsi()).putLong(ulr.hostKey());
+      case Maintenance.Suspect suspect when !suspect.ranges().isEmpty() ->
+          out.putByte(44)
+              .putShort(suspect.partition())
+              .putAll(suspect.mmes(), out::put)
+              .putAll(suspect.ranges(), out::put);
       case Maintenance.Suspect suspect ->
           out.putByte(41).putShort(suspect.partition()).putAll(suspect.mmes(), out::put);
       case Maintenance.EndSuspicion end -> out.putByte(42).putShort(end.partition());
@@ -120,6 +134,14 @@ final class LoggedChanges {
       case 40 -> new Maintenance.Cancel(in.getLong());
       case 41 -> new Maintenance.Suspect(in.getShort(), in.getAll(Host::decode));
       case 42 -> new Maintenance.EndSuspicion(in.getShort());
+      case 44 ->
+          new Maintenance.Suspect(
+              in.getShort(), in.getAll(Host::decode), in.getAll(ImsiRange::decode));
+      case 45 ->
+          new Maintenance.Release(
+              in.getShort(), in.getAll(ImsiRange::decode), in.getAll(ImsiRange::decode));
+      case 46 -> new Request.RegisteredElsewhere(in.getLong(), in.getLong());
+      case 47 -> new Maintenance.ShareHsses(in.getAll(Host::decode));
       case 60 ->
           new Maintenance.RaiseSurcharge(in.getShort(), Surcharge.decode(in), in.getBoolean());
       case 61 -> new Maintenance.EndSurcharge(in.getShort());

@@ -166,6 +166,15 @@ public final class NoticeTable {
     }
   }
 
+  /** Of an update that is owed. */
+  int silences(int row) {
+    return withdrawn.get(row).silences();
+  }
+
+  void setSilences(int row, int count) {
+    withdrawn.put(row, withdrawn.get(row).withSilences(count));
+  }
+
   void clearDebt(int row) {
     if (kind(row) == Owed.Kind.UPDATE) {
       withdrawn.remove(row);

@@ -14,6 +14,7 @@ import io.kestrel.protocol.ServingNode;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayQueue;
 
 /**
  * What is owed to peers, and the order in which they may hear it. An MME believes the last thing
@@ -26,6 +27,7 @@ import org.agrona.collections.IntArrayList;
  *       any, it ends when its entry is quiet.
  *   <li>A ULR takes no effect while its MME has a live copy that its ULA could overtake.
  *   <li>An answer ends the debt only if its copy was final.
+ *   <li>An update that its MME will not take gives way to a cancel.
  * </ol>
  */
 public final class OwedNotices {
@@ -69,7 +71,14 @@ public final class OwedNotices {
     }
   }
 
+  /** A fault can cost a copy or two. An MME that leaves this many unanswered takes no updates. */
+  private static final int MAX_SILENCES = 3;
+
   public final NoticeTable table;
+
+  /** The IMSIs whose updates are to give way in this entry. */
+  final LongArrayQueue unheeded = new LongArrayQueue();
+
   private final LiveCopies copies = new LiveCopies();
 
   /** The rows that get a copy at the end of this entry. */
@@ -152,9 +161,14 @@ public final class OwedNotices {
   /** Replaces what the MME was owed for this subscriber. */
   void owe(long imsi, Owed.Kind kind, Host mme, long carrier, long answerIndex, Withdrawn gone) {
     int row = findForMme(imsi, mme.key());
-    row = row == NONE ? table.add(imsi, mme, Digits.NONE) : row;
+    boolean isNew = row == NONE;
+    row = isNew ? table.add(imsi, mme, Digits.NONE) : row;
     table.setDebt(row, kind, mme, carrier, answerIndex, gone);
-    onDebt(row);
+    if (isNew) {
+      due.addInt(row); // One entry can add very many.
+    } else {
+      onDebt(row);
+    }
   }
 
   /**
@@ -220,7 +234,7 @@ public final class OwedNotices {
 
   void settle(long index, Horizons horizons, int site, Settlement batch) {
     for (int i = 0; i < batch.ends(); i++) {
-      end(batch.copyId(i, lastId), batch.outcome(i));
+      end(batch.copyId(i, lastId), batch.outcome(i), horizons);
     }
     for (Settlement.Claim claim : batch.claims) {
       int row = find(claim.imsi(), claim.id());
@@ -233,7 +247,7 @@ public final class OwedNotices {
   /** Ends the copies whose time is up. */
   void beginEntry(Horizons horizons) {
     while (hasCopyUpTo(horizons.quietIndex())) {
-      end(copies.firstId(), CopyOutcome.UNANSWERED);
+      end(copies.firstId(), CopyOutcome.UNANSWERED, horizons);
     }
   }
 
@@ -350,7 +364,7 @@ public final class OwedNotices {
     listener.onCopy(row, carrier, quiet || !behind);
   }
 
-  private void end(long id, CopyOutcome outcome) {
+  private void end(long id, CopyOutcome outcome, Horizons horizons) {
     int row = copies.row(id);
     if (row == NONE) {
       return;
@@ -362,6 +376,9 @@ public final class OwedNotices {
         || (outcome == CopyOutcome.ACCEPTED && (flags & LiveCopies.CLAIMED) != 0)) {
       listener.onAnswered(row, carrier, outcome);
     }
+    if (horizons.format6() && table.isOwed(row) && table.kind(row) == Owed.Kind.UPDATE) {
+      judgeUpdate(row, outcome, (flags & LiveCopies.FINAL) != 0);
+    }
     boolean awaited = (flags & LiveCopies.AWAITED) != 0;
     boolean outdated = (flags & LiveCopies.OUTDATED) != 0;
     if (!table.isOwed(row) || (outcome.endsDebt() && (flags & LiveCopies.FINAL) != 0)) {
@@ -372,6 +389,15 @@ public final class OwedNotices {
       // An answer to an outdated copy says nothing of the new debt, which was never written.
       listener.onWaiting(
           row, outdated && outcome.endsDebt() ? CopyOutcome.UNWRITTEN : outcome, awaited);
+    }
+  }
+
+  private void judgeUpdate(int row, CopyOutcome outcome, boolean isFinal) {
+    if (outcome != CopyOutcome.UNWRITTEN) {
+      table.setSilences(row, outcome == CopyOutcome.UNANSWERED ? table.silences(row) + 1 : 0);
+    }
+    if (table.silences(row) >= MAX_SILENCES || (outcome == CopyOutcome.REJECTED && isFinal)) {
+      unheeded.addLong(table.imsi(row));
     }
   }
 

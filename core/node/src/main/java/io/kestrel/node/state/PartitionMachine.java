@@ -64,6 +64,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
   public Answer apply(long index, Decoder in) {
     Horizons horizons = Horizons.decode(in);
     state.notices.beginEntry(horizons);
+    state.registrations.detachUnheeded(index, horizons);
     Command command = readCommand(index, in);
     timeline.learn(horizons, command);
     Answer result = execute(index, horizons, command);
@@ -85,8 +86,10 @@ public final class PartitionMachine implements StateMachine<Answer> {
       case Command.Walk walk -> {
         return walk(horizons, walk);
       }
-      case Command.Settle settle ->
-          state.notices.settle(index, horizons, settle.site(), settle.batch());
+      case Command.Settle settle -> {
+        state.notices.settle(index, horizons, settle.site(), settle.batch());
+        state.registrations.detachUnheeded(index, horizons);
+      }
       case Command.EndDebts debts ->
           debts.notices().forEach(one -> state.notices.remove(one.imsi(), one.id()));
       case Command.RaiseOffset raise ->
@@ -165,7 +168,11 @@ public final class PartitionMachine implements StateMachine<Answer> {
         yield new Answer.Forgotten(state.notices.forget(forget.hostKey(), horizons));
       }
       case Maintenance.Cancel cancel -> state.provisioner.cancel(index, horizons, cancel);
-      case Maintenance.Suspect suspect -> state.unlocated.suspect(suspect.mmes());
+      case Maintenance.Suspect suspect -> state.unlocated.suspect(horizons, suspect);
+      case Maintenance.ShareHsses share -> state.formerHsses.add(share.names());
+      case Maintenance.Release release -> state.departures.release(index, horizons, site, release);
+      case Request.RegisteredElsewhere ulr ->
+          state.departures.onRegistered(index, horizons, site, ulr);
       case Maintenance.EndSuspicion _ -> state.unlocated.end();
       case Provision.ClaimNumber claim -> state.numbers.claim(claim);
       case Provision.Disown disown -> state.provisioner.disown(index, horizons, site, disown);

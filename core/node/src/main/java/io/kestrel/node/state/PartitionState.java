@@ -24,7 +24,9 @@ public final class PartitionState {
   public final Registrations registrations = new Registrations(this);
   public final MessageWaiting messageWaiting = new MessageWaiting(this);
   public final Records records = new Records(this);
+  public final Departures departures = new Departures(this);
   final Provisioner provisioner = new Provisioner(this);
+  final FormerHsses formerHsses = new FormerHsses();
   final Unlocated unlocated = new Unlocated(this);
   final SmsRegistrations smsRegistrations = new SmsRegistrations(this);
   final Profiles profiles;

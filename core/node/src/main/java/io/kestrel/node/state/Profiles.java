@@ -34,6 +34,12 @@ final class Profiles {
     /** Set while a sweep is spreading a change. */
     @Nullable Withdrawn change;
 
+    /** The change has been round when the sweep is back at this row. */
+    private int endRow;
+
+    /** Whether the sweep must pass the last row first. */
+    private boolean wraps = true;
+
     Slot(Shared shared) {
       profile = shared.profile;
       encoded = shared.encoded;
@@ -44,7 +50,7 @@ final class Profiles {
   private final Int2ObjectHashMap<Slot> slots = new Int2ObjectHashMap<>();
   private final Map<String, Integer> ids = new TreeMap<>();
 
-  /** The next row of the sweep, or {@link #NONE}. */
+  /** The next row of the sweep, or {@link #NONE}. It goes round, so no edit sets it back. */
   int sweepRow = NONE;
 
   Profiles(Commons commons) {
@@ -64,7 +70,7 @@ final class Profiles {
     return ids.values().stream().map(id -> get(id).profile).toList();
   }
 
-  Answer put(Profile profile) {
+  Answer put(Profile profile, Horizons horizons) {
     int id = find(profile.name());
     int growth = Encoder.bytesOf(profile).length - (id == NONE ? 0 : get(id).encoded.length);
     if (growth > 0 && bytes() + growth > MAX_BYTES) {
@@ -83,7 +89,9 @@ final class Profiles {
       Shared shared = commons.share(profile);
       slot.profile = shared.profile;
       slot.encoded = shared.encoded;
-      sweepRow = 0;
+      sweepRow = horizons.format6() ? Math.max(sweepRow, 0) : 0;
+      slot.endRow = sweepRow;
+      slot.wraps = true;
     }
     return Answer.DONE;
   }
@@ -100,9 +108,40 @@ final class Profiles {
     return Answer.DONE;
   }
 
-  void endSweep() {
-    sweepRow = NONE;
-    ids.values().forEach(id -> get(id).change = null);
+  /** What the sweep has yet to tell of, at its row, if that has this profile. */
+  @Nullable Withdrawn changeAtSweep(int id) {
+    return isDue(get(id)) ? get(id).change : null;
+  }
+
+  /** Ends the changes that have been round, and the sweep with the last of them. */
+  void endStep(int rows, Horizons horizons) {
+    boolean wrapped = sweepRow == rows;
+    sweepRow = wrapped ? 0 : sweepRow;
+    boolean goesOn = !wrapped && !horizons.format6();
+    for (Slot slot : slots.values()) {
+      if (wrapped) {
+        slot.endRow = slot.wraps ? slot.endRow : 0;
+        slot.wraps = false;
+      }
+      slot.change = isDue(slot) ? slot.change : null;
+      goesOn |= slot.change != null;
+    }
+    sweepRow = goesOn ? sweepRow : NONE;
+  }
+
+  /** What format 6 added. Without it, each change ends at the last row. */
+  void saveEnds(Encoder out) {
+    out.putAll(
+        ids.values().stream().filter(id -> get(id).change != null).toList(),
+        id -> out.putShort(id).putInt(get(id).endRow).putBoolean(get(id).wraps));
+  }
+
+  void loadEnds(Decoder in) {
+    for (int left = in.getInt(); left > 0; left--) {
+      Slot slot = get(in.getShort());
+      slot.endRow = in.getInt();
+      slot.wraps = in.getBoolean();
+    }
   }
 
   void save(Encoder out) {
@@ -130,6 +169,10 @@ final class Profiles {
       slot.change = in.getBoolean() ? Withdrawn.decode(in) : null;
       add(id, slot);
     }
+  }
+
+  private boolean isDue(Slot slot) {
+    return slot.wraps || sweepRow < slot.endRow;
   }
 
   private int bytes() {

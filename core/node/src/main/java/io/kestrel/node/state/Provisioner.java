@@ -41,7 +41,7 @@ final class Provisioner {
     if (created) {
       create(row, profile, wanted);
     } else if (horizons.format5() && endsService(row, profile, wanted)) {
-      if (!state.unlocated.hasRoomToCancel(row)) {
+      if (!state.unlocated.hasRoomToCancel(row, horizons)) {
         return Refusal.BUSY.answer();
       }
       state.registrations.cutOff(row, index, horizons);
@@ -66,7 +66,7 @@ final class Provisioner {
     if (table.version(row) != request.expectedVersion()) {
       return Refusal.CONFLICT.answer();
     }
-    if (!state.unlocated.hasRoomToCancel(row)) {
+    if (!state.unlocated.hasRoomToCancel(row, horizons)) {
       return Refusal.BUSY.answer();
     }
     state.registrations.cutOff(row, index, horizons);
@@ -101,7 +101,7 @@ final class Provisioner {
     if (row == SubscriberTable.NO_ROW) {
       return Refusal.USER_UNKNOWN.answer();
     }
-    if (!state.unlocated.hasRoomToCancel(row)) {
+    if (!state.unlocated.hasRoomToCancel(row, horizons)) {
       return Refusal.BUSY.answer();
     }
     state.registrations.cutOff(row, index, horizons);
@@ -112,7 +112,7 @@ final class Provisioner {
     if (horizons.format5() && profile.sms()) {
       state.smsRegistrations.dropUnconfirmedOf(profile.name());
     }
-    return state.profiles.put(profile);
+    return state.profiles.put(profile, horizons);
   }
 
   Answer disown(long index, Horizons horizons, int site, Provision.Disown request) {
@@ -133,15 +133,13 @@ final class Provisioner {
     }
     int end = Math.min(table.size(), profiles.sweepRow + SWEEP_ROWS);
     for (int updates = 0; profiles.sweepRow < end && updates < SWEEP_UPDATES; profiles.sweepRow++) {
-      Withdrawn change = profiles.get(table.profile(profiles.sweepRow)).change;
+      Withdrawn change = profiles.changeAtSweep(table.profile(profiles.sweepRow));
       if (change != null
           && state.registrations.update(profiles.sweepRow, index, horizons, change)) {
         updates++;
       }
     }
-    if (profiles.sweepRow == table.size()) {
-      profiles.endSweep();
-    }
+    profiles.endStep(table.size(), horizons);
   }
 
   /**

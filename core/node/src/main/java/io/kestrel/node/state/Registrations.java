@@ -155,11 +155,15 @@ public final class Registrations {
       }
     }
     boolean smsDenied = horizons.format5() && !state.profileOf(row).sms();
-    table.setSmsDenied(row, smsDenied);
+    boolean offered = keepsSms || request.mme().smsNumber() != Digits.NONE;
+    table.setSmsDenied(row, smsDenied && (offered || !horizons.format6()));
     table.setMissingFeatures(row, request.missingFeatures());
     table.set(row, Flag.PURGED, false);
     table.set(row, Flag.ROAMING, horizons.format5() && request.roaming());
-    if (!smsDenied && (keepsSms || request.mme().smsNumber() != Digits.NONE)) {
+    if (horizons.format6()) {
+      table.setTraits(row, request.ignoresBars());
+    }
+    if (!smsDenied && offered) {
       if (returned) {
         state.messageWaiting.onReturned(row, horizons, false);
       }
@@ -234,6 +238,7 @@ public final class Registrations {
       if (!state.mmes.hasRoomFor(withoutSms)) {
         return Refusal.BUSY.answer();
       }
+      state.smsRegistrations.onGivenUp(row, horizons);
       setMme(row, state.mmes.acquire(withoutSms));
     } else if (request.readyForSm()) {
       state.messageWaiting.onReturned(row, horizons, request.memoryAvailable());
@@ -262,11 +267,32 @@ public final class Registrations {
       return;
     }
     List<Long> told = withdrawalsOwed(row).stream().map(Host::key).toList();
-    for (Host suspect : state.unlocated.mmesOf(row)) {
+    for (Host suspect : state.unlocated.cutOff(row, horizons)) {
       if (!told.contains(suspect.key())) {
-        owe(row, horizons, Owed.Kind.WITHDRAWAL, suspect, Withdrawn.NOTHING);
+        withdrawAt(row, horizons, suspect);
       }
     }
+  }
+
+  void withdrawAt(int row, Horizons horizons, Host suspect) {
+    owe(row, horizons, Owed.Kind.WITHDRAWAL, suspect, Withdrawn.NOTHING);
+  }
+
+  /** A phone whose MME takes no update attaches again, and so gets the change in its ULA. */
+  void detachUnheeded(long index, Horizons horizons) {
+    while (!state.notices.unheeded.isEmpty()) {
+      withdraw(state.subscribers.find(state.notices.unheeded.removeLong()), index, horizons);
+    }
+  }
+
+  /** Leaves the row as if it had never registered, and tells no MME. */
+  void erase(int row, long index) {
+    dropUpdate(row);
+    setMme(row, Catalogue.NONE);
+    state.subscribers.forgetRequests(row);
+    state.subscribers.setCarrier(row, Carrier.of(Carrier.ANY_ROUTE, 0));
+    state.subscribers.setRegisteredIndex(row, index);
+    state.subscribers.set(row, Flag.PURGED, false);
   }
 
   List<Host> withdrawalsOwed(int row) {
@@ -278,14 +304,16 @@ public final class Registrations {
 
   /** Tells the serving MME that the subscription has changed. Returns whether there is one. */
   boolean update(int row, long index, Horizons horizons, Withdrawn change) {
-    Withdrawn withdrawn = horizons.format5() ? state.smsRegistrations.review(row, change) : change;
+    Withdrawn withdrawn =
+        horizons.format5() ? state.smsRegistrations.review(row, horizons, change) : change;
     ServingNode mme = mme(row);
     if (mme == null || state.subscribers.has(row, Flag.PURGED)) {
       return false;
     }
     Profile profile = state.profileOf(row);
     if (profile.apns().isEmpty()
-        || (state.subscribers.has(row, Flag.ROAMING) && !profile.roaming())) {
+        || (!profile.roaming() && Roaming.isAbroad(state.subscribers, row, mme.host(), horizons))
+        || (state.subscribers.has(row, Flag.BARRED) && state.subscribers.ignoresBars(row))) {
       withdraw(row, index, horizons);
     } else {
       owe(row, horizons, Owed.Kind.UPDATE, mme.host(), dropUpdate(row).and(withdrawn));
@@ -426,7 +454,7 @@ public final class Registrations {
     return mme != null && isSame(mme.host(), host) && !state.subscribers.has(row, Flag.PURGED);
   }
 
-  private void cancel(int row, Horizons horizons, Owed.Kind kind) {
+  void cancel(int row, Horizons horizons, Owed.Kind kind) {
     ServingNode mme = mme(row);
     if (mme != null) {
       dropUpdate(row);

@@ -43,12 +43,27 @@ final class SmsRegistrations {
    * Ends a registration that the profile no longer allows. Returns the change that its MME is to
    * hear of, which withdraws SMS only from one that had it.
    */
-  Withdrawn review(int row, Withdrawn change) {
-    if (exists(row, state.registrations.mme(row)) && !state.profileOf(row).sms()) {
-      state.subscribers.setSmsDenied(row, true);
-      return change;
+  Withdrawn review(int row, Horizons horizons, Withdrawn change) {
+    ServingNode mme = state.registrations.mme(row);
+    if (!state.profileOf(row).sms()) {
+      if (exists(row, mme)) {
+        state.subscribers.setSmsDenied(row, true);
+        return change;
+      }
+      if (horizons.format6() && hasGivenUp(row, mme) && change.hasSms()) {
+        state.subscribers.setSmsDenied(row, false);
+        return change;
+      }
     }
     return change.withoutSms();
+  }
+
+  /** The MME still holds the teleservices. A mark beside an MME with no number says so. */
+  void onGivenUp(int row, Horizons horizons) {
+    ServingNode mme = state.registrations.mme(row);
+    if (horizons.format6()) {
+      state.subscribers.setSmsDenied(row, exists(row, mme) || hasGivenUp(row, mme));
+    }
   }
 
   /** Before a row can gain SMS. Releases up to 0.6.0 stored a number that they had turned down. */
@@ -69,6 +84,10 @@ final class SmsRegistrations {
         }
       }
     }
+  }
+
+  private boolean hasGivenUp(int row, @Nullable ServingNode mme) {
+    return mme != null && mme.smsNumber() == Digits.NONE && state.subscribers.isSmsDenied(row);
   }
 
   /** A profile that has lost SMS still has registrations, until its sweep has told each MME. */

@@ -30,7 +30,10 @@ final class Snapshot implements StateMachine.Source {
     NUMBERS,
     FORGOTTEN,
     RECOVERIES,
-    REQUESTS
+    REQUESTS,
+    SWEEP_ENDS,
+    UNLOCATED_SCOPE,
+    FORMER_HSSES
   }
 
   private final ArrayDeque<Encodable> others = new ArrayDeque<>();
@@ -62,12 +65,13 @@ final class Snapshot implements StateMachine.Source {
     others.add(out -> out.putRaw(recoveries.array(), 0, recoveries.size()));
     long forgottenIndex = state.notices.forgottenIndex;
     others.add(out -> out.putEnum(Kind.FORGOTTEN).putLong(forgottenIndex));
-    Encoder unlocated = new Encoder().putEnum(Kind.UNLOCATED);
-    state.unlocated.save(unlocated);
-    others.add(out -> out.putRaw(unlocated.array(), 0, unlocated.size()));
+    addNow(Kind.UNLOCATED, state.unlocated::save);
     Encodable requests = state.registrations.earlier.saved();
     Encodable denied = state.registrations.denied.saved();
     others.add(out -> out.putEnum(Kind.REQUESTS).put(requests).put(denied));
+    addNow(Kind.UNLOCATED_SCOPE, state.unlocated::saveScope);
+    addNow(Kind.FORMER_HSSES, state.formerHsses::save);
+    addNow(Kind.SWEEP_ENDS, state.profiles::saveEnds);
     addInChunks(Kind.NOTICES, state.notices.all());
     addInChunks(Kind.COPIES, state.notices.savedCopies());
     addInChunks(
@@ -99,6 +103,9 @@ final class Snapshot implements StateMachine.Source {
         state.registrations.earlier.load(in);
         state.registrations.denied.load(in);
       }
+      case UNLOCATED_SCOPE -> state.unlocated.loadScope(in);
+      case SWEEP_ENDS -> state.profiles.loadEnds(in);
+      case FORMER_HSSES -> state.formerHsses.load(in);
       case SIZES -> {
         state.subscribers.index.reserve(in.getInt());
         state.numbers.index.reserve(in.getInt());
@@ -157,6 +164,11 @@ final class Snapshot implements StateMachine.Source {
 
   private static Encodable addresses(long imsi, List<StaticAddress> addresses) {
     return out -> out.putLong(imsi).putAll(addresses, out::put);
+  }
+
+  private void addNow(Kind kind, Encodable part) {
+    Encoder chunk = new Encoder().putEnum(kind).put(part);
+    others.add(out -> out.putRaw(chunk.array(), 0, chunk.size()));
   }
 
   private void addInChunks(Kind kind, List<? extends Encodable> items) {

@@ -50,8 +50,12 @@ public final class SubscriberTable {
   private static final Column MME = ABSENCE.next(Catalogue.ID_BITS);
   private static final Column FIRST_WAITING = MME.next(Catalogue.ID_BITS);
   private static final Column VERSION = FIRST_WAITING.next(32);
-  private static final Column REGISTERED = VERSION.next(46);
-  private static final int CARRIER = REGISTERED.end();
+  private static final Column REGISTERED = VERSION.next(44);
+
+  // Before format 6 these two were the top of that index, and 0.
+  private static final Column HAS_TRAITS = REGISTERED.next(1);
+  private static final Column IGNORES_BARS = HAS_TRAITS.next(1);
+  private static final int CARRIER = IGNORES_BARS.end();
 
   /** The keys of the last three ULRs, newest first. */
   private static final int REQUESTS = CARRIER + Long.BYTES;
@@ -196,6 +200,20 @@ public final class SubscriberTable {
     rows.put(row, MISSING_FEATURES, features);
   }
 
+  /** Whether the last ULR surely left its mark of roaming, and its MME's way with bars. */
+  boolean hasTraits(int row) {
+    return rows.get(row, HAS_TRAITS) != 0;
+  }
+
+  boolean ignoresBars(int row) {
+    return rows.get(row, IGNORES_BARS) != 0;
+  }
+
+  void setTraits(int row, boolean ignoresBars) {
+    rows.put(row, HAS_TRAITS, 1);
+    rows.put(row, IGNORES_BARS, ignoresBars ? 1 : 0);
+  }
+
   /** Whether the MME's number for SMS does not count. */
   boolean isSmsDenied(int row) {
     return rows.get(row, SMS_DENIED) != 0;
@@ -276,6 +294,10 @@ public final class SubscriberTable {
     long latest = rows.getLong(row, REQUESTS);
     rows.putLong(row, REQUESTS, requestKey & ~INDEX_MASK | latest & INDEX_MASK);
     rememberRequest(row, latest);
+  }
+
+  void forgetRequests(int row) {
+    rows.putBytes(row, REQUESTS, new byte[ROW_BYTES - REQUESTS]);
   }
 
   /** The id of a waiting SMS centre, or 0. */

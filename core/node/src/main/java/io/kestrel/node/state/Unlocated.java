@@ -4,10 +4,16 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsiRange;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Refusal;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -20,31 +26,75 @@ final class Unlocated {
   /** One change can owe a notice to every MME. Beyond this many, it waits for their answers. */
   static final int MAX_NOTICES = 100_000;
 
+  private static final int MAX_RANGES = 1024;
+
   private final PartitionState state;
   private final Map<Long, Host> mmes = new TreeMap<>();
 
-  /** Later rows were added after the loss. */
+  /** Whose registrations may be lost: everyone's, or those of these ranges. */
+  private boolean everyone;
+
+  private final Set<ImsiRange> ranges = new LinkedHashSet<>();
+
+  /** The rows that were cut off meanwhile, of which an MME that is named later must hear too. */
+  private BitSet cutOff = new BitSet();
+
+  /** Before format 6, later rows counted as added after the loss. */
   private int rows;
 
   Unlocated(PartitionState state) {
     this.state = state;
   }
 
-  /** From now on, these MMEs may serve any present subscriber that has never registered here. */
-  Answer suspect(List<Host> more) {
+  /** From now on, these MMEs may serve any subscriber of the ranges that has not registered. */
+  Answer suspect(Horizons horizons, Maintenance.Suspect suspect) {
+    List<Host> more = suspect.mmes();
     if (mmes.size() + more.stream().filter(mme -> !mmes.containsKey(mme.key())).count()
         > PartitionState.MAX_MMES) {
       return Refusal.CONFLICT.answer();
     }
-    more.forEach(mme -> mmes.put(mme.key(), mme));
+    ranges.addAll(suspect.ranges());
     rows = state.subscribers.size();
+    // An earlier entry must leave what a snapshot of its release is read as.
+    everyone |=
+        horizons.format6() ? suspect.ranges().isEmpty() || ranges.size() > MAX_RANGES : rows > 0;
+    if (everyone) {
+      ranges.clear();
+    }
+    int[] untold = cutOff.stream().filter(row -> !state.registrations.hasRegistered(row)).toArray();
+    for (Host mme : more) {
+      if (!mmes.containsKey(mme.key())) {
+        if (untold.length > 0 && state.notices.size() >= MAX_NOTICES) {
+          return Refusal.BUSY.answer();
+        }
+        for (int row : untold) {
+          state.registrations.withdrawAt(row, horizons, mme);
+        }
+      }
+      mmes.put(mme.key(), mme);
+    }
     return Answer.DONE;
   }
 
   Answer end() {
     mmes.clear();
+    everyone = false;
+    ranges.clear();
+    cutOff.clear();
     rows = 0;
     return Answer.DONE;
+  }
+
+  /** Another HSS has this range. */
+  void endWithin(ImsiRange routed) {
+    if (ranges.removeIf(routed::covers) && ranges.isEmpty()) {
+      end();
+    }
+  }
+
+  /** Another HSS has this row, so its phone may be served rightly. */
+  void acquit(int row) {
+    cutOff.clear(row);
   }
 
   void forget(long hostKey) {
@@ -55,12 +105,17 @@ final class Unlocated {
     return mmes.values();
   }
 
-  Collection<Host> mmesOf(int row) {
-    return row < rows && state.subscribers.registeredIndex(row) == 0 ? mmes() : List.of();
+  /** Notes that a subscriber with no known MME is cut off, and returns the MMEs to tell. */
+  Collection<Host> cutOff(int row, Horizons horizons) {
+    if (!isUnlocated(row, horizons)) {
+      return List.of();
+    }
+    cutOff.set(row, horizons.format6());
+    return mmes();
   }
 
-  boolean hasRoomToCancel(int row) {
-    return mmesOf(row).isEmpty() || state.notices.size() < MAX_NOTICES;
+  boolean hasRoomToCancel(int row, Horizons horizons) {
+    return mmes.isEmpty() || !isUnlocated(row, horizons) || state.notices.size() < MAX_NOTICES;
   }
 
   void save(Encoder out) {
@@ -70,5 +125,26 @@ final class Unlocated {
   void load(Decoder in) {
     rows = in.getInt();
     in.getAll(Host::decode).forEach(mme -> mmes.put(mme.key(), mme));
+    everyone = rows > 0;
+  }
+
+  /** What format 6 added. */
+  void saveScope(Encoder out) {
+    out.putBoolean(everyone).putAll(ranges, out::put);
+    out.putAll(Arrays.stream(cutOff.toLongArray()).boxed().toList(), out::putLong);
+  }
+
+  void loadScope(Decoder in) {
+    everyone = in.getBoolean();
+    ranges.addAll(in.getAll(ImsiRange::decode));
+    cutOff = BitSet.valueOf(in.getAll(Decoder::getLong).stream().mapToLong(bits -> bits).toArray());
+  }
+
+  private boolean isUnlocated(int row, Horizons horizons) {
+    if (!horizons.format6()) {
+      return row < rows && state.subscribers.registeredIndex(row) == 0;
+    }
+    return (everyone || ImsiRange.anyHas(ranges, state.subscribers.imsi(row)))
+        && !state.registrations.hasRegistered(row);
   }
 }

@@ -9,13 +9,25 @@ import io.kestrel.protocol.Profile;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** What an MME must delete, as DSR-Flags (TS 29.272 7.3.25) and the APNs that were removed. */
-public record Withdrawn(int flags, List<Integer> contexts) implements Encodable {
+/**
+ * What an MME must delete, as DSR-Flags (TS 29.272 7.3.25) and the APNs that were removed.
+ *
+ * @param silences how many copies of the update in a row have had no answer; it lasts, like the
+ *     rest, when a newer update takes this one's place
+ */
+public record Withdrawn(int flags, List<Integer> contexts, int silences) implements Encodable {
+  /** The count is stored above every flag that we use. */
+  private static final int SILENCES_SHIFT = 28;
+
   static final int SMS = Notice.Update.SMS_WITHDRAWN;
   static final int PERIODIC_TIMER = 1 << 14;
   static final int MSISDN = 1 << 23;
   static final int CONTEXTS = 1 << 3;
   static final Withdrawn NOTHING = new Withdrawn(0, List.of());
+
+  public Withdrawn(int flags, List<Integer> contexts) {
+    this(flags, contexts, 0);
+  }
 
   static Withdrawn between(Profile before, Profile after) {
     return new Withdrawn(heldIn(before), before.apns().stream().map(Apn::contextId).toList())
@@ -25,7 +37,12 @@ public record Withdrawn(int flags, List<Integer> contexts) implements Encodable 
   Withdrawn and(Withdrawn more) {
     return new Withdrawn(
         flags | more.flags,
-        Stream.concat(contexts.stream(), more.contexts.stream()).distinct().toList());
+        Stream.concat(contexts.stream(), more.contexts.stream()).distinct().toList(),
+        Math.max(silences, more.silences));
+  }
+
+  Withdrawn withSilences(int count) {
+    return new Withdrawn(flags, contexts, count);
   }
 
   boolean hasSms() {
@@ -52,11 +69,13 @@ public record Withdrawn(int flags, List<Integer> contexts) implements Encodable 
   }
 
   public static Withdrawn decode(Decoder in) {
-    return new Withdrawn(in.getInt(), in.getAll(Decoder::getInt));
+    int bits = in.getInt();
+    return new Withdrawn(
+        bits & (1 << SILENCES_SHIFT) - 1, in.getAll(Decoder::getInt), bits >>> SILENCES_SHIFT);
   }
 
   @Override
   public void encode(Encoder out) {
-    out.putInt(flags).putAll(contexts, out::putInt);
+    out.putInt(flags | silences << SILENCES_SHIFT).putAll(contexts, out::putInt);
   }
 }

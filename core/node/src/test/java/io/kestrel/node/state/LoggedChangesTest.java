@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
@@ -51,6 +52,11 @@ class LoggedChangesTest {
     List<Request.Change> changes = new ArrayList<>(ONE_OF_EACH);
     changes.add(new Maintenance.RaiseSurcharge(1, new Surcharge(2, 3), true));
     changes.add(new Maintenance.EndSurcharge(1));
+    List<ImsiRange> ranges = List.of(ImsiRange.of("001", "002"));
+    changes.add(new Maintenance.Suspect(1, List.of(HOST), ranges));
+    changes.add(new Maintenance.Release(1, ranges, List.of()));
+    changes.add(new Maintenance.ShareHsses(List.of(HOST)));
+    changes.add(new Request.RegisteredElsewhere(1, 2));
     for (Request.Change change : changes) {
       var logged = new Decoder(LoggedChanges.write(change, new Encoder()).toBytes());
       assertThat(LoggedChanges.read(logged))

@@ -30,7 +30,7 @@ class SubscriberTableTest {
         .putShort(6299)
         .putShort(0xffff)
         .putLong(HIGHEST_MSISDN);
-    page.putInt(Integer.MAX_VALUE).putShort(8192).putShort(0).putLong(-2).putLong(1L << 45);
+    page.putInt(Integer.MAX_VALUE).putShort(8192).putShort(0).putLong(-2).putLong((1L << 44) - 1);
     page.putLong(1L << 40)
         .putLong(2L << 40)
         .putLong(-1)
@@ -53,7 +53,7 @@ class SubscriberTableTest {
     assertThat(table.version(row)).isEqualTo(Integer.MAX_VALUE);
     assertThat(table.absence(row)).isEqualTo(Absence.UNEXPLAINED);
     assertThat(table.carrier(row)).isEqualTo(-2);
-    assertThat(table.registeredIndex(row)).isEqualTo(1L << 45);
+    assertThat(table.registeredIndex(row)).isEqualTo((1L << 44) - 1);
     assertThat(LongStream.of(1L << 40, 2L << 40, -1).mapToInt(key -> table.requestAge(row, key)))
         .containsExactly(0, 1, 2);
     assertThat(IntStream.range(0, 4).map(place -> table.waiting(row, place)))

@@ -137,7 +137,8 @@ public final class RestoreCommand extends ApiCommand {
   private void suspectMmes(AdminClient api, BackupFile backup) {
     if (backup.mmes().isEmpty()) {
       warn(
-          "The backup names no MME. A bar or a deletion detaches no phone until after 'hss reset'.");
+          "The backup names no MME. The phones that you bar or delete are detached at 'hss reset'.");
+      api.call("POST", "/v1/unlocated", MmeList.of(List.of()), MmeList.class);
     }
     for (List<Host> some :
         backup.mmes().stream().gather(Gatherers.windowFixed(MMES_A_CALL)).toList()) {

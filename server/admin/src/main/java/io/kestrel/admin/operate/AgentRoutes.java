@@ -11,10 +11,12 @@ import io.kestrel.api.Trace;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Provision;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,10 +49,15 @@ public final class AgentRoutes {
     try {
       var cancels = new CancelRoutes(cluster);
       List<Host> known = cancels.knownMmes();
+      List<ImsiRange> named = prefixes.stream().map(each -> ImsiRange.of(each, each)).toList();
+      // A round can take a quarter of an hour.
+      cancels.suspect(known, named);
       var round = new ResetRound(threads, prefixes, gap);
-      ResetResult result = round.run(known);
+      ResetResult result = round.run(known, cancels::shareHsses);
       try {
-        cancels.suspect(Stream.concat(known.stream(), round.tried().stream()).distinct().toList());
+        cancels.suspect(
+            Stream.concat(known.stream(), round.tried().stream()).distinct().toList(), named);
+        cancels.release(named, routedRanges());
       } catch (ApiException e) {
         throw new ApiException(e.status(), "the RSRs were sent, but " + e.reason());
       }
@@ -58,6 +65,13 @@ public final class AgentRoutes {
     } finally {
       resets.release();
     }
+  }
+
+  private List<ImsiRange> routedRanges() {
+    AgentThread thread = threads.getFirst();
+    return CompletableFuture.supplyAsync(thread.agent()::migration, thread.executor())
+        .join()
+        .routed();
   }
 
   /** Answers when the time is up. */

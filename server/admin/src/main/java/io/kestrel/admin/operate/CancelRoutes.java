@@ -9,6 +9,7 @@ import io.kestrel.api.Fields;
 import io.kestrel.api.MmeList;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -33,7 +34,7 @@ public final class CancelRoutes {
 
   public void suspect(Context http) {
     List<Host> mmes = Bodies.parse(http, MmeList.class).toHosts();
-    suspect(mmes);
+    suspect(mmes, List.of());
     http.json(MmeList.of(mmes));
   }
 
@@ -42,8 +43,30 @@ public final class CancelRoutes {
     http.json(MmeList.of(List.of()));
   }
 
-  void suspect(List<Host> mmes) {
-    changeEveryPartition(partition -> new Maintenance.Suspect(partition, mmes));
+  /** With no range, it is for every subscriber. */
+  void suspect(List<Host> mmes, List<ImsiRange> ranges) {
+    changeEveryPartition(partition -> new Maintenance.Suspect(partition, mmes, ranges));
+  }
+
+  /** Each partition reads all its rows for this, so they take turns. */
+  void release(List<ImsiRange> named, List<ImsiRange> routed) {
+    if (named.stream().noneMatch(one -> routed.stream().anyMatch(one::overlaps))) {
+      return;
+    }
+    for (int partition = 0; partition < cluster.topology().partitions(); partition++) {
+      var release = new Maintenance.Release(partition, named, routed);
+      if (!cluster.askAll(List.of(release)).getFirst().equals(Answer.DONE)) {
+        throw new ApiException(
+            ApiException.UNAVAILABLE,
+            "some registrations of the routed range may still be stored: send it again");
+      }
+    }
+  }
+
+  /** The names of the old HSS that any agent has seen, with these. */
+  List<Host> shareHsses(List<Host> seen) {
+    Answer answer = cluster.askAll(List.of(new Maintenance.ShareHsses(seen))).getFirst();
+    return Refusals.expect(answer, Answer.Mmes.class).hosts();
   }
 
   /** Every MME that serves a subscriber, or may. */

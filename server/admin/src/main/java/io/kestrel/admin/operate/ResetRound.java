@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -37,13 +38,17 @@ final class ResetRound {
   }
 
   /** A relay that has reconnected shows none of its MMEs, so the cluster's list is needed. */
-  ResetResult run(List<Host> registered) throws InterruptedException {
+  ResetResult run(List<Host> registered, UnaryOperator<List<Host>> shareHsses)
+      throws InterruptedException {
     List<Migration.Seen> seen = prefixes.isEmpty() ? List.of() : askForMigration();
-    formerHsses =
-        distinct(
-            Stream.concat(
-                seen.stream().flatMap(each -> each.answered().stream()),
-                seen.stream().flatMap(each -> each.configured().stream())));
+    if (!seen.isEmpty()) {
+      List<Host> answered = distinct(seen.stream().flatMap(each -> each.answered().stream()));
+      formerHsses =
+          distinct(
+              Stream.concat(
+                  shareHsses.apply(answered).stream(),
+                  seen.stream().flatMap(each -> each.configured().stream())));
+    }
     known =
         distinct(
             Stream.concat(

@@ -1,8 +1,16 @@
 package io.kestrel.simulator.model;
 
-/** The registered MME, whether it takes texts, and whether it is in another network. */
-public record Attachment(int mme, boolean sms, boolean purged, boolean abroad) {
+/**
+ * The registered MME, whether it takes texts, and whether it is in another network.
+ *
+ * @param rejected whether it has turned down a change of the subscription
+ */
+public record Attachment(int mme, boolean sms, boolean purged, boolean abroad, boolean rejected) {
   public static final Attachment NONE = new Attachment(-1, false, false, false);
+
+  public Attachment(int mme, boolean sms, boolean purged, boolean abroad) {
+    this(mme, sms, purged, abroad, false);
+  }
 
   /** What an operator can read of it. */
   public Attachment shown() {
@@ -10,7 +18,7 @@ public record Attachment(int mme, boolean sms, boolean purged, boolean abroad) {
   }
 
   Attachment withoutSms() {
-    return new Attachment(mme, false, purged, abroad);
+    return new Attachment(mme, false, purged, abroad, rejected);
   }
 
   public boolean isServedBy(int number) {

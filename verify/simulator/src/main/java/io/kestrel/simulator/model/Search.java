@@ -25,9 +25,10 @@ final class Search {
   private static final long DOUBT_NANOS = Timings.DEFAULT.answerNanos();
 
   private static final Step WITHDRAW = new Step.Withdraw();
-
   private static final List<Step> AGEING =
       List.of(new Step.Age(Waiting.News.RETURNED), new Step.Age(Waiting.News.NONE));
+
+  private static final Step DETACH = new Step.Detach();
 
   private final int width;
   private final Map<Long, Step> open = new LinkedHashMap<>();
@@ -179,6 +180,7 @@ final class Search {
           }
         };
     unseen.accept(WITHDRAW);
+    unseen.accept(DETACH);
     if (late
         && Stream.concat(open.values().stream(), doubts.keySet().stream())
             .anyMatch(Step.Report.class::isInstance)) {

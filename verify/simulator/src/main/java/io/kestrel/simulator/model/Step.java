@@ -142,6 +142,31 @@ public sealed interface Step {
     }
   }
 
+  /** An MME turns down a change of the subscription, which then need not reach it. */
+  record Reject(int mme) implements Step {
+    @Override
+    public Effect apply(Account account) {
+      return applyToKnown(account);
+    }
+
+    @Override
+    public Effect applyToKnown(Account account) {
+      Attachment at = account.attachment();
+      return done(
+          at.mme() == mme
+              ? account.with(new Attachment(mme, at.sms(), at.purged(), at.abroad(), true))
+              : account);
+    }
+  }
+
+  /** In its own time, the HSS has the phone of such an MME attach again. */
+  record Detach() implements Step {
+    @Override
+    public Effect applyToKnown(Account account) {
+      return done(account.attachment().rejected() ? account.with(Attachment.NONE) : account);
+    }
+  }
+
   /** ULR (TS 29.272 5.2.1.1.3). A bar refuses nothing: these MMEs announce that they enforce it. */
   record Register(int mme, Visit visit) implements Step {
     @Override
@@ -164,7 +189,12 @@ public sealed interface Step {
       boolean returned = waiting.news() != News.NEVER_REGISTERED || waiting.centres() != 0;
       waiting = waiting.heard(sms && returned ? News.RETURNED : News.NONE);
       waiting = sms ? waiting.reachable(false) : waiting;
-      return done(account.with(new Attachment(mme, sms, false, visit.abroad())).with(waiting));
+      return done(
+          account
+              .with(
+                  new Attachment(
+                      mme, sms, false, visit.abroad(), old.mme() == mme && old.rejected()))
+              .with(waiting));
     }
   }
 
@@ -174,7 +204,7 @@ public sealed interface Step {
     public Effect applyToKnown(Account account) {
       Attachment old = account.attachment();
       return old.mme() == mme
-          ? done(account.with(new Attachment(mme, old.sms(), true, old.abroad())))
+          ? done(account.with(new Attachment(mme, old.sms(), true, old.abroad(), old.rejected())))
           : new Effect(account, DONE + " unfrozen");
     }
   }

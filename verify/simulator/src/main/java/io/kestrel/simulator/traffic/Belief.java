@@ -89,8 +89,10 @@ public final class Belief {
     for (Map<String, Object> items : List.of(held, expected)) {
       // An MME that has given up texts is not told so, nor if a ULR in doubt changes that.
       if ((gaveUpTexts && (!sms || doubted)) || mayBeOvertaken) {
-        items.remove(View.TEXTS);
         items.remove(View.SMS_REGISTRATION);
+        if (profile.sms() || doubted || mayBeOvertaken) {
+          items.remove(View.TEXTS);
+        }
       }
       if (!removesMsisdn && line.msisdn() == Digits.NONE) {
         items.remove(View.MSISDN);

@@ -44,6 +44,7 @@ public final class Customers {
     this.cluster = cluster;
     this.clients = clients;
     clients.centre().onCustomerAlert(this::onAlert);
+    clients.mmes().forEach(mme -> mme.onRejection(customer -> onRejection(customer, mme)));
   }
 
   static boolean includes(int subscriber) {
@@ -127,6 +128,8 @@ public final class Customers {
               Step.DeleteProfile _,
               Step.ForgetAlerts _,
               Step.Withdraw _,
+              Step.Reject _,
+              Step.Detach _,
               Step.Age _ ->
               throw new IllegalArgumentException(step + " is no one customer's request");
         };
@@ -236,6 +239,14 @@ public final class Customers {
         step.getClass().getSimpleName() + " " + reply.summary().replaceFirst(" at .*", "");
     cluster.tally().add("answer: " + kind, 1);
     return model.answered(call, reply.summary(), world.nowNanos());
+  }
+
+  private void onRejection(int customer, Mme mme) {
+    if (explanations.containsKey(customer)) {
+      Reply reply = new Reply();
+      follow(customer, new Step.Reject(mme.number()), reply);
+      reply.end(Outcome.SUCCESS, Step.DONE);
+    }
   }
 
   private void onAlert(int customer, int centre) {

@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** An MME, which may be an SGSN as well. */
@@ -49,6 +50,7 @@ public final class Mme {
   private int lastEndToEndId;
   private double throttledShare;
   private int resetsAccepted;
+  private IntConsumer onRejection = _ -> {};
 
   Mme(World world, History history, Causes causes, Phones phones, Port port, int number) {
     this.causes = causes;
@@ -157,6 +159,11 @@ public final class Mme {
         site, begin(Command.NOTIFY, subscriber).putInt32(Avp.NOR_FLAGS, REMOVE_SMS_REGISTRATION));
   }
 
+  /** The listener is told each subscriber whose DSR it turns down for good. */
+  void onRejection(IntConsumer listener) {
+    onRejection = listener;
+  }
+
   /** Has it refuse a share of the HSS's requests. */
   void throttle(double share) {
     throttledShare = share;
@@ -214,7 +221,9 @@ public final class Mme {
       return Result.TOO_BUSY;
     }
     boolean known = belief(subscriber).serves();
-    if (!known && request.command() == Command.DELETE_SUBSCRIBER_DATA && world.chance(0.5)) {
+    if (request.command() == Command.DELETE_SUBSCRIBER_DATA && world.chance(known ? 0.1 : 0.5)) {
+      causes.follow(each -> each == subscriber, Causes.NO_MME, new Reply());
+      onRejection.accept(subscriber);
       return Result.COMMAND_UNSUPPORTED;
     }
     belief(subscriber).onRequest(request);

@@ -1,16 +1,37 @@
 package io.kestrel.simulator.traps;
 
 import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.tell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Changes of subscription, over a longer time than a random run has. */
 class NoticeTrapsTest {
   private static final int PHONES = 24;
+
+  @Test
+  void editsOfAnotherProfileHoldNoChangeBack() {
+    tell(
+        1,
+        Tuning.DEFAULT,
+        PHONES,
+        s -> {
+          attachAll(s);
+          s.succeed(s.operator.setUplink(0, A, 7000));
+          for (int edit = 1; edit <= 30; edit++) {
+            var unused = new Profile("unused", edit, 1, 0, true, true, 0, Profile.DEFAULT.apns());
+            s.succeed(s.operator.call(B, new Provision.PutProfile(0, unused)));
+          }
+          assertThat(IntStream.range(0, PHONES))
+              .allMatch(each -> s.first.belief(each).holdsUplink(7000));
+        });
+  }
 
   @Test
   void whatIsKeptForAnAbsentMmeDoesNotGrowWithTheChangesThatItMisses() {

@@ -1,0 +1,80 @@
+package io.kestrel.agent;
+
+import static io.kestrel.agent.Rig.IMSI;
+import static io.kestrel.agent.Rig.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.agent.settings.PeerRule;
+import io.kestrel.agent.settings.Role;
+import io.kestrel.agent.settings.Route;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A range that has gone back to the old HSS. */
+class MigrationTest {
+  private static final String OLD = "old.epc.example";
+
+  private final Rig rig =
+      new Rig(
+          Rig.settings(
+              List.of(PeerRule.of(OLD, Role.HSS), Rig.ANYONE),
+              List.of(),
+              List.of(new Route("", "00101", "00101", List.of(OLD)))));
+  private final TestPeer old = rig.open("old");
+  private final TestPeer mme = rig.open("mme1");
+
+  @Test
+  void theNodesHearOfEachUlrThatTheOldHssAccepts() {
+    mme.write(mme.ulr(IMSI));
+    old.write(old.answer(old.read(), Result.UNABLE_TO_COMPLY));
+    assertThat(rig.calls).isEmpty();
+    mme.write(mme.ulr(IMSI));
+    old.write(old.answer(old.read(), Result.SUCCESS));
+    assertThat(rig.calls).hasSize(2);
+    assertThat(rig.reply(Answer.DONE))
+        .isEqualTo(new Request.RegisteredElsewhere(Digits.pack(IMSI), Hashes.hostKey(mme.host)));
+  }
+
+  @Test
+  void aNameOfTheOldHssIsSentToTheClusterUntilThatHasIt() {
+    old.originHost = "front1.old.example";
+    for (Answer answer : List.of(Refusal.CONFLICT.answer(), new Answer.Mmes(List.of()))) {
+      register();
+      assertThat(((Maintenance.ShareHsses) rig.reply(answer)).names())
+          .extracting(Host::name)
+          .containsExactly(old.originHost);
+    }
+    register();
+    assertThat(rig.calls).isEmpty();
+  }
+
+  @Test
+  void aChangeHereReachesNoPhoneOfTheOldHss() {
+    var update = new Notice.Update(Rig.subscription(Profile.DEFAULT), 0, List.of());
+    rig.deliver(1, mme, 400 * MS, new Notice.Cancel(true));
+    rig.deliver(2, mme, 400 * MS, update);
+    assertThat(mme.inbox).isEmpty();
+    assertThat(rig.outcomes()).containsExactly(CopyOutcome.ACCEPTED, CopyOutcome.ACCEPTED);
+
+    rig.deliver(3, mme, 400 * MS, new Notice.Cancel(false));
+    assertThat(mme.read().command()).isEqualTo(Command.CANCEL_LOCATION);
+  }
+
+  private void register() {
+    mme.write(mme.ulr(IMSI));
+    old.write(old.answer(old.read(), Result.SUCCESS));
+    rig.reply(Answer.DONE);
+  }
+}

@@ -1,0 +1,66 @@
+package io.kestrel.node.state;
+
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.ImsiRange;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingNode;
+
+/**
+ * The subscribers that have gone back to another HSS. Their phones move unseen there, so what we
+ * knew of them must not be taken for true when their range returns.
+ */
+public final class Departures {
+  private final PartitionState state;
+
+  Departures(PartitionState state) {
+    this.state = state;
+  }
+
+  /** Whether a ULR at the other HSS would change anything here. */
+  public boolean concerns(long imsi) {
+    int row = state.subscribers.index.find(imsi);
+    return row != SubscriberTable.NO_ROW
+        && (state.registrations.hasRegistered(row) || !state.notices.of(imsi).isEmpty());
+  }
+
+  /** The other HSS knows nothing of the MME that the phone has left, so we cancel that. */
+  Answer onRegistered(long index, Horizons horizons, int site, Request.RegisteredElsewhere ulr) {
+    int row = state.subscribers.index.find(ulr.imsi());
+    if (row == SubscriberTable.NO_ROW
+        || state.subscribers.registeredIndex(row) > horizons.stragglerIndex()) {
+      return Answer.DONE;
+    }
+    ServingNode mme = state.registrations.mme(row);
+    if (mme != null && mme.host().key() != ulr.hostKey()) {
+      state.registrations.cancel(row, horizons, Owed.Kind.CANCEL);
+    }
+    for (Owed owed : state.notices.of(ulr.imsi())) {
+      if (owed.kind() != Owed.Kind.ALERT && owed.target().key() == ulr.hostKey()) {
+        state.notices.remove(owed.imsi(), owed.id());
+      }
+    }
+    loseTrack(row, index, horizons, site);
+    return Answer.DONE;
+  }
+
+  Answer release(long index, Horizons horizons, int site, Maintenance.Release release) {
+    for (int row = 0; row < state.subscribers.size(); row++) {
+      long imsi = state.subscribers.imsi(row);
+      if (ImsiRange.anyHas(release.named(), imsi) && ImsiRange.anyHas(release.routed(), imsi)) {
+        loseTrack(row, index, horizons, site);
+      }
+    }
+    release.routed().forEach(state.unlocated::endWithin);
+    return Answer.DONE;
+  }
+
+  private void loseTrack(int row, long index, Horizons horizons, int site) {
+    state.unlocated.acquit(row);
+    if (state.registrations.hasRegistered(row)) {
+      state.registrations.erase(row, index);
+      // No word of the phone will reach us, so its waiting centres must ask the other HSS.
+      state.messageWaiting.onReachable(row, index, horizons, site, true);
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package io.kestrel.node.state;
+
+import io.kestrel.node.state.SubscriberTable.Flag;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Whether a registered phone is in another network. */
+final class Roaming {
+  /** TS 23.003 19.2. */
+  private static final Pattern REALM =
+      Pattern.compile(
+          "(?:.*\\.)?mnc(\\d{3})\\.mcc(\\d{3})\\.3gppnetwork\\.org", Pattern.CASE_INSENSITIVE);
+
+  private Roaming() {}
+
+  /** Releases up to 0.6.0 did not store it, so for an earlier ULR the MME's realm counts too. */
+  static boolean isAbroad(SubscriberTable table, int row, Host mme, Horizons horizons) {
+    return table.has(row, Flag.ROAMING)
+        || (horizons.format6() && !table.hasTraits(row) && isForeign(mme, table.imsi(row)));
+  }
+
+  private static boolean isForeign(Host mme, long imsi) {
+    Matcher realm = REALM.matcher(mme.realm());
+    if (!realm.matches()) {
+      return false;
+    }
+    String digits = Digits.unpack(imsi);
+    String mnc = realm.group(1);
+    String mcc = realm.group(2);
+    // A realm pads an MNC of two digits with a 0.
+    return !digits.startsWith(mcc + mnc)
+        && !(mnc.startsWith("0") && digits.startsWith(mcc + mnc.substring(1)));
+  }
+}

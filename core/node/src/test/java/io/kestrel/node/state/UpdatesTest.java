@@ -1,0 +1,106 @@
+package io.kestrel.node.state;
+
+import static io.kestrel.node.state.Phones.FIRST;
+import static io.kestrel.node.state.Phones.imsi;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Request;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A change of subscription takes effect at every kind of MME. */
+class UpdatesTest {
+  private static final Notice ATTACH_AGAIN = new Notice.Cancel(true, true);
+
+  private final Phones phones = new Phones();
+
+  @BeforeEach
+  void provision() {
+    phones.putProfile("other", 1, true, true);
+    phones.putProfile("home", 1, false, true);
+    phones.putProfile("data", 1, true, false);
+    phones.add(1);
+  }
+
+  @Test
+  void aBarCancelsAtOnceWhereTheUlrPromisedNoEnforcement() {
+    phones.register(1, FIRST, Request.UpdateLocation.IGNORES_BARS);
+    phones.reload();
+    phones.bar(1);
+    assertThat(phones.notices(1)).containsExactly(new Notice.Cancel(true, false));
+  }
+
+  @Test
+  void aBarIsAnUpdateWhereTheLastUlrPromisedIt() {
+    phones.register(1, FIRST, Request.UpdateLocation.IGNORES_BARS);
+    phones.register(1, FIRST, 0);
+    phones.bar(1);
+    assertThat(phones.notices(1)).singleElement().isInstanceOf(Notice.Update.class);
+  }
+
+  @Test
+  void aRejectedUpdateGivesWayToACancel() {
+    phones.register(1, FIRST, 0);
+    phones.put(1, "other", false);
+    phones.answer(1, CopyOutcome.REJECTED);
+    assertThat(phones.notices(1)).containsExactly(ATTACH_AGAIN);
+    assertThat(phones.route(1)).isInstanceOf(Answer.Absent.class);
+  }
+
+  @Test
+  void soDoesOneThatGetsNoAnswerThreeTimesHoweverOftenItIsRenewed() {
+    phones.register(1, FIRST, 0);
+    for (String profile : List.of("other", "home", "other")) {
+      phones.put(1, profile, false);
+      assertThat(phones.notices(1)).singleElement().isInstanceOf(Notice.Update.class);
+      phones.answer(1, CopyOutcome.UNANSWERED);
+      phones.reload();
+    }
+    assertThat(phones.notices(1)).containsExactly(ATTACH_AGAIN);
+  }
+
+  @Test
+  void anMmeThatIsAwayOrBusyKeepsItsPhone() {
+    phones.register(1, FIRST, 0);
+    phones.put(1, "other", false);
+    for (int round = 0; round < 5; round++) {
+      phones.answer(1, CopyOutcome.UNWRITTEN);
+      phones.answer(1, CopyOutcome.UNANSWERED);
+      phones.answer(1, CopyOutcome.REFUSED);
+    }
+    assertThat(phones.notices(1)).singleElement().isInstanceOf(Notice.Update.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, epc.mnc410.mcc310.3gppnetwork.org, true",
+    "true, epc.mnc001.mcc001.3gppnetwork.org, false",
+    "true, example.org, false",
+    "false, epc.mnc410.mcc310.3gppnetwork.org, false"
+  })
+  void aBanReachesARoamerFromBeforeTheUpgrade(boolean earlier, String realm, boolean detached) {
+    phones.earlierRelease = earlier;
+    phones.register(1, new Host("mme", realm), 0);
+    phones.earlierRelease = false;
+    phones.put(1, "home", false);
+    assertThat(phones.notices(1).contains(ATTACH_AGAIN)).isEqualTo(detached);
+  }
+
+  @Test
+  void anMmeThatGaveUpTextsStillHearsThatTheyAreWithdrawn() {
+    phones.register(1, FIRST, 0);
+    for (int copy = 0; copy < 2; copy++) {
+      phones.call(new PeerReport.Notify(imsi(1), FIRST.key(), false, false, true, "", 0));
+    }
+    phones.put(1, "data", false);
+    assertThat(((Notice.Update) phones.notices(1).getFirst()).withdrawsSms()).isTrue();
+  }
+}

@@ -1,0 +1,73 @@
+package io.kestrel.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.MmeList;
+import io.kestrel.api.SubscriberView;
+import io.kestrel.api.SubscriberWrite;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a restore knows of the phones that the lost cluster served. */
+@Timeout(value = 4, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RestoredRegistrationsTest {
+  private static final int SUBSCRIBERS = 100;
+
+  @TempDir static Path work;
+  private static SubscriberView registered;
+  private static OperatedLab lab;
+
+  @BeforeAll
+  static void loseAndRestore() throws Exception {
+    Path backup = work.resolve("monday.backup");
+    try (var lost = OperatedLab.ofNodes(work.resolve("lost"), SUBSCRIBERS);
+        AdminClient api = lost.api()) {
+      lost.play(1, SUBSCRIBERS).get();
+      registered =
+          api.list(null, SUBSCRIBERS).subscribers().stream()
+              .filter(each -> each.state().mme() != null)
+              .findFirst()
+              .orElseThrow();
+      lost.ok("backup", backup);
+    }
+    lab = OperatedLab.ofNodes(work.resolve("restored"), 0);
+    lab.closeForRestore();
+    lab.ok("restore --key", work.resolve("lost/deployment/authority/backup.key"), backup);
+  }
+
+  @AfterAll
+  static void stop() {
+    lab.close();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A backup cannot show that a phone has not moved since, so it has no registrations.",
+      withExceptions = AssertionError.class)
+  void aPhoneThatHasNotMovedIsStillRegistered() throws Exception {
+    try (AdminClient api = lab.api()) {
+      assertThat(api.get(registered.imsi()).state().mme()).isEqualTo(registered.state().mme());
+    }
+  }
+
+  @Test
+  void aSubscriberThatIsAddedAgainAndCutOffIsCancelledAtAnMmeThatTheBackupLacks() throws Exception {
+    String imsi = "001017300000001";
+    var late = new MmeList.Mme("late.example", "example");
+    try (AdminClient api = lab.api()) {
+      api.put(imsi, SubscriberWrite.of(imsi, "", "11".repeat(16), "22".repeat(16), "8000", 0));
+      lab.ok("subscriber cancel", imsi);
+      api.call("POST", "/v1/unlocated", new MmeList(List.of(late)), MmeList.class);
+      assertThat(api.get(imsi).state().noticesOwed())
+          .contains(registered.state().mme(), late.host());
+    }
+  }
+}
