@@ -180,12 +180,9 @@ final class Restorer {
         s.imsi());
   }
 
-  /**
-   * The cluster adds its surcharge, which is now the backup's and the jump. One more takes off the
-   * mark of a bound that the cluster showed.
-   */
+  /** The cluster adds its surcharge, which is now the backup's and the jump. */
   private long seqToWrite(Subscriber s) {
-    return Math.max(0, s.seq() - backup.surcharge().seqs()) + 1;
+    return Math.max(0, s.seq() - backup.surcharge().seqs());
   }
 
   private String delete(String imsi) {

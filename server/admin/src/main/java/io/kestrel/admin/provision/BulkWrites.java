@@ -94,7 +94,7 @@ final class BulkWrites {
         update(sqnOf(row)::over, done, turn);
       } else if (existing == Existing.KEEP) {
         add(done, turn);
-      } else if (mark.isOn(row.sqn(), fresh.imsi())) {
+      } else if (!verbatim && mark.isOn(row.sqn(), fresh.imsi())) {
         update(_ -> fresh, done, turn);
       } else if (isAllowed(fresh, null, turn)) {
         replace(done, turn);
@@ -144,7 +144,7 @@ final class BulkWrites {
                     && state.version() == 1
                     && fresh.changesNothingIn(state.subscriber());
             Subscriber wanted = change.apply(state.subscriber());
-            boolean shown = mark.wasShown(row.sqn(), state.subscriber());
+            boolean shown = !verbatim && mark.wasShown(row.sqn(), state.subscriber());
             put(shown ? wanted.withSeq(0) : wanted, state, againAfterRace, turn);
           }
           case Answer.Missing _ -> put(fresh, null, againAfterRace, turn);
