@@ -10,4 +10,4 @@ which means nothing else beside an MME with no number.
 **Cost.** One more DSR in that case.
 
 **Test.** `UpdatesTest.anMmeThatGaveUpTextsStillHearsThatTheyAreWithdrawn`. The simulator had excused the list at any MME that gave up texts,
-and now does so only while the profile has SMS. Planted bug: `given-up-texts-are-not-withdrawn`.
+and now does so only while the profile has SMS. Even so, 1,500 seeds missed the planted bug `given-up-texts-are-not-withdrawn`, so it names that test.

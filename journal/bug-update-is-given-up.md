@@ -19,7 +19,7 @@ sweep's pace. An MME that hangs for over half a minute with its connection up ca
 registration in a second home network is taken for a roamer's, once.
 
 **Left.** An earlier roamer at an MME whose realm names no network still counts as at home until its next ULR. Nothing that 0.6.0 stored
-tells it from a phone at home. At an MME that answers no IDR, repeats go at one a second from each shard, so a large profile takes long.
+tells it from a phone at home, so that test is expected to fail. At an MME that answers no IDR, repeats go at one a second from each shard, so a large profile takes long.
 
 **Test.** `UpdatesTest`. The simulator's MMEs now reject a tenth of their phones' DSRs, and must end up with the stored subscription or
 without the phone. The model allows a detach only after such a rejection. Planted bugs: `rejected-update-is-given-up`, `silence-has-no-end`.

@@ -135,6 +135,11 @@ public final class Agent implements Core {
     resets.add(new Reset(peers, requests, order, done));
   }
 
+  /** Takes a retired MME off the list of those that a Reset must reach. */
+  public void forget(long hostKey) {
+    migration.forget(hostKey);
+  }
+
   /** What a Reset needs to know of the HSS that we replace. */
   public Migration.Seen migration() {
     return migration.seen();

@@ -59,6 +59,10 @@ public final class Migration {
     }
   }
 
+  void forget(long hostKey) {
+    mmes.removeIf(mme -> mme.key() == hostKey);
+  }
+
   /** The range may have been here before, and may come back. */
   void noteUla(Request.RegisteredElsewhere ulr, Message ula) {
     if (!Result.orNone(ula).isSuccess()) {

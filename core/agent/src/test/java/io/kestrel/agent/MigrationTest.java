@@ -61,6 +61,13 @@ class MigrationTest {
   }
 
   @Test
+  void aResetNeedNotReachAnMmeThatIsForgotten() {
+    register();
+    rig.agent.forget(Hashes.hostKey(mme.host));
+    assertThat(rig.agent.migration().mmes()).isEmpty();
+  }
+
+  @Test
   void aChangeHereReachesNoPhoneOfTheOldHss() {
     var update = new Notice.Update(Rig.subscription(Profile.DEFAULT), 0, List.of());
     rig.deliver(1, mme, 400 * MS, new Notice.Cancel(true));

@@ -121,7 +121,7 @@ final class Routes {
     http.put("/v1/sites/{site}/drain", sites::drain);
     http.delete("/v1/sites/{site}/drain", sites::undrain);
     http.post("/v1/sites/{site}/waive", new WaiveRoute(cluster)::post);
-    http.delete("/v1/peers/{host}/notices", new ForgetRoute(cluster)::delete);
+    http.delete("/v1/peers/{host}/notices", new ForgetRoute(cluster, threads)::delete);
     http.get("/v1/audit/{partition}", new AuditRoute(cluster)::get);
     http.post("/v1/backup", new BackupRoute(cluster, backupKey)::post);
 

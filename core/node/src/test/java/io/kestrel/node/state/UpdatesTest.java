@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of subscription takes effect at every kind of MME. */
 class UpdatesTest {
@@ -92,6 +93,18 @@ class UpdatesTest {
     phones.earlierRelease = false;
     phones.put(1, "home", false);
     assertThat(phones.notices(1).contains(ATTACH_AGAIN)).isEqualTo(detached);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing that release 0.6.0 stored tells this roamer from a phone at home.",
+      withExceptions = AssertionError.class)
+  void aBanReachesSuchARoamerWhoseRealmNamesNoNetwork() {
+    phones.earlierRelease = true;
+    phones.register(1, new Host("mme", "example.org"), Request.UpdateLocation.ROAMING);
+    phones.earlierRelease = false;
+    phones.put(1, "home", false);
+    assertThat(phones.notices(1)).containsExactly(ATTACH_AGAIN);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.kestrel.admin.operate;
 
 import io.javalin.http.Context;
+import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
@@ -16,8 +17,10 @@ import java.util.stream.IntStream;
 /** Drops the notices that are owed to a peer that will never return. */
 public final class ForgetRoute {
   private final Cluster cluster;
+  private final List<AgentThread> threads;
 
-  public ForgetRoute(Cluster cluster) {
+  public ForgetRoute(Cluster cluster, List<AgentThread> threads) {
+    this.threads = threads;
     this.cluster = cluster;
   }
 
@@ -26,6 +29,9 @@ public final class ForgetRoute {
     if (!host.equals(http.queryParam("confirm"))) {
       throw ApiException.invalid(
           "the peer will never get these notices: repeat its name as ?confirm=");
+    }
+    for (AgentThread thread : threads) {
+      thread.executor().execute(() -> thread.agent().forget(Hashes.hostKey(host)));
     }
     // A try whose answer was lost has dropped notices that its repeat cannot count.
     var exact = new AtomicBoolean(true);

@@ -1,0 +1,14 @@
+# A retired MME failed every Reset of a range
+
+**Found by.** An independent tester of our fixes to relays and migrations, a model.
+
+**How it showed.** An MME sent one routed ULR and was retired. Each later `hss reset --prefix` named it and exited 1, also after `hss forget`.
+
+**Cause.** An agent keeps the sender of each routed ULR, so that a Reset misses none, and nothing took one off that list.
+
+**Fix.** `hss forget` takes it off at the agent that gets the command.
+
+**Left.** The list is each agent's own, so the command is needed at each that the MME used. It is not kept by range, so a Reset also names an
+absent MME that had phones only of another routed range. That errs towards exit 1.
+
+**Test.** `MigrationTest.aResetNeedNotReachAnMmeThatIsForgotten`, which uses a new call and so cannot run on the old code.
