@@ -21,6 +21,9 @@ public record Profile(
     int periodicUpdateSeconds,
     List<Apn> apns)
     implements Encodable {
+  /** Of all profiles. They travel in one message, and a listing reads every partition's copy. */
+  public static final int MAX_TOTAL_BYTES = 200_000;
+
   /** Every partition starts with this one, which can be changed but not deleted. */
   public static final Profile DEFAULT =
       new Profile(

@@ -6,6 +6,9 @@ import io.kestrel.codec.MalformedException;
 
 /** The requests that read and write subscribers, their numbers and profiles. */
 public sealed interface Provision extends Request {
+  /** After a restore, versions begin at a further multiple of this, which no old ETag matches. */
+  int VERSIONS_OF_A_LIFE = 100_000;
+
   /**
    * Claims a number if it is free, is already this subscriber's, or its claim has the given
    * version. Answered with the {@link Answer.Claim} that then stands. Each success raises its

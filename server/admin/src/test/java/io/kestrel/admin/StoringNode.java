@@ -48,8 +48,12 @@ final class StoringNode extends PlayedNode {
           subscribers.containsKey(imsi) && subscribers.get(imsi).msisdn() == msisdn
               ? Refusal.CONFLICT.answer()
               : Answer.DONE;
-      case Provision.GetProfiles get ->
-          new Answer.Profiles(List.copyOf(profiles.get(get.partition()).values()));
+      case Provision.GetProfiles(int partition) ->
+          new Answer.Profiles(
+              List.copyOf(profiles.get(partition).values()),
+              profiles.get(partition).keySet().stream()
+                  .filter(name -> isInUse(partition, name))
+                  .toList());
       case Provision.PutProfile(int partition, Profile wanted) -> {
         profiles.get(partition).put(wanted.name(), wanted);
         yield Answer.DONE;

@@ -143,6 +143,22 @@ class WritesTest {
     assertThat(node.profiles).noneMatch(copies -> copies.get("gold").roaming());
   }
 
+  @Test
+  void aProfileInUseIsDeletedNowhere() {
+    assertThat(status("PUT", GOLD, "{}")).isEqualTo(200);
+    node.store(alice("gold", false));
+    assertThat(status("DELETE", GOLD, "")).isEqualTo(409);
+    assertThat(node.served).noneMatch(Provision.DeleteProfile.class::isInstance);
+  }
+
+  @Test
+  void aProfileForWhichOnePartitionLacksRoomIsStoredNowhere() {
+    String name = "x".repeat(Profile.MAX_TOTAL_BYTES - 150);
+    node.profiles.getLast().put(name, new Profile(name, 1, 1, 0, true, true, 0, List.of()));
+    assertThat(status("PUT", GOLD, "{}")).isEqualTo(409);
+    assertThat(node.served).noneMatch(Provision.PutProfile.class::isInstance);
+  }
+
   /** As a deletion leaves it that met a new subscriber, and whose agent then died. */
   @ParameterizedTest
   @CsvSource({"PATCH, " + ALICE, "POST, " + BULK})

@@ -75,7 +75,12 @@ public final class Procedures {
               () -> new Answer.Surcharged(log.state().epochs.surcharge()));
       case Provision.GetProfiles _ ->
           read(
-              true, arrivedNanos, reply, () -> new Answer.Profiles(log.state().records.profiles()));
+              true,
+              arrivedNanos,
+              reply,
+              () ->
+                  new Answer.Profiles(
+                      log.state().records.profiles(), log.state().records.profilesInUse()));
       case Provision.Put put ->
           provision(put, put.subscriber().keys().length > 0, arrivedNanos, reply);
       case Provision.Delete delete -> provision(delete, true, arrivedNanos, reply);

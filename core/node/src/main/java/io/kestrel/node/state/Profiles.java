@@ -15,10 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Profiles {
   static final int NONE = -1;
 
-  /** All of them travel in one message, and an operator's listing reads every partition's copy. */
-  private static final int MAX_BYTES = 200_000;
-
-  /** Ids are reused, and the bytes above hold fewer than 6,300 of the shortest profiles. */
+  /** Ids are reused, and the bytes allowed hold fewer than 6,300 of the shortest profiles. */
   static final int ID_BITS = 13;
 
   /** A profile with its bytes, for all of a shard's partitions. */
@@ -66,6 +63,10 @@ final class Profiles {
     return ids.getOrDefault(name, NONE);
   }
 
+  List<String> inUse() {
+    return ids.keySet().stream().filter(name -> get(find(name)).subscribers > 0).toList();
+  }
+
   List<Profile> all() {
     return ids.values().stream().map(id -> get(id).profile).toList();
   }
@@ -73,7 +74,7 @@ final class Profiles {
   Answer put(Profile profile, Horizons horizons) {
     int id = find(profile.name());
     int growth = Encoder.bytesOf(profile).length - (id == NONE ? 0 : get(id).encoded.length);
-    if (growth > 0 && bytes() + growth > MAX_BYTES) {
+    if (growth > 0 && bytes() + growth > Profile.MAX_TOTAL_BYTES) {
       return Refusal.CONFLICT.answer();
     }
     if (id == NONE) {

@@ -17,6 +17,11 @@ final class Provisioner {
   /** With a step every 100 ms in 256 partitions, MMEs get about 10,000 updates a second. */
   private static final int SWEEP_UPDATES = 4;
 
+  /** Each restore raises the total surcharge by several times this. */
+  private static final long LIFE_SEQS = 1 << 23;
+
+  private static final int LIVES = 10_000;
+
   private final PartitionState state;
 
   Provisioner(PartitionState state) {
@@ -165,6 +170,8 @@ final class Provisioner {
     if (table.hasOffset(row)) {
       table.raiseOffset(row, table.offset(row) + state.epochs.windowSeqs());
     }
+    long life = state.epochs.surcharge().totalSeqs() / LIFE_SEQS % LIVES;
+    table.raiseVersionTo(row, (int) life * Provision.VERSIONS_OF_A_LIFE);
     state.provisioned++;
     state.profiles.get(profile).subscribers++;
     table.set(row, Flag.PROVISIONED, true);

@@ -92,6 +92,10 @@ public final class Records {
     return state.profiles.all();
   }
 
+  public List<String> profilesInUse() {
+    return state.profiles.inUse();
+  }
+
   public Answer.Mmes mmes() {
     return new Answer.Mmes(
         Stream.concat(state.mmes.held().map(ServingNode::host), state.unlocated.mmes().stream())

@@ -180,6 +180,10 @@ public final class SubscriberTable {
     return (int) rows.get(row, VERSION);
   }
 
+  void raiseVersionTo(int row, int least) {
+    rows.put(row, VERSION, Math.max(version(row), least));
+  }
+
   void raiseVersion(int row) {
     rows.put(row, VERSION, version(row) + 1);
   }

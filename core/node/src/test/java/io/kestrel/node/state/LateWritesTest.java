@@ -6,11 +6,13 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Surcharge;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +38,14 @@ class LateWritesTest {
     assertThat(call(new Provision.Delete(IMSI, 0))).isEqualTo(Refusal.USER_UNKNOWN.answer());
     assertThat(call(new Provision.Put(ALICE, 0))).isEqualTo(Refusal.CONFLICT.answer());
     assertThat(machine.state().provisioned()).isZero();
+  }
+
+  @Test
+  void aVersionFromBeforeARestoreMatchesNoRestoredRecord() {
+    call(new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(1 << 25), false));
+    assertThat(call(new Provision.Put(ALICE, 0))).isEqualTo(new Answer.Stored(400_001, true));
+    assertThat(call(new Provision.Delete(IMSI, 1))).isEqualTo(Refusal.CONFLICT.answer());
+    assertThat(machine.state().records.profilesInUse()).containsExactly("default");
   }
 
   @Test

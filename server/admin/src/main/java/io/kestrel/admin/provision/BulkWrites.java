@@ -141,7 +141,7 @@ final class BulkWrites {
           case Answer.Found(SubscriberState state) -> {
             mayHaveAdded |=
                 mayHaveAddedUnread
-                    && state.version() == 1
+                    && state.version() % Provision.VERSIONS_OF_A_LIFE == 1
                     && fresh.changesNothingIn(state.subscriber());
             Subscriber wanted = change.apply(state.subscriber());
             boolean shown = !verbatim && mark.wasShown(row.sqn(), state.subscriber());

@@ -3,6 +3,7 @@ package io.kestrel.admin.provision;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
+import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
@@ -10,6 +11,7 @@ import io.kestrel.protocol.Refusal;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Each partition's copy of one profile, as just read. The profile exists while any partition has
@@ -18,19 +20,25 @@ import java.util.stream.IntStream;
 final class ProfileCopies {
   private static final int MAX_ROUNDS = 8;
 
+  private final String name;
+  private final List<Answer.Profiles> answers;
   private final List<Optional<Profile>> copies;
 
-  private ProfileCopies(List<Optional<Profile>> copies) {
-    this.copies = copies;
+  private ProfileCopies(String name, List<Answer.Profiles> answers) {
+    this.name = name;
+    this.answers = answers;
+    copies =
+        answers.stream()
+            .map(
+                all -> all.profiles().stream().filter(copy -> copy.name().equals(name)).findFirst())
+            .toList();
   }
 
   static ProfileCopies read(Cluster cluster, String name) {
     return new ProfileCopies(
+        name,
         cluster.askEveryPartition(Provision.GetProfiles::new).stream()
-            .map(answer ->
-                Refusals.expect(answer, Answer.Profiles.class).profiles().stream()
-                    .filter(copy -> copy.name().equals(name))
-                    .findFirst())
+            .map(answer -> Refusals.expect(answer, Answer.Profiles.class))
             .toList());
   }
 
@@ -72,17 +80,32 @@ final class ProfileCopies {
   }
 
   void replace(ProfileLease lease, Profile profile) {
+    if (!answers.stream().distinct().allMatch(all -> hasRoom(all.profiles(), profile))) {
+      throw noRoom();
+    }
     write(lease, profile, partitions());
   }
 
-  /** Returns false if subscribers have it. Some partitions may have let it go all the same. */
-  boolean delete(ProfileLease lease, String name) {
-    List<Answer> answers =
+  private boolean hasRoom(List<Profile> held, Profile wanted) {
+    return Stream.concat(
+                held.stream().filter(other -> !other.name().equals(name)), Stream.of(wanted))
+            .mapToInt(each -> Encoder.bytesOf(each).length)
+            .sum()
+        <= Profile.MAX_TOTAL_BYTES;
+  }
+
+  boolean isInUse() {
+    return answers.stream().anyMatch(all -> all.inUse().contains(name));
+  }
+
+  /** Returns false if a subscriber has just taken it. The other partitions have let it go. */
+  boolean delete(ProfileLease lease) {
+    List<Answer> outcomes =
         lease.write(partitions().mapToObj(at -> new Provision.DeleteProfile(at, name)).toList());
-    if (answers.stream().anyMatch(Refusal.CONFLICT::matches)) {
+    if (outcomes.stream().anyMatch(Refusal.CONFLICT::matches)) {
       return false;
     }
-    Refusals.expectEverywhere(answers);
+    Refusals.expectEverywhere(outcomes);
     return true;
   }
 

@@ -78,7 +78,7 @@ public final class ProfileRoutes {
       throw new ApiException(
           ApiException.CONFLICT, "the default profile can be changed but not deleted");
     }
-    boolean deleted = copies.delete(lease, profile.name());
+    boolean deleted = !copies.isInUse() && copies.delete(lease);
     if (afterChange(lease, profile).isPresent()) {
       throw new ApiException(
           ApiException.CONFLICT, deleted ? LOST_RACE : "subscribers still have this profile");
