@@ -8,6 +8,8 @@
 
 **Fix.** A relay's 3002 or 3003 counts as a lost way: the request is sent again by another, up to twice.
 
+**What failed.** The first fix left out connections and not relays, so one relay with three connections used up the tries. A second tester found that, and `bug-resent-cancel-falls-behind-the-ula.md`.
+
 **Cost.** A relay that drops the request without a word is still tried first each time.
 
 **Test.** `RoutedGuardsTest.theOldHssesCancelTriesTheNextRelayWhenOneHasNoWay`.

@@ -1,5 +1,6 @@
 package io.kestrel.agent;
 
+import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.overload.Admission;
 import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.overload.Gate;
@@ -45,6 +46,7 @@ final class Relay {
   private final Admission admission;
   private final Consumer<Relayed> carrier;
   private final Migration migration;
+  private final OpenNotices notices = new OpenNotices();
   private int relayedBytes;
 
   /** {@code carrier} takes a request to the first of its hosts that any thread can reach. */
@@ -101,6 +103,11 @@ final class Relay {
     relayed.migrating = null;
     relayed.resends = MAX_RESENDS;
     relayed.failedHops.clear();
+    if (relayed.fromHss || request.command() == Command.UPDATE_LOCATION) {
+      RequestFields fields = link.fields();
+      String mme = relayed.fromHss ? fields.destinationHost() : fields.originHost();
+      relayed.subject = Hashes.mix(fields.imsi()) + Hashes.hostKey(mme);
+    }
     MessageWriter copy = relayed.request.beginLike(request, 0);
     if (peers.settings().isOurHost(link.fields().destinationHost())) {
       for (AvpReader avps = request.avps(); avps.next(); ) {
@@ -120,6 +127,9 @@ final class Relay {
     relayedBytes += relayed.request.length();
     relayed.sender.begin();
     relayed.hosts = hosts;
+    if (relayed.fromHss) {
+      notices.add(relayed);
+    }
     if (full) {
       finish(relayed, null, false);
     } else {
@@ -144,13 +154,14 @@ final class Relay {
                 Hashes.hostKey(host),
                 way ->
                     way.takes(application, evenIfBehind)
-                        && !relayed.failedHops.contains(way)
+                        && !relayed.failedHops.contains(way.peerHost().key())
                         && (relayed.fromHss ? way.mayDeliver(host, application) : way.has(Role.HSS))
                         && (kind != Ways.Kind.ANY_RELAY || !way.equals(relayed.sender)));
     if (link == null) {
       return false;
     }
     relayed.nextHop = link;
+    relayed.nextHopsNotices = notices;
     link.connection().send(request.setHopByHopId(link.nextHopByHopId()));
     link.await(view, Digits.NONE, relayed);
     return true;
@@ -179,6 +190,9 @@ final class Relay {
       sender
           .connection()
           .send(out.beginLike(answer, relayed.senderHopByHopId).putAvpsOf(answer).end());
+    }
+    if (relayed.fromHss) {
+      notices.remove(relayed);
     }
     sender.end();
     relayedBytes -= relayed.request.length();

@@ -2,6 +2,7 @@ package io.kestrel.agent;
 
 import io.kestrel.agent.overload.Gate;
 import io.kestrel.agent.peers.PeerLink;
+import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
@@ -38,12 +39,16 @@ final class Relayed implements Consumer<@Nullable Message> {
   /** If it is a ULR for a range that is to move here, what its success will mean. */
   Request.@Nullable RegisteredElsewhere migrating;
 
-  /** The relays that have said that they cannot deliver it. */
-  final List<PeerLink> failedHops = new ArrayList<>();
+  /** The host keys of the relays that have said that they cannot deliver it. */
+  final List<Long> failedHops = new ArrayList<>();
 
   int place;
   int resends;
   PeerLink nextHop;
+  OpenNotices nextHopsNotices;
+
+  /** Stands for the phone and the MME, if it is a ULR or another HSS's request. */
+  long subject;
 
   /** The way onto the sender's thread, while it is on another. */
   @Nullable Executor wayHome;
@@ -58,14 +63,21 @@ final class Relayed implements Consumer<@Nullable Message> {
     if (answer == null) {
       end(null, nextHop.isGone());
     } else if (isRelaysFailure(answer)) {
-      failedHops.add(nextHop);
+      failedHops.add(nextHop.peerHost().key());
       end(null, true);
     } else if (nextHop.sequence().isEmpty()) {
-      end(answer, false);
+      pass(answer);
     } else {
       Message kept = new Message().wrap(answer.copy(), 0);
-      nextHop.sequence().add(() -> end(kept, false));
+      nextHop.sequence().add(() -> pass(kept));
     }
+  }
+
+  private void pass(Message answer) {
+    if (answer.command() == Command.UPDATE_LOCATION && Result.orNone(answer).isSuccess()) {
+      nextHopsNotices.onUla(subject);
+    }
+    end(answer, false);
   }
 
   /** Another relay may still have a way to the host. */

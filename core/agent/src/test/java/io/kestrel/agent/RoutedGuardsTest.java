@@ -121,22 +121,53 @@ class RoutedGuardsTest {
 
   @Test
   void theOldHssesCancelTriesTheNextRelayWhenOneHasNoWay() {
-    List<TestPeer> relays = List.of(rig.open("dra"), rig.open("dra2"));
-    for (TestPeer relay : relays) {
-      relay.originHost = "far.epc.example";
-      relay.write(relay.ulr(OLD_IMSI));
-      old.read();
-    }
-    old.write(
-        old.request(Command.CANCEL_LOCATION, OLD_IMSI)
-            .putText(Avp.DESTINATION_HOST, "far.epc.example"));
-    TestPeer lost = relays.getFirst();
-    lost.originHost = lost.host;
-    lost.write(lost.answer(lost.read(), Result.UNABLE_TO_DELIVER));
-    TestPeer other = relays.getLast();
+    TestPeer lost = rig.open("dra");
+    TestPeer twin = rig.open("dra");
+    TestPeer other = rig.open("dra2");
+    cancelBehind(lost, twin, other);
+    bounce(lost);
     assertThat(other.inbox).hasSize(1);
     other.write(other.answer(other.read(), Result.SUCCESS));
     assertThat(old.result()).isEqualTo(Result.SUCCESS);
+  }
+
+  @Test
+  void aCancelIsNotSentAgainBehindALaterUlaForItsMme() {
+    TestPeer lost = rig.open("dra");
+    TestPeer other = rig.open("dra2");
+    old.write(old.answer(cancelBehind(lost, other), Result.SUCCESS));
+    bounce(lost);
+    assertThat(other.inbox).extracting(Message::command).containsExactly(Command.UPDATE_LOCATION);
+  }
+
+  @Test
+  void aCancelIsSentAgainBehindTheUlaOfTheMmeThatReplacedIts() {
+    TestPeer lost = rig.open("dra");
+    TestPeer other = rig.open("dra2");
+    cancelBehind(lost, other);
+    mme.write(mme.ulr(OLD_IMSI));
+    old.write(old.answer(old.read(), Result.SUCCESS));
+    bounce(lost);
+    assertThat(other.inbox).extracting(Message::command).containsExactly(Command.CANCEL_LOCATION);
+  }
+
+  /** One MME sends a ULR by each relay, and is then cancelled. Returns its last ULR. */
+  private Message cancelBehind(TestPeer... relays) {
+    for (TestPeer relay : relays) {
+      relay.originHost = "far.epc.example";
+      relay.write(relay.ulr(OLD_IMSI));
+    }
+    Message last = old.inbox.getLast();
+    old.inbox.clear();
+    old.write(
+        old.request(Command.CANCEL_LOCATION, OLD_IMSI)
+            .putText(Avp.DESTINATION_HOST, "far.epc.example"));
+    return last;
+  }
+
+  private static void bounce(TestPeer relay) {
+    relay.originHost = relay.host;
+    relay.write(relay.answer(relay.read(), Result.UNABLE_TO_DELIVER));
   }
 
   @Test
