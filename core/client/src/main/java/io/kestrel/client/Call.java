@@ -86,6 +86,24 @@ public abstract class Call {
     onAnswer(answer);
   }
 
+  /** The attempt under way is given up, and another follows. */
+  void abandon() {
+    abandoned = true;
+    if (request instanceof Request.UpdateLocation update) {
+      request = update.repeated();
+    }
+  }
+
+  /** Goes on to the second step of an SRR for an absent phone, if the answer asks for that. */
+  boolean turnsToStoring(Answer answer) {
+    if (!(request instanceof Request.RouteSms query) || !Refusal.CONFLICT.matches(answer)) {
+      return false;
+    }
+    request = query.storing();
+    abandoned = false; // No attempt so far could write.
+    return true;
+  }
+
   /** Names the attempt under way. */
   long attemptId() {
     return number << Short.SIZE | attempts & 0xffff;
@@ -142,6 +160,12 @@ public abstract class Call {
 
   /** Withdraws a refusal's claim that nothing happened, if an abandoned attempt may belie it. */
   Answer honest(Answer answer) {
+    if (request instanceof Request.UpdateLocation
+        && answer instanceof Answer.Refused(Refusal reason)
+        && reason.deniesService()) {
+      return answer; // Nodes say that to a repeat only if no other attempt has or will have an
+      // effect.
+    }
     // Not BUSY alone: a write that took effect can be just what makes its own repeat fail.
     // Nor can the repeat of a Forget count what the first try dropped.
     boolean doubtful =
@@ -156,6 +180,7 @@ public abstract class Call {
     return abandoned
         && request instanceof Request.Change change
         && switch (change) {
+          case Request.RouteSms route -> route.mayStore();
           case PeerReport _,
               Request.Retransmitted _,
               Provision.PutProfile _,
@@ -172,7 +197,6 @@ public abstract class Call {
               true;
           case Request.UpdateLocation _,
               Request.EnforceBar _,
-              Request.RouteSms _,
               Provision.ClaimNumber _,
               Provision.Disown _,
               Provision.Put _,
@@ -184,7 +208,7 @@ public abstract class Call {
 
   private boolean writes() {
     return switch (request) {
-      case Request.RouteSms route -> !route.waitingCentre().isEmpty();
+      case Request.RouteSms route -> route.mayStore();
       case Request.Authenticate _,
           Request.FindNumber _,
           Provision.Get _,

@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
@@ -60,9 +61,22 @@ final class Dispatcher {
     if (Refusal.NOT_HERE.matches(reply.answer())) {
       call.declinedSites |= 1 << from.link.peer().site();
       attempt(call, nowNanos);
+    } else if (call.turnsToStoring(reply.answer())
+        || asksAnotherSite(call, from, reply.answer(), nowNanos)) {
+      attempt(call, nowNanos);
     } else {
       conclude(call, reply.answer(), nowNanos);
     }
+  }
+
+  /** The site that took a registration may know that it came before a PUR, though no other does. */
+  private boolean asksAnotherSite(Call call, ShardLink from, Answer answer, long nowNanos) {
+    if (!(call.request instanceof PeerReport.Purge) || !Refusal.STRAGGLER.matches(answer)) {
+      return false;
+    }
+    call.declinedSites |= 1 << from.link.peer().site();
+    // A younger one would count there as having only just arrived.
+    return nowNanos - call.arrivedNanos >= timings.heartbeatNanos() && router.apply(call) != null;
   }
 
   /** Gives up some of the attempts at a shard, and tries their calls elsewhere. */
@@ -72,7 +86,7 @@ final class Dispatcher {
     }
     for (Call call : calls.matching(call -> call.shard == shard && which.test(call))) {
       endAttempt(call, shard);
-      call.abandoned = true;
+      call.abandon();
       attempt(call, nowNanos);
     }
   }

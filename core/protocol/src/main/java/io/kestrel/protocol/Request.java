@@ -244,9 +244,20 @@ public sealed interface Request extends Encodable
    *
    * @param msisdn unless NONE, the subscriber must have this number, or counts as unknown
    * @param waitingCentre one or none: who is to be alerted if the subscriber is absent
+   * @param mayStore without it, an SRR that would store its centre is refused as a conflict, so
+   *     that a copy which its agent has given up leaves no trace
    */
-  record RouteSms(long imsi, long msisdn, List<ServiceCentre> waitingCentre, boolean priority)
+  record RouteSms(
+      long imsi, long msisdn, List<ServiceCentre> waitingCentre, boolean priority, boolean mayStore)
       implements Keyed, Change {
+    public RouteSms(long imsi, long msisdn, List<ServiceCentre> waitingCentre, boolean priority) {
+      this(imsi, msisdn, waitingCentre, priority, false);
+    }
+
+    public RouteSms storing() {
+      return new RouteSms(imsi, msisdn, waitingCentre, priority, true);
+    }
+
     @Override
     public long key() {
       return imsi;
@@ -258,7 +269,8 @@ public sealed interface Request extends Encodable
           .putLong(imsi)
           .putLong(msisdn)
           .putAll(waitingCentre, out::put)
-          .putBoolean(priority);
+          .putBoolean(priority)
+          .putBoolean(mayStore);
     }
   }
 
@@ -309,7 +321,11 @@ public sealed interface Request extends Encodable
               in.getByte());
       case 5 ->
           new RouteSms(
-              in.getLong(), in.getLong(), in.getAll(ServiceCentre::decode), in.getBoolean());
+              in.getLong(),
+              in.getLong(),
+              in.getAll(ServiceCentre::decode),
+              in.getBoolean(),
+              in.getBoolean());
       case 7 -> new FindNumber(in.getLong(), in.getBoolean());
       case 20 -> new Retransmitted(PeerReport.decode(in.getByte(), in));
       case 22 -> new EnforceBar(in.getLong(), in.getLong());

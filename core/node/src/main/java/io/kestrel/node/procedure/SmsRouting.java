@@ -11,7 +11,8 @@ import io.kestrel.protocol.Request;
 import java.util.function.Consumer;
 
 /**
- * Answers SRRs. One for an absent subscriber is a write, and the local copy guesses which it is.
+ * Answers SRRs. One for an absent subscriber must come again as a write, and the local copy guesses
+ * which it is.
  */
 final class SmsRouting {
   private final Context context;
@@ -23,8 +24,12 @@ final class SmsRouting {
   }
 
   void serve(Request.RouteSms request, long arrivedNanos, Consumer<Answer> reply) {
+    if (request.mayStore()) {
+      log.submit(new Command.Call(context.site(), request), arrivedNanos, reply);
+      return;
+    }
     if (MessageWaiting.mustStore(request, log.state().messageWaiting.route(request))) {
-      store(request, arrivedNanos, reply);
+      reply.accept(Refusal.CONFLICT.answer());
       return;
     }
     log.read(
@@ -39,16 +44,9 @@ final class SmsRouting {
           protected void onResult(boolean current) {
             Answer answer =
                 current ? log.state().messageWaiting.route(request) : Refusal.BUSY.answer();
-            if (MessageWaiting.mustStore(request, answer)) {
-              store(request, arrivedNanos, reply);
-            } else {
-              reply.accept(answer);
-            }
+            boolean writes = MessageWaiting.mustStore(request, answer);
+            reply.accept(writes ? Refusal.CONFLICT.answer() : answer);
           }
         });
-  }
-
-  private void store(Request.RouteSms request, long arrivedNanos, Consumer<Answer> reply) {
-    log.submit(new Command.Call(context.site(), request), arrivedNanos, reply);
   }
 }

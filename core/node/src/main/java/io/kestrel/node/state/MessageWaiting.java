@@ -132,7 +132,7 @@ public final class MessageWaiting {
   void onReportedReachable(
       int row, long index, Horizons horizons, int site, boolean memoryAvailable) {
     if (horizons.guardsReports()) {
-      state.subscribers.setRegisteredIndex(row, index);
+      state.registrations.stamp(row, index);
     }
     onReachable(row, index, horizons, site, memoryAvailable);
   }

@@ -3,6 +3,7 @@ package io.kestrel.node.state;
 import io.kestrel.codec.Encoder;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.raft.Query;
 import io.kestrel.raft.Replica;
@@ -14,6 +15,7 @@ public final class PartitionLog {
   private final Replica<Answer> replica;
   private final PartitionMachine machine;
   private final Context context;
+  private final OwnRegistrations own = new OwnRegistrations();
   private boolean refusing = true;
   private boolean betterElsewhere;
   private boolean everCurrent;
@@ -103,7 +105,11 @@ public final class PartitionLog {
    * it, or else BUSY or FATE_UNKNOWN.
    */
   public void submit(Command command, long bornNanos, Consumer<Answer> done) {
-    submit(submission(command, bornNanos, done), 0, 0);
+    if (command instanceof Command.Call(int _, PeerReport.Purge purge)) {
+      submitDated(command, purge.imsi(), bornNanos, done);
+    } else {
+      submit(submission(command, bornNanos, done), 0, 0);
+    }
   }
 
   /**
@@ -118,13 +124,26 @@ public final class PartitionLog {
     Consumer<Answer> orAgain =
         answer -> {
           boolean stayed = replica.term() == tailTerm && replica.appliedIndex() >= tail;
-          if (Refusal.BUSY.matches(answer) && tail > committed && stayed) {
+          if (Refusal.STRAGGLER.matches(answer) && tail > committed && stayed) {
             submit(submission(command, bornNanos, done), tail, 0);
           } else {
             done.accept(answer);
           }
         };
     submit(submission(command, bornNanos, orAgain), committed, 0);
+  }
+
+  /**
+   * For a request that yields to any registration of a subscriber since its arrival. Only committed
+   * entries date it, since a new owner gives the others' indexes to later requests.
+   */
+  private void submitDated(Command command, long imsi, long bornNanos, Consumer<Answer> done) {
+    SubscriberTable table = state().subscribers;
+    int row = table.find(imsi);
+    long registered = row == SubscriberTable.NO_ROW ? 0 : table.registeredIndex(row);
+    long known = indexAt(bornNanos);
+    boolean older = registered > known && own.wereAskedBy(bornNanos, registered, known);
+    submit(submission(command, bornNanos, done), older ? registered : known, 0);
   }
 
   /**
@@ -186,6 +205,15 @@ public final class PartitionLog {
 
   Encoder scratch() {
     return machine.commons.scratch;
+  }
+
+  /** A command of ours has just been applied. */
+  void onApplied(long askedNanos) {
+    wasCurrentAt(askedNanos);
+    Registrations registrations = state().registrations;
+    if (registrations.lastIndex == appliedIndex()) {
+      own.add(appliedIndex(), registrations.lastReplacedIndex, askedNanos);
+    }
   }
 
   void wasCurrentAt(long nanos) {

@@ -22,6 +22,11 @@ public final class Registrations {
   final DeniedRequests denied = new DeniedRequests();
   private final PartitionState state;
 
+  /** Of the last {@link #stamp}, for {@link OwnRegistrations}. No snapshot has them. */
+  long lastIndex;
+
+  long lastReplacedIndex;
+
   Registrations(PartitionState state) {
     this.state = state;
   }
@@ -142,7 +147,7 @@ public final class Registrations {
       rememberOnce(row, index, horizons, request);
     }
     table.setCarrier(row, otherCarrier ? Carrier.of(Carrier.ANY_ROUTE, site) : carrier);
-    table.setRegisteredIndex(row, index);
+    stamp(row, index);
     if (copy) {
       return Answer.DONE; // RFC 6733 3: a copy must not undo a NOR or an RDR that came between.
     }
@@ -210,10 +215,10 @@ public final class Registrations {
       return Answer.DONE;
     }
     if (table.registeredIndex(row) > horizons.arrivalIndex()) {
-      return Refusal.BUSY.answer(); // Its MME has given it up, and registered the phone again.
+      return Refusal.STRAGGLER.answer(); // Its MME may have registered the phone again.
     }
     table.set(row, Flag.PURGED, true);
-    table.setRegisteredIndex(row, index);
+    stamp(row, index);
     return Answer.DONE;
   }
 
@@ -430,6 +435,12 @@ public final class Registrations {
     if (mme != null && mme.host().key() == hostKey) {
       withdraw(row, index, horizons);
     }
+  }
+
+  void stamp(int row, long index) {
+    lastIndex = index;
+    lastReplacedIndex = state.subscribers.registeredIndex(row);
+    state.subscribers.setRegisteredIndex(row, index);
   }
 
   private void setMme(int row, int id) {

@@ -33,7 +33,7 @@ public abstract class Submission extends Proposal<Answer> {
 
   @Override
   protected final void onApplied(Answer result) {
-    log.wasCurrentAt(askedNanos);
+    log.onApplied(askedNanos);
     onResult(result);
   }
 

@@ -54,13 +54,7 @@ final class Search {
   }
 
   boolean answered(long call, String answer, long nanos) {
-    Step step = stepOf(call);
-    boolean explained = end(call, state -> state.allows(call, answer), nanos);
-    // A copy of an SRR that its agent gave up may yet store the centre, which costs a spare alert.
-    if (step instanceof Step.Query query && query.centre() != Step.NO_CENTRE) {
-      doubts.put(step, nanos + DOUBT_NANOS);
-    }
-    return explained;
+    return end(call, state -> state.allows(call, answer), nanos);
   }
 
   boolean refused(long call, long nanos) {

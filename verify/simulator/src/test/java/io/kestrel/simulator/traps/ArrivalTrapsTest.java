@@ -7,10 +7,13 @@ import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.MessageWriter;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.Mme;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.Unchecked;
+import io.kestrel.simulator.world.World;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Ways to misjudge which registrations came before a request. */
 class ArrivalTrapsTest {
   private static final int BOB = ALICE - 1;
+  private static final int NOBODY = 900;
 
   @Test
   void entriesThatADeposedOwnerLosesDoNotDateAPur() {
@@ -48,7 +52,7 @@ class ArrivalTrapsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true"})
+  @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
   void aPurRightAfterItsUlaSucceedsAtAnySite(int site, boolean cut) {
     tell(s -> {
       if (cut) {
@@ -58,6 +62,17 @@ class ArrivalTrapsTest {
       s.succeed(s.first.register(ALICE, B));
       s.run(5);
       s.succeed(s.first.purge(ALICE, site));
+    });
+  }
+
+  @Test
+  void aPurRightAfterItsUlaSucceedsAcrossTheCutLink() {
+    tell(s -> {
+      s.network.cut(A, C);
+      s.run(3000);
+      s.succeed(s.first.register(ALICE, A));
+      s.run(5);
+      s.succeed(s.first.purge(ALICE, C));
     });
   }
 
@@ -98,6 +113,57 @@ class ArrivalTrapsTest {
       s.heal();
       s.await(delayed);
       assertThat(s.cluster.total("updates_refused_straggler_total")).isZero();
+    });
+  }
+
+  /**
+   * The agent gives up on a node whose answers are stalled, and asks another, whose clock has
+   * jumped.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 14_000})
+  void anAgentsRepeatOfASupersededUlrSucceedsAndTakesNoEffect(int jumpMillis) {
+    tell(s -> {
+      s.succeed(third(s).register(ALICE, A));
+      s.stall(s.node(C), s.agent(C));
+      Reply repeated = s.first.register(ALICE, C);
+      s.run(40);
+      Reply last = third(s).register(ALICE, A);
+      registerFourTimes(s, A);
+      s.succeed(last);
+      s.node(A).jumpClock(jumpMillis * World.MS);
+      s.await(repeated);
+      assertThat(repeated.succeeded() || jumpMillis > 0).isTrue();
+      s.assertRegisteredAt(third(s));
+    });
+  }
+
+  @Test
+  void anAgentsRepeatIsToldThatTheSubscriberIsUnknown() {
+    tell(s -> {
+      s.node(C).pause();
+      Reply reply = Unchecked.send(s.first.port(), C, Unchecked.ulr(s.first, NOBODY));
+      assertThat(Unchecked.summary(s.await(reply))).isEqualTo("e5001");
+    });
+  }
+
+  /** With its own node down, the agent asks one site, whose link stalls, and then the other. */
+  @ParameterizedTest
+  @ValueSource(ints = {A, B})
+  void anSrrThatWasAnsweredStoresNoCentreLater(int stalled) {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, B));
+      s.node(C).losePower();
+      s.run(1000);
+      s.stall(s.agent(C), s.node(stalled));
+      MessageWriter srr = Unchecked.srr(ALICE).putTbcd(Avp.SC_ADDRESS, "99700");
+      s.succeed(Unchecked.send(s.clients.centre().port(), C, srr));
+      s.succeed(s.first.purge(ALICE, B));
+      s.heal();
+      s.run(2000);
+      s.succeed(s.first.register(ALICE, B));
+      s.run(1000);
+      assertThat(s.cluster.total("notices_sent_total")).isZero();
     });
   }
 
