@@ -37,11 +37,13 @@ import org.jspecify.annotations.Nullable;
  * waits for the earlier rows that name it.
  *
  * <p>A slow cluster lets calls expire in its queues, and would do so again each time that they all
- * came back. So busy answers narrow how far rows may run ahead of the oldest.
+ * came back. So rows may run only some way ahead of the oldest, and slow or busy answers narrow
+ * that.
  */
 final class BulkLoad {
   private static final int BATCH_ROWS = 128;
-  private static final int MIN_LEAD_ROWS = 64;
+  private static final int MIN_LEAD_ROWS = 256;
+  private static final int FIRST_LEAD_ROWS = 2048;
   private static final int ROWS_FOR_MORE_LEAD = 4;
   private static final long RETRY_PAUSE_NANOS = 100_000_000;
 
@@ -76,6 +78,7 @@ final class BulkLoad {
 
     int awaitedRows;
     long sentTurn;
+    long tookNanos;
     long answeredTurn;
     long retryNanos;
     @Nullable Answer conflict;
@@ -108,6 +111,7 @@ final class BulkLoad {
   private final Executor reactor;
 
   private final int windowRows;
+  private final long slowNanos;
   private final long patienceNanos;
   private final BooleanSupplier stopped;
 
@@ -139,11 +143,13 @@ final class BulkLoad {
    * A load gives up when its oldest row has found the cluster busy for longer than its patience, or
    * when its agent has stopped making calls.
    */
-  BulkLoad(Executor reactor, int windowRows, Duration patience, BooleanSupplier stopped) {
+  BulkLoad(
+      Executor reactor, int windowRows, Duration slow, Duration patience, BooleanSupplier stopped) {
     this.stopped = stopped;
     this.reactor = reactor;
     this.windowRows = windowRows;
-    leadRows = windowRows;
+    leadRows = Math.min(FIRST_LEAD_ROWS, windowRows);
+    slowNanos = slow.toNanos();
     this.patienceNanos = patience.toNanos();
   }
 
@@ -231,13 +237,14 @@ final class BulkLoad {
 
   private void onAnswer(Row row, Answer answer) {
     row.answeredTurn = ++turn;
+    if (row.sentTurn >= narrowedTurn
+        && (Refusals.isTransient(answer) || row.tookNanos > slowNanos)) {
+      narrowedTurn = turn;
+      leadRows = Math.max(MIN_LEAD_ROWS, leadRows / 2);
+    }
     if (Refusals.isTransient(answer)) {
       row.retryNanos = System.nanoTime() + RETRY_PAUSE_NANOS;
       retries.add(row);
-      if (row.sentTurn >= narrowedTurn) {
-        narrowedTurn = turn;
-        leadRows = Math.max(MIN_LEAD_ROWS, leadRows / 2);
-      }
     } else if (answer instanceof Answer.Claim) {
       row.conflict = answer;
     } else {
@@ -318,6 +325,7 @@ final class BulkLoad {
     row.conflict = null;
     if (row.place >= retired + leadRows) {
       tooFarAhead.add(row);
+      flush(); // No later row will fill the batch.
       return;
     }
     row.sentTurn = turn;
@@ -333,11 +341,15 @@ final class BulkLoad {
     }
     List<Row> rows = batch;
     batch = new ArrayList<>(BATCH_ROWS);
+    long sentNanos = System.nanoTime();
     reactor.execute(() -> {
       for (Row row : rows) {
-        requireNonNull(row.write)
-            .operation()
-            .start(answer -> replies.add(() -> onAnswer(row, answer)), row);
+        Consumer<Answer> done =
+            answer -> {
+              row.tookNanos = System.nanoTime() - sentNanos;
+              replies.add(() -> onAnswer(row, answer));
+            };
+        requireNonNull(row.write).operation().start(done, row);
       }
     });
   }

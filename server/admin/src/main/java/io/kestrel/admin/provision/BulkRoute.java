@@ -80,7 +80,8 @@ public final class BulkRoute {
 
   private BulkResult load(InputStream body, Existing existing, BulkWrites writes)
       throws IOException {
-    var load = new BulkLoad(cluster.reactor(), WINDOW_ROWS, PATIENCE, cluster::isClosed);
+    Duration slow = Duration.ofNanos(cluster.timings().callNanos() * 2 / 3);
+    var load = new BulkLoad(cluster.reactor(), WINDOW_ROWS, slow, PATIENCE, cluster::isClosed);
     Lines.read(
         body,
         new Lines.Listener() {

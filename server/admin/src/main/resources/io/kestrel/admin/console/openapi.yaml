@@ -88,7 +88,7 @@ paths:
         "201": {description: Created, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
         default: {$ref: "#/components/responses/Error"}
     patch:
-      summary: Change the given fields, to bar, swap the SIM or change the number
+      summary: Change the given fields, to bar, swap the SIM or change the number. A null field is refused.
       parameters:
         - {$ref: "#/components/parameters/ifMatch"}
       requestBody:
@@ -152,6 +152,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/verbatim"}
         - {$ref: "#/components/parameters/ifMatch"}
+        - {name: If-None-Match, in: header, description: Create only, schema: {type: string, enum: ["*"]}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Profile"}}}

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,7 @@ class BulkLoadTest {
             answerAll();
           },
           windowRows,
+          Duration.ofSeconds(1),
           Duration.ofSeconds(30),
           () -> false);
     }
@@ -132,7 +134,9 @@ class BulkLoadTest {
   @Test
   void goesOnInAClusterThatIsTooSlowForAWholeWindow() throws InterruptedException {
     var calls = new LinkedBlockingQueue<Consumer<Answer>>();
-    var load = new BulkLoad(Runnable::run, 4000, Duration.ofSeconds(20), () -> false);
+    var load =
+        new BulkLoad(
+            Runnable::run, 4000, Duration.ofSeconds(1), Duration.ofSeconds(20), () -> false);
     for (int line = 1; line <= 4000; line++) {
       load.add(line, row(line, 0), (done, _) -> calls.add(done));
     }
@@ -148,8 +152,21 @@ class BulkLoadTest {
   }
 
   @Test
+  void beginsWithFewRows() {
+    var calls = new AtomicInteger();
+    var load =
+        new BulkLoad(Runnable::run, 60_000, Duration.ZERO, Duration.ofMillis(50), () -> false);
+    for (int line = 1; line <= 60_000; line++) {
+      load.add(line, row(line, 0), (_, _) -> calls.incrementAndGet());
+    }
+    assertThatThrownBy(load::finish).hasMessageContaining("at line 1");
+    assertThat(calls).hasValueBetween(1, 2048);
+  }
+
+  @Test
   void givesUpOnAClusterThatStaysBusy() {
-    var load = new BulkLoad(Runnable::run, 10, Duration.ofMillis(50), () -> false);
+    var load =
+        new BulkLoad(Runnable::run, 10, Duration.ofSeconds(1), Duration.ofMillis(50), () -> false);
 
     load.add(17, row(1, 2), (done, _) -> done.accept(Refusal.FATE_UNKNOWN.answer()));
     assertThatThrownBy(load::finish).hasMessageContaining("at line 17");
