@@ -32,7 +32,8 @@ public final class SupersededException extends RuntimeException {
     return new SupersededException(
         "another process has taken this node's place (partition "
             + partition
-            + "); leave this one stopped, or stop the other and empty this data folder",
+            + "); if a node was added meanwhile, start this one with the new cluster file, and"
+            + " otherwise leave it stopped, or stop the other and empty this data folder",
         false);
   }
 

@@ -15,6 +15,7 @@ import io.kestrel.simulator.cluster.NodeHost;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes whose links are up, and whose replicas take no part. */
 class SickSiteTest {
@@ -113,6 +114,41 @@ class SickSiteTest {
           s.run(7000);
           assertThat(s.cluster.total("replicas_dropped_total")).isZero();
           assertThat(s.cluster.hasRecovered(C)).isTrue();
+        });
+  }
+
+  @Test
+  void aNodeThatWasDownWhileAnotherWasAddedGivesWay() {
+    returnAfterGrowth(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it knows of no such sibling: journal/bug-old-cluster-file-stops-a-node.md",
+      withExceptions = AssertionError.class)
+  void soDoesOneWithTheOldClusterFile() {
+    returnAfterGrowth(false);
+  }
+
+  private static void returnAfterGrowth(boolean withNewFile) {
+    tell(
+        1,
+        IMPATIENT,
+        s -> {
+          NodeHost old = s.node(C);
+          old.kill();
+          s.run(4000);
+          NodeHost added = s.cluster.addNode(C);
+          s.cluster.markLeaving(old);
+          s.cluster.hosts().stream()
+              .filter(host -> withNewFile || !host.equals(old))
+              .forEach(host -> host.reconfigure(s.cluster.topology()));
+          added.start();
+          s.run(2000);
+          old.start();
+          s.run(2000);
+          assertThat(old.isUp()).isTrue();
+          old.reconfigure(s.cluster.topology());
         });
   }
 
