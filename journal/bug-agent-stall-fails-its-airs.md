@@ -6,7 +6,9 @@
 
 **Cause.** The agent dates a call by the node's clock, which it learns from the last heartbeat. One that was read just before the stall and handled after it made that clock 1.7 s slow, so new calls looked expired.
 
-**Fix.** A heartbeat that is handled in a turn after a pause does not set the clock.
+**Fix.** For 0.2 s after a pause of its own, an agent does not set the clock by heartbeats. The tester's script then showed nothing in 80 stalls.
+
+**What failed.** The first fix left out only the heartbeats of the turn that ended the pause, and the script failed at its third stall. We take it that old heartbeats are handed over by another thread, in later turns.
 
 **What lost.** The tester's suggestion, to keep the highest offset of some seconds. If a peer's clock stands still with its virtual machine, that would date calls too late for those seconds, and deadlines rest on never doing so.
 

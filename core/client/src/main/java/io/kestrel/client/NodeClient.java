@@ -45,6 +45,10 @@ public final class NodeClient implements Core {
   private Topology topology;
   private long nowNanos;
   private long lastTurnNanos;
+
+  /** How much longer heartbeats may be from before our last pause. */
+  private long backlogNanos;
+
   private long sinceHeartbeatNanos;
 
   public NodeClient(int site, Topology topology, Timings timings) {
@@ -182,7 +186,7 @@ public final class NodeClient implements Core {
       case ToAgent.Hosting hosting -> onHosting(shard, hosting);
       case ToAgent.Heartbeat(long nanos, boolean hearsYou) -> {
         // One that waited out a pause of ours would make every new call look as old as the pause.
-        if (!shard.connected || nowNanos - lastTurnNanos < timings.suspectNanos()) {
+        if (!shard.connected || (backlogNanos == 0 && !endsAPause())) {
           shard.clock.observe(nanos, nowNanos);
         }
         shard.connected = true;
@@ -208,6 +212,7 @@ public final class NodeClient implements Core {
   @Override
   public void endTurn() {
     long turnNanos = Math.clamp(nowNanos - lastTurnNanos, 0, timings.heartbeatNanos());
+    backlogNanos = endsAPause() ? timings.suspectNanos() : Math.max(0, backlogNanos - turnNanos);
     lastTurnNanos = nowNanos;
     listening.advance(nowNanos);
     sinceHeartbeatNanos += turnNanos;
@@ -227,6 +232,10 @@ public final class NodeClient implements Core {
       }
     }
     dispatcher.endTurn(nowNanos);
+  }
+
+  private boolean endsAPause() {
+    return nowNanos - lastTurnNanos >= timings.suspectNanos();
   }
 
   private void onHosting(ShardLink shard, ToAgent.Hosting hosting) {

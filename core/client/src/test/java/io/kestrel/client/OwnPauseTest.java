@@ -22,11 +22,22 @@ class OwnPauseTest {
   }
 
   @Test
-  void aClockThatStoodStillIsFollowedFromTheNextTurn() {
+  void norDoesOneThatAnotherThreadHandsOverATurnLater() {
     rig.run(100);
+    var early = new ToAgent.Heartbeat(rig.nowNanos + home.clockOffsetNanos, true);
     rig.jump(1700);
     rig.client.endTurn();
     rig.jump(5);
+    home.say(early);
+    assertThat(errorOfANewCallsDate()).isZero();
+  }
+
+  @Test
+  void aClockThatStoodStillIsSoonFollowed() {
+    rig.run(100);
+    rig.jump(1700);
+    rig.client.endTurn();
+    rig.run(200);
     home.say(new ToAgent.Heartbeat(rig.nowNanos + home.clockOffsetNanos - 1700 * MS, true));
     assertThat(errorOfANewCallsDate()).isEqualTo(-1700 * MS);
   }
