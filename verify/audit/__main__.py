@@ -43,7 +43,7 @@ def _parser() -> argparse.ArgumentParser:
     plain = commands.add_parser("record", parents=[traffic], help="record traffic against any three sites")
     plain.add_argument("records", type=Path, help="the folder of this cluster's records")
     plain.add_argument("--site", action="append", required=True, help="HOST:PORT[,HOST:PORT]; for a, b and c")
-    plain.add_argument("--admin", action="append", help="URL; for a, b and c")
+    plain.add_argument("--admin", action="append", help="URL[,URL]; for a, b and c")
     plain.add_argument("--token-file", type=Path)
     plain.add_argument("--ca", help="the admin API's certificate authority")
     plain.add_argument("--seconds", type=float, default=60)
@@ -93,7 +93,7 @@ def _check(folder: Path, marks: Path | None) -> int:
 def _record(options: argparse.Namespace) -> None:
     if len(options.site) != 3 or options.admin and (len(options.admin) != 3 or not options.token_file):
         raise RuntimeError("give --site three times, and --admin three times with --token-file or not at all")
-    for url in options.admin or ():
+    for url in (url for site in options.admin or () for url in site.split(",")):
         if not re.fullmatch(r"https://.+|http://(localhost|127(\.\d+){3}|\[::1])(:\d+)?/?", url):
             raise RuntimeError(f"{url} would carry the token and keys in clear: use https://")
     if options.admin and options.token_file.stat().st_mode & 0o077:
@@ -101,6 +101,12 @@ def _record(options: argparse.Namespace) -> None:
     options.token = options.token_file.read_text().strip() if options.admin else ""
     options.kinds = kinds_named(options.faults, "record")
     asyncio.run(run(options, None))
+
+
+def _admin_beside(diameter: str) -> str:
+    """A lab's agent has its admin API on the next port."""
+    host, _, port = diameter.rpartition(":")
+    return f"http://{host}:{int(port) + 1}"
 
 
 def _audit_a_lab(options: argparse.Namespace) -> int:
@@ -111,7 +117,7 @@ def _audit_a_lab(options: argparse.Namespace) -> int:
     subprocess.run([HSS, "lab", "up", "--dir", lab, *shape.split()], check=True)
     described = json.loads((lab / "lab.json").read_text())
     options.site = [",".join(site["diameter"]) for site in described["sites"]]
-    options.admin = [site["admin"] for site in described["sites"]]
+    options.admin = [",".join(map(_admin_beside, site["diameter"])) for site in described["sites"]]
     options.token, options.ca = described["adminToken"], None
     rates = f"--air {options.load * 12 // 19} --ulr {options.load * 5 // 19} --srr {options.load * 2 // 19}"
     words = f"--subscribers {options.first} --seconds 3600 --threads 2 {rates}".split()

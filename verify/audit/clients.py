@@ -12,7 +12,7 @@ import ssl
 import struct
 import time
 from collections.abc import Iterator
-from urllib.parse import urlsplit
+from urllib.parse import SplitResult, urlsplit
 
 from . import diameter as d
 from .paths import Line, Weather
@@ -202,7 +202,9 @@ class Admin:
     """HTTP on the event loop: threads would delay the Diameter peers, and read back too slowly."""
 
     def __init__(self, recorder: Recorder, urls: list[str], token: str, ca: str | None) -> None:
-        self._recorder, self._urls, self._token = recorder, [urlsplit(url) for url in urls], token
+        """Each site's URLs are one string, with commas between them."""
+        self._recorder, self._token = recorder, token
+        self._urls = [[urlsplit(url) for url in site.split(",")] for site in urls]
         self._tls = ssl.create_default_context(cafile=ca)
 
     async def call(self, site: int, method: str, imsi: str, body: dict[str, object] | None = None) -> int:
@@ -217,7 +219,14 @@ class Admin:
         return status
 
     async def _exchange(self, site: int, request: str, body: str) -> tuple[int, str]:
-        url = self._urls[site]
+        """A refused connection has carried nothing, so the site's next agent is tried, as an MME tries its next link."""
+        *first, last = self._urls[site]
+        for url in first:
+            with contextlib.suppress(ConnectionRefusedError):
+                return await self._exchange_with(url, request, body)
+        return await self._exchange_with(last, request, body)
+
+    async def _exchange_with(self, url: SplitResult, request: str, body: str) -> tuple[int, str]:
         tls, port = (self._tls, 443) if url.scheme == "https" else (None, 80)
         reader, writer = await asyncio.open_connection(url.hostname, url.port or port, ssl=tls)
         try:

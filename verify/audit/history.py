@@ -262,6 +262,7 @@ class History:
             call.sqns.append(milenage.sqn(vector.rand, vector.autn))
             if vector != milenage.vector(vector.rand, call.sqns[-1]):
                 call.wrong = "a wrong MAC, AMF, XRES or KASME"
-        wanted = 1 if [sqn % sim.SLOTS for sqn in call.sqns] == [WALK_IND] else call.wanted
+        walks = call.resynchronises and [sqn % sim.SLOTS for sqn in call.sqns] == [WALK_IND]
+        wanted = 1 if walks else call.wanted
         if len(vectors) != (wanted if call.result == d.SUCCESS else 0):
             call.wrong = f"{len(vectors)} vectors for {call.wanted}"

@@ -73,12 +73,14 @@ class Story:
         self.note("received", connection, d.encode(0, command, 0, hop, end, code + more).hex())
         return end
 
-    def fetch(self, host: str, site: int, seq: int, ind: int, auts: bytes = b"", amf: bytes = sim.AMF) -> d.Vector:
+    def fetch(
+        self, host: str, site: int, seq: int, ind: int, auts: bytes = b"", amf: bytes = sim.AMF, wanted: int = 1
+    ) -> d.Vector:
         imsi = sim.imsi_of(PHONE)
         vector = sim.milenage_of(1, imsi).vector(next(self.ids).to_bytes(16), seq * sim.SLOTS + ind, amf)
         fields = b"".join(map(d.avp, (d.RAND, d.XRES, d.AUTN, d.KASME), vector))
         info = d.avp(d.AUTHENTICATION_INFO, d.avp(d.EUTRAN_VECTOR, fields))
-        self.call(host, site, d.AIR, d.air(imsi, 1, auts), d.SUCCESS, info)
+        self.call(host, site, d.AIR, d.air(imsi, wanted, auts), d.SUCCESS, info)
         return vector
 
     def use(self, host: str, vector: d.Vector) -> None:
@@ -111,6 +113,7 @@ class Story:
         self.use(A, self.fetch(A, 0, 6, 0))
         self.use(A, self.fetch(A, 0, 100 if self.flaw == "short jump" else 101, 0, auts=bytes(30)))
         self.use(B, self.fetch(B, 0, 200 + (sim.DELTA if self.flaw == "beyond delta" else 0), 3))
+        self.fetch(A, 0, 201, 30, b"" if self.flaw == "a walk that no card asked for" else bytes(30), wanted=3)
 
     def registrations(self) -> None:
         if self.flaw == "refused in the calm":
@@ -242,6 +245,8 @@ class Story:
         self.blocked(A, 0, MOVER, 0 if self.flaw == "refused with no wait" else 1)
         if self.flaw == "refused at a new MME":
             self.blocked(B, 0, PHONE, 1)
+        if self.flaw == "refused with no notice owed":
+            self.blocked(A, 0, LEDGER, 1)
         self.time += 2
         if self.flaw == "still refused":
             self.blocked(A, 0, MOVER, 1)
@@ -263,9 +268,11 @@ class Story:
         self.note("fault", asdict(Fault("reboot_in_split", self.time, self.time, alone="a", restarted="a")))
         self.time += 0.01
         start = self.time
-        for site in range(3):
+        for site in range(1 if self.flaw == "the other node refuses" else 0, 3):
             self.fetch(A, site, 400, site * 10)
         if self.flaw != "the known issue has gone":
+            self.call(A, 0, d.AIR, d.air(sim.imsi_of(MOVER), 1), d.NO_VECTOR)
+        if self.flaw == "the other node fails once":
             self.call(A, 0, d.AIR, d.air(sim.imsi_of(PHONE), 1), d.NO_VECTOR)
         self.note("fault", asdict(Fault("reboot_in_split", start, self.time, start, split=True, alone="a")))
 
@@ -283,7 +290,11 @@ FLAWS = {
     "API call failed in a drain": {"harmless"},
     "new subscriber refused": {"harmless"},
     "bystander's ULR refused": {"spared"},
+    "refused with no notice owed": {"calm"},
     "the known issue has gone": {"split"},
+    "the other node refuses": {"split"},
+    "the other node fails once": {"split"},
+    "a walk that no card asked for": {"right_answer"},
     "repeated SQN": {"unique_sqn"},
     "wrong AMF": {"right_answer"},
     "reordered": {"vector_order"},

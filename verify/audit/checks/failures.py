@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect_left
-from collections import Counter
+from collections import Counter, defaultdict
 from itertools import pairwise
 
 from .. import diameter as d
@@ -91,16 +91,30 @@ def _first_transmissions(history: History) -> list[Call]:
 def _known_issues(history: History) -> dict[int, str]:
     """The refusals that the README lists as bugs, by the id of each call. Only the record decides."""
     issues = {}
-    for calls in history.by_subscriber(d.ULR, d.PUR).values():
+    writes = defaultdict(list)
+    for write in (c for c in history.http if c.method != "GET"):
+        writes[write.subscriber].append(write)
+    for index, calls in history.by_subscriber(d.ULR, d.PUR).items():
         updates = [c for c in calls if c.command == d.ULR]
         for call in (c for c in calls if c.result == d.BUSY and not c.copy):
             if call.command == d.PUR and any(c.sent < call.answered and call.sent < _ended(c) for c in updates):
                 issues[id(call)] = "a PUR got 3004 while a ULR of its subscriber was under way"
-            served = (c for c in updates if c.host == call.host and c.sent < call.sent and c.result != d.BUSY)
             waited = call.command == d.ULR and call.answered - call.sent > NOTICE_WAIT
-            if waited and any(served) and _after_fault(history, call):
+            if waited and _after_fault(history, call) and _may_be_owed_a_notice(call, updates, writes[index]):
                 issues[id(call)] = "a phone got 3004 at an earlier MME, to which a notice may have been lost"
     return issues
+
+
+def _may_be_owed_a_notice(call: Call, updates: list[Call], writes: list[Http]) -> bool:
+    """Whether another MME or the operator made a change since this MME had the phone, or just before it came back."""
+    changes = [c for c in updates if c.sent < call.answered and c.result != d.BUSY]
+    own = [c for c in changes if c.host == call.host and c.sent < call.sent]
+    if not own:
+        return False
+    returned = max((c.sent for c in own if c.result == d.SUCCESS and c.answered < call.sent), default=-math.inf)
+    since = max(own[0].sent, returned - BLOCK_SECONDS)
+    moved = any(c.host != call.host and since < _ended(c) for c in changes)
+    return moved or any(c.sent < call.answered and since < c.answered for c in writes)
 
 
 def _after_fault(history: History, call: Call) -> bool:

@@ -57,7 +57,9 @@ def _check_split(history: History, verdicts: Verdicts, fault: Fault) -> None:
             fetches = [c for c in here if c.command == d.AIR and not c.resynchronises]
             verdicts.hold("split", bool(fetches), fault, f"site {letter} took no AIR")
             if fault.name == REBOOT_IN_SPLIT and letter in fault.alone and _rebooted_alone(history, fault):
-                refused = {id(c) for c in fetches if c.result == d.NO_VECTOR}
+                served = {c.index for c in fetches if c.result == d.SUCCESS}
+                verdicts.hold("split", bool(served), fault, "the node that did not reboot gave no vector either")
+                refused = {id(c) for c in fetches if c.result == d.NO_VECTOR and c.index not in served}
                 verdicts.known["a node that rebooted at a lone site gave no vector"] += len(refused)
                 verdicts.hold("split", bool(refused), fault, "a known issue has gone: take its excuse out")
                 fetches = [c for c in fetches if id(c) not in refused]
