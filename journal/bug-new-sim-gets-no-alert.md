@@ -11,7 +11,12 @@ set.
 number, 12 s later. Their next SRR finds the new holder, and waits there if need be. Alerting as soon as the number is cleared was rejected:
 the retry would get 5001, which ends a text for good. New keys clear MCEF.
 
-**What is left.** An alert that is already owed is dropped by a deletion, and names the new number after a change.
+**What is left.** If the old IMSI attaches with another number before its old one is taken, its centres are alerted for the wrong number.
+The list would have to hold the number, and the row has no room; that was not tried.
+`MessageWaitingTest.aCentreIsAlertedForItsNumberAfterTheImsiHasAttachedWithAnother` is expected to fail.
+
+**Wrong guesses.** An independent tester found two. The list of a subscriber with no number was emptied, though centres can wait by IMSI.
+And an alert that was already owed was dropped with its subscriber; it is now owed for the number.
 
 **Test.** `MessageWaitingTest.aCentreIsAlertedWhenItsNumberGoesToAnotherSubscriber`, `aCentreWaitsThroughADeletionOfItsSubscriber` and
 `aNewSimHasRoomForTexts`, and the planted bug `new-sim-stays-full`.

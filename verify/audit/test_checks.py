@@ -184,8 +184,11 @@ class Story:
     def bars(self) -> None:
         self.admin("PUT", {"msisdn": sim.msisdn_of(TALE), "sqn": 0}, 201, {"version": 1})
         self.register(B, False)
-        self.call(CENTRE, 0, d.RDR, d.rdr(sim.msisdn_of(TALE), "absent"), d.SUCCESS)
-        self.query(2, TALE, B if self.flaw == "lost report" else None)
+        self.call(CENTRE, 0, d.RDR, d.rdr(sim.msisdn_of(TALE), "full"), d.SUCCESS)
+        status = d.avp(d.MWD_STATUS, 0 if self.flaw == "lost report" else d.MEMORY_FULL_FLAG)
+        route = d.avp(d.USER_NAME, sim.imsi_of(TALE)) + d.avp(d.SERVING_NODE, d.avp(d.MME_NAME, B))
+        self.call(CENTRE, 2, d.SRR, d.srr(sim.msisdn_of(TALE)), d.SUCCESS, route + status)
+        self.call(B, 1, d.NOR, d.nor(sim.imsi_of(TALE), "memory"), d.SUCCESS)
         self.admin("PATCH", {"barred": True}, 200, {"version": 2})
         if self.flaw != "barred and still served":
             self.cancel(B, TALE)

@@ -72,8 +72,7 @@ def outcomes(state: State, step: Step) -> Iterator[tuple[tuple[object, ...], Sta
             yield (d.NOT_ALLOWED,), state
         case "register":
             there = state._replace(mme=step.host, enforces=step.enforces, sms=True, purged=False)
-            if state.registered > -math.inf or state.waiting:
-                there = there.hearing(RETURNED, step.first_sent)
+            there = there.hearing(RETURNED, step.first_sent)
             yield (
                 (d.SUCCESS, state.barred),
                 there._replace(registered=max(step.first_sent, state.registered)).alerting(),

@@ -109,11 +109,14 @@ public final class MessageWaiting {
       }
       boolean full = report.cause() == PeerReport.DeliveryCause.MEMORY_FULL;
       if (mayBeOutdated(row, horizons, full)) {
-        // Its next try reaches the MME, which will send a NOR if that fails too. The centre stays
-        // on the list for that, and so is not asked to try a third time.
-        if (place < 0) {
+        // Its next try reaches the MME, which will send a NOR if that fails too. A further report
+        // may be of that try or of another text, so its alert rests first.
+        if (place < 0 || !state.notices.willRepeatAlert(table.imsi(row), report.centre())) {
           state.notices.oweAlert(table.imsi(row), report.centre(), site, index, horizons);
-          state.notices.holdAlert(table.imsi(row), report.centre(), CopyOutcome.UNWRITTEN);
+          state.notices.holdAlert(
+              table.imsi(row),
+              report.centre(),
+              place < 0 ? CopyOutcome.UNWRITTEN : CopyOutcome.ACCEPTED);
         }
         return Answer.DONE;
       }
@@ -194,12 +197,33 @@ public final class MessageWaiting {
       return;
     }
     for (ServiceCentre centre : waiting(row)) {
-      state.notices.oweAlert(Owed.subjectOf(msisdn), centre, site, index, horizons);
-      state.notices.holdAlert(Owed.subjectOf(msisdn), centre, CopyOutcome.ACCEPTED);
+      alertForNumber(msisdn, centre, site, index, horizons);
     }
-    if (state.subscribers.msisdn(row) == Digits.NONE) {
+    if (!state.subscribers.has(row, Flag.PROVISIONED)) {
       vacateAll(row);
     }
+  }
+
+  /**
+   * The row is about to lose its number, which the alerts that are already owed must still name.
+   */
+  void onNumberLost(int row, long index, Horizons horizons) {
+    long msisdn = state.subscribers.msisdn(row);
+    if (!horizons.format6() || msisdn == Digits.NONE) {
+      return;
+    }
+    for (Owed owed : state.notices.of(state.subscribers.imsi(row))) {
+      if (owed.kind() == Owed.Kind.ALERT) {
+        var centre = new ServiceCentre(owed.target(), owed.centreAddress());
+        alertForNumber(msisdn, centre, Carrier.site(owed.carrier()), index, horizons);
+      }
+    }
+  }
+
+  private void alertForNumber(
+      long msisdn, ServiceCentre centre, int site, long index, Horizons horizons) {
+    state.notices.oweAlert(Owed.subjectOf(msisdn), centre, site, index, horizons);
+    state.notices.holdAlert(Owed.subjectOf(msisdn), centre, CopyOutcome.ACCEPTED);
   }
 
   private void vacateAll(int row) {
@@ -231,12 +255,8 @@ public final class MessageWaiting {
     if (placeOf(row, centre, horizons.format6()) >= 0) {
       return true;
     }
-    // In a full list, another host of the same address gives way. It may have been retired.
-    int twin = placeOf(row, centre, false);
-    if (twin >= 0
-        && waiting(row).size() == SubscriberTable.MAX_WAITING
-        && state.centres.hasRoomFor(centre)) {
-      vacate(row, twin);
+    if (state.centres.hasRoomFor(centre)) {
+      makeRoom(row, centre);
     }
     for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
       if (state.subscribers.waiting(row, place) == Catalogue.NONE
@@ -246,6 +266,25 @@ public final class MessageWaiting {
       }
     }
     return false;
+  }
+
+  /**
+   * In a full list, an address with several hosts gives a place up, the newcomer's own first. It is
+   * still alerted, through its other host.
+   */
+  private void makeRoom(int row, ServiceCentre newcomer) {
+    List<ServiceCentre> all = waiting(row);
+    if (all.size() < SubscriberTable.MAX_WAITING) {
+      return;
+    }
+    int spare = placeOf(row, newcomer, false);
+    for (int place = 0; spare < 0 && place < all.size(); place++) {
+      int first = placeOf(row, all.get(place), false);
+      spare = first < place ? first : -1;
+    }
+    if (spare >= 0) {
+      vacate(row, spare);
+    }
   }
 
   private void vacate(int row, int place) {

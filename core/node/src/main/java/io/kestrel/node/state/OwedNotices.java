@@ -184,6 +184,14 @@ public final class OwedNotices {
     onDebt(row);
   }
 
+  /** Whether the centre is owed an alert whose last copy has yet to be sent. */
+  boolean willRepeatAlert(long imsi, ServiceCentre centre) {
+    int row = findAlert(imsi, centre, true);
+    return row != NONE
+        && table.isOwed(row)
+        && (!isLive(row) || (copies.flags(table.id(row)) & LiveCopies.FINAL) == 0);
+  }
+
   /** Lets an alert that this entry has made owed rest first, as after a copy that had ended so. */
   void holdAlert(long imsi, ServiceCentre centre, CopyOutcome asAfter) {
     int row = findAlert(imsi, centre, true);

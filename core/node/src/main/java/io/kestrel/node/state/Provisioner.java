@@ -77,6 +77,7 @@ final class Provisioner {
     state.registrations.cutOff(row, index, horizons);
     state.registrations.withdraw(
         row, index, horizons); // Also where none served it, for stragglers.
+    state.messageWaiting.onNumberLost(row, index, horizons);
     state.messageWaiting.onDeleted(row, horizons);
     for (Owed owed : state.notices.of(request.imsi())) {
       if (owed.kind() == Owed.Kind.ALERT) {
@@ -190,6 +191,9 @@ final class Provisioner {
     }
     if (horizons.format6() && !wanted.keepsKeysOf(before)) {
       state.subscribers.set(row, Flag.MEMORY_FULL, false); // A new card never reports free memory.
+    }
+    if (before.msisdn() != wanted.msisdn()) {
+      state.messageWaiting.onNumberLost(row, index, horizons);
     }
     Profiles.Slot from = state.profiles.get(state.subscribers.profile(row));
     Profiles.Slot to = state.profiles.get(profile);

@@ -138,8 +138,6 @@ public final class Registrations {
     }
     boolean copy = overtaken || isCopy(row, horizons, request);
     boolean uncheckable = isUncheckable(row, horizons);
-    // Otherwise no text can have failed yet.
-    boolean returned = hasRegistered(row) || table.waiting(row, 0) != Catalogue.NONE;
     if (!copy) {
       keepOldest(row, index, horizons);
       table.rememberRequest(row, request.requestKey());
@@ -169,9 +167,7 @@ public final class Registrations {
       table.setTraits(row, request.ignoresBars());
     }
     if (!smsDenied && offered) {
-      if (returned) {
-        state.messageWaiting.onReturned(row, horizons, false);
-      }
+      state.messageWaiting.onReturned(row, horizons, false);
       state.messageWaiting.onReachable(row, index, horizons, site, false);
     }
     return Answer.DONE;

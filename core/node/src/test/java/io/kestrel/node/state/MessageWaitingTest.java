@@ -20,9 +20,11 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No phone is left absent that can be reached, and no centre is left waiting for it. */
 class MessageWaitingTest {
@@ -52,24 +54,23 @@ class MessageWaitingTest {
   }
 
   @Test
-  void aReportOfAnAbsenceThatTheFirstAttachEndedHoldsNoTextBack() {
-    askToWait(CENTRE);
+  void aReportThatASimsFirstAttachHasOvertakenHoldsNoTextBack() {
     phone.register(FIRST);
     phone.report(CENTRE, ABSENT);
     assertThat(phone.route()).isInstanceOf(Answer.SmsRoute.class);
   }
 
   @Test
-  void aPhoneThatIsAbsentAfterAMoveCostsOneAlertUntilItIsBack() {
+  void aPhoneThatIsAbsentAfterAMoveIsBelievedToBeOnceTheMoveIsOld() {
     phone.register(SECOND);
     phone.register(FIRST);
     phone.report(CENTRE, ABSENT);
     assertThat(phone.call(new Maintenance.Forget(0, CENTRE.host().key())))
         .isEqualTo(new Answer.Forgotten(1));
     phone.report(CENTRE, ABSENT);
-    assertThat(alerted()).isEmpty();
+    assertThat(alerted()).containsExactly(CENTRE.host());
 
-    phone.waitLong();
+    settle();
     phone.report(CENTRE, ABSENT);
     assertThat(phone.route()).isInstanceOf(Answer.Absent.class);
     assertThat(alerted()).isEmpty();
@@ -147,6 +148,57 @@ class MessageWaitingTest {
     phone.put(NUMBER, 1);
     phone.register(FIRST);
     assertThat(alerted()).containsExactly(CENTRE.host());
+  }
+
+  @Test
+  void oneCentresHostsKeepNoOtherOffTheList() {
+    IntStream.range(0, SubscriberTable.MAX_WAITING)
+        .forEach(i -> askToWait(new ServiceCentre(new Host("front" + i, "realm"), IMSI)));
+    askToWait(CENTRE);
+    phone.register(FIRST);
+    assertThat(alerted()).contains(CENTRE.host()).hasSize(SubscriberTable.MAX_WAITING);
+  }
+
+  @Test
+  void aSubscriberWithNoNumberIsStillAwaitedWhenItsOldOneIsTaken() {
+    askToWait(CENTRE);
+    phone.put(Digits.NONE, 0);
+    phone.call(new Provision.Disown(IMSI, NUMBER));
+    phone.register(FIRST);
+    assertThat(alerted()).containsExactly(CENTRE.host());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAlertThatIsOwedKeepsItsNumber(boolean deleted) {
+    askToWait(CENTRE);
+    phone.register(FIRST);
+    if (deleted) {
+      phone.delete();
+    } else {
+      phone.put(Digits.pack("4488"), 0);
+    }
+    assertThat(notices()).contains(new Notice.Alert(NUMBER, CENTRE.address()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The list does not say which number a centre awaits",
+      withExceptions = AssertionError.class)
+  void aCentreIsAlertedForItsNumberAfterTheImsiHasAttachedWithAnother() {
+    askToWait(CENTRE);
+    phone.put(Digits.pack("4488"), 0);
+    phone.register(FIRST);
+    phone.call(new Provision.Disown(IMSI, NUMBER));
+    assertThat(notices()).contains(new Notice.Alert(NUMBER, CENTRE.address()));
+  }
+
+  private List<Notice> notices() {
+    return LongStream.of(IMSI, Owed.subjectOf(NUMBER))
+        .boxed()
+        .flatMap(subject -> phone.state().notices.of(subject).stream())
+        .map(phone.state().records::notice)
+        .toList();
   }
 
   private void settle() {

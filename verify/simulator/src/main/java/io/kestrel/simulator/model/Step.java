@@ -186,9 +186,7 @@ public sealed interface Step {
       boolean kept = visit.texts() == Visit.Texts.UNSAID && old.isServedBy(mme) && old.sms();
       boolean sms = profile.sms() && (kept || visit.texts() == Visit.Texts.REQUIRED);
       Waiting waiting = account.waiting();
-      boolean returned = waiting.news() != News.NEVER_REGISTERED || waiting.centres() != 0;
-      waiting = waiting.heard(sms && returned ? News.RETURNED : News.NONE);
-      waiting = sms ? waiting.reachable(false) : waiting;
+      waiting = sms ? waiting.heard(News.RETURNED).reachable(false) : waiting;
       return done(
           account
               .with(
@@ -284,8 +282,7 @@ public sealed interface Step {
       if (at.sms()
           && !at.purged()
           && waiting.news().compareTo(full ? News.HAS_MEMORY : News.RETURNED) >= 0) {
-        return done(
-            account.waiting().has(centre) ? account : account.with(waiting.retrying(centre)));
+        return done(account.with(waiting.retrying(centre)));
       }
       waiting = waiting.believingAtMost(full ? News.RETURNED : News.NONE);
       return done(account.with(waiting.withFlags(!full, full || waiting.memoryFull())));

@@ -11,14 +11,13 @@ public record Waiting(
     int centres, boolean notReachable, boolean memoryFull, int due, int released, News news) {
   /** Each includes the one before. */
   public enum News {
-    NEVER_REGISTERED,
     NONE,
     RETURNED,
     HAS_MEMORY
   }
 
   private static final int MAX_CENTRES = 4;
-  static final Waiting NONE = new Waiting(0, false, false, 0, 0, News.NEVER_REGISTERED);
+  static final Waiting NONE = new Waiting(0, false, false, 0, 0, News.NONE);
 
   boolean has(int centre) {
     return (centres & 1 << centre) != 0;

@@ -23,7 +23,7 @@ class MessageWaitingTrapsTest {
   void aWaitingCentreOutlastsEveryDiskAndIsAlertedWhenItReturns() {
     tell(s -> {
       SmsCentre centre = s.clients.centre();
-      s.succeed(s.first.register(ALICE, A));
+      registerLongAgo(s);
       s.succeed(centre.reportAbsent(ALICE, B));
       for (int site : List.of(A, B, C)) {
         s.wipe(site);
