@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -63,6 +64,33 @@ class AsideTest {
     assertThat(rig.open().lastBatch()).isEqualTo(8);
     assertThat(rig.batches).hasSize(8);
     assertThat(rig.snapshots.get(1)).containsExactly(Rig.batchBytes(1));
+  }
+
+  @Test
+  void noFlippedBitInALengthHidesTheFramesBehindIt() throws IOException {
+    Map<String, byte[]> files = rig.copy();
+    for (int bit = 0; bit < Integer.SIZE; bit++) {
+      byte[] last = files.get("log-0000000003");
+      last[Header.BYTES + bit / 8] ^= (byte) (1 << bit % 8);
+      rig.restore(files);
+      last[Header.BYTES + bit / 8] ^= (byte) (1 << bit % 8);
+      rig.slots.clear();
+      rig.open();
+      assertThat(rig.folder.list()).as("bit %d", bit).contains("aside-1-log-0000000003");
+    }
+  }
+
+  @Test
+  void aTornLastFrameSetsNothingAside() throws IOException {
+    Map<String, byte[]> files = rig.copy();
+    byte[] last = files.get("log-0000000003");
+    int frameBytes = Rig.batchBytes(7).length + FrameCipher.OVERHEAD_BYTES;
+    Arrays.fill(last, Header.BYTES + frameBytes * 3 / 2, last.length, (byte) 0);
+    rig.restore(files);
+    rig.slots.clear();
+    rig.open();
+    assertThat(rig.batches).containsKey(7L).doesNotContainKey(8L);
+    assertThat(rig.folder.list()).noneMatch(name -> name.startsWith("aside-"));
   }
 
   @Test
