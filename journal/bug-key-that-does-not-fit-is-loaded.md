@@ -6,7 +6,7 @@
 
 **Cause.** The files were only parsed. Only the pair for links was proved.
 
-**Fix.** Reading a configuration signs with each key and verifies with its certificate: `tls`, `adminTls` and `diameterTls`.
+**Fix.** Reading a configuration checks each key against its certificate: `tls`, `adminTls` and `diameterTls`.
 
 **Cost.** A process with such a pair no longer starts.
 

@@ -12,8 +12,12 @@ import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.RSAKey;
 import java.util.List;
+import org.bouncycastle.asn1.ASN1Encodable;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.sec.SECObjectIdentifiers;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
@@ -21,6 +25,12 @@ import org.bouncycastle.util.encoders.DecoderException;
 
 /** Reads X.509 certificates. */
 public final class Certificates {
+  private static final List<ASN1Encodable> CURVES =
+      List.of(
+          SECObjectIdentifiers.secp256r1,
+          SECObjectIdentifiers.secp384r1,
+          SECObjectIdentifiers.secp521r1);
+
   private Certificates() {}
 
   /** Those of a PEM file, in its order: at least one. */
@@ -36,10 +46,20 @@ public final class Certificates {
     }
   }
 
-  /** A TLS library takes a key that does not fit, and fails only each handshake. */
-  static void requirePair(Path certificate, Path key) {
+  /**
+   * A TLS library takes a key that does not fit, and fails only each handshake.
+   *
+   * @param takesPss the JDK's TLS can use an RSA-PSS key, and BoringSSL cannot
+   */
+  static void requirePair(Path certificate, Path key, boolean takesPss) {
     try {
       PublicKey certified = in(certificate).getFirst().getPublicKey();
+      if (isBeyondTls(certified, takesPss)) {
+        throw new ConfigException(
+            certificate
+                + " has a kind of key that TLS cannot use here;"
+                + " use plain RSA, or ECDSA on P-256, P-384 or P-521");
+      }
       if (!signsFor(privateKey(key), certified)) {
         throw new ConfigException(
             key + " is not the key of " + certificate + "; replace the two together");
@@ -47,6 +67,12 @@ public final class Certificates {
     } catch (IOException e) {
       throw new ConfigException(String.valueOf(e.getMessage()));
     }
+  }
+
+  private static boolean isBeyondTls(PublicKey key, boolean takesPss) {
+    var kind = SubjectPublicKeyInfo.getInstance(key.getEncoded()).getAlgorithm();
+    return (key.getAlgorithm().equals("RSASSA-PSS") && !takesPss)
+        || (key.getAlgorithm().equals("EC") && !CURVES.contains(kind.getParameters()));
   }
 
   private static PrivateKey privateKey(Path file) throws IOException {
@@ -65,11 +91,14 @@ public final class Certificates {
   }
 
   private static boolean signsFor(PrivateKey key, PublicKey certified) {
+    if (certified instanceof RSAKey wanted) {
+      // An RSA-PSS key may be bound to one way of signing.
+      return key instanceof RSAKey given && given.getModulus().equals(wanted.getModulus());
+    }
     try {
       Signature signature =
           switch (certified.getAlgorithm()) {
             case "EC" -> Signature.getInstance("SHA256withECDSA");
-            case "RSA", "RSASSA-PSS" -> Signature.getInstance("SHA256withRSA");
             default -> Signature.getInstance(certified.getAlgorithm());
           };
       signature.initSign(key);

@@ -1,6 +1,7 @@
 package io.kestrel.config;
 
 import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.backup.BackupKeys;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.config.ProcessConfig.Access;
 import java.io.IOException;
@@ -145,7 +146,7 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
     }
     Path backupKey = process.backupKey();
     if (backupKey != null) {
-      at(yaml, "/backupKey", () -> YamlFile.textOf(backupKey));
+      at(yaml, "/backupKey", () -> checkBackupKey(backupKey));
     }
     if (process.adminTls() != null) {
       checkTls(yaml, "/adminTls", process.adminTls());
@@ -169,10 +170,20 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
     }
   }
 
+  private static void checkBackupKey(Path file) {
+    YamlFile.textOf(file); // For its words on a file that cannot be read.
+    try {
+      BackupKeys.readPublic(file);
+    } catch (IOException e) {
+      throw new ConfigException(String.valueOf(e.getMessage()));
+    }
+  }
+
   private static void checkTls(YamlFile yaml, String pointer, ProcessConfig.Tls tls) {
     at(yaml, pointer + "/ca", () -> YamlFile.textOf(tls.ca()));
     at(yaml, pointer + "/certificate", () -> YamlFile.textOf(tls.certificate()));
-    at(yaml, pointer + "/key", () -> Certificates.requirePair(tls.certificate(), tls.key()));
+    boolean pss = pointer.equals("/adminTls");
+    at(yaml, pointer + "/key", () -> Certificates.requirePair(tls.certificate(), tls.key(), pss));
   }
 
   private static void at(YamlFile yaml, String pointer, Runnable check) {

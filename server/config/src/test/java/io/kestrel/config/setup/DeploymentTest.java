@@ -324,6 +324,15 @@ class DeploymentTest {
   }
 
   @Test
+  void aBackupKeyThatIsNoPublicKeyIsRefused() throws Exception {
+    String privateKey = Files.readString(dir.resolve("out/authority/backup.key"));
+    for (String text : List.of("", "no key", privateKey)) {
+      Files.writeString(host.resolve("backup.pub"), text);
+      assertThatThrownBy(this::agent).hasMessageContaining("is not an X25519 public key");
+    }
+  }
+
+  @Test
   void theWrongCommandForAFileIsNamed() {
     assertThatThrownBy(() -> Configuration.load(host.resolve("a-node1.yaml"), AGENT))
         .hasMessageEndingWith("start a-node1 with 'hss node'");
