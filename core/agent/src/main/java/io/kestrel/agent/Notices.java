@@ -86,10 +86,11 @@ final class Notices {
   }
 
   private boolean canSendNow(PeerLink link, ToAgent.Deliver deliver) {
+    // Asked for every notice, so that each id is charged when it is used, and not all at once.
+    boolean idsToSpare = requests.hasIdsToSpare(client.nowNanos());
     return !link.connection().isBehind()
         && deliver.deadlineNanos() - client.nowNanos() >= 0
-        && (!(deliver.notice() instanceof Notice.Update)
-            || requests.hasIdsToSpare(client.nowNanos()));
+        && (!(deliver.notice() instanceof Notice.Update) || idsToSpare);
   }
 
   private void drop(Link shard, ToAgent.Deliver deliver) {

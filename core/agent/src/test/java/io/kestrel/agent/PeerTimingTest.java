@@ -80,6 +80,24 @@ class PeerTimingTest {
         .containsExactly(Command.CANCEL_LOCATION, Command.INSERT_SUBSCRIBER_DATA);
   }
 
+  @Test
+  void cancelsAtAModestRateHoldNoLaterUpdateBack() {
+    Rig rig = new Rig();
+    TestPeer mme = rig.open(MME);
+    List<ToNode> routes = List.copyOf(rig.told);
+    for (int i = 0; i < 130_000; i++) {
+      rig.deliver(1, mme, 400 * MS, new Notice.Cancel(false));
+      mme.write(mme.answer(mme.read(), Result.SUCCESS));
+      rig.told.retainAll(routes);
+      rig.advance(MS / 5);
+    }
+    rig.deliver(
+        1, mme, 400 * MS, new Notice.Update(Rig.subscription(Profile.DEFAULT), 0, List.of()));
+    assertThat(mme.inbox)
+        .extracting(Message::command)
+        .containsExactly(Command.INSERT_SUBSCRIBER_DATA);
+  }
+
   private static PeerRule rule(boolean strict, int perSecond) {
     return new PeerRule(
         MME, Set.of(Role.MME), 3004, 3002, false, strict, perSecond, List.of(), false, false);

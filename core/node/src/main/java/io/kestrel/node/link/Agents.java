@@ -264,6 +264,25 @@ public final class Agents {
     return seen == null || (any != null && any.doubt(hostKey) < seen.doubt(hostKey)) ? any : seen;
   }
 
+  /** The way of an alert. The host's own connection may lack S6c, so it alternates with a relay. */
+  public @Nullable Route towardCentre(long hostKey, int attempt) {
+    Route best = toward(hostKey, attempt);
+    if (best == null || best.peerKey != hostKey) {
+      return best;
+    }
+    for (long listedUnder : new long[] {hostKey, ToNode.Reaches.ANY_HOST}) {
+      List<Route> others =
+          byHost.getOrDefault(listedUnder, List.of()).stream()
+              .filter(route -> route.peerKey != hostKey)
+              .toList();
+      Route relay = pick(others, hostKey, attempt / 2);
+      if (relay != null) {
+        return attempt % 2 == 0 ? pick(routesWith(hostKey), hostKey, attempt / 2) : relay;
+      }
+    }
+    return best;
+  }
+
   /** Whether this route's relay has lost the host, which has been heard by a sound other way. */
   public boolean hasMovedFrom(Route route, long hostKey) {
     Route seen = route.hasMissed(hostKey) ? pick(hostKey, hostKey, 0) : null;

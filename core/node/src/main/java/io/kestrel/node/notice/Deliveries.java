@@ -228,7 +228,9 @@ public final class Deliveries implements OwedNotices.Listener {
             && !own.hasMissed(table.target(row).key())
             && (attempt == 0 || table.answerIndex(row) > log().quietIndex())
         ? own
-        : agents.toward(table.target(row).key(), attempt);
+        : table.kind(row) == Owed.Kind.ALERT
+            ? agents.towardCentre(table.target(row).key(), attempt)
+            : agents.toward(table.target(row).key(), attempt);
   }
 
   /** The owner goes on giving us copies until it has heard that we are leaving. */

@@ -11,8 +11,12 @@ import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.ToNode.Tried.Fate;
+import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -110,6 +114,33 @@ class AgentsTest implements Link {
     connect(1, DRA1, ANY_HOST, MME);
     agents.onTried(new ToNode.Tried(1, MME, Fate.UNFIT));
     assertThat(agents.toward(MME, 0)).isNull();
+  }
+
+  @Test
+  void anAlertThatKeepsFailingTriesEachOwnConnectionAndARelay() {
+    connect(1, MME);
+    connect(2, MME);
+    assertThat(attempts(agents::towardCentre)).containsOnly(route(1), route(2));
+    connect(3, DRA1, ANY_HOST);
+    assertThat(attempts(agents::towardCentre)).containsOnly(route(1), route(2), route(3));
+    connect(4, DRA2, ANY_HOST, MME);
+    assertThat(attempts(agents::towardCentre)).containsOnly(route(1), route(2), route(4));
+    assertThat(agents.towardCentre(MME, 0)).isIn(route(1), route(2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nodes do not know its applications: journal/bug-own-connection-always-wins.md",
+      withExceptions = AssertionError.class)
+  void aCancelThatKeepsFailingTriesARelay() {
+    connect(1, MME);
+    connect(2, DRA1, ANY_HOST, MME);
+    assertThat(attempts(agents::toward)).contains(route(2));
+  }
+
+  private static List<Agents.Route> attempts(
+      BiFunction<Long, Integer, Agents.@Nullable Route> way) {
+    return IntStream.range(0, 8).mapToObj(i -> Objects.requireNonNull(way.apply(MME, i))).toList();
   }
 
   private void connect(long connection, long... hostKeys) {
