@@ -2,6 +2,7 @@ package io.kestrel.node.state;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.node.state.SubscriberTable.Flag;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
@@ -39,6 +40,11 @@ final class Unlocated {
   /** The rows that were cut off meanwhile, of which an MME that is named later must hear too. */
   private BitSet cutOff = new BitSet();
 
+  /**
+   * The rows that were cut off with no registration and no suspicion, as before a range's Reset.
+   */
+  private BitSet unheard = new BitSet();
+
   /** Before format 6, later rows counted as added after the loss. */
   private int rows;
 
@@ -72,6 +78,27 @@ final class Unlocated {
         }
       }
       mmes.put(mme.key(), mme);
+    }
+    return cancelUnheard(horizons, suspect.ranges());
+  }
+
+  /** A range is ours before its Reset, while its phones are still attached by the old HSS. */
+  private Answer cancelUnheard(Horizons horizons, List<ImsiRange> named) {
+    SubscriberTable table = state.subscribers;
+    for (int row = unheard.nextSetBit(0); row >= 0; row = unheard.nextSetBit(row + 1)) {
+      if (ImsiRange.anyHas(named, table.imsi(row))) {
+        // What an import has undone since, or the new keys that it brought, must detach nobody.
+        if ((table.has(row, Flag.BARRED) || !table.has(row, Flag.PROVISIONED))
+            && !state.registrations.hasRegistered(row)) {
+          if (!hasRoomToCancel(row, horizons)) {
+            return Refusal.BUSY.answer();
+          }
+          for (Host mme : cutOff(row, horizons)) {
+            state.registrations.withdrawAt(row, horizons, mme);
+          }
+        }
+        unheard.clear(row);
+      }
     }
     return Answer.DONE;
   }
@@ -108,8 +135,10 @@ final class Unlocated {
   /** Notes that a subscriber with no known MME is cut off, and returns the MMEs to tell. */
   Collection<Host> cutOff(int row, Horizons horizons) {
     if (!isUnlocated(row, horizons)) {
+      unheard.set(row, horizons.format6() && !state.registrations.hasRegistered(row));
       return List.of();
     }
+    unheard.clear(row);
     cutOff.set(row, horizons.format6());
     return mmes();
   }
@@ -131,13 +160,20 @@ final class Unlocated {
   /** What format 6 added. */
   void saveScope(Encoder out) {
     out.putBoolean(everyone).putAll(ranges, out::put);
-    out.putAll(Arrays.stream(cutOff.toLongArray()).boxed().toList(), out::putLong);
+    for (BitSet set : List.of(cutOff, unheard)) {
+      out.putAll(Arrays.stream(set.toLongArray()).boxed().toList(), out::putLong);
+    }
   }
 
   void loadScope(Decoder in) {
     everyone = in.getBoolean();
     ranges.addAll(in.getAll(ImsiRange::decode));
-    cutOff = BitSet.valueOf(in.getAll(Decoder::getLong).stream().mapToLong(bits -> bits).toArray());
+    cutOff = rowsIn(in);
+    unheard = rowsIn(in);
+  }
+
+  private static BitSet rowsIn(Decoder in) {
+    return BitSet.valueOf(in.getAll(Decoder::getLong).stream().mapToLong(bits -> bits).toArray());
   }
 
   private boolean isUnlocated(int row, Horizons horizons) {

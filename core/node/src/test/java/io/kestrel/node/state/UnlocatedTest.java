@@ -14,10 +14,13 @@ import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.Subscriber;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A phone that we have lost track of is cut off at every MME that may have it. */
 class UnlocatedTest {
@@ -79,6 +82,39 @@ class UnlocatedTest {
     assertThat(List.of(9, 10, 19, 20))
         .filteredOn(phone -> !phones.owed(phone).isEmpty())
         .containsExactly(10, 19);
+  }
+
+  @Test
+  void theResetOfARangeCancelsThoseWhoWereBarredOrDeletedBeforeIt() {
+    List.of(9, 10, 11, 12, 13, 14).forEach(phones::add);
+    List.of(9, 10, 12, 13).forEach(phones::bar);
+    phones.delete(11);
+    phones.add(12);
+    phones.register(13, SECOND, 0);
+    phones.reload();
+    suspect(RANGE, FIRST);
+    suspect(RANGE, FIRST, SECOND);
+    assertThat(phones.targets(10)).containsExactlyInAnyOrder(FIRST, SECOND);
+    assertThat(phones.targets(11)).containsExactlyInAnyOrder(FIRST, SECOND);
+    assertThat(List.of(9, 12, 13, 14)).allMatch(phone -> phones.owed(phone).isEmpty());
+
+    phones.answer(10, CopyOutcome.ACCEPTED);
+    suspect(RANGE, FIRST, SECOND);
+    assertThat(phones.owed(10)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "they look like keys of an import: journal/bug-bar-before-a-migrations-reset.md",
+      withExceptions = AssertionError.class)
+  void theResetOfARangeCancelsThoseWhoGotNewKeysBeforeIt() {
+    phones.add(10);
+    byte[] keys = new byte[Subscriber.KEYS_BYTES];
+    keys[0] = 1;
+    var wanted = new Subscriber(imsi(10), Digits.NONE, keys, 0, 0, "default", false, List.of());
+    phones.call(new Provision.Put(wanted, phones.state().records.version(imsi(10))));
+    suspect(RANGE, FIRST);
+    assertThat(phones.targets(10)).containsExactly(FIRST);
   }
 
   @Test
