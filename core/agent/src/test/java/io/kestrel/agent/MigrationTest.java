@@ -21,6 +21,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A range that has gone back to the old HSS. */
 class MigrationTest {
@@ -64,6 +65,18 @@ class MigrationTest {
   void aResetNeedNotReachAnMmeThatIsForgotten() {
     register();
     rig.agent.forget(Hashes.hostKey(mme.host));
+    assertThat(rig.agent.migration().mmes()).isEmpty();
+  }
+
+  /** The admin API tells the threads of its own agent, and the nodes, which tell no agent. */
+  @Test
+  @ExpectedToFail(
+      value = "each agent has its own list: journal/bug-forget-is-needed-at-each-agent.md",
+      withExceptions = AssertionError.class)
+  void anMmeThatIsForgottenAtAnotherAgentIsForgottenHere() {
+    register();
+    new Rig().agent.forget(Hashes.hostKey(mme.host));
+    rig.advance(2000 * MS);
     assertThat(rig.agent.migration().mmes()).isEmpty();
   }
 

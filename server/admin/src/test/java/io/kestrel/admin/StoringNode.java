@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 final class StoringNode extends PlayedNode {
   final Map<Long, Subscriber> subscribers = new ConcurrentHashMap<>();
   final List<Map<String, Profile>> profiles;
+  volatile Runnable beforePut = () -> {};
 
   private final Map<Long, Integer> versions = new ConcurrentHashMap<>();
   private final Topology topology;
@@ -80,6 +81,7 @@ final class StoringNode extends PlayedNode {
   }
 
   private Answer put(Provision.Put put) {
+    beforePut.run();
     Subscriber wanted = put.subscriber();
     if (put.expectedVersion() != versions.getOrDefault(wanted.imsi(), 0)) {
       return Refusal.CONFLICT.answer();

@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that meet a condition, a rival, a half-made change or a stop. */
 @Timeout(60)
@@ -218,6 +219,18 @@ class WritesTest {
     assertThat(Files.readAllLines(folder.resolve("audit.log")).getLast())
         .contains("\"status\":" + answer.join().statusCode());
     assertThat(Files.readString(folder.resolve("audit.log"))).contains("\"barred\":true");
+  }
+
+  /** A kill leaves what the file holds at that moment. */
+  @Test
+  @ExpectedToFail(
+      value = "an entry is written when its call ends: journal/bug-kill-leaves-calls-unaudited.md",
+      withExceptions = AssertionError.class)
+  void aChangeIsInTheAuditLogByTheTimeThatItIsStored() {
+    var logged = new CompletableFuture<Long>();
+    node.beforePut = () -> logged.complete(folder.resolve("audit.log").toFile().length());
+    send("PATCH", ALICE, "{'barred': true}").join();
+    assertThat(logged.join()).isPositive();
   }
 
   private boolean isListening() {

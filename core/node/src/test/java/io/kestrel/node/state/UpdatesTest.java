@@ -97,6 +97,19 @@ class UpdatesTest {
 
   @Test
   @ExpectedToFail(
+      value = "a dead MME looks like an absent one: journal/bug-dead-mmes-leave-their-notices.md",
+      withExceptions = AssertionError.class)
+  void whatIsOwedForOnePhoneDoesNotGrowWithTheMmesThatHaveDied() {
+    var roamer = new Phones();
+    roamer.add(1);
+    for (int life = 0; life < 200; life++) {
+      roamer.register(1, new Host("mme-" + life, FIRST.realm()), 0);
+    }
+    assertThat(roamer.targets(1)).hasSizeLessThan(100);
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "Nothing that release 0.6.0 stored tells this roamer from a phone at home.",
       withExceptions = AssertionError.class)
   void aBanReachesSuchARoamerWhoseRealmNamesNoNetwork() {
