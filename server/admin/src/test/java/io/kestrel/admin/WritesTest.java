@@ -153,6 +153,26 @@ class WritesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "each partition deletes alone: journal/bug-refused-delete-shows-as-incomplete.md",
+      withExceptions = AssertionError.class)
+  void aProfileThatIsTakenJustAfterTheCheckIsDeletedNowhere() {
+    send("PUT", GOLD, "{}").join();
+    var check = new Provision.GetProfiles(TOPOLOGY.partitionOf(Digits.pack(IMSI)));
+    var fewestCopies = new AtomicInteger(TOPOLOGY.partitions());
+    node.afterAnswer =
+        request -> {
+          if (request.equals(check)) {
+            node.store(alice("gold", false));
+          }
+          long copies = node.profiles.stream().filter(each -> each.containsKey("gold")).count();
+          fewestCopies.accumulateAndGet((int) copies, Math::min);
+        };
+    assertThat(status("DELETE", GOLD, "")).isEqualTo(409);
+    assertThat(fewestCopies).hasValue(TOPOLOGY.partitions());
+  }
+
+  @Test
   void aProfileForWhichOnePartitionLacksRoomIsStoredNowhere() {
     String name = "x".repeat(Profile.MAX_TOTAL_BYTES - 150);
     node.profiles.getLast().put(name, new Profile(name, 1, 1, 0, true, true, 0, List.of()));
