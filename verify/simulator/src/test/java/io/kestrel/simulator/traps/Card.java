@@ -90,7 +90,7 @@ final class Card {
     return sqns.subList(1, sqns.size());
   }
 
-  private int version() {
+  int version() {
     return call(
         A,
         new Provision.Get(IMSI, true),
