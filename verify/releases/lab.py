@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import select
 import signal
 import subprocess
@@ -74,6 +75,18 @@ class Lab:
         for handle in handles:
             select.select([handle], [], [])
             os.close(handle)
+
+    def can_suspend(self) -> bool:
+        return "suspendAfterSeconds" in next(self.deployment.glob("**/cluster.yaml")).read_text()
+
+    def suspend_after(self, seconds: int) -> None:
+        """The setting needs a rolling restart."""
+        for file in self.deployment.glob("**/cluster.yaml"):
+            file.write_text(re.sub(r"(?<=suspendAfterSeconds: )\d+", str(seconds), file.read_text()))
+        for site in SITES:
+            self.stop(site)
+            self.hss("lab start", site)
+            wait_until("all sites serve", lambda: {row["state"] for row in self.api("status")["sites"]} == {"SERVING"})
 
     def close_for_restore(self) -> None:
         for file in self.deployment.glob("hosts/*/*-node1.yaml"):

@@ -129,6 +129,9 @@ class Upgrade:
         return any(alarm["name"] == "SUSPENDED" for alarm in self.lab.api("status")["alarms"])
 
     def upgrade(self, load_seconds: int) -> None:
+        puts_off_suspension = load_seconds and self.lab.can_suspend()
+        if puts_off_suspension:
+            self.lab.suspend_after(86_400)
         self.lab.launcher = THIS_RELEASE
         if not load_seconds:
             self.lab.hss("lab down")
@@ -136,13 +139,17 @@ class Upgrade:
             return
         with self.traffic(load_seconds):
             for site, name in enumerate(SITES):
-                if name == SITES[-1]:
+                if name == SITES[1] and puts_off_suspension:
+                    time.sleep(65)  # By default, the first site would be suspended by now.
+                if name == SITES[-1] and not puts_off_suspension:
                     wait_until("the last site is suspended", self.has_suspended)
                 began = time.monotonic()
                 self.lab.stop(name)
                 self.lab.hss("lab start", name)
                 wait_until(f"site {name} is ready", lambda: self.is_ready(site))
                 print(f"site {name} took {time.monotonic() - began:.0f} s", flush=True)
+        if puts_off_suspension:
+            self.lab.suspend_after(60)
 
     def check_registrations(self) -> None:
         """Every one from before the upgrade, and one in five of those made during it."""

@@ -99,9 +99,9 @@ class WritesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"PATCH,X-None", "PATCH,If-Match", "PUT,If-Match"})
+  @CsvSource({"PATCH,X-None", "PATCH,If-Match", "PUT,X-None", "PUT,If-Match"})
   void aWriteThatAsksForNoVersionOutlastsItsRivals(String method, String header) {
-    barAfterReads(20);
+    barAfterReads(100);
     assertThat(status(method, ALICE, "{'amf': '9000'}", header, "*")).isEqualTo(200);
     assertThat(stored().amf()).isEqualTo(0x9000);
   }

@@ -57,12 +57,7 @@ public final class SubscriberRoutes {
   public void put(Context http) {
     SubscriberWrite body = Bodies.parse(http, SubscriberWrite.class);
     Subscriber wanted = body.toSubscriber(imsi(http));
-    if (Condition.of(http).isEmpty() && !SqnMark.mayBeOn(body.sqn())) {
-      check(wanted, null);
-      answer(http, write(http, wanted, OptionalInt.empty()));
-    } else {
-      answer(http, onStored(http, stored -> write(http, body, wanted, stored)));
-    }
+    answer(http, onStored(http, stored -> write(http, body, wanted, stored)));
   }
 
   public void patch(Context http) {
