@@ -3,6 +3,7 @@ package io.kestrel.backup;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.backup.RestoreRule.Restore;
+import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
@@ -19,6 +20,7 @@ import java.util.List;
  *
  * <pre>
  * time | backup's id | jump, or 0 for a backup or the end of a restore | id of the cluster's master key
+ *      | the surcharge that a restore leaves | its total
  * </pre>
  *
  * <p>Releases up to 0.2.0 wrote only restores, without the key. They can read these lines too.
@@ -61,8 +63,8 @@ public final class Ledger {
   }
 
   /** Notes that a restore has loaded all, so that later backups need not jump over it again. */
-  public void appendEnd(String backupId, String masterKeyId) throws IOException {
-    append(new Restore(Instant.now(), backupId, 0), masterKeyId);
+  public void appendEnd(Restore restore, String masterKeyId) throws IOException {
+    append(new Restore(Instant.now(), restore.backupId(), 0, restore.surcharge()), masterKeyId);
   }
 
   /** Puts the restore on disk. Nothing may be restored before this returns. */
@@ -72,7 +74,13 @@ public final class Ledger {
         file,
         heading
             + String.join(
-                " ", "" + restore.time(), restore.backupId(), "" + restore.jump(), masterKeyId)
+                " ",
+                "" + restore.time(),
+                restore.backupId(),
+                "" + restore.jump(),
+                masterKeyId,
+                "" + restore.surcharge().seqs(),
+                "" + restore.surcharge().totalSeqs())
             + "\n",
         StandardOpenOption.CREATE,
         StandardOpenOption.APPEND,
@@ -94,7 +102,12 @@ public final class Ledger {
     for (int i = 1; i < texts.size(); i++) {
       String[] words = texts.get(i).split(" ", -1);
       try {
-        var restore = new Restore(Instant.parse(words[0]), words[1], Long.parseLong(words[2]));
+        Surcharge surcharge =
+            words.length > 4
+                ? new Surcharge(Long.parseLong(words[4]), Long.parseLong(words[5]))
+                : Surcharge.NONE;
+        var restore =
+            new Restore(Instant.parse(words[0]), words[1], Long.parseLong(words[2]), surcharge);
         lines.add(new Line(restore, words.length > 3 ? words[3] : ""));
       } catch (DateTimeParseException | NumberFormatException | ArrayIndexOutOfBoundsException e) {
         throw new IOException(

@@ -1,5 +1,6 @@
 package io.kestrel.backup;
 
+import io.kestrel.protocol.Surcharge;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -29,17 +30,36 @@ public final class RestoreRule {
   /**
    * A line of the ledger: a restore that was begun. With a jump of 0, a backup's first line says
    * when it began, and any later one that a restore of it has ended.
+   *
+   * @param surcharge what the restore leaves; none for a backup, and in lines of earlier releases
    */
-  public record Restore(Instant time, String backupId, long jump) {}
+  public record Restore(Instant time, String backupId, long jump, Surcharge surcharge) {
+    public Restore(Instant time, String backupId, long jump) {
+      this(time, backupId, jump, Surcharge.NONE);
+    }
+
+    /** Each restore leaves a higher total than all before it, and only its heirs have that. */
+    private boolean isMissingFrom(Surcharge ofBackup) {
+      return surcharge.totalSeqs() > ofBackup.totalSeqs();
+    }
+
+    /** A backup may have less of a surcharge than the restored one had, since it can be ended. */
+    private long leadOver(Surcharge ofBackup) {
+      return Math.max(
+          surcharge.seqs() - ofBackup.seqs(), surcharge.totalSeqs() - ofBackup.totalSeqs());
+    }
+  }
 
   private RestoreRule() {}
 
   /**
    * The jump for a restore now.
    *
+   * @param surcharge the backup's
    * @param ledger the lines for this cluster's backups, oldest first
    */
-  public static long jump(String backupId, Instant taken, Instant now, List<Restore> ledger) {
+  public static long jump(
+      String backupId, Instant taken, Surcharge surcharge, Instant now, List<Restore> ledger) {
     if (now.plus(CLOCK_SLACK).isBefore(taken)) {
       throw new IllegalStateException(
           "this machine's clock says "
@@ -52,7 +72,7 @@ public final class RestoreRule {
     long reached = 0;
     Map<String, Long> inBackup = new HashMap<>(Map.of(backupId, 0L));
     Instant since = taken;
-    int held = linesHeldBy(backupId, ledger);
+    int held = linesHeldBy(backupId, surcharge, ledger);
     for (int at = 0; at < ledger.size(); at++) {
       Restore line = ledger.get(at);
       long byThen = reached + growth(since, line.time());
@@ -62,16 +82,18 @@ public final class RestoreRule {
         inBackup.putIfAbsent(line.backupId(), byThen);
       } else if (reached > 0
           || line.backupId().equals(backupId)
+          || line.isMissingFrom(surcharge)
           || line.time().plus(CLOCK_SLACK).isAfter(taken)) {
         reached = Math.max(byThen, inBackup.getOrDefault(line.backupId(), byThen) + line.jump());
+        reached = Math.max(reached, line.leadOver(surcharge));
         since = line.time();
       }
     }
     return reached + STEP + growth(since, now);
   }
 
-  /** The lines up to the last restore that had ended when the backup began. It has their jumps. */
-  private static int linesHeldBy(String backupId, List<Restore> ledger) {
+  /** The lines up to the last restore that the backup descends from, and that had ended by then. */
+  private static int linesHeldBy(String backupId, Surcharge surcharge, List<Restore> ledger) {
     List<String> ids = ledger.stream().map(Restore::backupId).toList();
     int own = ids.indexOf(backupId);
     if (own < 0 || ledger.get(own).jump() != 0) {
@@ -80,7 +102,7 @@ public final class RestoreRule {
     for (int at = own - 1; at >= 0; at--) {
       Restore line = ledger.get(at);
       boolean isEnd = line.jump() == 0 && ids.indexOf(line.backupId()) < at;
-      if (isEnd && line.time().isBefore(ledger.get(own).time())) {
+      if (isEnd && !line.isMissingFrom(surcharge) && line.time().isBefore(ledger.get(own).time())) {
         return at + 1;
       }
     }

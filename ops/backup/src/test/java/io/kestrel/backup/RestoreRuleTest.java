@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.backup.RestoreRule.Restore;
+import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +51,9 @@ class RestoreRuleTest {
         continue;
       }
       Backup backup = backups.get(random.nextInt(backups.size()));
-      long jump = RestoreRule.jump(backup.id, backup.taken, now, keepsLedger ? ledger : List.of());
+      long jump =
+          RestoreRule.jump(
+              backup.id, backup.taken, Surcharge.NONE, now, keepsLedger ? ledger : List.of());
       if (backup.seq + jump <= seq) {
         return true;
       }
@@ -79,7 +82,7 @@ class RestoreRuleTest {
     for (int link = 0; link < 10; link++) {
       Instant time = START.plusSeconds(60L * link);
       ledger.add(new Restore(time, "b" + link, 0));
-      long jump = RestoreRule.jump("b" + link, time, time, ledger);
+      long jump = RestoreRule.jump("b" + link, time, Surcharge.NONE, time, ledger);
       assertThat(jump).isEqualTo(RestoreRule.STEP);
       ledger.add(new Restore(time, "b" + link, jump));
       ledger.add(new Restore(time.plusSeconds(30), "b" + link, 0));
@@ -90,7 +93,7 @@ class RestoreRuleTest {
   void twoBackupsRestoredInTurnCostOneStepEachTime() {
     var ledger = new ArrayList<>(List.of(new Restore(START, "b0", 0), new Restore(START, "b1", 0)));
     for (int n = 1; n <= 7; n++) {
-      long jump = RestoreRule.jump("b" + n % 2, START, START, ledger);
+      long jump = RestoreRule.jump("b" + n % 2, START, Surcharge.NONE, START, ledger);
       assertThat(jump).isEqualTo(n * RestoreRule.STEP);
       ledger.add(new Restore(START, "b" + n % 2, jump));
     }
@@ -103,14 +106,15 @@ class RestoreRuleTest {
             new Restore(START, "first", RestoreRule.STEP),
             new Restore(START.plusMillis(500), "first", 0),
             new Restore(START.plusMillis(400), "second", 0));
-    assertThat(RestoreRule.jump("second", START, START, ledger)).isEqualTo(2 * RestoreRule.STEP);
+    assertThat(RestoreRule.jump("second", START, Surcharge.NONE, START, ledger))
+        .isEqualTo(2 * RestoreRule.STEP);
   }
 
   @Test
   void aStoppedClockStillGivesAStepEachTime(@TempDir Path folder) throws IOException {
     var ledger = new Ledger(folder.resolve("restores"));
     for (int n = 1; n <= 7; n++) {
-      long jump = RestoreRule.jump("b", START, START, ledger.restores());
+      long jump = RestoreRule.jump("b", START, Surcharge.NONE, START, ledger.restores());
       assertThat(jump).isEqualTo(n * RestoreRule.STEP).isLessThan(DELTA);
       ledger.append(new Restore(START, "b", jump), "0badc0de");
     }
@@ -118,15 +122,17 @@ class RestoreRuleTest {
 
   @Test
   void withoutALedgerADayBetweenRestoresCoversNineteenReboots() {
-    long first = RestoreRule.jump("b", START, START.plus(Duration.ofDays(41)), List.of());
-    long second = RestoreRule.jump("b", START, START.plus(Duration.ofDays(42)), List.of());
+    long first =
+        RestoreRule.jump("b", START, Surcharge.NONE, START.plus(Duration.ofDays(41)), List.of());
+    long second =
+        RestoreRule.jump("b", START, Surcharge.NONE, START.plus(Duration.ofDays(42)), List.of());
     assertThat(second - first).isGreaterThan(19 * 17 * EPOCH);
     assertThat(second).isLessThan(DELTA);
   }
 
   @Test
   void aFreshBackupCoversAWaiverAResynchronisationAndReboots() {
-    assertThat(RestoreRule.jump("b", START, START, List.of()))
+    assertThat(RestoreRule.jump("b", START, Surcharge.NONE, START, List.of()))
         .isGreaterThan((1041 + 512 + 29 * 17) * EPOCH);
   }
 
@@ -150,7 +156,7 @@ class RestoreRuleTest {
 
   @Test
   void refusesAClockThatIsBeforeTheBackup() {
-    assertThatThrownBy(() -> RestoreRule.jump("b", START, Instant.EPOCH, List.of()))
+    assertThatThrownBy(() -> RestoreRule.jump("b", START, Surcharge.NONE, Instant.EPOCH, List.of()))
         .hasMessageContaining("set the clock");
   }
 }

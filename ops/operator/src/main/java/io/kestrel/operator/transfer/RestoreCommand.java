@@ -95,7 +95,7 @@ public final class RestoreCommand extends ApiCommand {
     if (!new Restorer(api, backup, restore.jump(), this::warn).run()) {
       fail();
     }
-    ledger().appendEnd(backup.id(), masterKeyId);
+    ledger().appendEnd(restore, masterKeyId);
     if (restoring) {
       suspectMmes(api, backup);
     }
@@ -160,7 +160,7 @@ public final class RestoreCommand extends ApiCommand {
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     List<Restore> earlier = ledger().restores();
     long jump =
-        RestoreRule.jump(backup.id(), backup.taken(), now, ledger().lines())
+        RestoreRule.jump(backup.id(), backup.taken(), backup.surcharge(), now, ledger().lines())
             + Fields.inRange("--extra-jump", requireNonNullElse(extraJump, 0L), 0, 16 * Sqn.DELTA);
     say(backup.toString());
     if (!backup.lackedProfiles().isEmpty()) {
@@ -179,7 +179,7 @@ public final class RestoreCommand extends ApiCommand {
       warn(
           "New SIMs will resynchronise as they attach, until you end the surcharge: see docs/backup.md.");
     }
-    return new Restore(now, backup.id(), jump);
+    return new Restore(now, backup.id(), jump, backup.surcharge().plus(jump));
   }
 
   private Ledger ledger() {

@@ -1,0 +1,143 @@
+package io.kestrel.backup;
+
+import static io.kestrel.backup.RestoreRule.SEQS_PER_SECOND;
+import static io.kestrel.backup.RestoreRule.STEP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.backup.RestoreRule.Restore;
+import io.kestrel.protocol.Surcharge;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Histories that branch, and in which subscribers are added and surcharges ended. */
+class RestoreHistoryTest {
+  private static final int DAY = 86_400;
+
+  /** A cluster, or a backup of one: each subscriber's last SEQ. */
+  private record State(Map<Integer, Long> seqs, Surcharge surcharge) {}
+
+  private record Backup(String id, Instant taken, State state) {}
+
+  private static final class History {
+    final List<Restore> ledger = new ArrayList<>();
+    final List<State> lost = new ArrayList<>();
+    final Map<Integer, Long> issued = new HashMap<>();
+    State serving = new State(new HashMap<>(), Surcharge.NONE);
+    Instant now = Instant.parse("2027-01-01T00:00:00Z");
+
+    void put(int subscriber) {
+      serving.seqs.putIfAbsent(subscriber, serving.surcharge.seqs());
+    }
+
+    void serve(int seconds, long seqsPerSecond) {
+      now = now.plusSeconds(seconds);
+      serving.seqs.replaceAll((subscriber, seq) -> {
+        assertThat(seq).isGreaterThanOrEqualTo(issued.getOrDefault(subscriber, 0L));
+        return seq + seconds * seqsPerSecond + 1;
+      });
+      issued.putAll(serving.seqs);
+    }
+
+    void endSurcharge() {
+      issued.keySet().forEach(this::put);
+      serving = new State(serving.seqs, serving.surcharge.ended());
+    }
+
+    Backup backUp(State cluster) {
+      now = now.plusSeconds(1);
+      String id = "b" + ledger.size();
+      ledger.add(new Restore(now, id, 0));
+      return new Backup(id, now, new State(Map.copyOf(cluster.seqs), cluster.surcharge));
+    }
+
+    long restore(Backup backup) {
+      long jump = RestoreRule.jump(backup.id, backup.taken, backup.state.surcharge, now, ledger);
+      lost.add(serving);
+      serving = new State(new HashMap<>(backup.state.seqs), backup.state.surcharge.plus(jump));
+      serving.seqs.replaceAll((_, seq) -> seq + jump);
+      ledger.add(new Restore(now, backup.id, jump, serving.surcharge));
+      ledger.add(new Restore(now, backup.id, 0, serving.surcharge));
+      return jump;
+    }
+  }
+
+  @Test
+  void aLaterBackupOfTheLostClusterJumpsOverTheRestoredOne() {
+    for (int seconds : new int[] {1, 30 * DAY}) {
+      var h = new History();
+      h.put(1);
+      h.restore(h.backUp(h.serving));
+      h.serve(seconds, SEQS_PER_SECOND);
+      assertThat(h.restore(h.backUp(h.lost.getFirst()))).isGreaterThanOrEqualTo(2 * STEP);
+      h.serve(1, 0);
+    }
+  }
+
+  @Test
+  void aBackupWithoutTheSurchargeJumpsOverARestoreWithIt() {
+    var h = new History();
+    h.restore(h.backUp(h.serving));
+    Backup monday = h.backUp(h.serving);
+    h.endSurcharge();
+    h.put(1);
+    Backup tuesday = h.backUp(h.serving);
+    for (Backup backup : List.of(monday, tuesday)) {
+      h.restore(backup);
+      h.put(1);
+      h.put(2);
+      h.serve(DAY, SEQS_PER_SECOND);
+    }
+  }
+
+  @Test
+  void aChainCostsOneStepALinkWhetherOrNotSurchargesAreEnded() {
+    var h = new History();
+    for (int link = 0; link < 10; link++) {
+      assertThat(h.restore(h.backUp(h.serving))).isEqualTo(STEP);
+      if (link % 3 == 2) {
+        h.endSurcharge();
+      }
+    }
+  }
+
+  @Test
+  void noHistoryRepeatsASeq() {
+    for (int seed = 0; seed < 20_000; seed++) {
+      var random = new Random(seed);
+      var h = new History();
+      List<Backup> backups = new ArrayList<>(List.of(h.backUp(h.serving)));
+      for (int step = 0; step < 24; step++) {
+        switch (random.nextInt(6)) {
+          case 0 -> backups.add(h.backUp(h.serving));
+          case 1 ->
+              h.lost.stream().skip(random.nextInt(3)).limit(1).map(h::backUp).forEach(backups::add);
+          case 2 -> h.endSurcharge();
+          case 3 -> h.put(random.nextInt(4));
+          default -> h.restore(backups.get(random.nextInt(backups.size())));
+        }
+        h.serve(
+            random.nextBoolean() ? 1 : random.nextInt(30 * DAY),
+            random.nextBoolean() ? 0 : SEQS_PER_SECOND);
+      }
+    }
+  }
+
+  @Test
+  void theLedgerKeepsTheSurchargeOfARestoreAndOfItsEnd(@TempDir Path folder) throws IOException {
+    var ledger = new Ledger(folder.resolve("restores"));
+    var restore = new Restore(Instant.EPOCH, "b", STEP, new Surcharge(STEP, 2 * STEP));
+    ledger.append(restore, "0badc0de");
+    ledger.appendEnd(restore, "0badc0de");
+    assertThat(ledger.lines())
+        .map(Restore::surcharge)
+        .containsExactly(restore.surcharge(), restore.surcharge());
+  }
+}
