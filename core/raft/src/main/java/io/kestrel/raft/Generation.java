@@ -27,6 +27,11 @@ final class Generation {
     return ((generation >>> 32) + WAIVER_STEP) << 32;
   }
 
+  /** What waivers have added to a generation. Every later one keeps it. */
+  static long waivedPart(long generation) {
+    return generation - generation % (WAIVER_STEP << 32);
+  }
+
   /** Whether a waiver came after the earlier generation, and the later one is it or follows it. */
   static boolean isWaivedBetween(long earlier, long later) {
     return (later >>> 32) - (earlier >>> 32) > WAIVER_STEP / 2;

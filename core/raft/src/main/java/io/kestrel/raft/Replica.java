@@ -308,12 +308,9 @@ public final class Replica<R> {
     return peers.sites.stream().filter(hardState::isWaived).mapToInt(site -> 1 << site).sum();
   }
 
-  /** Names the waiver with whose site committed entries may have been lost, or is 0 for none. */
+  /** Rises with each waiver, by which committed entries may have been lost. It is 0 for none. */
   public long waiver() {
-    return peers.sites.stream()
-        .filter(hardState::isWaived)
-        .mapToLong(site -> hardState.generation(site) + site)
-        .sum();
+    return hardState.generations().stream().mapToLong(Generation::waivedPart).sum();
   }
 
   /** The generation that both peers know, or 0 while that is being agreed. */

@@ -157,8 +157,8 @@ public sealed interface Command extends Encodable {
   }
 
   /**
-   * Reserves SEQs on the spare IND for a card that is far behind. It names any waiver in force,
-   * since that may have set the count of walks back.
+   * Reserves SEQs on the spare IND for a card that is far behind. It names the waivers so far,
+   * since one may have set the count of walks back.
    */
   record Walk(long imsi, int vectors, long waiver) implements Command {
 

@@ -91,7 +91,7 @@ public final class Epochs {
     boolean named = lane.id() != Command.RecoverLane.NO_ID;
     if (named) {
       coverWaiver(lane.waiver());
-    } else if (isNew(lane.waiver())) {
+    } else if (wasNewBeforeFormat6(lane.waiver())) {
       jumpOver(lane.waiver());
     }
     if (!named || !hasRecovered(lane.site(), lane.id())) {
@@ -144,6 +144,11 @@ public final class Epochs {
 
   /** Whether no jump has covered this waiver yet. */
   public boolean isNew(long waiver) {
+    return waiver > Math.max(coveredWaiver, Command.RecoverLane.NO_WAIVER);
+  }
+
+  /** Those entries name only a waiver in force, so their names do not rise. */
+  private boolean wasNewBeforeFormat6(long waiver) {
     return waiver == Command.RecoverLane.SOME_WAIVER
         || (waiver != Command.RecoverLane.NO_WAIVER && waiver != coveredWaiver);
   }

@@ -4,17 +4,21 @@ import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.aka.Sqn;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Surcharge;
+import io.kestrel.simulator.world.Disk;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a waiver or a restore has lost must not bring its SQNs back. */
 class LostHistoryTest {
@@ -31,6 +35,33 @@ class LostHistoryTest {
       assertThat(card.accepts(after)).isTrue();
       card.delete();
     });
+  }
+
+  @Test
+  void aWaiverCountsThoughItsSiteIsRebuiltBeforeTheOtherHasRecovered() {
+    loseACard(
+        true,
+        s -> {
+          s.operator.waive(A, C, shard -> shard.site() != C);
+          s.world.runUntil(() -> s.replica(B).waivedSites() != 0, 5 * SECOND);
+          assertThat(s.replica(B).waivedSites()).isNotZero();
+          s.node(A).kill();
+          s.wipe(C);
+          s.run(3000);
+        });
+  }
+
+  @Test
+  void twoEmptyDisksCountAsAWaiver() {
+    loseACard(false, s -> s.wipe(C));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an old image looks like a reboot, so nothing shows that history was lost",
+      withExceptions = AssertionError.class)
+  void anEmptyDiskBesideAnOldImageCountsAsAWaiver() {
+    loseACard(true, s -> s.wipe(C));
   }
 
   @Test
@@ -127,6 +158,28 @@ class LostHistoryTest {
   /** Every story ends with new SIMs, whose first vectors must pass. */
   private static void endSurcharge(Story s) {
     s.succeed(s.operator.call(A, new Maintenance.EndSurcharge(0)));
+  }
+
+  /** A card that only A and C had must come back above its SQNs, however the wait for C ends. */
+  private static void loseACard(boolean hasOldImage, Consumer<Story> ending) {
+    tell(s -> {
+      s.run(500);
+      var disks = hasOldImage ? s.node(A).copyDisks() : List.of(Disk.Copy.EMPTY);
+      s.network.isolate(B);
+      s.run(1000);
+      Card card = new Card(s, 1);
+      List<Long> before = card.put(5000).fetch(A, 3);
+      s.node(C).kill();
+      s.restore(A, disks);
+      s.network.heal();
+      s.run(3000);
+      ending.accept(s);
+      s.heal();
+      assertThat(card.isStored()).isFalse();
+      long after = card.put(5000).fetch(A, 1).getFirst();
+      assertThat(Sqn.seq(after)).isBetween(Sqn.seq(Collections.max(before)) + 1, JUMP);
+      card.delete();
+    });
   }
 
   /** B misses what happens, C is lost, and A comes back on an older disk. */
