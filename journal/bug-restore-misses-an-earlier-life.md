@@ -18,7 +18,7 @@ And raising only the new surcharge: a subscriber that was added after the end of
 
 **Cost.** A rehearsal that is written to the real ledger now counts in the next real restore, with 64 SEQs for each second since. The manual says to rehearse with a copy. A plain chain costs one step a link, as before.
 
-**What is left.** Both points are from reading the rule, and were not run.
+**What is left.** Both points are from reading the rule. A test that is expected to fail shows the first, and none the second.
 
 - A restore by an earlier release has no total in the ledger. A backup of the lost cluster that is taken over an hour later still leaves it out.
 - The rule takes a backup's surcharge to be in all its rows. After an `--overwrite`, a row that was written while the surcharge was ended lacks it. If that write had an `sqn` above the surcharge,

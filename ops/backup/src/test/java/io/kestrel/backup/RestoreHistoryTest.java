@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Histories that branch, and in which subscribers are added and surcharges ended. */
 class RestoreHistoryTest {
@@ -79,6 +80,19 @@ class RestoreHistoryTest {
       assertThat(h.restore(h.backUp(h.lost.getFirst()))).isGreaterThanOrEqualTo(2 * STEP);
       h.serve(1, 0);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an earlier release's ledger does not show which cluster a backup is of",
+      withExceptions = AssertionError.class)
+  void soItDoesIfAnEarlierReleaseMadeTheRestore() {
+    var h = new History();
+    h.put(1);
+    h.restore(h.backUp(h.serving));
+    h.ledger.replaceAll(line -> new Restore(line.time(), line.backupId(), line.jump()));
+    h.serve(DAY, 0);
+    assertThat(h.restore(h.backUp(h.lost.getFirst()))).isGreaterThanOrEqualTo(2 * STEP);
   }
 
   @Test
