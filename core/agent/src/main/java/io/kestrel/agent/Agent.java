@@ -24,6 +24,7 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.peer.Connection;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
 import java.time.Duration;
@@ -133,6 +134,11 @@ public final class Agent implements Core {
   /** Sends a Reset to each MME that this thread can reach. */
   public void reset(Reset.Order order, Consumer<List<Reset.Outcome>> done) {
     resets.add(new Reset(peers, requests, order, done));
+  }
+
+  /** The MMEs that a Reset would find on this thread's connections. */
+  public List<Host> connectedMmes() {
+    return Reset.connectedMmes(peers);
   }
 
   /** Takes a retired MME off the list of those that a Reset must reach. */

@@ -24,8 +24,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the CLRs, IDRs, DSRs and ALRs that nodes ask for, and reports how each copy ended. It says
- * nothing of a copy that may still reach its peer.
+ * Writes the CLRs, IDRs, DSRs and ALRs that nodes ask for, and reports how each copy ended. It ends
+ * no copy that may still reach its peer.
  */
 final class Notices {
   private final Message view = new Message();
@@ -44,7 +44,9 @@ final class Notices {
     Application application =
         deliver.notice() instanceof Notice.Alert ? Application.S6C : Application.S6A;
     if (belongsToOtherHss(deliver)) {
-      shard.send(deliver.ended(CopyOutcome.ACCEPTED));
+      // A withdrawal stays owed: if the route is taken out again, nothing else names its MME.
+      boolean isUpdate = deliver.notice() instanceof Notice.Update;
+      shard.send(deliver.ended(isUpdate ? CopyOutcome.ACCEPTED : CopyOutcome.UNWRITTEN));
       return;
     }
     if (link == null) {
@@ -154,6 +156,10 @@ final class Notices {
           noteUnfit();
         } else {
           noteMiss();
+        }
+        if (deliver.notice() instanceof Notice.Update
+            && Reset.isUndelivered(Result.orNone(answer))) {
+          shard.send(deliver.ended(CopyOutcome.UNDELIVERED));
         }
       } else {
         if (isBehindRelay()) {

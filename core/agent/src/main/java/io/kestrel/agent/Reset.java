@@ -83,6 +83,16 @@ public final class Reset {
     }
   }
 
+  static List<Host> connectedMmes(Peers peers) {
+    List<Host> mmes = new ArrayList<>();
+    for (PeerLink link : peers.open()) {
+      link.mmes().stream()
+          .filter(mme -> link.mayDeliver(mme.name(), Application.S6A))
+          .forEach(mmes::add);
+    }
+    return mmes;
+  }
+
   /** Whether a result says that a relay has no way to the host. */
   public static boolean isUndelivered(Result result) {
     return result.equals(Result.UNABLE_TO_DELIVER) || result.equals(Result.REALM_NOT_SERVED);

@@ -58,6 +58,24 @@ class BehindRelaysTest {
   }
 
   @Test
+  void theNodeHearsThatARelayHasNoWayForAnUpdate() {
+    relay.originHost = FAR;
+    rig.deliver(
+        1, relay, 400 * MS, new Notice.Update(Rig.subscription(Profile.DEFAULT), 0, List.of()));
+    relay.originHost = relay.host;
+    relay.write(relay.answer(relay.read(), Result.UNABLE_TO_DELIVER));
+    assertThat(rig.outcomes()).containsExactly(CopyOutcome.UNDELIVERED);
+  }
+
+  @Test
+  void theMmesOfAResetAreKnownBeforeItsFirstRequest() {
+    TestPeer idle = rig.open("mme1");
+    relay.originHost = FAR;
+    relay.write(relay.ulr(IMSI));
+    assertThat(rig.agent.connectedMmes()).extracting(Host::name).contains(FAR, idle.host);
+  }
+
+  @Test
   void aProxyLeadsAnywhereByItsRoleThoughItOffersNoRelayApplication() {
     assertThat(rig.told(ToNode.Reaches.class))
         .extracting(ToNode.Reaches::hostKey)

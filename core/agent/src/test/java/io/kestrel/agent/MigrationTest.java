@@ -86,7 +86,7 @@ class MigrationTest {
     rig.deliver(1, mme, 400 * MS, new Notice.Cancel(true));
     rig.deliver(2, mme, 400 * MS, update);
     assertThat(mme.inbox).isEmpty();
-    assertThat(rig.outcomes()).containsExactly(CopyOutcome.ACCEPTED, CopyOutcome.ACCEPTED);
+    assertThat(rig.outcomes()).containsExactly(CopyOutcome.UNWRITTEN, CopyOutcome.ACCEPTED);
 
     rig.deliver(3, mme, 400 * MS, new Notice.Cancel(false));
     assertThat(mme.read().command()).isEqualTo(Command.CANCEL_LOCATION);

@@ -1,6 +1,8 @@
 package io.kestrel.protocol;
 
-/** How one copy of a {@link Notice} ended. After each, it can no longer reach its peer. */
+/**
+ * How one copy of a {@link Notice} ended. After all but the last, it can no longer reach its peer.
+ */
 public enum CopyOutcome {
   /** The peer has acted on it, or does not know the subscriber. */
   ACCEPTED,
@@ -11,7 +13,9 @@ public enum CopyOutcome {
   /** It was not written to any connection, and never will be. */
   UNWRITTEN,
   /** Its time is up. Only the log decides this. */
-  UNANSWERED;
+  UNANSWERED,
+  /** A relay has no way to the peer. It may have passed the copy on, so that stays live. */
+  UNDELIVERED;
 
   public boolean endsDebt() {
     return this == ACCEPTED || this == REJECTED;

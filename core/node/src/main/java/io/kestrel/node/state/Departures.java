@@ -57,6 +57,11 @@ public final class Departures {
 
   private void loseTrack(int row, long index, Horizons horizons, int site) {
     state.unlocated.acquit(row);
+    for (Owed owed : state.notices.of(state.subscribers.imsi(row))) {
+      if (owed.kind() == Owed.Kind.WITHDRAWAL) {
+        state.notices.remove(owed.imsi(), owed.id()); // Agents hold it back while the route stands.
+      }
+    }
     if (state.registrations.hasRegistered(row)) {
       state.registrations.erase(row, index);
       // No word of the phone will reach us, so its waiting centres must ask the other HSS.

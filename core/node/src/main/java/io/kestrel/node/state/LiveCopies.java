@@ -17,6 +17,9 @@ final class LiveCopies {
   /** A replica claimed it, so it is a repeat or has waited. */
   static final int CLAIMED = 1 << 3;
 
+  /** A relay had no way to its peer, whose silence thus shows nothing. */
+  static final int UNDELIVERED = 1 << 4;
+
   private static final int CARRIER = 0;
   private static final int INDEX = 1;
   private static final int ROW_AND_FLAGS = 2;

@@ -378,6 +378,10 @@ public final class OwedNotices {
       return;
     }
     int flags = copies.flags(id);
+    if (outcome == CopyOutcome.UNDELIVERED) {
+      copies.setFlags(id, flags | LiveCopies.UNDELIVERED);
+      return;
+    }
     long carrier = copies.carrier(id);
     copies.remove(id);
     if (outcome == CopyOutcome.REJECTED
@@ -385,7 +389,8 @@ public final class OwedNotices {
       listener.onAnswered(row, carrier, outcome);
     }
     if (horizons.format6() && table.isOwed(row) && table.kind(row) == Owed.Kind.UPDATE) {
-      judgeUpdate(row, outcome, (flags & LiveCopies.FINAL) != 0);
+      boolean away = outcome == CopyOutcome.UNANSWERED && (flags & LiveCopies.UNDELIVERED) != 0;
+      judgeUpdate(row, away ? CopyOutcome.UNWRITTEN : outcome, (flags & LiveCopies.FINAL) != 0);
     }
     boolean awaited = (flags & LiveCopies.AWAITED) != 0;
     boolean outdated = (flags & LiveCopies.OUTDATED) != 0;

@@ -44,6 +44,15 @@ final class Provisioner {
     }
     int row = table.findOrAdd(wanted.imsi());
     if (created) {
+      // A subscriber that the backup lacks may be attached all the same.
+      if (horizons.format6()
+          && (wanted.barred() || state.profiles.get(profile).profile.apns().isEmpty())
+          && state.unlocated.isUnlocated(row, horizons)) {
+        if (!state.unlocated.hasRoomToCancel(row, horizons)) {
+          return Refusal.BUSY.answer();
+        }
+        state.registrations.cutOff(row, index, horizons);
+      }
       create(row, profile, wanted);
     } else if (horizons.format5() && endsService(row, profile, wanted)) {
       if (!state.unlocated.hasRoomToCancel(row, horizons)) {

@@ -176,7 +176,7 @@ final class Unlocated {
     return BitSet.valueOf(in.getAll(Decoder::getLong).stream().mapToLong(bits -> bits).toArray());
   }
 
-  private boolean isUnlocated(int row, Horizons horizons) {
+  boolean isUnlocated(int row, Horizons horizons) {
     if (!horizons.format6()) {
       return row < rows && state.subscribers.registeredIndex(row) == 0;
     }

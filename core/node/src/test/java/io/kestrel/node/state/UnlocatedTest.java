@@ -150,6 +150,60 @@ class UnlocatedTest {
   }
 
   @Test
+  void aWithdrawalThatWasHeldBackEndsOnceTheOtherHssHasThePhone() {
+    for (int phone : List.of(10, 11, 20)) {
+      phones.add(phone);
+      phones.register(phone, FIRST, 0);
+      phones.delete(phone);
+      phones.answer(phone, CopyOutcome.UNWRITTEN);
+    }
+    phones.call(new Request.RegisteredElsewhere(imsi(10), SECOND.key()));
+    assertThat(phones.owed(10)).isEmpty();
+    assertThat(phones.targets(11)).containsExactly(FIRST);
+    phones.call(new Maintenance.Release(0, RANGE, RANGE));
+    assertThat(phones.owed(11)).isEmpty();
+    assertThat(phones.targets(20)).containsExactly(FIRST);
+  }
+
+  @Test
+  void aSubscriberThatIsAddedAsBarredIsCancelled() {
+    suspect(RANGE, FIRST);
+    phones.bar(10);
+    phones.add(11);
+    phones.bar(20);
+    phones.reload();
+    suspect(RANGE, FIRST, SECOND);
+    assertThat(phones.targets(10)).containsExactlyInAnyOrder(FIRST, SECOND);
+    assertThat(List.of(11, 20)).allMatch(phone -> phones.owed(phone).isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing shows that it was attached: journal/bug-added-as-barred-keeps-service.md",
+      withExceptions = AssertionError.class)
+  void deletingASubscriberThatTheBackupLacksCancelsIt() {
+    suspect(List.of(), FIRST);
+    phones.call(new Provision.Delete(imsi(1), phones.state().records.version(imsi(1))));
+    assertThat(phones.targets(1)).containsExactly(FIRST);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a ULR ends every debt to its MME: journal/bug-reset-comes-before-a-cancel.md",
+      withExceptions = AssertionError.class)
+  void aCancelForNewKeysOutlastsAUlrOfTheOldSim() {
+    phones.add(1);
+    suspect(List.of(), FIRST);
+    byte[] keys = new byte[Subscriber.KEYS_BYTES];
+    keys[0] = 1;
+    var wanted = new Subscriber(imsi(1), Digits.NONE, keys, 0, 0, "default", false, List.of());
+    phones.call(new Provision.Put(wanted, phones.state().records.version(imsi(1))));
+    phones.answer(1, CopyOutcome.UNWRITTEN);
+    phones.register(1, FIRST, 0);
+    assertThat(phones.targets(1)).containsExactly(FIRST);
+  }
+
+  @Test
   void theNamesOfTheOldHssAreKeptForEveryAgent() {
     phones.call(new Maintenance.ShareHsses(List.of(FIRST)));
     phones.reload();

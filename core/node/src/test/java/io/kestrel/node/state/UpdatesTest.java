@@ -80,6 +80,19 @@ class UpdatesTest {
     assertThat(phones.notices(1)).singleElement().isInstanceOf(Notice.Update.class);
   }
 
+  @Test
+  void soDoesOneToWhichItsRelayHasNoWay() {
+    phones.register(1, FIRST, 0);
+    phones.put(1, "other", false);
+    for (int round = 0; round < 5; round++) {
+      phones.answer(1, CopyOutcome.UNDELIVERED);
+      phones.reload();
+      assertThat(phones.state().notices.hasCopyUpTo(Long.MAX_VALUE)).isTrue();
+      phones.answer(1, CopyOutcome.UNANSWERED);
+    }
+    assertThat(phones.notices(1)).singleElement().isInstanceOf(Notice.Update.class);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "true, epc.mnc410.mcc310.3gppnetwork.org, true",

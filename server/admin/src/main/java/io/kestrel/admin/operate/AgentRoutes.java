@@ -50,9 +50,9 @@ public final class AgentRoutes {
       var cancels = new CancelRoutes(cluster);
       List<Host> known = cancels.knownMmes();
       List<ImsiRange> named = prefixes.stream().map(each -> ImsiRange.of(each, each)).toList();
-      // A round can take a quarter of an hour.
-      cancels.suspect(known, named);
       var round = new ResetRound(threads, prefixes, gap);
+      // Before any RSR: the ULR that follows one would locate a phone that is to be cancelled.
+      cancels.suspect(round.expected(known), named);
       ResetResult result = round.run(known, cancels::shareHsses);
       try {
         cancels.suspect(

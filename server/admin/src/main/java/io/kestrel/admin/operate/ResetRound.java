@@ -75,6 +75,17 @@ final class ResetRound {
     return result;
   }
 
+  /** The registered MMEs, and those that this agent has on its connections now. */
+  List<Host> expected(List<Host> registered) {
+    Stream<Host> connected =
+        threads.stream()
+            .flatMap(thread ->
+                CompletableFuture.supplyAsync(thread.agent()::connectedMmes, thread.executor())
+                    .join()
+                    .stream());
+    return distinct(Stream.concat(registered.stream(), connected));
+  }
+
   /** Every MME that may have phones of this Reset, whether it was reached or not. */
   List<Host> tried() {
     return distinct(
