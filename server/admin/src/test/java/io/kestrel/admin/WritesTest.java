@@ -1,5 +1,6 @@
 package io.kestrel.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.admin.access.Token;
@@ -251,6 +252,27 @@ class WritesTest {
     node.beforePut = () -> logged.complete(folder.resolve("audit.log").toFile().length());
     send("PATCH", ALICE, "{'barred': true}").join();
     assertThat(logged.join()).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an agent misses that its caller has gone: journal/bug-abandoned-write-goes-on.md",
+      withExceptions = AssertionError.class)
+  void aWriteWhoseCallerHasGoneLiftsNoLaterBar() throws Exception {
+    paused = true;
+    try (var caller = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      String head = " HTTP/1.1\r\nHost: hss\r\nAuthorization: Bearer writer\r\nContent-Length: 2";
+      caller.getOutputStream().write(("PUT /v1/" + ALICE + head + "\r\n\r\n{}").getBytes(UTF_8));
+      while (reactor.submit(client::inFlight).get() == 0) {
+        Thread.sleep(1);
+      }
+    }
+    node.store(alice("default", true));
+    paused = false;
+    while (folder.resolve("audit.log").toFile().length() == 0) {
+      Thread.sleep(1);
+    }
+    assertThat(stored().barred()).isTrue();
   }
 
   private boolean isListening() {
