@@ -11,4 +11,4 @@ Ending it at once would be wrong: the relay may have passed it on (RFC 6733 5.5.
 
 **Cost.** One more outcome on links and in the log, within version 6. If a relay answers 3002 for an MME that is connected but ignores IDRs, the update is repeated and never gives way to a cancel.
 
-**Test.** `UpdatesTest.soDoesOneToWhichItsRelayHasNoWay` and `BehindRelaysTest.theNodeHearsThatARelayHasNoWayForAnUpdate`. They name the new outcome, so they do not compile without the fix.
+**Test.** `UpdatesTest.soDoesOneToWhichItsRelayHasNoWay` and `BehindRelaysTest.theNodeHearsThatARelayHasNoWayForAnUpdate`. Each failed with its half of the fix taken out.
