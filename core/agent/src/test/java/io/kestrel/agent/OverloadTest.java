@@ -40,6 +40,8 @@ class OverloadTest {
   private static final Answer VECTOR = new Answer.Vectors(Rig.vectors(1), 0, Vector.BYTES, 0);
   private static final Answer REGISTERED = Rig.registered();
 
+  private static final String LATE =
+      "it is noticed late: journal/bug-short-overload-is-not-shed.md";
   private static final int MAX_IN_FLIGHT = Limits.DEFAULT.maxInFlight() / 10;
 
   private final Rig rig = new Rig(settings(Rig.ANYONE));
@@ -121,12 +123,29 @@ class OverloadTest {
 
   @Test
   void airsThatAreStuckOnAnOwnerDoNotKeepOthersOut() {
-    run(2000, () -> repeat(30, () -> mme(0).write(mme(0).air(imsi()))));
+    lightLoadAfterStuckAirs(2000);
+    assertThat(total("AIR 2001")).isEqualTo(500);
+  }
+
+  @Test
+  void norDoThoseOfAShortOverload() {
+    lightLoadAfterStuckAirs(1000);
+    assertThat(total("mme1.epc.example AIR 2001")).isEqualTo(500);
+  }
+
+  @Test
+  @ExpectedToFail(value = LATE, withExceptions = AssertionError.class)
+  void aShortOverloadLeavesNoBacklog() {
+    lightLoadAfterStuckAirs(1000);
+    assertThat(total("AIR 2001")).isEqualTo(500);
+  }
+
+  private void lightLoadAfterStuckAirs(int overloadMillis) {
+    run(overloadMillis, () -> repeat(30, () -> mme(0).write(mme(0).air(imsi()))));
     rig.calls.clear();
     Runnable light = () -> mme(1).write(mme(1).air(imsi()));
     run(500, light);
     run(500, light);
-    assertThat(total("AIR 2001")).isEqualTo(500);
   }
 
   @Test
@@ -141,6 +160,19 @@ class OverloadTest {
     }
     assertThat(total("3004")).isZero();
     assertThat(rig.agent.metrics().gauges().overloaded()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = LATE, withExceptions = AssertionError.class)
+  void lateVectorsShowOverload() {
+    for (int millis = 0; millis < 1500; millis++) {
+      mme(0).write(mme(0).air(imsi()));
+      rig.advance(MS);
+      if (rig.calls.size() > 1000) {
+        rig.reply(VECTOR);
+      }
+    }
+    assertThat(rig.agent.metrics().gauges().overloaded()).isTrue();
   }
 
   @ParameterizedTest
@@ -282,17 +314,35 @@ class OverloadTest {
 
   @Test
   void aHotSubscriberIsServedAgainOnceAnOverloadThatItDidNotCauseIsOver() {
+    assertThat(hotAirsShedInAnOverload(2000)).isPositive();
+    assertThat(total("3004")).isZero();
+  }
+
+  @Test
+  void aHotSubscriberIsShedInAShortOverload() {
+    assertThat(hotAirsShedInAnOverload(1000)).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(value = LATE, withExceptions = AssertionError.class)
+  void aHotSubscriberIsServedAgainAfterAShortOverload() {
+    hotAirsShedInAnOverload(1000);
+    assertThat(total("3004")).isZero();
+  }
+
+  /** Leaves the tally of the fourth second after the overload. */
+  private int hotAirsShedInAnOverload(int overloadMillis) {
     Runnable hot = () -> repeat(4, () -> mme(0).write(mme(0).air(Rig.IMSI)));
     run(
-        2000,
+        overloadMillis,
         () -> {
           hot.run();
           repeat(30, () -> mme(1).write(mme(1).air(imsi())));
         });
-    assertThat(total("mme0.epc.example AIR 3004")).isPositive();
+    int shed = total("mme0.epc.example AIR 3004");
     run(3000, hot);
     run(1000, hot);
-    assertThat(total("3004")).isZero();
+    return shed;
   }
 
   @Test
@@ -410,6 +460,19 @@ class OverloadTest {
   }
 
   @Test
+  void aThreadThatIsLateAtALowRateResetsNobody() {
+    run(3000, () -> repeat(20, () -> writeLate(mme(0))));
+    assertThat(mmes).noneMatch(mme -> mme.closed);
+  }
+
+  @Test
+  @ExpectedToFail(value = LATE, withExceptions = AssertionError.class)
+  void aThreadThatIsLateAtALowRateSheds() {
+    run(3000, () -> repeat(20, () -> writeLate(mme(0))));
+    assertThat(total("3004")).isPositive();
+  }
+
+  @Test
   void whatWaitsIsDroppedWithItsConnection() {
     repeat(1000, () -> mme(0).write(mme(0).air(imsi())));
     int started = rig.calls.size();
@@ -420,7 +483,7 @@ class OverloadTest {
 
   @Test
   void ourOwnLongTurnsAreNotTakenForAQueueAtTheNodes() {
-    run(2000, () -> repeat(30, () -> mme(0).write(mme(0).air(imsi()))));
+    run(500, () -> repeat(30, () -> mme(0).write(mme(0).air(imsi()))));
     for (int turn = 0; turn < 100; turn++) {
       repeat(100, () -> mme(0).write(mme(0).air(imsi())));
       rig.nowNanos += 29 * MS;

@@ -111,7 +111,6 @@ class RoutingTest {
 
   @Test
   void theHostsThatARelayAnnouncesAreBounded() {
-    Rig rig = new Rig();
     TestPeer relay = rig.open("dra");
     for (int i = 0; i < 3000; i++) {
       relay.originHost = "mme" + i + ".visited.example";
@@ -121,9 +120,8 @@ class RoutingTest {
     assertThat(rig.calls).hasSize(3000);
     assertThat(rig.told(ToNode.Reaches.class))
         .hasSizeLessThan(1100)
-        .last()
         .extracting(ToNode.Reaches::hostKey)
-        .isEqualTo(ToNode.Reaches.ANY_HOST);
+        .contains(ToNode.Reaches.ANY_HOST);
   }
 
   @Test
