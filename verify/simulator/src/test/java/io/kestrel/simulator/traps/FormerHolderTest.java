@@ -30,8 +30,11 @@ class FormerHolderTest {
       value =
           "it looks like any restart in a split: journal/bug-former-holder-gives-stale-vectors.md",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("the vectors after its return")
   void itGivesNoStaleVectorIfItsFileIsOld() {
-    afterItsReturn(false, o -> assertThat(o.late).allMatch(o.card::accepts));
+    afterItsReturn(
+        false,
+        o -> assertThat(o.late).as("the vectors after its return").allMatch(o.card::accepts));
   }
 
   private static void afterItsReturn(boolean hasNewFile, Consumer<Outcome> check) {

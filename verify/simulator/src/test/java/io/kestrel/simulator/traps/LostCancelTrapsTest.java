@@ -5,7 +5,9 @@ import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.check.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -18,6 +20,7 @@ class LostCancelTrapsTest {
 
   @Test
   @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the return].*but was: REFUSED")
   void anMmeThatReturnsPastAStalledSocketIsServed() {
     tell(s -> {
       s.succeed(s.first.register(ALICE, A));
@@ -28,19 +31,24 @@ class LostCancelTrapsTest {
       } else {
         s.runUpTo(300);
       }
-      s.succeed(s.first.register(ALICE, C));
+      assertThat(s.await(s.first.register(ALICE, C)).outcome())
+          .as("the return")
+          .isEqualTo(Outcome.SUCCESS);
     });
   }
 
   @Test
   @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the return].*but was: REFUSED")
   void anMmeThatReturnsPastADeadAgentIsAnsweredInTime() {
     tell(s -> {
       s.succeed(s.first.register(ALICE, A));
       s.agent(A).losePower();
       s.succeed(s.second.register(ALICE, B));
       s.runUpTo(1000);
-      s.succeed(s.first.register(ALICE, C));
+      assertThat(s.await(s.first.register(ALICE, C)).outcome())
+          .as("the return")
+          .isEqualTo(Outcome.SUCCESS);
     });
   }
 }

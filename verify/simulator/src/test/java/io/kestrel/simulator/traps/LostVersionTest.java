@@ -15,6 +15,7 @@ class LostVersionTest {
   @ExpectedToFail(
       value = "versions are lost with their changes: journal/bug-etag-recurs-after-a-waiver.md",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("the version after the waiver")
   void aVersionThatAWaiverLostIsNotGivenToAnotherChange() {
     tell(s -> {
       Card card = new Card(s, 1).put(5000);

@@ -126,6 +126,7 @@ class SickSiteTest {
   @ExpectedToFail(
       value = "it knows of no such sibling: journal/bug-old-cluster-file-stops-a-node.md",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("another process has taken this node's place")
   void soDoesOneWithTheOldClusterFile() {
     returnAfterGrowth(false);
   }

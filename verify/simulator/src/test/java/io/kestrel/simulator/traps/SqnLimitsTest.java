@@ -22,6 +22,7 @@ class SqnLimitsTest {
   @ExpectedToFail(
       value = "nothing records how far it went: journal/bug-card-beyond-the-jump.md",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("the SQNs after the restore")
   void aCardThatWentBeyondTheJumpGetsNoSqnAgain() {
     List<Long> lost = new ArrayList<>();
     tell(s -> {
@@ -33,7 +34,9 @@ class SqnLimitsTest {
       var restore = new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(JUMP), false);
       s.succeed(s.operator.call(A, restore));
       Card card = new Card(s, 1).put(0);
-      assertThat(card.fetch(A, 3)).doesNotContainAnyElementsOf(lost);
+      assertThat(card.fetch(A, 3))
+          .as("the SQNs after the restore")
+          .doesNotContainAnyElementsOf(lost);
       card.delete();
     });
   }
@@ -43,16 +46,18 @@ class SqnLimitsTest {
   @ExpectedToFail(
       value = "the copy cannot tell that it is one: journal/bug-memory-image-repeats-sqns.md",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("the copy's SEQ")
   void aMachineThatGoesOnTwiceFromOneImageRepeatsNoSqn() {
     List<Long> first = new ArrayList<>();
     tell(s -> first.add(s.seqFrom(A)));
-    tell(s -> assertThat(s.seqFrom(A)).isNotIn(first));
+    tell(s -> assertThat(s.seqFrom(A)).as("the copy's SEQ").isNotIn(first));
   }
 
   @Test
   @ExpectedToFail(
       value = "there are more MMEs than INDs: journal/bug-fifth-mme-spoils-a-held-vector.md",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("the held vector")
   void aHeldVectorOutlastsFiveOtherMmes() {
     tell(s -> {
       Card card = new Card(s, 1).put(0);
@@ -60,7 +65,7 @@ class SqnLimitsTest {
       for (long mme = 10; mme < 15; mme++) {
         card.accepts(card.fetchAs(mme, A, 3).getLast());
       }
-      assertThat(card.accepts(held)).isTrue();
+      assertThat(card.accepts(held)).as("the held vector").isTrue();
       card.delete();
     });
   }
@@ -69,6 +74,7 @@ class SqnLimitsTest {
   @ExpectedToFail(
       value = "each recovery must pass the ceiling: journal/bug-idle-card-falls-out-of-range.md",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("the SEQs of a thousand reboots")
   void aThousandRebootsLeaveAnIdleCardInRange() {
     tell(s -> {
       long before = s.replica(A).epoch();
@@ -76,7 +82,7 @@ class SqnLimitsTest {
       s.run(3000);
       s.heal();
       long seqs = (s.replica(A).epoch() - before) * Tuning.DEFAULT.windowSeqs();
-      assertThat(1000 * seqs).isLessThan(Sqn.DELTA);
+      assertThat(1000 * seqs).as("the SEQs of a thousand reboots").isLessThan(Sqn.DELTA);
     });
   }
 
@@ -84,6 +90,7 @@ class SqnLimitsTest {
   @ExpectedToFail(
       value = "no lane may pass the ceiling: journal/bug-lone-site-runs-out-of-epochs.md",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("after restart 17")
   void aLoneSiteAuthenticatesAfterSeventeenRestarts() {
     tell(s -> {
       Card card = new Card(s, 1).put(0);

@@ -21,6 +21,7 @@ import io.kestrel.simulator.world.Disk;
 import io.kestrel.simulator.world.Network;
 import io.kestrel.simulator.world.Socket;
 import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -36,6 +37,16 @@ final class Story {
 
   /** Each telling has other clocks, disk times and moments. */
   private static final int TELLINGS = 12;
+
+  /** It is no AssertionError, so only {@link FailsOnlyWith} can make it an expected failure. */
+  static final class Failed extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private Failed(List<Throwable> tellings) {
+      super(tellings.getFirst().getMessage());
+      tellings.forEach(this::addSuppressed);
+    }
+  }
 
   final World world;
   final Cluster cluster;
@@ -68,6 +79,7 @@ final class Story {
   }
 
   static void tell(int nodesPerSite, Tuning tuning, int subscribers, Consumer<Story> plot) {
+    List<Throwable> failures = new ArrayList<>();
     for (int seed = 1; seed <= TELLINGS; seed++) {
       Story story = new Story(seed, nodesPerSite, tuning, subscribers);
       try {
@@ -78,8 +90,11 @@ final class Story {
         story.heal();
         story.simulation.finish();
       } catch (RuntimeException | AssertionError e) {
-        throw new AssertionError("in telling " + seed + ": " + e.getMessage(), e);
+        failures.add(new AssertionError("in telling " + seed + ": " + e.getMessage(), e));
       }
+    }
+    if (!failures.isEmpty()) {
+      throw new Failed(failures);
     }
   }
 
@@ -189,7 +204,7 @@ final class Story {
   void assertRegisteredAt(Mme mme) {
     heal();
     for (int site : List.of(A, B, C)) {
-      assertThat(succeed(query(site)).value()).isEqualTo(mme.number());
+      assertThat(succeed(query(site)).value()).as("the registered MME").isEqualTo(mme.number());
     }
   }
 

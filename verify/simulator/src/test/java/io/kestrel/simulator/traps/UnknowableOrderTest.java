@@ -8,6 +8,7 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.check.Outcome;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.simulator.traffic.Port;
@@ -24,6 +25,7 @@ class UnknowableOrderTest {
   @ExpectedToFail(
       value = "A ULR that got 3002 may take effect",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("the registered MME.*expected: 1L.*but was: 2L")
   void aUlrThatFailedDoesNotTakeThePhone() {
     tell(s -> {
       s.succeed(s.first.register(ALICE, A));
@@ -40,6 +42,7 @@ class UnknowableOrderTest {
   @ExpectedToFail(
       value = "A ULR that a relay has held looks new",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("LATEST_REGISTRATION .* found #1 .#2 from earlier]")
   void aUlrThatARelayHeldDoesNotTakeThePhoneBack() {
     tell(s -> {
       Port relay = Unchecked.connectRelay(s.world, List.of(s.agent(A)));
@@ -56,6 +59,7 @@ class UnknowableOrderTest {
   @ExpectedToFail(
       value = "A retransmission after 70 s looks new",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("LATEST_REGISTRATION .* found #2 .#1 from earlier]")
   void aVeryLateRetransmissionDoesNotTakeThePhoneBack() {
     tell(s -> {
       MessageWriter lost = Unchecked.ulr(s.second, ALICE).markRetransmitted();
@@ -71,12 +75,14 @@ class UnknowableOrderTest {
   @ExpectedToFail(
       value = "A retransmission yields to any registration of the last 70 s",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the failover].*but was: IN_DOUBT")
   void aFailoverReplacesARegistrationThatCameBeforeItsOriginal() {
     tell(s -> {
       s.succeed(s.first.register(ALICE, C));
       s.run(10_000);
       s.cluster.hosts(B).forEach(host -> host.losePower());
-      s.succeed(s.second.register(ALICE, List.of(B, C), 3 * SECOND));
+      Reply failover = s.await(s.second.register(ALICE, List.of(B, C), 3 * SECOND));
+      assertThat(failover.outcome()).as("the failover").isEqualTo(Outcome.SUCCESS);
     });
   }
 
@@ -84,6 +90,7 @@ class UnknowableOrderTest {
   @ExpectedToFail(
       value = "A CLR that a relay holds for over 12 s cancels the winner",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("still served.*but was: false")
   void aVeryLateCancelDoesNotFollowTheUlaOfAReturn() {
     tell(s -> {
       Port relay = Unchecked.connectRelay(s.world, List.of(s.agent(A)));

@@ -17,12 +17,15 @@ class UnservedTest {
   @ExpectedToFail(
       value = "a reboot looks like an old disk: journal/bug-reboot-at-a-lone-site.md",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("the AIR after the reboot")
   void aLoneSiteAuthenticatesAfterAReboot() {
     tell(s -> {
       s.network.isolate(A);
       s.reboot(A);
       s.run(5000);
-      assertThat(s.await(s.first.fetch(ALICE, A, 1)).succeeded()).isTrue();
+      assertThat(s.await(s.first.fetch(ALICE, A, 1)).succeeded())
+          .as("the AIR after the reboot")
+          .isTrue();
     });
   }
 
@@ -30,12 +33,15 @@ class UnservedTest {
   @ExpectedToFail(
       value = "two flushes outlast a call: journal/bug-slow-disks-at-two-sites.md",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("a ULR with slow disks")
   void registrationGoesOnWithSlowDisksAtTwoSites() {
     tell(s -> {
       s.node(A).setSlow(1500 * MS);
       s.node(B).setSlow(1500 * MS);
       for (int i = 0; i < 5; i++) {
-        assertThat(s.await(s.first.register(ALICE, C)).succeeded()).isTrue();
+        assertThat(s.await(s.first.register(ALICE, C)).succeeded())
+            .as("a ULR with slow disks")
+            .isTrue();
       }
     });
   }
@@ -44,13 +50,14 @@ class UnservedTest {
   @ExpectedToFail(
       value = "a returning phone waits in vain: journal/bug-slow-disk-holds-a-ulr.md",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the return]")
   void aPhoneThatChangesMmeAsOneDiskHangsIsServed() {
     tell(s -> {
       s.succeed(s.first.register(ALICE, B));
       s.runUpTo(300);
       s.node(B).setSlow(2000 * MS);
       assertThat(s.await(s.second.register(ALICE, B)).succeeded()).isTrue();
-      assertThat(s.await(s.first.register(ALICE, B)).succeeded()).isTrue();
+      assertThat(s.await(s.first.register(ALICE, B)).succeeded()).as("the return").isTrue();
     });
   }
 }
