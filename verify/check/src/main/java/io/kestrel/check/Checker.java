@@ -68,7 +68,18 @@ public final class Checker implements Consumer<Event> {
     }
   }
 
-  /** Lets an open ULR straggle for this much longer, since a server's clock has misdated it. */
+  /**
+   * Remembers an open ULR past its end, until {@link #release}, so that it can still be delayed.
+   */
+  public void keep(Sent update) {
+    registrations.keep(update);
+  }
+
+  public void release(Sent update, long nanos) {
+    registrations.release(update, nanos);
+  }
+
+  /** Lets a kept ULR straggle for this much longer, since a server's clock has misdated it. */
   public void allowDelay(Sent update, long nanos) {
     registrations.allowDelay(update, nanos);
   }

@@ -70,7 +70,20 @@ final class Register {
   }
 
   void allowDelay(Sent sent, long nanos) {
-    writeOf(sent).allowedNanos += nanos;
+    keptFor(sent).forEach(write -> write.allowedNanos += nanos);
+  }
+
+  void keep(Sent sent) {
+    writeOf(sent).keptFor = sent;
+  }
+
+  void release(Sent sent) {
+    keptFor(sent).forEach(write -> write.keptFor = null);
+  }
+
+  /** There is none once the write has been refused, or has become the settled value. */
+  private List<Write> keptFor(Sent sent) {
+    return writes.stream().filter(write -> sent.equals(write.keptFor)).toList();
   }
 
   /** Whether another write of the same value is in doubt, and may yet come after this one. */
@@ -174,7 +187,7 @@ final class Register {
     int tooLate = Event.ABSENT;
     for (int i = writes.size() - 1; i >= 0; i--) {
       Write write = writes.get(i);
-      if (!write.isOpen() && isSuperseded(write, horizonNanos)) {
+      if (!write.isOpen() && write.keptFor == null && isSuperseded(write, horizonNanos)) {
         writes.remove(i);
         tooLate = write.certain || write.value < 0 ? tooLate : write.value;
       }

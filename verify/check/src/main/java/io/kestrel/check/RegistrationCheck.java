@@ -93,6 +93,18 @@ final class RegistrationCheck {
     table.put(sent.subject(), state);
   }
 
+  void keep(Sent sent) {
+    Registration state = state(sent);
+    state.register.keep(sent);
+    table.put(sent.subject(), state);
+  }
+
+  void release(Sent sent, long nanos) {
+    Registration state = state(sent);
+    state.register.release(sent);
+    settle(sent.subject(), state, nanos);
+  }
+
   void onStalled(long forNanos) {
     applyDeferred();
     stalledNanos += forNanos;

@@ -1,5 +1,7 @@
 package io.kestrel.check;
 
+import org.jspecify.annotations.Nullable;
+
 /** One change to a {@link Register}, together with the reads that can only have seen it. */
 final class Write {
   static final long LONG_AGO = Long.MIN_VALUE / 2;
@@ -22,6 +24,9 @@ final class Write {
 
   /** If it takes effect, it is still in force at this time or later. */
   long latestStartNanos;
+
+  /** The call for which it is kept although it may have ended, or null. */
+  Event.@Nullable Sent keptFor;
 
   /** It was acknowledged or seen. */
   boolean certain;

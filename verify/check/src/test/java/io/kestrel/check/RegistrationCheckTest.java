@@ -97,6 +97,21 @@ class RegistrationCheckTest {
   }
 
   @Test
+  void aUlrInDoubtThatAJumpDelaysTakesEffectLateButOnlyOnce() {
+    story.end(story.send(REGISTER, 1), IN_DOUBT).waitSeconds(1).register(2).query(2);
+    var checker = new Checker(Story.CONDITIONS);
+    var doubted = (Event.Sent) story.events.removeFirst();
+    checker.accept(doubted);
+    checker.keep(doubted);
+    assertThat(story.broken(checker)).isEmpty();
+    checker.allowDelay(doubted, 5_000_000_000L);
+    story.events.clear();
+    assertThat(story.query(1).broken(checker)).isEmpty();
+    story.events.clear();
+    assertThat(story.register(2).query(2).query(1).broken(checker)).isNotEmpty();
+  }
+
+  @Test
   void aRequestThatItsOwnClientHeldUpIsNoStraggler() {
     long slow = story.send(REGISTER, 1);
     assertThat(story.stallSeconds(1).register(2).end(slow, SUCCESS).query(1).broken()).isEmpty();

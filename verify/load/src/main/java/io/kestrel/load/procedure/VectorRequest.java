@@ -72,7 +72,7 @@ public final class VectorRequest extends Exchange {
     AvpReader info = answer.avps().require(Avp.AUTHENTICATION_INFO).group();
     for (int i = 0; i < sqns.length; i++) {
       int at = i * Vector.BYTES;
-      if (i != 1 || Sqn.ind(sqns[0]) != WALK_IND) {
+      if (i != 1 || resynchronisation == null || Sqn.ind(sqns[0]) != WALK_IND) {
         info.require(Avp.E_UTRAN_VECTOR);
       } else if (!info.find(Avp.E_UTRAN_VECTOR)) {
         sqns = new long[] {sqns[0]};

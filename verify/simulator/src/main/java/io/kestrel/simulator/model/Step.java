@@ -188,11 +188,7 @@ public sealed interface Step {
       Waiting waiting = account.waiting();
       waiting = sms ? waiting.heard(News.RETURNED).reachable(false) : waiting;
       return done(
-          account
-              .with(
-                  new Attachment(
-                      mme, sms, false, visit.abroad(), old.mme() == mme && old.rejected()))
-              .with(waiting));
+          account.with(new Attachment(mme, sms, false, visit.abroad(), false)).with(waiting));
     }
   }
 

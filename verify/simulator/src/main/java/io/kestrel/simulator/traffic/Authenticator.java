@@ -73,8 +73,8 @@ final class Authenticator {
           if (answer != null && outcome == Outcome.SUCCESS) {
             ArrayDeque<Held> queue = held(subscriber);
             queue.clear();
-            hold(subscriber, answer, false, eutran);
-            hold(subscriber, answer, true, utran);
+            hold(subscriber, answer, false, eutran, refusal != null);
+            hold(subscriber, answer, true, utran, refusal != null);
             history.vectors(call, queue.stream().mapToLong(Held::sqn).toArray());
             reply.end(outcome, queue.element().sqn);
           } else {
@@ -102,13 +102,15 @@ final class Authenticator {
     }
   }
 
-  private void hold(int subscriber, Message answer, boolean utran, int asked) {
+  private void hold(
+      int subscriber, Message answer, boolean utran, int asked, boolean resynchronises) {
     List<byte[]> vectors = Messages.vectors(answer, utran);
     for (byte[] vector : vectors) {
       held(subscriber).add(new Held(vector, phones.verify(subscriber, vector, utran), utran));
     }
     boolean stepOfAWalk =
-        asked > 0
+        resynchronises
+            && asked > 0
             && vectors.size() == 1
             && Sqn.ind(held(subscriber).getLast().sqn) == Lane.SPARE_IND;
     if (vectors.size() != asked && !stepOfAWalk) {

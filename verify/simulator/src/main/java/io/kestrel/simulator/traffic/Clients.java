@@ -69,7 +69,7 @@ public record Clients(
         centre,
         phones,
         new Operator(cluster, history, causes, phones),
-        new ForgottenNotices(world, cluster, history.jumps(), causes));
+        new ForgottenNotices(world, cluster, causes));
   }
 
   public List<Port> ports() {

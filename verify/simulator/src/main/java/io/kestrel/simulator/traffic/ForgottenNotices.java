@@ -27,16 +27,14 @@ public final class ForgottenNotices {
 
   private final World world;
   private final Cluster cluster;
-  private final ClockJumps jumps;
   private final Causes causes;
   private final List<Drop> drops = new ArrayList<>();
   private final Map<Debtor, Set<Integer>> excused = new HashMap<>();
 
-  ForgottenNotices(World world, Cluster cluster, ClockJumps jumps, Causes causes) {
+  ForgottenNotices(World world, Cluster cluster, Causes causes) {
     this.causes = causes;
     this.world = world;
     this.cluster = cluster;
-    this.jumps = jumps;
   }
 
   /** Has an MME that is not the registered one give the phone up, if its cancel was dropped. */
@@ -78,8 +76,7 @@ public final class ForgottenNotices {
       return false;
     }
     cluster.tally().add("excused: forgotten notice", 1);
-    // A jump of a clock has excuses of its own, which would use up the count.
-    if (jumps.haveHappened() || fitting.stream().anyMatch(drop -> drop.notices.isEmpty())) {
+    if (fitting.stream().anyMatch(drop -> drop.notices.isEmpty())) {
       return true;
     }
     Set<Integer> subscribers = excused.computeIfAbsent(debtor, _ -> new HashSet<>());

@@ -222,7 +222,10 @@ public final class Mme {
     }
     boolean known = belief(subscriber).serves();
     if (request.command() == Command.DELETE_SUBSCRIBER_DATA && world.chance(known ? 0.1 : 0.5)) {
-      causes.follow(each -> each == subscriber, Causes.NO_MME, new Reply());
+      // Nothing tells the MME when its rejection has been acted on.
+      causes
+          .follow(each -> each == subscriber, Causes.NO_MME, new Reply())
+          .end(Outcome.IN_DOUBT, 0);
       onRejection.accept(subscriber);
       return Result.COMMAND_UNSUPPORTED;
     }

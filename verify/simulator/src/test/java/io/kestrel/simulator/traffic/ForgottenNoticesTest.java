@@ -18,7 +18,6 @@ class ForgottenNoticesTest {
       new ForgottenNotices(
           world,
           new Cluster(world, new Shape(1, 1, 1, 1, MS, MS, Tuning.DEFAULT, 1 << 16, 1 << 20)),
-          new History(world, 4, Tuning.DEFAULT).jumps(),
           causes);
 
   @Test
