@@ -60,6 +60,7 @@ class LostHistoryTest {
   @ExpectedToFail(
       value = "an old image looks like a reboot, so nothing shows that history was lost",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("the SEQ after the loss")
   void anEmptyDiskBesideAnOldImageCountsAsAWaiver() {
     loseACard(true, s -> s.wipe(C));
   }
@@ -177,7 +178,9 @@ class LostHistoryTest {
       s.heal();
       assertThat(card.isStored()).isFalse();
       long after = card.put(5000).fetch(A, 1).getFirst();
-      assertThat(Sqn.seq(after)).isBetween(Sqn.seq(Collections.max(before)) + 1, JUMP);
+      assertThat(Sqn.seq(after))
+          .as("the SEQ after the loss")
+          .isBetween(Sqn.seq(Collections.max(before)) + 1, JUMP);
       card.delete();
     });
   }
