@@ -130,7 +130,8 @@ final class Partitions implements Replay {
         Neighbour holder = shard.placement.siblingWith(id);
         if (shard.placement.isVacant(id)) {
           create(id).start(false);
-        } else if (holder != null && moves++ < MAX_MOVES) {
+        } else if (holder != null && shard.log.canWrite() && moves++ < MAX_MOVES) {
+          // The holder stops serving at the release, and only a write here ends that gap.
           holder.send(new ToShard.Want(id));
         }
       }
