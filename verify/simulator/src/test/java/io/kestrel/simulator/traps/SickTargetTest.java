@@ -44,6 +44,7 @@ class SickTargetTest {
   @ExpectedToFail(
       value = "each replica waits for the other: journal/bug-move-to-a-hung-disk-stays.md",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("the released replica.*GONE")
   void aMoveToADiskThatHungWhileIdleCanBeCalledOff() {
     tell(
         2,
@@ -57,7 +58,7 @@ class SickTargetTest {
           s.run(3000);
           s.cluster.hosts().forEach(host -> host.reconfigure(before));
           s.run(15_000);
-          assertThat(readiness(old)).containsExactly(Readiness.SERVING);
+          assertThat(readiness(old)).as("the released replica").containsExactly(Readiness.SERVING);
           target.setSlow(0);
           s.run(30_000); // The flush that hangs must end first.
           s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
