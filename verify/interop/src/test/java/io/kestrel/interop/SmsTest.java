@@ -113,6 +113,7 @@ class SmsTest extends LabTest {
     OtpPeer mme = peer("absent-mme", "b");
     OtpPeer centre = peer("absent-centre", "a");
     mme.get(ulr(phone));
+    Thread.sleep(75_000); // An earlier report may be of a text from before the attach.
     centre.get(rdr(phone, ABSENT));
     Avps absent = centre.ask(srr(phone));
     assertThat(absent.result()).isEqualTo("E5550");
@@ -122,6 +123,17 @@ class SmsTest extends LabTest {
     mme.get(nor(phone, 0).with("Alert-Reason", 0));
     centre.await("ALR");
     centre.get(srr(phone));
+  }
+
+  @Test
+  void aReportOfAbsenceJustAfterAnAttachHasItsCentreTryAgain() throws Exception {
+    Phone phone = lab.provision();
+    OtpPeer mme = peer("doubt-mme", "b");
+    OtpPeer centre = peer("doubt-centre", "a");
+    mme.get(ulr(phone));
+    centre.get(rdr(phone, ABSENT));
+    centre.await("ALR");
+    assertThat(centre.get(srr(phone)).text("Serving-Node/MME-Name")).isEqualTo(mme.host());
   }
 
   @Test

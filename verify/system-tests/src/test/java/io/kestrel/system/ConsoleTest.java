@@ -137,8 +137,8 @@ class ConsoleTest {
     browser.enter("[name=msisdn]", "447700900095");
     browser.await("#outcome", "Nothing was stored: " + imsi(95) + " has changed");
     browser.find("#reload").click();
-    browser.await("#identity", imsi(95));
-    assertThat(browser.find("[name=barred]").isSelected()).isTrue();
+    // The form names this subscriber before the reload too.
+    OperatedLab.await("the form has the bar", browser.find("[name=barred]")::isSelected);
     assertThat(api.get(imsi(95)).msisdn()).isEqualTo("999000000095");
   }
 
