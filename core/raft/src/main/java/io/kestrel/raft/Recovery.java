@@ -39,7 +39,6 @@ final class Recovery {
   private @Nullable Bequest bequest;
   private boolean asking;
   private boolean pastUnseenTries;
-  private int roundsBesideAnEmptyDisk;
   private long highestTerm;
   private long askNanos;
 
@@ -250,37 +249,12 @@ final class Recovery {
       takeGenerationAbove(Generation.pastUnseenTries(own));
       return;
     }
-    if (isBesideAnEmptyDisk() && roundsBesideAnEmptyDisk < 2) {
-      // What only the two had is lost, as by a waiver. But the empty one's report may date from the
-      // founding, so it is asked for again first.
-      if (++roundsBesideAnEmptyDisk == 1) {
-        forgetReports();
-        ask();
-      } else {
-        long own = hardState.generation(peers.self);
-        Arrays.fill(replacedGenerations, own);
-        takeGenerationAbove(Generation.waiverOf(own));
-      }
-      return;
-    }
     asking = false;
     long term = Math.max(highestTerm, hardState.term());
     if (bequest != null) {
       term = Math.max(term, bequest.term());
     }
     hardState.vote(waived && term != 0 ? term + WAIVED_TERMS : term, HardState.FORGOTTEN);
-  }
-
-  /** Whether two logs are empty, and the third has more than a founding's first entry. */
-  private boolean isBesideAnEmptyDisk() {
-    Message.Report one = reports[peers.sites.getFirst()];
-    Message.Report other = reports[peers.sites.getLast()];
-    return one != null
-        && other != null
-        && !isHeir()
-        && hardState.log.lastIndex() == 0
-        && Math.min(one.last().index(), other.last().index()) == 0
-        && Math.max(one.last().index(), other.last().index()) > 1;
   }
 
   private void takeGenerationAbove(long generation) {

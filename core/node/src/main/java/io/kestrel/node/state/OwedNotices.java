@@ -12,6 +12,7 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayQueue;
@@ -71,6 +72,12 @@ public final class OwedNotices {
     }
   }
 
+  /** The table's own order differs at a replica that has loaded a snapshot. */
+  private static final Comparator<Owed> ORDER =
+      Comparator.comparingLong((Owed owed) -> owed.target().key())
+          .thenComparing(Owed::kind)
+          .thenComparingLong(Owed::centreAddress);
+
   /** A fault can cost a copy or two. An MME that leaves this many unanswered takes no updates. */
   private static final int MAX_SILENCES = 3;
 
@@ -109,6 +116,7 @@ public final class OwedNotices {
       if (table.isOwed(row)) {
         found = new ArrayList<>(found);
         found.add(table.read(row));
+        found.sort(ORDER);
       }
     }
     return found;

@@ -142,6 +142,23 @@ class MessageWaitingTest {
   }
 
   @Test
+  void aReplicaThatHasLoadedASnapshotGivesAlertsTheSameIds() {
+    OnePhone rebuilt = new OnePhone();
+    for (OnePhone replica : List.of(phone, rebuilt)) {
+      for (int i = 0; i < 3; i++) {
+        replica.report(new ServiceCentre(new Host("smsc" + i, "realm"), NUMBER + i), ABSENT);
+      }
+      replica.register(FIRST);
+    }
+    rebuilt.reload();
+    phone.delete();
+    rebuilt.delete();
+    assertThat(rebuilt.state().notices.all())
+        .hasSize(3)
+        .containsExactlyInAnyOrderElementsOf(phone.state().notices.all());
+  }
+
+  @Test
   void aNewSimHasRoomForTexts() {
     phone.register(FIRST);
     phone.report(CENTRE, MEMORY_FULL);
