@@ -96,6 +96,17 @@ class RestoreHistoryTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the ledger does not show that a restore wrote nothing",
+      withExceptions = AssertionError.class)
+  void aRestoreThatWasRefusedDoesNotCountTheTimeSince() {
+    var h = new History();
+    h.ledger.add(new Restore(h.now, h.backUp(h.serving).id, STEP, Surcharge.NONE.plus(STEP)));
+    h.serve(45 * DAY, 0);
+    assertThat(h.restore(h.backUp(h.serving))).isLessThan(1L << 28);
+  }
+
+  @Test
   void aBackupWithoutTheSurchargeJumpsOverARestoreWithIt() {
     var h = new History();
     h.restore(h.backUp(h.serving));

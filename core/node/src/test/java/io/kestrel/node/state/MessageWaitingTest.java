@@ -18,6 +18,7 @@ import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -141,21 +142,26 @@ class MessageWaitingTest {
     assertThat(alerted()).containsExactly(CENTRE.host());
   }
 
+  /** A snapshot does not keep the order in which notices entered the table. */
   @Test
-  void aReplicaThatHasLoadedASnapshotGivesAlertsTheSameIds() {
-    OnePhone rebuilt = new OnePhone();
-    for (OnePhone replica : List.of(phone, rebuilt)) {
-      for (int i = 0; i < 3; i++) {
-        replica.report(new ServiceCentre(new Host("smsc" + i, "realm"), NUMBER + i), ABSENT);
-      }
-      replica.register(FIRST);
-    }
-    rebuilt.reload();
-    phone.delete();
-    rebuilt.delete();
-    assertThat(rebuilt.state().notices.all())
+  void alertsForALostNumberGetTheirIdsWhateverTheTablesOrder() {
+    List<Integer> order = List.of(0, 1, 2);
+    assertThat(alertsForTheLostNumber(order))
         .hasSize(3)
-        .containsExactlyInAnyOrderElementsOf(phone.state().notices.all());
+        .isEqualTo(alertsForTheLostNumber(order.reversed()));
+  }
+
+  private static List<Host> alertsForTheLostNumber(List<Integer> centres) {
+    OnePhone replica = new OnePhone();
+    for (int i : centres) {
+      replica.report(new ServiceCentre(new Host("smsc" + i, "realm"), NUMBER + i), ABSENT);
+    }
+    replica.register(FIRST);
+    replica.delete();
+    return replica.state().notices.of(Owed.subjectOf(NUMBER)).stream()
+        .sorted(Comparator.comparingLong(Owed::id))
+        .map(Owed::target)
+        .toList();
   }
 
   @Test

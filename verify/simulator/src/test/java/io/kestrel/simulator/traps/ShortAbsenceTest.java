@@ -13,6 +13,7 @@ import io.kestrel.simulator.traffic.Reply;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that is back after a moment costs no request. */
 class ShortAbsenceTest {
@@ -33,6 +34,25 @@ class ShortAbsenceTest {
         }
         s.succeed(underWay);
         s.run(7000); // Ownership returns.
+      }
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "appends that waited out the pause make a forward look twice as old",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the ULR of the pause]")
+  void aPauseOfASecondCostsNoUlr() {
+    tell(s -> {
+      for (int pause = 0; pause < 10; pause++) {
+        s.cluster.hosts(B).forEach(Host::pause);
+        s.run(10);
+        Reply ulr = s.first.register(ALICE, B);
+        s.run(1000);
+        s.cluster.hosts(B).forEach(Host::resume);
+        assertThat(s.await(ulr).succeeded()).as("the ULR of the pause").isTrue();
+        s.run(7000);
       }
     });
   }

@@ -1,0 +1,15 @@
+# Replicas diverged after a snapshot, and one site routed texts to the replaced MME
+
+**Found by.** An independent tester who checked a record of clients' requests. The fix for alerts whose number is lost had caused it, and no release had it.
+
+**How it showed.** Two SMS centres were owed alerts, a site was rebuilt, and the subscriber was deleted. That site then routed 20 of 200 other phones to their replaced MME, and `hss audit` said that they differ.
+One run of `ChaosTest` also had acknowledged ULRs that were not in force, after a wipe and a reboot. That fits this cause, but its data was gone, and two repeats on the same code passed.
+
+**Cause.** `onNumberLost` gave each alert a new id in the order of a hash chain, which a snapshot does not keep. With the ids swapped, one replica gave out an id more than the others, settlements ended
+the wrong copies there, and it refused ULRs that the others applied. Thousands of simulated runs had passed, so they do not reach this.
+
+**Fix.** `OwedNotices.of` lists a subscriber's notices in an order of their own.
+
+**Cost.** None seen.
+
+**Test.** `MessageWaitingTest.alertsForALostNumberGetTheirIdsWhateverTheTablesOrder`. A first test, which only reloaded a small table, passed without the fix: that keeps the order.
