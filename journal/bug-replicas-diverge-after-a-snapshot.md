@@ -3,10 +3,11 @@
 **Found by.** An independent tester who checked a record of clients' requests. The fix for alerts whose number is lost had caused it, and no release had it.
 
 **How it showed.** Two SMS centres were owed alerts, a site was rebuilt, and the subscriber was deleted. That site then routed 20 of 200 other phones to their replaced MME, and `hss audit` said that they differ.
-One run of `ChaosTest` also had acknowledged ULRs that were not in force, after a wipe and a reboot. That fits this cause, but its data was gone, and two repeats on the same code passed.
+One run of `ChaosTest` also had acknowledged ULRs that were not in force, after a wipe and a reboot. Its data was gone, and two repeats on the same code passed.
+A second tester then logged digests of each replica's state under chaos. Before the fix the notices differed in 4 of 4 runs, and one broke the same four promises. After it they differed in 0 of 3.
 
 **Cause.** `onNumberLost` gave each alert a new id in the order of a hash chain, which a snapshot does not keep. With the ids swapped, one replica gave out an id more than the others, settlements ended
-the wrong copies there, and it refused ULRs that the others applied. Thousands of simulated runs had passed, so they do not reach this.
+the wrong copies there, and it refused ULRs that the others applied. Thousands of simulated runs had passed, so they do not reach this. `hss audit` compares no notices, and saw nothing in three of those four runs.
 
 **Fix.** `OwedNotices.of` lists a subscriber's notices in an order of their own.
 
