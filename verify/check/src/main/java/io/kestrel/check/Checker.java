@@ -84,6 +84,11 @@ public final class Checker implements Consumer<Event> {
     registrations.allowDelay(update, nanos);
   }
 
+  /** Leaves what this subscriber's MMEs last heard out of the next {@link Event.Quiet}. */
+  public void excuseOrder(int subscriber) {
+    registrations.excuseOrder(subscriber);
+  }
+
   /**
    * Brings the first so many of these calls into the cache. Java has no prefetch but a read, so the
    * caller must keep the result, which means nothing.

@@ -17,6 +17,7 @@ final class RegistrationCheck {
   private final BitSet reprovisioned = new BitSet();
   private final LongHashSet existenceReads = new LongHashSet();
   private final RecentPurges purges;
+  private final BitSet anyOrder = new BitSet();
   private long stalledNanos;
 
   RegistrationCheck(Conditions conditions, SerialMap<Sent> open, Findings findings) {
@@ -105,6 +106,10 @@ final class RegistrationCheck {
     settle(sent.subject(), state, nanos);
   }
 
+  void excuseOrder(int subscriber) {
+    anyOrder.set(subscriber);
+  }
+
   void onStalled(long forNanos) {
     applyDeferred();
     stalledNanos += forNanos;
@@ -124,6 +129,9 @@ final class RegistrationCheck {
     applyDeferred();
     for (int i = 0; i < conditions.subscribers().count(); i++) {
       int subscriber = conditions.subscribers().first() + i;
+      if (anyOrder.get(subscriber)) {
+        continue;
+      }
       long word = table.word(subscriber);
       if (word == 0 || Registration.isCancelled(word)) {
         checkBeliefs(subscriber, table.get(subscriber), nanos);
@@ -131,6 +139,7 @@ final class RegistrationCheck {
         findings.checked(Promise.REGISTERED_IS_NOT_CANCELLED);
       }
     }
+    anyOrder.clear();
   }
 
   int[] unsettled() {

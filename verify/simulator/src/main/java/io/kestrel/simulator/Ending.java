@@ -94,25 +94,27 @@ final class Ending {
       if (stored.attachment(subscriber).mme() != mme.number()) {
         clients.forgotten().excuseCancel(mme, subscriber);
       }
+      if (mme.belief(subscriber).mayBeOutOfOrder()) {
+        simulation.history().jumps().excuseOrder(subscriber);
+      }
     }
   }
 
   /** No MME but the registered one serves the subscriber, and that one has its last change. */
   private void checkBeliefs(Stored stored, int subscriber) {
-    boolean anyOrder = simulation.history().jumps().haveHappened();
     Attachment truth = stored.attachment(subscriber);
     SubscriberState state = stored.record(subscriber);
     Profile profile = stored.profile(subscriber);
     for (Mme mme : clients.mmes()) {
       Belief belief = mme.belief(subscriber);
       String who = " of subscriber %d: MME %d ".formatted(subscriber, mme.number());
-      require("BELIEF" + who, belief.fault(mme.number(), truth, anyOrder));
+      require("BELIEF" + who, belief.fault(mme.number(), truth));
       if (state != null && profile != null && truth.isServedBy(mme.number())) {
         Line line = Line.of(state.subscriber());
         require(
             "SUBSCRIPTION" + who,
             belief
-                .fault(line, profile, truth.sms(), anyOrder)
+                .fault(line, profile, truth.sms())
                 .filter(_ -> !clients.forgotten().excusesUpdate(mme, subscriber)));
       }
     }

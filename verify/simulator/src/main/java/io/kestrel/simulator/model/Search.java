@@ -3,8 +3,8 @@ package io.kestrel.simulator.model;
 import io.kestrel.protocol.Timings;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
@@ -25,13 +25,13 @@ final class Search {
   private static final long DOUBT_NANOS = Timings.DEFAULT.answerNanos();
 
   private static final Step WITHDRAW = new Step.Withdraw();
-  private static final List<Step> AGEING =
-      List.of(new Step.Age(Waiting.News.RETURNED), new Step.Age(Waiting.News.NONE));
-
+  private static final Step FORGET_MEMORY = new Step.Age(Waiting.News.RETURNED);
+  private static final Step FORGET_RETURN = new Step.Age(Waiting.News.NONE);
   private static final Step DETACH = new Step.Detach();
 
   private final int width;
   private final Map<Long, Step> open = new LinkedHashMap<>();
+  private final Map<Long, Long> begunNanos = new HashMap<>();
 
   /** Steps that may be applied unseen, each until a time. */
   private final Map<Step, Long> doubts = new LinkedHashMap<>();
@@ -39,8 +39,11 @@ final class Search {
   private States states = new States();
   private boolean exhaustive = true;
 
-  /** Whether the run has lasted long enough for any news to be old. */
-  private boolean late;
+  /** When an MME last sent news that was confirmed: of any kind, and of free memory. */
+  private long returnedNanos;
+
+  private long memoryNanos;
+  private long nowNanos;
 
   Search(Account first, int width) {
     this.width = width;
@@ -50,11 +53,17 @@ final class Search {
   boolean begin(long call, Step step, long nanos) {
     expire(nanos);
     open.put(call, step);
+    begunNanos.put(call, nanos);
     return keep(_ -> true, state -> state.allowing(call, null));
   }
 
   boolean answered(long call, String answer, long nanos) {
-    return end(call, state -> state.allows(call, answer), nanos);
+    Step step = stepOf(call);
+    boolean explained = end(call, state -> state.allows(call, answer), nanos);
+    if (explained && answer.equals(Step.DONE)) {
+      noteNews(step, Objects.requireNonNull(begunNanos.get(call)));
+    }
+    return explained;
   }
 
   boolean refused(long call, long nanos) {
@@ -108,6 +117,20 @@ final class Search {
     return Objects.requireNonNull(open.get(call));
   }
 
+  /** A ULR without SMS counts too: no report is doubted again before a later ULR brings news. */
+  private void noteNews(Step step, long sentNanos) {
+    if (step instanceof Step.Register || step instanceof Step.Ready) {
+      returnedNanos = Math.max(returnedNanos, sentNanos);
+    }
+    if (step instanceof Step.Ready ready && ready.memoryAvailable()) {
+      memoryNanos = Math.max(memoryNanos, sentNanos);
+    }
+  }
+
+  private boolean isOld(long newsNanos) {
+    return nowNanos - newsNanos >= Timings.DEFAULT.retransmissionNanos();
+  }
+
   private boolean end(long call, Predicate<State> such, long nanos) {
     explore(nanos);
     open.remove(call);
@@ -124,7 +147,7 @@ final class Search {
   }
 
   private void expire(long nanos) {
-    late = nanos >= Timings.DEFAULT.retransmissionNanos();
+    nowNanos = nanos;
     if (!doubts.isEmpty() && Collections.min(doubts.values()) < nanos) {
       addSuccessors();
       doubts.values().removeIf(untilNanos -> untilNanos < nanos);
@@ -175,10 +198,13 @@ final class Search {
         };
     unseen.accept(WITHDRAW);
     unseen.accept(DETACH);
-    if (late
+    if (isOld(memoryNanos)
         && Stream.concat(open.values().stream(), doubts.keySet().stream())
             .anyMatch(Step.Report.class::isInstance)) {
-      AGEING.forEach(unseen);
+      unseen.accept(FORGET_MEMORY);
+      if (isOld(returnedNanos)) {
+        unseen.accept(FORGET_RETURN);
+      }
     }
     doubts.keySet().forEach(unseen);
     open.forEach((call, step) -> {

@@ -10,6 +10,7 @@ import io.kestrel.simulator.model.Line;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What one MME believes of one subscriber: the last thing that it heard. */
@@ -17,6 +18,7 @@ public final class Belief {
   private static final int MSISDN_WITHDRAWN = 1 << 23;
 
   private final boolean removesMsisdn;
+  private final LongPredicate outwaited;
 
   /** Null unless it believes that it serves the subscriber. */
   private @Nullable View view;
@@ -36,6 +38,7 @@ public final class Belief {
 
   private long doubtEndsNanos = Long.MIN_VALUE;
   private long askedNanos;
+  private long firstAskedNanos = Long.MAX_VALUE;
 
   /** When it sent the ULR that last succeeded. */
   private long registeredNanos;
@@ -47,9 +50,20 @@ public final class Belief {
   private boolean cancelledSinceAsking;
   private boolean changedSinceAsking;
 
-  /** {@code removesMsisdn} says whether its MME announces that feature. */
-  Belief(boolean removesMsisdn) {
+  /** A clock's jump may have put its last ULA, or a message since, out of its turn. */
+  private boolean anyOrder;
+
+  /**
+   * @param removesMsisdn whether its MME announces that feature
+   * @param outwaited see {@link ClockJumps#mayHaveOutwaited}
+   */
+  Belief(boolean removesMsisdn, LongPredicate outwaited) {
     this.removesMsisdn = removesMsisdn;
+    this.outwaited = outwaited;
+  }
+
+  public boolean mayBeOutOfOrder() {
+    return anyOrder;
   }
 
   public boolean serves() {
@@ -60,12 +74,8 @@ public final class Belief {
     return view != null && Integer.valueOf(bitsPerSecond).equals(view.items().get("uplink"));
   }
 
-  /**
-   * What is wrong with it, once all is quiet.
-   *
-   * @param anyOrder a clock has jumped, so a notice need only have come, and not in its turn
-   */
-  public Optional<String> fault(int mme, Attachment truth, boolean anyOrder) {
+  /** What is wrong with it, once all is quiet. */
+  public Optional<String> fault(int mme, Attachment truth) {
     if (lateSuccess && truth.mme() != mme && !anyOrder) {
       return Optional.of("last heard a late ULA, against " + truth);
     }
@@ -80,7 +90,7 @@ public final class Belief {
   }
 
   /** The same for the subscription that the serving MME holds. */
-  public Optional<String> fault(Line line, Profile profile, boolean sms, boolean anyOrder) {
+  public Optional<String> fault(Line line, Profile profile, boolean sms) {
     if (view == null || (anyOrder && changedSinceAsking)) {
       return Optional.empty();
     }
@@ -105,6 +115,7 @@ public final class Belief {
 
   void onUpdateSent(long nowNanos) {
     askedNanos = nowNanos;
+    firstAskedNanos = Math.min(firstAskedNanos, nowNanos);
     mayBeOvertaken = nowNanos < doubtEndsNanos;
     cancelledSinceAsking = false;
     changedSinceAsking = false;
@@ -116,7 +127,8 @@ public final class Belief {
     doubted = true;
   }
 
-  void onLateSuccess() {
+  void onLateSuccess(long sentNanos) {
+    anyOrder |= outwaited.test(sentNanos);
     lateSuccess = true;
   }
 
@@ -125,6 +137,8 @@ public final class Belief {
   }
 
   void onRegistered(Message answer) {
+    // An excused late ULA stays excused until a cancel has followed it.
+    anyOrder = (anyOrder && lateSuccess) || outwaited.test(askedNanos);
     view = new View().insert(answer);
     registeredNanos = askedNanos;
     uncancelled = true;
@@ -158,6 +172,8 @@ public final class Belief {
     if (!removesMsisdn && View.hasFlag(request, Avp.DSR_FLAGS, MSISDN_WITHDRAWN)) {
       throw new Violation("SUBSCRIPTION a DSR used a feature that its MME lacks");
     }
+    // No notice is owed to an MME before it has asked for the phone.
+    anyOrder |= outwaited.test(firstAskedNanos);
     switch (request.command()) {
       case CANCEL_LOCATION -> onCancelled();
       case INSERT_SUBSCRIBER_DATA -> {

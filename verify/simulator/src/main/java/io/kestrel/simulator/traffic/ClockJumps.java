@@ -6,7 +6,9 @@ import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
 import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -15,14 +17,20 @@ import java.util.Map;
  *
  * <p>A ULR that its MME has given up may still meet a jump. So the checker keeps it until no copy
  * can be left.
+ *
+ * <p>A jump also shortens the wait for a ULA or a notice of unknown fate, which may then come out
+ * of its turn.
  */
 public final class ClockJumps {
   /** Time for a process to read its peers' clocks again. */
   private static final long MISREAD_NANOS = 400 * World.MS;
 
+  private record Jump(long atNanos, long byNanos) {}
+
   private final World world;
   private final Checker checker;
   private final Map<Long, Event.Sent> underWay = new LinkedHashMap<>();
+  private final List<Jump> jumps = new ArrayList<>();
   private boolean expected;
   private long misreadUntilNanos;
   private long misreadByNanos;
@@ -41,14 +49,32 @@ public final class ClockJumps {
     return expected;
   }
 
-  public boolean haveHappened() {
-    return misreadByNanos > 0;
-  }
-
   public void onJump(long jumpNanos) {
+    jumps.add(new Jump(world.nowNanos(), jumpNanos));
     misreadByNanos = jumpNanos + (world.nowNanos() < misreadUntilNanos ? misreadByNanos : 0);
     misreadUntilNanos = world.nowNanos() + MISREAD_NANOS;
     underWay.values().forEach(sent -> checker.allowDelay(sent, jumpNanos));
+  }
+
+  /**
+   * Whether a clock can have taken a message for dead that arrives now, and was caused no earlier
+   * than this.
+   */
+  boolean mayHaveOutwaited(long causedNanos) {
+    long nowNanos = world.nowNanos();
+    long waitNanos = Timings.DEFAULT.quietNanos();
+    long gainedNanos =
+        jumps.stream()
+            .filter(jump -> causedNanos < jump.atNanos + MISREAD_NANOS)
+            .filter(jump -> nowNanos < jump.atNanos + MISREAD_NANOS + waitNanos + jump.byNanos)
+            .mapToLong(Jump::byNanos)
+            .sum();
+    return gainedNanos > 0 && nowNanos - causedNanos + gainedNanos >= waitNanos;
+  }
+
+  /** Spares this subscriber the checker's next look at what its MMEs last heard. */
+  public void excuseOrder(int subscriber) {
+    checker.excuseOrder(subscriber);
   }
 
   void onSent(Event.Sent sent) {

@@ -6,7 +6,6 @@ import io.kestrel.check.Event;
 import io.kestrel.check.Fault;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
-import io.kestrel.check.Promise;
 import io.kestrel.check.Range;
 import io.kestrel.check.Verdict;
 import io.kestrel.node.Tuning;
@@ -20,15 +19,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /** Gives each event to the checker as it happens, and throws at the first violation. */
 public final class History {
-  /** The order of ULAs and cancels trusts the rate of clocks. */
-  private static final Set<Promise> NEED_STEADY_CLOCKS =
-      Set.of(Promise.REPLACED_IS_CANCELLED, Promise.REGISTERED_IS_NOT_CANCELLED);
-
   private final World world;
   private final int subscribers;
   private final Checker checker;
@@ -179,8 +173,7 @@ public final class History {
     if (checker.violations() > violations) {
       violations = checker.violations();
       for (Verdict verdict : checker.verdicts()) {
-        boolean excused = jumps.haveHappened() && NEED_STEADY_CLOCKS.contains(verdict.promise());
-        if (verdict.violations() > 0 && !excused) {
+        if (verdict.violations() > 0) {
           throw new Violation(verdict.promise() + " " + verdict.evidence().getFirst());
         }
       }

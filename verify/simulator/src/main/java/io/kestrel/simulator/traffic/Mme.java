@@ -79,7 +79,8 @@ public final class Mme {
   }
 
   public Belief belief(int subscriber) {
-    return beliefs.computeIfAbsent(subscriber, _ -> new Belief(removesMsisdn()));
+    return beliefs.computeIfAbsent(
+        subscriber, _ -> new Belief(removesMsisdn(), history.jumps()::mayHaveOutwaited));
   }
 
   /** Sends an AIR, and holds the vectors in place of any that it had. */
@@ -245,13 +246,14 @@ public final class Mme {
     private final long timeoutNanos;
     private final MessageWriter request;
     private final long call;
+    private final long sentNanos = world.nowNanos();
     private boolean doubted;
 
     Update(int subscriber, Visit visit, int site, long timeoutNanos) {
       this.subscriber = subscriber;
       this.timeoutNanos = timeoutNanos;
       updating.set(subscriber);
-      belief(subscriber).onUpdateSent(world.nowNanos());
+      belief(subscriber).onUpdateSent(sentNanos);
       call = history.sent(Procedure.REGISTER, subscriber, number, site);
       request =
           Messages.putFeatures(begin(Command.UPDATE_LOCATION, subscriber))
@@ -278,7 +280,7 @@ public final class Mme {
           answer -> onAnswer(answer, laterSites),
           late -> {
             if (Messages.outcome(late) == Outcome.SUCCESS) {
-              belief(subscriber).onLateSuccess();
+              belief(subscriber).onLateSuccess(sentNanos);
             }
           });
     }

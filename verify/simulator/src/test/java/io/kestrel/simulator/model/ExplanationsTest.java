@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.protocol.Profile;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,19 @@ class ExplanationsTest {
     assertThat(answers(ATTACH, Step.DONE, LATER_NANOS)).isTrue();
     assertThat(mayOweNoAlert(LATER_NANOS)).isTrue();
     assertThat(model.alerted(2, LATER_NANOS)).isTrue();
+  }
+
+  @Test
+  void aReportIsDoubtedUntilTheLatestNewsIsOld() {
+    Step report = new Step.Report(0, 2, DeliveryCause.ABSENT, false);
+    String believed = ABSENT + " registered";
+    for (int round = 0; round < 3; round++) {
+      assertThat(answers(ATTACH, Step.DONE, round * LATER_NANOS)).isTrue();
+    }
+    assertThat(answers(report, Step.DONE, 3 * LATER_NANOS)).isTrue();
+    assertThat(mayBeUnreachable(3 * LATER_NANOS)).isFalse();
+    assertThat(answers(report, Step.DONE, 4 * LATER_NANOS)).isTrue();
+    assertThat(answers(ASK, believed, 4 * LATER_NANOS)).isTrue();
   }
 
   @Test
@@ -110,6 +124,10 @@ class ExplanationsTest {
 
   private static Profile profile(int version) {
     return new Profile("gold", 1000 + version, 1000, 0, true, true, 0, Profile.DEFAULT.apns());
+  }
+
+  private boolean mayBeUnreachable(long nanos) {
+    return model.mayBe(account -> account.waiting().notReachable(), nanos);
   }
 
   private boolean mayOweNoAlert(long nanos) {
