@@ -6,11 +6,11 @@
 
 **Cause.** The reader trusted the bad frame's length to find what lay behind it. A length that had grown spanned the rest of the log.
 
-**Fix.** It first tries every length, and looks there for an authentic frame with the next index. A torn last frame still sets nothing aside.
+**Fix.** It looks for a later batch's frame at every place behind the bad one. A torn last frame still sets nothing aside. At first it knew such a frame only by opening it under the next index,
+which missed two damaged frames in a row. It now [goes by the shape](bug-early-rebuild-hides-a-waiver.md).
 
-**Left.** If the next frame is damaged too, and the false length spans all the rest, it still looks torn.
-The lead also said that a waiver is then accepted. A waiver does not look at files that were set aside, so this fix does not change that: it keeps the data.
+**Left.** The lead also said that a waiver is then accepted. A waiver does not look at files that were set aside, so this fix does not change that: it keeps the data.
 
-**Cost.** One pass over 8 KiB for each shard at a start.
+**Cost.** One pass over the rest of the last segment for each shard at a start, which is up to 256 KiB of zeros.
 
 **Tests.** `AsideTest.noFlippedBitInALengthHidesTheFramesBehindIt` failed before. `aTornLastFrameSetsNothingAside` is its control.

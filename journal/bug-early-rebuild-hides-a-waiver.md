@@ -16,8 +16,9 @@ A walk needs one other site that has recovered, or the site that is left could r
 
 An independent tester then repeated 40 SQNs with two damaged disks, which looked like reboots. A disk that the witness catches, or that is damaged before its last log segment, now counts like an empty one, and its lane notes that until it has recovered.
 
-**Still open.** A third tester rebooted both machines as well, and the 40 SQNs repeated again. We had thought that the checksum caught the earlier case, but it was the witness. With none, a bad frame in the last segment
-looks like a write that the power cut tore. No fix was tried, and one is left: count a bad frame that has more behind it as damage. A power cut can leave that too, so each such cut at two sites would add 2^24, unless whole later batches are looked for.
+**Fix for damage across a reboot.** A third tester rebooted both machines as well, and the 40 SQNs repeated again. We had thought that the checksum caught the earlier case, but it was the witness. With none, a bad frame in the last segment
+looked like a write that the power cut tore. But each batch is synced before the next is written, so a frame of a later batch behind the bad one proves damage, and `Tail` looks for one. One such disk of the two is enough.
+The repair removes the evidence, so the witness keeps the verdict until the lane's note is on disk.
 
 **What failed.**
 
@@ -25,6 +26,8 @@ looks like a write that the power cut tore. No fix was tried, and one is left: c
   lost disk it waived its own site, and the old node stopped for good with a sound disk. And both empty sites could step, which a restore's jump does not pass. It was undone.
 - A step by only the first of the two fails on paper: if that one stalls, the other recovers without it, and the first then sees no empty disk.
 - Knowing a covered recovery by its generation alone jumped twice in the simulator, when the nodes restarted meanwhile. It now counts as covered until its own entry is in the log.
+- On paper, counting all that lies behind a bad frame as damage. A power cut that writes a batch's sectors out of order leaves that too, and would have cost 2^24.
+- Counting a bad last frame with no run of zeros as damage was written and taken out. A tear of a few bytes looks the same, and `StoreCrashTest` demands that no crash counts as damage.
 
 **Cost.**
 
@@ -34,7 +37,8 @@ looks like a write that the power cut tore. No fix was tried, and one is left: c
 - A walk is refused for the moment in which no other site in reach has recovered.
 
 **Tests.** `LostHistoryTest`: the waiver, two empty disks, an empty one beside an old image, two that the witness catches, each under stalls and restarts, and the walk. `PartitionMachineTest.recoveriesThatOverlapJumpOnceEvenAcrossASnapshotAndARestart`.
-`twoOldImagesCountAsAWaiver` and `soDoTwoLogsThatAreDamagedAcrossAReboot` are expected to fail.
+`twoLogsThatAreDamagedAcrossARebootCountAsAWaiver` and `TailTest` cover the reboot. `twoOldImagesCountAsAWaiver` is expected to fail.
 
 **Two old images have no fix, by this proof.** Two sites boot from old images, and the third had missed what came after those. Every disk and memory is then as after a power cut at the two, at the moment of the images.
 Passing what they may have committed would add 2^24 at each such power cut, and 16 of those would take idle cards out of range, where 960 reboots are promised.
+The same goes for two logs that have each lost only their end, or have damage only in their last batch: a power cut just before that write leaves the same.

@@ -82,11 +82,6 @@ final class FrameCipher {
     }
   }
 
-  /** Makes the frame of this index the next. Only for reading, since a nonce seals only once. */
-  void seek(long frame) {
-    index = frame;
-  }
-
   private void start(int mode, int word) throws GeneralSecurityException {
     nonce.putLong(0, index++).putInt(Long.BYTES, word);
     cipher.init(mode, key, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce.array()));

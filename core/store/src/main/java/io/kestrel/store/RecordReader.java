@@ -19,7 +19,6 @@ final class RecordReader implements Closeable {
   private int start;
   private int end;
   private byte[] plain = new byte[0];
-  private long frames;
   private boolean whole;
 
   RecordReader(Folder folder, StoredFile file) throws IOException {
@@ -45,7 +44,6 @@ final class RecordReader implements Closeable {
       }
       start += length + FrameCipher.OVERHEAD_BYTES;
       size += length;
-      frames++;
       if (FrameCipher.kind(word) == FrameCipher.RECORD_ENDS) {
         return new Decoder(plain, 0, size);
       }
@@ -54,44 +52,12 @@ final class RecordReader implements Closeable {
     return null;
   }
 
-  /**
-   * Whether anything but zeros follows the frame at which {@link #next} has stopped. That frame is
-   * then more likely damaged than torn.
-   */
-  boolean hasMoreBehind() throws IOException {
-    if (findsFollowingFrame()) {
-      return true;
-    }
-    if (fill(Integer.BYTES)) {
-      int length = FrameCipher.length(LittleEndian.getInt(sealed, start));
-      int frameBytes = length > FrameCipher.MAX_LENGTH ? 0 : length + FrameCipher.OVERHEAD_BYTES;
-      start = fill(frameBytes) ? start + frameBytes : end;
-    }
-    for (; fill(1); start++) {
-      if (sealed[start] != 0) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** The bad frame's length may be what is damaged, so this tries every length. */
-  private boolean findsFollowingFrame() throws IOException {
-    int longest = FrameCipher.MAX_LENGTH + FrameCipher.OVERHEAD_BYTES;
-    fill(2 * longest);
-    byte[] scratch = new byte[FrameCipher.MAX_LENGTH];
-    int last = Math.min(start + longest, end - FrameCipher.OVERHEAD_BYTES);
-    for (int at = start + FrameCipher.OVERHEAD_BYTES; at <= last; at++) {
-      int word = LittleEndian.getInt(sealed, at);
-      int room = Math.min(FrameCipher.MAX_LENGTH, end - at - FrameCipher.OVERHEAD_BYTES);
-      if (FrameCipher.kind(word) != 0 && FrameCipher.length(word) <= room) {
-        cipher.seek(frames + 1);
-        if (cipher.open(word, sealed, at + Integer.BYTES, scratch, 0)) {
-          return true;
-        }
-      }
-    }
-    return false;
+  /** Judges all from the frame at which {@link #next} has stopped. */
+  Tail tail() throws IOException {
+    byte[] unread = in.readNBytes(Tail.MAX_BYTES);
+    byte[] rest = Arrays.copyOfRange(sealed, start, end + unread.length);
+    System.arraycopy(unread, 0, rest, end - start, unread.length);
+    return Tail.of(rest);
   }
 
   /** Whether the mark of {@link RecordWriter#end} has been read. */

@@ -19,7 +19,7 @@ final class Scan {
   private final List<StoredFile> segments;
   private final List<StoredFile> snapshots;
   private long lastValid;
-  private boolean tailCut;
+  private Tail tail = Tail.END;
 
   /** Reads every header, so that a wrong key or version is found before anything is replayed. */
   Scan(Folder folder, Keyring keys) throws IOException {
@@ -58,6 +58,15 @@ final class Scan {
   boolean isVouchedBy(Witness witness) {
     long id = witness.get(Slot.ID);
     if (id == 0) {
+      if (tail == Tail.DAMAGED) {
+        damage.add("the log is damaged after batch " + lastValid);
+      }
+      return false;
+    }
+    if (id == Witness.DAMAGED) {
+      if (damage.isEmpty()) {
+        damage.add("the last start found damage");
+      }
       return false;
     }
     if (identity != id) {
@@ -88,7 +97,7 @@ final class Scan {
    * Whether the last segment goes on behind a bad frame. Only a witness can tell if that counted.
    */
   boolean isTailCut() {
-    return tailCut;
+    return tail != Tail.END;
   }
 
   List<StoredFile> segments() {
@@ -182,7 +191,7 @@ final class Scan {
       while (lastValid < last && (records = reader.next()) != null) {
         replay.batch(++lastValid, records);
       }
-      tailCut = last == Long.MAX_VALUE && reader.hasMoreBehind();
+      tail = last == Long.MAX_VALUE ? reader.tail() : Tail.END;
     }
   }
 }

@@ -70,7 +70,7 @@ public final class Store {
       boolean vouched = scan.isVouchedBy(witness);
       if (!vouched) {
         // First, because the repairs below remove the evidence.
-        witness.set(Slot.ID, 0);
+        witness.set(Slot.ID, scan.damage().isEmpty() ? 0 : Witness.DAMAGED);
       }
       boolean discards =
           !scan.damage().isEmpty() || (!vouched && (scan.isTailCut() || replay.hasDiscarded()));

@@ -21,6 +21,9 @@ public interface Witness {
     SEGMENT
   }
 
+  /** Stands for the id from a repair until the log has a note of the damage. Real ids are odd. */
+  long DAMAGED = 2;
+
   /** Two for each partition that a cluster can have. */
   int NOTES = 2 * 4096;
 

@@ -127,11 +127,7 @@ class LostHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "they look like torn writes: journal/bug-early-rebuild-hides-a-waiver.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("the SEQ after the loss")
-  void soDoTwoLogsThatAreDamagedAcrossAReboot() {
+  void twoLogsThatAreDamagedAcrossARebootCountAsAWaiver() {
     tell(s -> {
       s.run(500);
       var oldA = s.node(A).copyDisks();
