@@ -75,6 +75,16 @@ class MessageWaitingTrapsTest {
     });
   }
 
+  @Test
+  void aPhoneThatIsReportedAbsentIsNotCalledDeregistered() {
+    tell(s -> {
+      registerLongAgo(s);
+      s.succeed(s.clients.centre().reportAbsent(ALICE, B));
+      assertThat(send(s, Unchecked.srr(ALICE))).startsWith("e5550").endsWith(" registered");
+      s.succeed(s.first.notifyReadyForSm(ALICE, A, false));
+    });
+  }
+
   /** So long ago that the registration refuses no retransmission. */
   private static void registerLongAgo(Story s) {
     s.succeed(s.first.register(ALICE, A));
