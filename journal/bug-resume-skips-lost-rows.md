@@ -1,6 +1,6 @@
 # After a restore, `--resume` skipped the rows that were lost
 
-**Fixed, but for a second waiver of other partitions.**
+**Fixed.**
 
 **Found by** an independent tester of the operator's tools, on real processes.
 
@@ -10,9 +10,9 @@
 
 **Fix.** The note has the options that decide what becomes of a row, the id of the master key, and the total surcharge, which each restore and waiver raises. `--resume` is refused if any differs.
 
-**Still open.** A tester of data, a model, saw in the code that the surcharge is the highest of any partition. A waiver of only some partitions goes unseen if others have had more waivers.
-Before a played node that lost one partition's rows, `--resume` exited 0 with "20 added", and 16 were stored. It was not run on real processes, and no fix was tried. The API could give the sum over all partitions.
+**A second waiver.** A tester of data, a model, saw in the code that the surcharge was the highest of any partition. A waiver of only some partitions went unseen if others had had more waivers.
+Before a played node that lost one partition's rows, `--resume` exited 0 with "20 added", and 16 were stored. That was not run on real processes. The note now has the sum over all partitions, from `GET /v1/surcharge/partitions`. No partition's total falls, so any rise shows in it.
 
 **Cost.** Two more calls at an import's start. An import starts afresh after a change of master key, or if an earlier release wrote its note.
 
-**Test.** `OperatorTest.anImportNamesBadLinesResumesAndUndoesNothing`, which now takes its note from a real import. `DisturbedImportTest.aResumeSkipsNoRowThatASecondWaiverLostInAnotherPartition` is expected to fail.
+**Test.** `OperatorTest.anImportNamesBadLinesResumesAndUndoesNothing`, which now takes its note from a real import. `DisturbedImportTest.aResumeSkipsNoRowThatASecondWaiverLostInAnotherPartition` failed without the sum.

@@ -1,6 +1,6 @@
 # An update from srsRAN or Open5GS lifted a ban on roaming
 
-**Fixed, but for a ban that is set while the import runs.**
+**Fixed.**
 
 **Found by** an independent tester of the operator's tools, who saw it once on real processes.
 
@@ -23,9 +23,17 @@ Laying the row's fields over the stored profile would refuse nothing. It would m
 
 Leaving fields out broke two more things, which the same tester found. `--show` printed the defaults for them, and now prints `as-stored`. The rows of a new IMSI did not count as earlier ones, and now do.
 
-**Still open.** The question and the write are two steps. If a row does change the profile, a ban that is set between them is lost. If it does not, a subscriber that is deleted between them is added again with `default` and no address. Rows are read in batches, so `--rate` widens the gap.
-No fix was tried, and one is left: a bulk row would have to name the version that was read.
+**The gap between the question and the write.** A row that changed the profile still lifted a ban that was set in between. One that did not added a deleted subscriber again, on `default`. Rows are read in batches, so `--rate` widened the gap.
+Each row now carries `ifStored`: that the subscriber existed, and the profile and addresses that it may replace. The agent holds that against the very version on which it writes, and refuses the row otherwise.
+That also covers a subscriber that is added in between. The profiles are read again for each batch, with the same patience as the rows: a busy cluster had ended the import at that call.
 
-**Cost.** One more read of each row, for an update in these two formats. Such a subscriber's service must be changed by `csv` or `--profile`.
+Two other ways lost on paper. The version as the condition fails for a row whose answer was lost, for a second row of one IMSI, and after a change of any other field.
+Judging in the agent would put the formats into the API, and a row's profile must be made before the row is sent.
 
-**Test.** `ProvisioningTest.anUpdateResetsNothingForWhichItsFormatHasNoPlace`. It failed without the fix, as did a test in `DisturbedImportTest` for each fault of the table. `DisturbedImportTest.anUpdateLiftsNoBanOnRoamingThatIsSetAfterItsRead` is expected to fail.
+A profile that is itself edited after a batch's read is not looked at again. A row may then move a subscriber off it, as it would have just before the edit.
+
+**Cost.** One more read of each row, and one of the profiles for each 10,000, for an update in these two formats. Such a subscriber's service must be changed by `csv` or `--profile`. A row that meets a change is refused, and the import exits 1.
+The tester's script wanted the deleted subscriber back with the row's profile. It now stops at the 404, since the deletion stands.
+
+**Test.** `ProvisioningTest.anUpdateResetsNothingForWhichItsFormatHasNoPlace`. It failed without the fix, as did a test in `DisturbedImportTest` for each fault of the table.
+So did `anUpdateLiftsNoBanOnRoamingThatIsSetAfterItsRead` and five more there, for the gap. `WritesTest.norIsThatOfARow` has the condition's bad uses.

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param staticAddresses for each APN name, an IP address, or an IPv4 and an IPv6 one with a comma
  *     between
  * @param line in a bulk load, the number to report in place of the line's own
+ * @param ifStored in a bulk merge, what the row relies on
  */
 @JsonIgnoreProperties({"version", "state"})
 public record SubscriberWrite(
@@ -40,9 +41,25 @@ public record SubscriberWrite(
     @Nullable String profile,
     @Nullable Boolean barred,
     @Nullable Map<String, String> staticAddresses,
-    @Nullable Long line) {
+    @Nullable Long line,
+    @Nullable IfStored ifStored) {
   private static final int DEFAULT_AMF = 0x8000;
   private static final int MAX_STATIC_ADDRESSES = 16;
+
+  public SubscriberWrite(
+      @Nullable String imsi,
+      @Nullable String msisdn,
+      @Nullable String k,
+      @Nullable String op,
+      @Nullable String opc,
+      @Nullable String amf,
+      @Nullable Long sqn,
+      @Nullable String profile,
+      @Nullable Boolean barred,
+      @Nullable Map<String, String> staticAddresses,
+      @Nullable Long line) {
+    this(imsi, msisdn, k, op, opc, amf, sqn, profile, barred, staticAddresses, line, null);
+  }
 
   /** A subscriber on the default profile. */
   public static SubscriberWrite of(
@@ -119,6 +136,14 @@ public record SubscriberWrite(
     return addresses(requireNonNullElse(staticAddresses, Map.of()));
   }
 
+  /** For a route that would not look at a condition. */
+  public SubscriberWrite unconditional() {
+    if (ifStored != null) {
+      throw ApiException.invalid("only a row of a bulk merge takes ifStored");
+    }
+    return this;
+  }
+
   /** Keeps the keys out of logs. */
   @Override
   public String toString() {
@@ -144,7 +169,7 @@ public record SubscriberWrite(
     return ByteBuffer.allocate(Subscriber.KEYS_BYTES).put(key).put(given).array();
   }
 
-  private static List<StaticAddress> addresses(Map<String, String> byApn) {
+  static List<StaticAddress> addresses(Map<String, String> byApn) {
     Fields.inRange("the number of staticAddresses", byApn.size(), 0, MAX_STATIC_ADDRESSES);
     List<StaticAddress> addresses = new ArrayList<>();
     new TreeMap<>(byApn)

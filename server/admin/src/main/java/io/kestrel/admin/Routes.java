@@ -128,6 +128,7 @@ final class Routes {
 
     var surcharge = new SurchargeRoutes(cluster);
     http.get("/v1/surcharge", surcharge::get);
+    http.get("/v1/surcharge/partitions", surcharge::getEach);
     http.post("/v1/surcharge", surcharge::raise);
     http.delete("/v1/surcharge", surcharge::end);
 

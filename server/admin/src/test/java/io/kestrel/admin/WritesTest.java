@@ -96,6 +96,24 @@ class WritesTest {
         .noneMatch(one -> one instanceof Provision.Put || one instanceof Provision.PutProfile);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "PUT | " + ALICE + " | {} | only a row of a bulk merge",
+        "PATCH | " + ALICE + " | {} | only a row of a bulk merge",
+        "POST | " + BULK + "?existing=replace | {} | only a row of a bulk merge",
+        "POST | " + BULK + " | {'exists': false} | in ifStored",
+        "POST | " + BULK + " | {'staticAddresses': [{'internet': 'x'}]} | in ifStored",
+        "POST | " + BULK + " | {'profiles': ['silver']} | got the profile 'default'"
+      })
+  void norIsThatOfARow(String method, String path, String condition, String error) {
+    String body = row(IMSI, "'profile': 'gold', 'ifStored': " + condition);
+    assertThat(send(method, path, body).join().body()).contains(error);
+    assertThat(node.served).noneMatch(Provision.Put.class::isInstance);
+  }
+
   @Test
   void aTombstoneTakesNoSqnThatAPatchWouldRefuse() {
     assertThat(status("PUT", ALICE + "/tombstone", "{'sqn': 281474976710655}")).isEqualTo(400);

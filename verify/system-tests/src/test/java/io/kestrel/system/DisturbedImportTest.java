@@ -8,6 +8,7 @@ import io.kestrel.operator.transfer.ImportCommand;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -24,10 +25,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
-/** The cluster changes under an import. Each open bug has a control with the same steps. */
+/** The cluster changes under an import. */
 @Timeout(60)
 class DisturbedImportTest {
   private static final String KEY = "3".repeat(32);
@@ -63,9 +63,6 @@ class DisturbedImportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the highest surcharge stays the same: journal/bug-resume-skips-lost-rows.md",
-      withExceptions = AssertionError.class)
   void aResumeSkipsNoRowThatASecondWaiverLostInAnotherPartition() throws IOException {
     cluster.waive(0);
     Path file = interruptedImport();
@@ -84,13 +81,67 @@ class DisturbedImportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it reads, and then writes: journal/bug-update-resets-what-its-format-lacks.md",
-      withExceptions = AssertionError.class)
   void anUpdateLiftsNoBanOnRoamingThatIsSetAfterItsRead() throws IOException {
     putOn("default");
     banRoamingAfterTheNextRead();
     assertThat(updateToQci7()).as(printed::toString).isEqualTo("home");
+  }
+
+  @Test
+  void norOneOnASubscriberThatIsAddedAfterItsRead() throws IOException {
+    banRoamingAfterTheNextRead();
+    assertThat(updateToQci7()).as(printed::toString).isEqualTo("home");
+    assertThat(printed.toString()).contains("got the profile 'home'", "1 refused");
+  }
+
+  @Test
+  void norDoesALaterRowForTheSameImsi() throws IOException {
+    putOn("default");
+    banRoamingAfterTheNextRead();
+    assertThat(updateTo(7, 9)).as(printed::toString).isEqualTo("home");
+  }
+
+  @Test
+  void anUpdateAddsNobodyWhoIsDeletedAfterItsRead() throws IOException {
+    putOn("srsran-qci7");
+    afterTheNextRead(cluster.subscribers::clear);
+    assertThat(runUpdate(row(IMSI, 7))).isOne();
+    assertThat(cluster.subscribers).as(printed::toString).isEmpty();
+  }
+
+  @Test
+  void anUpdateDropsNoAddressThatIsGivenAfterItsRead() throws IOException {
+    putOn("default");
+    var address = new StaticAddress("internet", "2001:db8::1");
+    afterTheNextRead(() -> putOn("default", address));
+    runUpdate(row(IMSI, 9).replace("dynamic", "10.0.0.1"));
+    assertThat(stored().staticAddresses()).as(printed::toString).containsExactly(address);
+  }
+
+  @Test
+  void theLastOfManyAddressesWins() throws IOException {
+    putOn("default");
+    String rows =
+        IntStream.rangeClosed(1, 30)
+            .mapToObj(i -> row(IMSI, 9).replace("dynamic", "10.0.0." + i))
+            .collect(Collectors.joining());
+    assertThat(runUpdate(rows)).as(printed::toString).isZero();
+    assertThat(stored().staticAddresses())
+        .containsExactly(new StaticAddress("internet", "10.0.0.30"));
+  }
+
+  @Test
+  void aChangeOfAnotherFieldRefusesNoRow() throws IOException {
+    putOn("default");
+    afterTheNextRead(() -> putOn("default"));
+    assertThat(updateToQci7()).as(printed::toString).isEqualTo("srsran-qci7");
+  }
+
+  @Test
+  void anUpdateWaitsForBusyProfilesToo() throws IOException {
+    putOn("default");
+    afterTheNextRead(() -> cluster.refusedProfileReads.set(12));
+    assertThat(updateToQci7()).as(printed::toString).isEqualTo("srsran-qci7");
   }
 
   @Test
@@ -143,11 +194,15 @@ class DisturbedImportTest {
   }
 
   private void banRoamingAfterTheNextRead() {
+    afterTheNextRead(() -> putOn("home"));
+  }
+
+  private void afterTheNextRead(Runnable change) {
     cluster.afterAnswer =
         request -> {
           if (request instanceof Provision.Get) {
             cluster.afterAnswer = _ -> {};
-            putOn("home");
+            change.run();
           }
         };
   }
@@ -175,9 +230,10 @@ class DisturbedImportTest {
     return file;
   }
 
-  private void putOn(String profile) {
+  private void putOn(String profile, StaticAddress... addresses) {
     long imsi = Digits.pack(IMSI);
-    cluster.store(new Subscriber(imsi, Digits.NONE, new byte[32], 0, 1, profile, false, List.of()));
+    cluster.store(
+        new Subscriber(imsi, Digits.NONE, new byte[32], 0, 1, profile, false, List.of(addresses)));
   }
 
   private String updateToQci7() throws IOException {
@@ -194,8 +250,16 @@ class DisturbedImportTest {
   }
 
   private String update(String rows) throws IOException {
-    run(Files.writeString(work.resolve("user_db.csv"), rows), "--update", "--format=srsran");
-    return requireNonNull(cluster.subscribers.get(Digits.pack(IMSI))).subscriber().profile();
+    runUpdate(rows);
+    return stored().profile();
+  }
+
+  private int runUpdate(String rows) throws IOException {
+    return run(Files.writeString(work.resolve("user_db.csv"), rows), "--update", "--format=srsran");
+  }
+
+  private Subscriber stored() {
+    return requireNonNull(cluster.subscribers.get(Digits.pack(IMSI))).subscriber();
   }
 
   private int run(Path file, String... options) throws IOException {

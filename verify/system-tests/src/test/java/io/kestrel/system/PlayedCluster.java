@@ -58,6 +58,8 @@ final class PlayedCluster implements AutoCloseable {
   /** How many more reads are answered as busy. */
   final AtomicInteger refusedReads = new AtomicInteger();
 
+  final AtomicInteger refusedProfileReads = new AtomicInteger();
+
   /** Runs on the client's thread, once a request has been answered. */
   volatile Consumer<Request> afterAnswer = _ -> {};
 
@@ -124,6 +126,8 @@ final class PlayedCluster implements AutoCloseable {
           new Answer.Status(List.of(), List.of(new Counter("master_key_id", 1)), List.of());
       case Maintenance.GetSurcharge(int partition) ->
           new Answer.Surcharged(surcharges.getOrDefault(partition, Surcharge.NONE));
+      case Provision.GetProfiles _ when refusedProfileReads.getAndDecrement() > 0 ->
+          Refusal.BUSY.answer();
       case Provision.GetProfiles _ -> new Answer.Profiles(List.copyOf(profiles.values()));
       case Request.FindNumber find ->
           claims.getOrDefault(find.msisdn(), new Answer.Claim(Digits.NONE, 0));

@@ -241,9 +241,14 @@ public final class ImportCommand extends ApiCommand {
         .toString();
   }
 
-  /** Each restore and waiver raises the total surcharge, and may have lost rows. */
+  /**
+   * Each restore and waiver raises the total surcharge of the partitions whose rows it may lose.
+   */
   private static String lifeOf(AdminClient api) {
-    long surcharge = api.call("GET", "/v1/surcharge", null, Surcharge.class).totalSeqs();
+    long surcharge =
+        Arrays.stream(api.call("GET", "/v1/surcharge/partitions", null, Surcharge[].class))
+            .mapToLong(Surcharge::totalSeqs)
+            .sum();
     return LedgerOption.masterKeyId(api.status()) + " " + surcharge;
   }
 

@@ -1,10 +1,12 @@
 package io.kestrel.operator.transfer;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.BulkResult;
+import io.kestrel.api.IfStored;
 import io.kestrel.api.ProfileSpec;
 import io.kestrel.api.RowStanding;
 import io.kestrel.api.SubscriberWrite;
@@ -18,18 +20,22 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of an update in a format that has only part of a subscriber's service, and so would
  * reset the rest. A stored profile stays if the row says of it all that the format can. Otherwise
  * it is replaced only if the format holds all of it. The same goes for the addresses.
+ *
+ * <p>A row is judged long before it is stored, so it names what it was judged against.
  */
 final class KeptService implements RowReader {
   /** As long as a bulk load waits for a busy cluster, less the last question's own time. */
@@ -38,6 +44,26 @@ final class KeptService implements RowReader {
   /** A row is stored by the time that this many later ones have been judged. */
   private static final int MAX_UNDER_WAY = BulkResult.MAX_ERRORS + 2 * RowStanding.MAX_ROWS;
 
+  /** A row fails its condition if about as many before it, for one IMSI, were all refused. */
+  private static final int MAX_VALUES = 8;
+
+  /**
+   * What the earlier rows for an IMSI set, any of which may be stored when the next one arrives.
+   */
+  private record Earlier(List<String> profiles, List<Map<String, String>> addresses) {
+    static final Earlier NONE = new Earlier(List.of(), List.of());
+
+    Earlier and(@Nullable String profile, @Nullable Map<String, String> byApn) {
+      return new Earlier(with(profiles, profile), with(addresses, byApn));
+    }
+
+    private static <T> List<T> with(List<T> values, @Nullable T value) {
+      return value == null
+          ? values
+          : Stream.concat(Stream.of(value), values.stream()).distinct().limit(MAX_VALUES).toList();
+    }
+  }
+
   private final RowReader rows;
   private final AdminClient api;
   private final Format format;
@@ -45,13 +71,14 @@ final class KeptService implements RowReader {
   /** False where the operator names the profile. */
   private final boolean derivesProfiles;
 
+  /** As read after the batch's subscribers. */
   private final Map<String, Profile> profiles = new HashMap<>();
 
   /** By profile, for subscribers with no address. */
   private final Map<String, FormatView> views = new HashMap<>();
 
   /** The latest IMSIs whose rows set a profile or addresses. */
-  private final SequencedSet<String> replaced = new LinkedHashSet<>();
+  private final SequencedMap<String, Earlier> replaced = new LinkedHashMap<>();
 
   private final Queue<Row> ready = new ArrayDeque<>();
 
@@ -94,29 +121,35 @@ final class KeptService implements RowReader {
 
   private void judge(List<Row> batch) throws IOException {
     List<SubscriberWrite> writes = Row.writesOf(batch);
-    Iterator<RowStanding> standings =
-        (writes.isEmpty() ? List.<RowStanding>of() : check(writes)).iterator();
+    List<RowStanding> found = writes.isEmpty() ? List.of() : patiently(() -> api.check(writes));
+    if (found.stream().anyMatch(standing -> standing.stored() != null)) {
+      readProfiles();
+    }
+    Iterator<RowStanding> standings = found.iterator();
     for (Row row : batch) {
-      SubscriberWrite stored = row instanceof Row.Good ? standings.next().stored() : null;
-      if (stored == null && row instanceof Row.Good added) {
-        noteReplaced(added.write());
+      if (row instanceof Row.Good good) {
+        SubscriberWrite stored = standings.next().stored();
+        ready.add(stored == null ? pass(good, null, false, false) : judge(good, stored));
+      } else {
+        ready.add(row);
       }
-      ready.add(stored == null ? row : judge((Row.Good) row, stored));
     }
   }
 
-  private void noteReplaced(SubscriberWrite write) {
-    replaced.addLast(write.imsi());
-    if (replaced.size() > MAX_UNDER_WAY) {
-      replaced.removeFirst();
+  private void readProfiles() {
+    profiles.clear();
+    views.clear();
+    for (ProfileSpec spec : patiently(api::profiles).profiles()) {
+      String name = requireNonNull(spec.name());
+      profiles.put(name, spec.toNamed(name));
     }
   }
 
-  private List<RowStanding> check(List<SubscriberWrite> writes) {
+  private static <T> T patiently(Supplier<T> question) {
     long beganNanos = System.nanoTime();
     while (true) {
       try {
-        return api.check(writes);
+        return question.get();
       } catch (ApiException e) {
         if (e.status() != ApiException.UNAVAILABLE
             || System.nanoTime() - beganNanos > PATIENCE.toNanos()) {
@@ -129,7 +162,11 @@ final class KeptService implements RowReader {
 
   private Row judge(Row.Good row, SubscriberWrite stored) throws IOException {
     SubscriberWrite w = row.write();
-    FormatView view = viewOf(stored);
+    Profile profile = profiles.get(stored.profile());
+    if (profile == null) {
+      return new Row.Bad(row.line(), "the subscriber's profile was deleted as it was read");
+    }
+    FormatView view = viewOf(profile, stored);
     boolean keepsProfile =
         derivesProfiles
             && w.profile() != null
@@ -146,15 +183,29 @@ final class KeptService implements RowReader {
         && !view.addresses().equals(stored.addresses())) {
       return refusal(row, "it has static addresses", "use csv");
     }
-    // What stays is left out, so that it undoes no change since the read. After another row for
-    // this IMSI it is written out, so that the last one wins.
-    boolean follows = replaced.contains(w.imsi());
-    if ((w.profile() != null && !keepsProfile)
-        || (w.staticAddresses() != null && !keepsAddresses)) {
-      noteReplaced(w);
-    }
-    return new Row.Good(
-        row.line(),
+    return pass(row, stored, keepsProfile, keepsAddresses);
+  }
+
+  private Row pass(
+      Row.Good row,
+      @Nullable SubscriberWrite stored,
+      boolean keepsProfile,
+      boolean keepsAddresses) {
+    SubscriberWrite w = row.write();
+    Earlier earlier = replaced.getOrDefault(w.imsi(), Earlier.NONE);
+    // What stays is left out, so that it undoes no change since the read. After a row that set it,
+    // it is written out, so that the last one wins.
+    String profile =
+        !keepsProfile
+            ? w.profile()
+            : earlier.profiles.isEmpty() ? null : requireNonNull(stored).profile();
+    Map<String, String> addresses =
+        !keepsAddresses
+            ? w.staticAddresses()
+            : earlier.addresses.isEmpty() ? null : requireNonNull(stored).staticAddresses();
+    Earlier known =
+        stored == null ? earlier : earlier.and(stored.profile(), stored.staticAddresses());
+    var write =
         new SubscriberWrite(
             w.imsi(),
             w.msisdn(),
@@ -163,12 +214,28 @@ final class KeptService implements RowReader {
             w.opc(),
             w.amf(),
             w.sqn(),
-            !keepsProfile ? w.profile() : follows ? stored.profile() : null,
+            profile,
             w.barred(),
-            !keepsAddresses ? w.staticAddresses() : follows ? stored.staticAddresses() : null,
-            w.line()),
-        keepsProfile ? null : row.profile(),
-        row.notes());
+            addresses,
+            w.line(),
+            new IfStored(
+                stored == null ? null : true,
+                profile == null || !derivesProfiles ? null : known.profiles,
+                addresses == null ? null : known.addresses));
+    if (stored == null || profile != null || addresses != null) {
+      // A row that adds the subscriber sets what it leaves out, too.
+      replaced.putLast(
+          w.imsi(),
+          stored == null
+              ? earlier.and(
+                  requireNonNullElse(profile, Profile.DEFAULT.name()),
+                  requireNonNullElse(addresses, Map.of()))
+              : earlier.and(profile, addresses));
+      if (replaced.size() > MAX_UNDER_WAY) {
+        replaced.pollFirstEntry();
+      }
+    }
+    return new Row.Good(row.line(), write, keepsProfile ? null : row.profile(), row.notes());
   }
 
   private static Row refusal(Row row, String held, String remedy) {
@@ -178,19 +245,14 @@ final class KeptService implements RowReader {
             .formatted(held, remedy));
   }
 
-  private FormatView viewOf(SubscriberWrite stored) throws IOException {
-    String name = requireNonNull(stored.profile());
-    Profile profile =
-        profiles.computeIfAbsent(
-            name,
-            _ -> api.call("GET", ProfileSpec.path(name), null, ProfileSpec.class).toNamed(name));
+  private FormatView viewOf(Profile profile, SubscriberWrite stored) throws IOException {
     if (!stored.addresses().isEmpty()) {
       return FormatView.of(format, profile, stored.staticAddresses());
     }
-    FormatView view = views.get(name);
+    FormatView view = views.get(profile.name());
     if (view == null) {
       view = FormatView.of(format, profile, Map.of());
-      views.put(name, view);
+      views.put(profile.name(), view);
     }
     return view;
   }

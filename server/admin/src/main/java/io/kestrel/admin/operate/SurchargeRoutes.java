@@ -12,6 +12,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Surcharge;
+import java.util.List;
 import java.util.function.IntFunction;
 
 /** Shows, raises and ends the {@link Surcharge}, of which each partition has its own. */
@@ -28,6 +29,10 @@ public final class SurchargeRoutes {
     http.json(highest());
   }
 
+  public void getEach(Context http) {
+    http.json(each());
+  }
+
   /** A cluster that is not open yet has issued nothing, so what it holds has come back early. */
   public void raise(Context http) {
     Surcharge least = Bodies.parse(http, Surcharge.class);
@@ -42,9 +47,13 @@ public final class SurchargeRoutes {
   }
 
   Surcharge highest() {
+    return each().stream().reduce(Surcharge.NONE, Surcharge::max);
+  }
+
+  private List<Surcharge> each() {
     return cluster.askEveryPartition(Maintenance.GetSurcharge::new).stream()
         .map(answer -> Refusals.expect(answer, Answer.Surcharged.class).surcharge())
-        .reduce(Surcharge.NONE, Surcharge::max);
+        .toList();
   }
 
   private void change(Context http, IntFunction<Request> change) {

@@ -112,7 +112,7 @@ public final class BulkRoute {
               row =
                   existing == Existing.MERGE
                       ? Json.parseWithoutNulls(bytes, offset, length, SubscriberWrite.class)
-                      : Json.parse(bytes, offset, length, SubscriberWrite.class);
+                      : Json.parse(bytes, offset, length, SubscriberWrite.class).unconditional();
               line = requireNonNullElse(row.line(), number);
               subscriber = row.toSubscriber(Fields.imsi(row.imsi()));
             } catch (ApiException e) {

@@ -188,6 +188,21 @@ final class BulkWrites {
       }
     }
 
+    private boolean isAllowed(Subscriber wanted, @Nullable Subscriber stored, BulkLoad.Turn turn) {
+      try {
+        if (row.ifStored() != null) {
+          row.ifStored().check(wanted, stored);
+        }
+        if (!verbatim) {
+          ServiceRules.check(wanted, stored, profiles::get);
+        }
+        return true;
+      } catch (ApiException e) {
+        turn.refuse(e.reason());
+        return false;
+      }
+    }
+
     /**
      * Announces a change that is about to be sent, and logs it as it ends, even if the load has
      * broken off by then. New subscribers come in millions, so they are only counted, unless they
@@ -211,18 +226,6 @@ final class BulkWrites {
         }
         done.accept(answer);
       };
-    }
-  }
-
-  private boolean isAllowed(Subscriber wanted, @Nullable Subscriber stored, BulkLoad.Turn turn) {
-    try {
-      if (!verbatim) {
-        ServiceRules.check(wanted, stored, profiles::get);
-      }
-      return true;
-    } catch (ApiException e) {
-      turn.refuse(e.reason());
-      return false;
     }
   }
 

@@ -57,13 +57,13 @@ public final class SubscriberRoutes {
   }
 
   public void put(Context http) {
-    SubscriberWrite body = Bodies.parse(http, SubscriberWrite.class);
+    SubscriberWrite body = Bodies.parse(http, SubscriberWrite.class).unconditional();
     Subscriber wanted = body.toSubscriber(imsi(http));
     answer(http, onStored(http, stored -> write(http, body, wanted, stored)));
   }
 
   public void patch(Context http) {
-    SubscriberWrite changes = Bodies.parseWithoutNulls(http, SubscriberWrite.class);
+    SubscriberWrite changes = Bodies.parseWithoutNulls(http, SubscriberWrite.class).unconditional();
     answer(
         http,
         onStored(

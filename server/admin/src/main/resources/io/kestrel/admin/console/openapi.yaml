@@ -292,6 +292,12 @@ paths:
       responses:
         "200": {description: The highest of any partition, content: {application/json: {schema: {$ref: "#/components/schemas/Surcharge"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/surcharge/partitions:
+    get:
+      summary: Each partition's surcharge. A restore or a waiver raises the totalSeqs of those that it touches
+      responses:
+        "200": {description: In the order of the partitions, content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Surcharge"}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/reset:
     post:
       summary: Send a Reset to each MME that this agent can reach, and answer at the end
@@ -347,6 +353,13 @@ components:
         barred: {type: boolean}
         staticAddresses: {$ref: "#/components/schemas/Addresses"}
         line: {type: integer, format: int64, description: "In a bulk load, the number that an error reports"}
+        ifStored:
+          type: object
+          description: Only in a bulk merge. The row is refused unless this holds for the record that it would change
+          properties:
+            exists: {type: boolean, enum: [true], description: The row adds nobody}
+            profiles: {type: array, items: {type: string}, description: The only ones that the row may replace}
+            staticAddresses: {type: array, items: {$ref: "#/components/schemas/Addresses"}, description: The only sets that the row may replace}
     Subscriber:
       type: object
       properties:
