@@ -9,12 +9,12 @@
 **Cause.** The target had got its generation from one site alone, and then dropped its replica. The old replica took part again and ended the move, with the owner's help.
 Two followers do not talk, so it heard of that generation only later. With no move under way, it took it for a second process.
 
-**Fix.** A replica that may have been released ends the move only when both other sites have answered its generation twice, a round trip apart, since its siblings said that they lack the partition.
-If one knows a later generation, the move is still in the log, so the replica is dropped and rebuilt.
+**Fix.** A replica that may have been released adds one to its generation once its siblings say that they lack the partition, and ends the move only when both other sites have answered that.
+If one knows a later generation, the move is still in the log, so the replica is dropped and rebuilt. A request that arrives after the answer names the former generation, and is refused.
 
-**Cost.** If a move is called off after the release while another site is down, the old replica takes part in the log, but its site's requests go to the other until the third is back.
+**What failed.** The first fix kept the generation, and asked each site twice, a round trip apart. A request that a link held for longer still stopped the node.
+A wholly new generation fails on paper: it can outrank a successor that has meanwhile acknowledged entries. One more in the random half stays below every successor.
 
-**Limit.** A request of the target that a link delivers later than those answers would still stop the node, which then needs an empty folder.
-That was not run, and has no test. No fix was tried for it. One is left to try: a new generation after every release that is called off.
+**Cost.** One flush. If a move is called off after the release while another site is down, the old replica takes part in the log, but its site's requests go to the other until the third is back.
 
-**Test.** `SickTargetTest.aGenerationThatOneSiteGaveToACalledOffMoveStopsNoNode`.
+**Tests.** `SickTargetTest.aGenerationThatOneSiteGaveToACalledOffMoveStopsNoNode` and `norDoesARequestOfItsTargetThatArrivesAfterTheMoveHasEnded`.

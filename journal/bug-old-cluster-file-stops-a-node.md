@@ -20,7 +20,8 @@ the superseded replica is dropped, and its place stays empty unless the site is 
 
 **Cost.** One message on each link, and one more round trip for such a rebuild. While a node has an older file than the others, an empty disk of its own fills only after `suspendAfterSeconds`.
 
-**Limit.** If no running process has seen the added node, because it is down and the others have restarted since, the outdated node knows of no sibling, as before the fix.
-That was not run, and has no test. No fix was tried for it. One is left to try: a serial number in the cluster file.
+**Second fix.** The node still stopped if no running process had seen the added one, because that was down and the others had restarted. A link now names both lists: the file's nodes, and those seen with a replica.
+The first list counts only where the node would otherwise stop, since a later generation is itself the sign of a replica. So an outdated file elsewhere still holds up no rebuild, and the file needs no serial number.
+If the outdated node then restarts while the added one is still down, it rebuilds from both other sites as an empty disk does.
 
-**Tests.** `SickSiteTest.soDoesOneWithTheOldClusterFile`, with and without a reboot, and `anOldFileElsewhereThatNamesARemovedNodeHoldsUpNoRebuild`.
+**Tests.** `SickSiteTest.soDoesOneWithTheOldClusterFile`, with and without a reboot, `andSoItDoesIfNoRunningProcessHasSeenTheAddedNode` and `anOldFileElsewhereThatNamesARemovedNodeHoldsUpNoRebuild`.

@@ -1,6 +1,6 @@
 # A waiver beside a lost disk was accepted like a harmless one
 
-**Found by** a reading of the manual, and shown on real processes by an independent tester of disks. **Fixed** for an empty or damaged disk. **No fix is possible** for an old image that is booted.
+**Found by** a reading of the manual, and shown on real processes by an independent tester of disks. **Fixed** for an empty or damaged disk, and for an image from before the remaining site left. **No fix is possible** for a later image.
 
 **How it showed.** With b down, a and c stored a subscriber. c died, and a lost its disk. The alarm advised the waiver, word for word as after a plain reboot. It got 200, and the subscriber then got 404.
 
@@ -11,10 +11,16 @@ The alarm then asks for the silent node's disk, and advises no waiver. The waive
 
 **A gap in that fix.** It missed an empty disk that had begun to copy from c when c died, since that replica has a log. A shard now reports the replicas whose lane has never been open on its disk, which also holds across a reboot.
 
-**Cost.** That one more option, also where nothing turns out to be lost, and where the files that are set aside come from an earlier repair.
+**Old images.** We had argued that a booted image always looks like a reboot. That was too wide: b may have seen a store more than the image holds. Each replica now keeps the index up to which all three
+sites have applied the log, and names it in its report. A disk that falls short is marked as damaged, so the survey names it, and its recovery counts as one from a lost disk.
 
-**Tests.** `LostNodesTest.aWaiverBesideAnEmptyDiskIsRefusedUntilTheLossIsAccepted`, two in `SurveyTest`, and `EmptyDiskTest.itShowsUntilItIsFilledThoughItHasEntriesAndReboots`. `SecondFaultTest.aWaiverBesideAnOldImageLosesNothingUnannounced` is expected to fail.
+**What failed.** At first that index had a record and a flush of its own. With two slow disks, the extra flush cost an election in `ServiceTest`. It now rides on the record of each commit, so after b's restart it is one commit late.
 
-**What is left.** A machine that boots from an older image has no witness, like any that reboots, and its files are sound. Take two histories: a and c stored a change and a was put back to just before it; or there was no change, and a rebooted.
+**Cost.** That one more option, also where nothing turns out to be lost, and where the files that are set aside come from an earlier repair. One byte for each record of a commit, and up to four while a site is away.
+The target of a move that restarts while it copies also counts as an old disk.
+
+**Tests.** `LostNodesTest.aWaiverBesideAnEmptyDiskIsRefusedUntilTheLossIsAccepted`, two in `SurveyTest`, `EmptyDiskTest.itShowsUntilItIsFilledThoughItHasEntriesAndReboots` and `anImageThatIsBootedShowsAsLostAndAPlainRebootDoesNot`,
+and `SecondFaultTest.anImageFromBeforeTheThirdSiteLeftIsFoundOut`. `SecondFaultTest.aWaiverBesideAnOldImageLosesNothingUnannounced` is expected to fail.
+
+**What is left.** An image that holds all that b saw a store, such as one taken while b was away. Take two histories: a and c stored a change and a was put back to just before it; or there was no change, and a rebooted.
 a's and b's disks and memories are the same in both, and only c knows the difference. So the waiver must be refused in both or accepted in both, and the second is the case that waivers exist for. The runbook lists it. The waived node keeps its folder.
-No fix was tried for this case, since by that argument none is possible. None is left to try.

@@ -83,7 +83,7 @@ final class Partition implements Checkpoints.Subject {
     move =
         new Move(
             id, shard, replica, log, lane, () -> procedures.isIdle() && deliveries.isSettled());
-    announced = new ToShard.Hosting(id, 0, Readiness.RECOVERING, 0);
+    announced = new ToShard.Hosting(id, 0, Readiness.RECOVERING, 0, 0);
   }
 
   void start(boolean vouched) {
@@ -367,7 +367,8 @@ final class Partition implements Checkpoints.Subject {
   }
 
   private ToShard.Hosting hosting() {
-    return new ToShard.Hosting(id, replica.generation(), readiness(), replica.suspendedSites());
+    return new ToShard.Hosting(
+        id, replica.generation(), readiness(), replica.suspendedSites(), replica.waiver());
   }
 
   private void announce(ToShard.Hosting hosting) {

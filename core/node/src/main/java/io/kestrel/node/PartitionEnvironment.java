@@ -193,6 +193,12 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
             + " replaced or waived, or has an old disk; bring back the one that served last");
   }
 
+  @Override
+  public void onOldDisk() {
+    shard.sayOnce("this disk lacks changes that its site had stored, so it is an old copy");
+    partition.lane.setDamaged(true);
+  }
+
   /** A replica is released only when both other sites hold its log. */
   @Override
   public Doubt doubt() {
@@ -218,7 +224,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
         partition.log.state().movingSite() == shard.context.site()
             || !shard.placement.isHere(partition.id())
             || !shard.placement.isOnNoSibling(partition.id());
-    if (!moved) {
+    if (!moved && !shard.placement.findAddedNode()) {
       throw SupersededException.byProcess(partition.id());
     }
     partition.enter(Phase.SUPERSEDED);

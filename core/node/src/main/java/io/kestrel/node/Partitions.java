@@ -106,6 +106,7 @@ final class Partitions implements Replay {
     for (int i = hosted.size() - 1; i >= 0; i--) {
       Partition partition = hosted.get(i);
       if (partition.isSuperseded() || isReplacedWhileApart(partition)) {
+        stopIfWaived(partition);
         drop(partition);
         shard.log.afterFlush(partition.move::bequeath);
       } else if (partition.move.isStranded()) {
@@ -122,7 +123,7 @@ final class Partitions implements Replay {
       full = !full;
       renewFiles();
     }
-    if ((full || keyChanged) && hasRecovered()) {
+    if ((full || keyChanged) && needsNothingAside()) {
       keyChanged = false;
       store.deleteAside();
     }
@@ -220,20 +221,34 @@ final class Partitions implements Replay {
         && shard.neighbours.servesAt(shard.context.site(), partition.id());
   }
 
-  /** A successor that serves has every change but those that a waiver gave up. */
-  private boolean isKeptBySuccessor(Partition partition) {
+  /** A successor has every change but those that a waiver gave up. */
+  private void stopIfWaived(Partition partition) {
     Neighbour successor = shard.placement.siblingWith(partition.id());
-    return successor != null
-        && isReplacedWhileApart(partition)
-        && !Generation.isWaivedBetween(
-            partition.replica.generation(), successor.generation(partition.id()));
+    if (successor != null
+        && partition.replica.lastIndex() > 0
+        && Generation.isWaivedBetween(
+            partition.replica.storedGeneration(), successor.generation(partition.id()))) {
+      throw SupersededException.byWaiver(partition.id());
+    }
   }
 
-  /** Whether the other sites have given this shard all that it should hold, with none waived. */
-  private boolean hasRecovered() {
+  /** A full disk cannot recover, so it is enough that the other sites have what it would get. */
+  private boolean needsNothingAside() {
     return IntStream.range(0, byId.length)
-            .noneMatch(id -> byId[id] == null && shard.placement.isHere(id))
-        && hosted.stream().noneMatch(one -> one.isRecovering() || one.replica.waivedSites() != 0);
+        .allMatch(id -> hasRecovered(id) || (full && isKeptElsewhere(id)));
+  }
+
+  private boolean isKeptElsewhere(int id) {
+    Partition partition = byId[id];
+    return shard.neighbours.doWithoutUs(id, partition == null ? 0 : partition.replica.waiver());
+  }
+
+  /** Whether the other sites have given this shard what it should hold, with none waived. */
+  private boolean hasRecovered(int id) {
+    Partition partition = byId[id];
+    return partition == null
+        ? !shard.placement.isHere(id)
+        : !partition.isRecovering() && partition.replica.waivedSites() == 0;
   }
 
   private Partition create(int id) {
@@ -248,7 +263,7 @@ final class Partitions implements Replay {
     shard.context.count(Stat.REPLICAS_DROPPED);
     if (partition.replica.isRecovering()
         && partition.replica.lastIndex() > 0
-        && !isKeptBySuccessor(partition)) {
+        && !isReplacedWhileApart(partition)) {
       store.setAside(); // It was not released in this run, so nothing shows who else has its log.
     }
     remove(partition);

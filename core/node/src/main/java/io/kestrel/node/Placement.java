@@ -18,6 +18,9 @@ final class Placement {
   private List<Topology.Node> nodes = List.of();
   private List<Integer> ownNodeIds = List.of();
 
+  /** Whether a replica has had a successor that this cluster file does not explain. */
+  private boolean outdated;
+
   Placement(Endpoint self, Topology topology, Neighbours neighbours) {
     this.self = self;
     this.neighbours = neighbours;
@@ -30,6 +33,7 @@ final class Placement {
         topology.endpoints().stream()
             .filter(shard -> shard.site() == self.site() && !shard.equals(self))
             .toList();
+    outdated &= nodes.equals(topology.nodes());
     nodes = topology.nodes();
     ownNodeIds =
         nodes.stream().filter(node -> node.site() == self.site()).map(Topology.Node::id).toList();
@@ -40,6 +44,15 @@ final class Placement {
     if (neighbours.latestHosts.takeChange()) {
       sendRosters();
     }
+  }
+
+  /**
+   * Whether another cluster file names a node that may have a replica's successor. If so, it counts
+   * as a sibling until our own file changes.
+   */
+  boolean findAddedNode() {
+    outdated = !ownNodeIds.containsAll(neighbours.namedNodes());
+    return outdated;
   }
 
   void sendRoster(Neighbour to) {
@@ -82,12 +95,13 @@ final class Placement {
 
   /**
    * Whether every other shard of this site has said that it lacks the partition. A node that only
-   * the others' cluster files have gets no link here, and has said nothing.
+   * the others' cluster files have gets no link here, and has said nothing. Such a file may be the
+   * old one, and name a node that has long been removed, so it takes some sign of a replica there.
    */
   boolean isOnNoSibling(int partition) {
     return siblingWith(partition) == null
         && neighbours.haveListed(siblings)
-        && ownNodeIds.containsAll(neighbours.namedNodes());
+        && ownNodeIds.containsAll(outdated ? neighbours.namedNodes() : neighbours.namedHosts());
   }
 
   private void sendRosters() {
@@ -96,13 +110,13 @@ final class Placement {
     neighbours.all().forEach(to -> to.send(rosters.get(to.endpoint().site())));
   }
 
-  /** Our own file may be the old one, and name a node that has long been removed. */
   private ToShard.Roster rosterOf(int site) {
-    List<Integer> hosts = neighbours.latestHosts.at(site);
-    return new ToShard.Roster(
+    List<Integer> ids =
         nodes.stream()
-            .filter(node -> node.site() == site && !node.leaving() && hosts.contains(node.id()))
+            .filter(node -> node.site() == site && !node.leaving())
             .map(Topology.Node::id)
-            .toList());
+            .toList();
+    List<Integer> hosts = neighbours.latestHosts.at(site);
+    return new ToShard.Roster(ids, ids.stream().filter(hosts::contains).toList());
   }
 }

@@ -109,7 +109,9 @@ public final class Shard implements Core {
     counters.add(
         new Counter(
             "replicas_being_filled",
-            partitions.all().stream().filter(p -> p.isRecovering() && p.lane.isNew()).count()));
+            partitions.all().stream()
+                .filter(p -> p.isRecovering() && (p.lane.isNew() || p.lane.isDamaged()))
+                .count()));
 
     counters.addAll(processCounters.get());
     counters.add(

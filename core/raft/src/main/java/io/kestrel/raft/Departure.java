@@ -24,7 +24,7 @@ final class Departure {
     this.pace = pace;
     this.hardState = hardState;
     this.peers = peers;
-    rollCall = new RollCall(env, pace, peers);
+    rollCall = new RollCall(env, pace, hardState, peers);
   }
 
   /** While it is, the replica takes no entry, gives no vote and does not stand. */

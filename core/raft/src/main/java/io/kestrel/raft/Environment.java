@@ -79,6 +79,9 @@ public interface Environment {
   /** A site's replica claims to hold every change, and lacks one that was witnessed here. */
   void onStaleSource(int site);
 
+  /** Another site knows that this one has stored entries which its disk now lacks. */
+  void onOldDisk();
+
   /** What this replica may have forgotten, given that it is recovering. */
   Doubt doubt();
 

@@ -19,6 +19,11 @@ public final class Generation {
     return ((generation >>> 32) + 1) << 32 | random.nextLong(1, 1L << 32);
   }
 
+  /** Another name for the same life. It stays below any that a successor can have taken. */
+  static long renamed(long generation) {
+    return isWaiver(generation + 1) ? generation : generation + 1;
+  }
+
   static long pastUnseenTries(long generation) {
     return generation + (UNSEEN_TRIES << 32);
   }

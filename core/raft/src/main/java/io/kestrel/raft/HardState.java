@@ -24,6 +24,7 @@ final class HardState {
   private int votedFor = NOBODY;
   private boolean recoveryNote = true;
   private long commitIndex;
+  private long unanimousIndex;
 
   // Three stages of each: written to the open batch, sealed in the batch being flushed, durable.
   private long ballots;
@@ -81,6 +82,11 @@ final class HardState {
     return commitIndex;
   }
 
+  /** Every site has had the entries up to here on disk. It is written with the next commit. */
+  long unanimousIndex() {
+    return unanimousIndex;
+  }
+
   long durableIndex() {
     return durableIndex;
   }
@@ -132,9 +138,13 @@ final class HardState {
     commitIndex = Math.max(commitIndex, index);
   }
 
+  void noteUnanimous(long index) {
+    unanimousIndex = Math.max(unanimousIndex, Math.min(index, commitIndex));
+  }
+
   void onSeal() {
     if (commitIndex > sealedCommitIndex) {
-      env.write(new LogRecord.Committed(commitIndex));
+      env.write(new LogRecord.Committed(commitIndex, unanimousIndex));
     }
     noteSealed();
   }
@@ -191,6 +201,10 @@ final class HardState {
       suspendedSite = suspended.site();
       head = LogRecord.decode(in);
     }
+    if (head instanceof LogRecord.Committed committed) {
+      unanimousIndex = committed.unanimousIndex();
+      head = LogRecord.decode(in);
+    }
     if (!(head instanceof LogRecord.Ballot ballot)) {
       throw new MalformedException("a checkpoint starts with a ballot");
     }
@@ -202,7 +216,9 @@ final class HardState {
   }
 
   private void saveHead(Encoder out, Position base, int suspendedSite, long committed) {
-    out.put(new LogRecord.Suspended(suspendedSite)).put(ballot()).put(base).putLong(committed);
+    out.put(new LogRecord.Suspended(suspendedSite))
+        .put(new LogRecord.Committed(committed, unanimousIndex));
+    out.put(ballot()).put(base).putLong(committed);
   }
 
   private void noteSealed() {

@@ -31,11 +31,12 @@ sealed interface LogRecord extends Encodable {
     }
   }
 
-  record Committed(long index) implements LogRecord {
+  /** Every site has had the entries up to {@code unanimousIndex} on disk. */
+  record Committed(long index, long unanimousIndex) implements LogRecord {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(9).putVarLong(index);
+      out.putByte(10).putVarLong(index).putVarLong(index - unanimousIndex);
     }
   }
 
@@ -83,10 +84,14 @@ sealed interface LogRecord extends Encodable {
     return switch (tag) {
       case 1 -> new Ballot(in.getLong(), in.getInt(), in.getAll(Decoder::getLong), in.getBoolean());
       case 8 -> new Appended(in.getVarLong(), Entry.decode(in));
-      case 9 -> new Committed(in.getVarLong());
+      case 10 -> {
+        long index = in.getVarLong();
+        yield new Committed(index, index - in.getVarLong());
+      }
+      case 9 -> new Committed(in.getVarLong(), 0); // Format 5.
       // Up to format 4, an index took 8 bytes.
       case 2 -> new Appended(in.getLong(), Entry.decode(in));
-      case 3 -> new Committed(in.getLong());
+      case 3 -> new Committed(in.getLong(), 0);
       // Up to format 4, no site was ever suspended.
       case 4, 5 ->
           new Received(

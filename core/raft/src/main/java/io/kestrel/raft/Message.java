@@ -187,9 +187,15 @@ public sealed interface Message extends Encodable {
    *
    * @param excusedSite one that the sender knows to be suspended, or none
    * @param lastChangeIndex its log has no Suspend or Readmit after this
+   * @param unanimousIndex the asker's site has had the entries up to here on disk
    */
   record Report(
-      List<Long> generations, Position last, int excusedSite, long lastChangeIndex, Doubt doubt)
+      List<Long> generations,
+      Position last,
+      int excusedSite,
+      long lastChangeIndex,
+      long unanimousIndex,
+      Doubt doubt)
       implements Message {
 
     @Override
@@ -199,6 +205,7 @@ public sealed interface Message extends Encodable {
           .put(last)
           .putInt(excusedSite)
           .putLong(lastChangeIndex)
+          .putLong(unanimousIndex)
           .putEnum(doubt);
     }
   }
@@ -327,6 +334,7 @@ public sealed interface Message extends Encodable {
               in.getAll(Decoder::getLong),
               Position.decode(in),
               in.getInt(),
+              in.getLong(),
               in.getLong(),
               in.getEnum(Doubt.values()));
       case 14 -> new Outdated();

@@ -146,6 +146,7 @@ final class Recovery {
         hardState.log.last(),
         hardState.excusedSite(),
         hardState.suspension.lastChangeIndex(),
+        hardState.unanimousIndex(),
         ownDoubt());
   }
 
@@ -161,6 +162,9 @@ final class Recovery {
     }
     if (isFromWaived(envelope)) {
       return;
+    }
+    if (showsOldDisk(report)) {
+      env.onOldDisk();
     }
     if (isStale(site, report)) {
       env.onStaleSource(site);
@@ -249,6 +253,14 @@ final class Recovery {
         && !report.last().reaches(witnessed)
         && !hardState.log.last().reaches(witnessed)
         && (other == null || !other.last().reaches(witnessed));
+  }
+
+  /** A reboot takes the witness, but not what the other sites saw this one store. */
+  private boolean showsOldDisk(Message.Report report) {
+    Position last = hardState.log.last();
+    return last.index() > 0
+        && last.index() < report.unanimousIndex()
+        && !Founding.areApart(report.last().term(), last.term());
   }
 
   /** Whether the bequest is that of the very replica whose place we are granted. */

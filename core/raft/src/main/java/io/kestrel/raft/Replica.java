@@ -122,6 +122,7 @@ public final class Replica<R> {
           return false;
         }
         hardState.commit(committed.index());
+        hardState.noteUnanimous(committed.unanimousIndex());
         hardState.onReplayed();
         env.requestApply();
         applier.trim(applier.appliedIndex() - pace.windowEntries() / 16);
@@ -200,6 +201,7 @@ public final class Replica<R> {
   public void tick() {
     silence.tick();
     recovery.tick();
+    hardState.noteUnanimous(unanimousIndex());
     if (waiver.isOrdered()) {
       waiver.propose(awaitedSites());
     }
@@ -257,6 +259,7 @@ public final class Replica<R> {
 
   /** Begins a {@link RollCall}. A site that knows a later generation supersedes this replica. */
   public void confirmGeneration() {
+    standings.leave();
     departure.rollCall.begin();
   }
 
@@ -331,6 +334,11 @@ public final class Replica<R> {
   /** The generation that both peers know, or 0 while that is being agreed. */
   public long generation() {
     return recovery.isAsking() ? 0 : hardState.generation(peers.self);
+  }
+
+  /** The last generation that this disk has taken, agreed or not. */
+  public long storedGeneration() {
+    return hardState.generation(peers.self);
   }
 
   public long term() {

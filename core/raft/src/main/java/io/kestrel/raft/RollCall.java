@@ -1,29 +1,31 @@
 package io.kestrel.raft;
 
-import static io.kestrel.codec.Endpoint.SITES;
-
 /**
  * Finds out whether either other site has given this replica's place to a successor that then gave
- * up. A follower would not say so until its owner was lost.
+ * up. A follower would not say so until its owner was lost. The replica renames its generation
+ * first: a request that is still on its way names the old one, so a site that has answered refuses
+ * it.
  */
 final class RollCall {
   private final Environment env;
   private final Pace pace;
+  private final HardState hardState;
   private final Peers peers;
-  private final long[] firstAnswerNanos = new long[SITES];
   private int awaitedSites;
-  private int heardSites;
   private long askedNanos;
 
-  RollCall(Environment env, Pace pace, Peers peers) {
+  RollCall(Environment env, Pace pace, HardState hardState, Peers peers) {
     this.env = env;
     this.pace = pace;
+    this.hardState = hardState;
     this.peers = peers;
   }
 
   void begin() {
     peers.sites.forEach(site -> awaitedSites |= 1 << site);
-    heardSites = 0;
+    if (!hardState.hasRecoveryNote()) { // A recovery takes a new one anyway.
+      hardState.setGeneration(peers.self, Generation.renamed(hardState.generation(peers.self)));
+    }
     askedNanos = env.nowNanos() - pace.heartbeatNanos();
   }
 
@@ -43,13 +45,7 @@ final class RollCall {
     }
   }
 
-  /** A site that wakes from a pause may answer before it has read the successor's request. */
   void onKept(int site) {
-    if ((heardSites & 1 << site) == 0) {
-      heardSites |= 1 << site;
-      firstAnswerNanos[site] = env.nowNanos();
-    } else if (env.nowNanos() - firstAnswerNanos[site] >= pace.roundTripNanos()) {
-      awaitedSites &= ~(1 << site);
-    }
+    awaitedSites &= ~(1 << site);
   }
 }

@@ -18,6 +18,29 @@ class SecondFaultTest {
 
   private final Trio trio = new Trio(1);
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anImageFromBeforeTheThirdSiteLeftIsFoundOut(boolean fromACheckpoint) {
+    int image = trio.sites[A].disk.size();
+    trio.change(A);
+    trio.change(A);
+    trio.cutOff[B] = true;
+    trio.change(A);
+    if (fromACheckpoint) {
+      trio.sites[B].requestCheckpoint();
+      trio.run(100 * MS);
+      trio.sites[B].disk.removeIf(record -> record[0] != Trio.CHECKPOINT);
+    }
+    trio.reboot(B);
+    trio.cutOff[C] = true;
+    trio.cutOff[B] = false;
+    trio.witnesses[A] = Position.START;
+    trio.restart(A, image, false);
+    trio.run(2000 * MS);
+    assertThat(trio.sites[A].foundOld).isTrue();
+    assertThat(trio.sites[B].foundOld).isFalse();
+  }
+
   @Test
   @ExpectedToFail(
       value = "an old image looks like a reboot: journal/bug-waiver-beside-a-lost-disk.md",

@@ -184,6 +184,7 @@ final class Trio {
     boolean foreign;
     int openStates;
     boolean stoppedAsWaived;
+    boolean foundOld;
     private final int site;
 
     private final List<byte[]> open = new ArrayList<>();
@@ -402,6 +403,11 @@ final class Trio {
     @Override
     public Position witnessed() {
       return witnesses[site];
+    }
+
+    @Override
+    public void onOldDisk() {
+      foundOld = true;
     }
 
     @Override

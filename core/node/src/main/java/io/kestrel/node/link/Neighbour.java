@@ -17,7 +17,7 @@ public final class Neighbour {
   boolean flushesQuickly;
   boolean canWrite = true;
   boolean listed;
-  List<Integer> roster = List.of();
+  ToShard.Roster roster = new ToShard.Roster(List.of(), List.of());
   final LastEnvelopes received;
   private final Outgoing outgoing;
 

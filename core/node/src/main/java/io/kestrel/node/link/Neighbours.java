@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class Neighbours {
   private final @Nullable Neighbour[] hosts;
 
   private Set<Integer> namedNodes = Set.of();
+  private Set<Integer> namedHosts = Set.of();
 
   public Neighbours(Context context, int partitions) {
     this.context = context;
@@ -77,7 +79,7 @@ public final class Neighbours {
       }
       case ToShard.Listed _ -> from.listed = true;
       case ToShard.Roster roster -> {
-        from.roster = roster.nodes();
+        from.roster = roster;
         gatherRosters();
       }
       case ToShard.Hosting hosting -> {
@@ -165,6 +167,15 @@ public final class Neighbours {
     return hasSuspendedUs(otherSite(1), partition) && hasSuspendedUs(otherSite(2), partition);
   }
 
+  /** Whether both serve with ours suspended, and know no later waiver: they hold every change. */
+  public boolean doWithoutUs(int partition, long waiver) {
+    return haveSuspendedUs(partition)
+        && otherSitesServe(partition)
+        && neighbours.values().stream()
+            .map(one -> one.hosted[partition])
+            .noneMatch(hosting -> hosting != null && hosting.waiver() > waiver);
+  }
+
   public Hearing hearing(int site, int partition) {
     Neighbour host = host(site, partition);
     if (host == null || host.contact.unexplainedNanos() >= context.timings.lostNanos()) {
@@ -217,6 +228,11 @@ public final class Neighbours {
     return namedNodes;
   }
 
+  /** Those of them on which a neighbour has last seen a replica. */
+  public Set<Integer> namedHosts() {
+    return namedHosts;
+  }
+
   public Collection<Neighbour> all() {
     return neighbours.values();
   }
@@ -226,10 +242,14 @@ public final class Neighbours {
   }
 
   private void gatherRosters() {
-    namedNodes =
-        neighbours.values().stream()
-            .flatMap(one -> one.roster.stream())
-            .collect(Collectors.toSet());
+    namedNodes = gather(ToShard.Roster::nodes);
+    namedHosts = gather(ToShard.Roster::hosts);
+  }
+
+  private Set<Integer> gather(Function<ToShard.Roster, List<Integer>> part) {
+    return neighbours.values().stream()
+        .flatMap(one -> part.apply(one.roster).stream())
+        .collect(Collectors.toSet());
   }
 
   private void relay(ToShard.Replication message, @Nullable Neighbour target) {

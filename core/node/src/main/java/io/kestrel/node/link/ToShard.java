@@ -34,8 +34,10 @@ public sealed interface ToShard extends Encodable {
    * Sent for each replica on a new link, and on each change.
    *
    * @param suspendedSites a bit for the site that the replica knows to be suspended
+   * @param waiver rises with each waiver that it knows of
    */
-  record Hosting(int partition, long generation, Readiness readiness, int suspendedSites)
+  record Hosting(
+      int partition, long generation, Readiness readiness, int suspendedSites, long waiver)
       implements ToShard {
     public ToAgent forAgents(boolean cutOff) {
       return new ToAgent.Hosting(partition, generation, readiness, cutOff);
@@ -47,7 +49,8 @@ public sealed interface ToShard extends Encodable {
           .putShort(partition)
           .putLong(generation)
           .putEnum(readiness)
-          .putByte(suspendedSites);
+          .putByte(suspendedSites)
+          .putVarLong(waiver);
     }
   }
 
@@ -95,13 +98,15 @@ public sealed interface ToShard extends Encodable {
   }
 
   /**
-   * The nodes of the receiver's site that are in the sender's cluster file, and on which it has
-   * last seen a replica. It opens each link, and follows each change.
+   * The nodes of the receiver's site that are in the sender's cluster file. It opens each link, and
+   * follows each change.
+   *
+   * @param hosts those of them on which the sender has last seen a replica
    */
-  record Roster(List<Integer> nodes) implements ToShard {
+  record Roster(List<Integer> nodes, List<Integer> hosts) implements ToShard {
     @Override
     public void encode(Encoder out) {
-      out.putByte(9).putAll(nodes, out::putInt);
+      out.putByte(9).putAll(nodes, out::putInt).putAll(hosts, out::putInt);
     }
   }
 
@@ -111,13 +116,18 @@ public sealed interface ToShard extends Encodable {
       case 1 -> new Heartbeat(in.getBoolean(), in.getBoolean(), in.getBoolean());
       case 2 -> new Replication(in.getShort(), Envelope.decode(in));
       case 3 ->
-          new Hosting(in.getShort(), in.getLong(), in.getEnum(Readiness.values()), in.getByte());
+          new Hosting(
+              in.getShort(),
+              in.getLong(),
+              in.getEnum(Readiness.values()),
+              in.getByte(),
+              in.getVarLong());
       case 4 -> new Dropped(in.getShort());
       case 5 -> new Listed();
       case 6 -> new Want(in.getShort());
       case 7 -> new Release(in.getShort(), in.getBytes());
       case 8 -> new Bequeathed(in.getShort(), Bequest.decode(in));
-      case 9 -> new Roster(in.getAll(Decoder::getInt));
+      case 9 -> new Roster(in.getAll(Decoder::getInt), in.getAll(Decoder::getInt));
       default -> throw MalformedException.unknown("ToShard", tag);
     };
   }

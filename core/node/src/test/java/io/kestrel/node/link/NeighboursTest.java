@@ -63,6 +63,7 @@ class NeighboursTest {
             .putLong(1)
             .putInt(-1)
             .putLong(0)
+            .putLong(0)
             .putByte(0)
             .toBytes();
     var report = (Message.Report) Message.decode(new Decoder(bytes));
@@ -105,7 +106,7 @@ class NeighboursTest {
           public void close() {}
         };
     neighbours.onOpen(link);
-    var hosting = new ToShard.Hosting(0, generation, Readiness.RECOVERING, 0);
+    var hosting = new ToShard.Hosting(0, generation, Readiness.RECOVERING, 0, 0);
     neighbours.read(neighbours.at(link), new Decoder(Encoder.bytesOf(hosting)));
     return peer;
   }

@@ -131,8 +131,8 @@ public final class Survey {
 
   /**
    * The nodes that have lost data of these partitions, so that the awaited site may have the only
-   * copy. A suspended site's loss does not count. A disk that was put back during a reboot looks
-   * whole, and is not named.
+   * copy. A suspended site's loss does not count. An image that was taken after the third site fell
+   * behind looks whole, and is not named.
    */
   public List<String> lostDisks(List<Blockage> blockages) {
     int[] withData = sitesBy((site, replica) -> replica.appliedIndex() > 0 ? 1 << site : 0);

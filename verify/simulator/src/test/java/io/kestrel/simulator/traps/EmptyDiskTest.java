@@ -12,6 +12,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.protocol.Counter;
 import io.kestrel.simulator.cluster.NodeHost;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is still known of a disk that was lost. */
 class EmptyDiskTest {
@@ -39,6 +41,29 @@ class EmptyDiskTest {
           old.kill();
           s.assertRegisteredAt(s.first);
         });
+  }
+
+  /** This is what has a waiver of site c refused. The witness is gone, and so is b's memory. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anImageThatIsBootedShowsAsLostAndAPlainRebootDoesNot(boolean image) {
+    tell(s -> {
+      var old = s.node(A).copyDisks();
+      s.succeed(s.first.register(ALICE, A));
+      s.run(1000);
+      s.succeed(s.first.register(ALICE, B));
+      s.run(100);
+      s.node(B).losePower();
+      s.succeed(s.second.register(ALICE, A));
+      s.node(C).kill();
+      s.node(A).losePower();
+      s.restore(A, image ? old : s.node(A).copyDisks());
+      s.node(B).start();
+      s.run(1500);
+      assertThat(s.node(A).status().getFirst().counters().contains(BEING_FILLED)).isEqualTo(image);
+      assertThat(s.node(B).status().getFirst().counters()).doesNotContain(BEING_FILLED);
+      s.assertRegisteredAt(s.second);
+    });
   }
 
   @Test

@@ -150,6 +150,54 @@ class SickSiteTest {
   }
 
   @Test
+  void norWhatItsStartSetAsideOnceTheOtherSitesDoWithoutIt() {
+    tell(
+        1,
+        IMPATIENT,
+        s -> {
+          restartFullOnAnOldDisk(s);
+          s.run(1500);
+          assertThat(hasAside(s.node(C))).as("before it is suspended").isTrue();
+          s.run(4000);
+          assertThat(hasAside(s.node(C))).isFalse();
+          s.node(C).setFull(false);
+        });
+  }
+
+  @Test
+  void aFullNodeThatWasWaivedKeepsAllItsFiles() {
+    tell(
+        1,
+        IMPATIENT,
+        s -> {
+          NodeHost waived = s.node(C);
+          var old = waived.copyDisks();
+          s.succeed(s.first.register(ALICE, C));
+          s.run(500);
+          waived.kill();
+          s.reboot(A);
+          s.run(1500);
+          s.operator.waive(B, C, _ -> true);
+          s.run(6000);
+          assertThat(s.replica(A).suspendedSites()).isEqualTo(1 << C);
+          waived.expectWaiver();
+          waived.setFull(true);
+          s.restore(C, old);
+          s.run(3000);
+          assertThat(hasAside(waived)).isTrue();
+          NodeHost added = s.cluster.addNode(C);
+          s.cluster.markLeaving(waived);
+          s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+          added.start();
+          s.run(4000);
+          assertThat(hasAside(waived)).as("beside its successor").isTrue();
+          assertThat(waived.hasStoppedAsWaived()).isTrue();
+          waived.setFull(false);
+          waived.wipe();
+        });
+  }
+
+  @Test
   void anEmptyDiskIsRebuiltBesideADeadNodeOnceItsSiteIsSuspended() {
     tell(
         2,
@@ -190,6 +238,37 @@ class SickSiteTest {
   @ValueSource(booleans = {false, true})
   void soDoesOneWithTheOldClusterFile(boolean rebooted) {
     returnAfterGrowth(false, rebooted);
+  }
+
+  @Test
+  void andSoItDoesIfNoRunningProcessHasSeenTheAddedNode() {
+    tell(
+        1,
+        IMPATIENT,
+        s -> {
+          NodeHost old = s.node(C);
+          old.kill();
+          s.run(4000);
+          NodeHost added = s.cluster.addNode(C);
+          s.cluster.markLeaving(old);
+          s.cluster.hosts().stream()
+              .filter(host -> !host.equals(old))
+              .forEach(host -> host.reconfigure(s.cluster.topology()));
+          added.start();
+          s.run(2000);
+          added.kill();
+          s.restart(A);
+          s.restart(B);
+          old.start();
+          s.run(1500);
+          assertThat(old.status().getFirst().replicas()).isEmpty();
+          added.start();
+          s.run(5000);
+          assertThat(added.status().getFirst().counters())
+              .as("the successor was never fenced")
+              .contains(new Counter("replicas_dropped_total", 0));
+          old.reconfigure(s.cluster.topology());
+        });
   }
 
   @Test
@@ -251,6 +330,17 @@ class SickSiteTest {
               .contains(new Counter("replicas_dropped_total", 0));
           old.reconfigure(s.cluster.topology());
         });
+  }
+
+  private static void restartFullOnAnOldDisk(Story s) {
+    var old = s.node(C).copyDisks();
+    s.succeed(s.first.register(ALICE, C));
+    s.node(C).setFull(true);
+    s.restore(C, old);
+  }
+
+  private static boolean hasAside(NodeHost node) {
+    return node.disks().getFirst().list().stream().anyMatch(name -> name.startsWith("aside-"));
   }
 
   private static NodeHost siblingAt(Story s, int site) {

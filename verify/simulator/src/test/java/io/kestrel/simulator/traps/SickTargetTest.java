@@ -14,6 +14,7 @@ import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.protocol.Topology;
 import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.simulator.world.Socket;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -167,6 +168,42 @@ class SickTargetTest {
           s.run(3000);
           assertThat(readiness(old)).containsExactly(Readiness.SERVING);
           s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+        });
+  }
+
+  @Test
+  void norDoesARequestOfItsTargetThatArrivesAfterTheMoveHasEnded() {
+    tell(
+        2,
+        Tuning.DEFAULT,
+        s -> {
+          NodeHost old = s.node(C);
+          NodeHost target = siblingOf(s, old);
+          Topology before = s.cluster.topology();
+          beginRemoval(s, old);
+          s.world.runUntil(() -> !readiness(target).isEmpty(), 5000 * MS);
+          s.run(55); // Its first request only learns which generation the second must name.
+          List<Socket> held =
+              s.network.sockets().stream()
+                  .filter(end -> end.owner().equals(target.process()))
+                  .filter(end -> end.peer().owner().site() != C)
+                  .toList();
+          held.forEach(Socket::hold);
+          s.run(120);
+          target.kill();
+          old.reconfigure(
+              new Topology(
+                  before.partitions(),
+                  before.nodes().stream()
+                      .filter(node -> node.site() != C || node.id() != target.id())
+                      .toList()));
+          s.run(1200);
+          assertThat(readiness(old)).containsExactly(Readiness.SERVING);
+          held.forEach(end -> end.setStalled(false));
+          s.run(3000);
+          assertThat(readiness(old)).containsExactly(Readiness.SERVING);
+          s.succeed(s.first.register(ALICE, C));
+          old.reconfigure(s.cluster.topology());
         });
   }
 
