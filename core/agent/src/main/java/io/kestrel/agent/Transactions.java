@@ -193,6 +193,9 @@ final class Transactions {
   void finish(Transaction original, Answer answer) {
     long nowNanos = client.nowNanos();
     admission.release(original.command(), original.place);
+    if (answer instanceof Answer.Vectors) {
+      admission.onVectors(nowNanos - original.arrivedNanos);
+    }
     original.link.end();
     if (original.isUpdate()) {
       updates.remove(joinKey(original));

@@ -47,7 +47,7 @@ class OverloadTest {
   private static final int MAX_IN_FLIGHT = Limits.DEFAULT.maxInFlight() / 10;
 
   private final Rig rig = new Rig(settings(Rig.ANYONE));
-  private final TreeMap<Long, List<Long>> committing = new TreeMap<>();
+  private final TreeMap<Long, List<ToAgent.Reply>> committing = new TreeMap<>();
   private final Map<String, Integer> tally = new HashMap<>();
   private final List<TestPeer> mmes =
       IntStream.range(0, 4).mapToObj(i -> rig.open("mme" + i)).toList();
@@ -55,6 +55,7 @@ class OverloadTest {
   private int capacityPerMs = CAPACITY_PER_MS;
   private int ulrPasses = 1;
   private long commitNanos = 60 * MS;
+  private long vectorNanos;
   private long nextImsi = 1;
   private Message lastAnswer;
   private int lastServedId;
@@ -321,6 +322,22 @@ class OverloadTest {
   }
 
   @Test
+  void oneSubscribersBurstInAStallIsServed() {
+    run(500, this::halfLoad);
+    capacityPerMs = 0;
+    run(200, this::halfLoad);
+    carryOn(
+        75,
+        () -> {
+          halfLoad();
+          repeat(2, () -> mme(0).write(mme(0).air(Rig.IMSI)));
+        });
+    capacityPerMs = CAPACITY_PER_MS;
+    carryOn(1000, this::halfLoad);
+    assertNoFailure(5 * 1200);
+  }
+
+  @Test
   void aHotSubscriberIsShedInAShortOverload() {
     assertThat(hotAirsShedInAnOverload(1000)).isPositive();
   }
@@ -467,7 +484,6 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(value = LATE, withExceptions = AssertionError.class)
   void aThreadThatIsLateAtALowRateSheds() {
     run(3000, () -> repeat(20, () -> writeLate(mme(0))));
     assertThat(total("3004")).isPositive();
@@ -498,9 +514,6 @@ class OverloadTest {
   @Nested
   @SuppressWarnings("JUnitMethodInvoked") // Each reruns a whole test on a fresh rig.
   class WithTheUsualPlaces {
-    private static final String BUG =
-        "the places do not follow a slow node: journal/bug-overload-keeps-long-queues.md";
-
     @BeforeEach
     void useTheDefaults() {
       rig.agent.reconfigure(AgentSettings.of(Rig.HSS, Rig.REALM, List.of(Rig.ANYONE)));
@@ -532,51 +545,97 @@ class OverloadTest {
     }
 
     @Test
-    @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
     void anOverloadKeepsTheQueueShort() {
       atThreeTimesCapacityTheNodeStaysBusyWithAShortQueueAndUlrsComeFirst();
     }
 
     @Test
-    @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
     void ulrsComeBeforeAirs() {
       ulrsThatCrossManyQueuesStillComeBeforeAirs();
     }
 
     @Test
-    @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
     void aSlowDiskGetsNoAirRefused() {
       aSlowDiskAfterAnOverloadGetsNoAirRefused();
     }
 
     @Test
-    @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
     void stuckAirsKeepNoOthersOut() {
       airsThatAreStuckOnAnOwnerDoNotKeepOthersOut();
     }
 
     @Test
-    @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
     void aFloodIsRefused() {
       aFloodingMmeTakesTheRefusals();
     }
 
     @Test
-    @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
     void aHotSubscriberIsServedAgain() {
       aHotSubscriberIsServedAgainOnceAnOverloadThatItDidNotCauseIsOver();
     }
 
     @Test
-    @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
     void onlyLowerPriorityIsShed() {
       higherPriorityGetsThrough();
     }
 
     @Test
-    @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
     void doicAsksForTheExcess() {
       doicAsksForTheExcessAndThenEndsTheReport();
+    }
+
+    @Test
+    void noClassStarves() {
+      everyClassGetsAShare();
+    }
+
+    @Test
+    void aSlightOverloadEndsTheLongWaits() {
+      aSlightOverloadDoesNotKeepEveryoneLate();
+    }
+
+    @Test
+    void aBurstIsServed() {
+      secondsOfRequestsAtOnceFailNothing();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {300, 1000, 1400})
+    void aStallIsOutwaited(int stallMillis) {
+      aStalledNodeFailsNothing(stallMillis);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 2000})
+    void soIsOurOwn(int stallMillis) {
+      aStallOfOurOwnFailsNothingThatIsStillSafe(stallMillis);
+    }
+
+    @Test
+    void aNodeThatCrawlsForASecondFailsNothing() {
+      run(2000, OverloadTest.this::halfLoad);
+      capacityPerMs = 1;
+      run(1200, OverloadTest.this::halfLoad);
+      capacityPerMs = CAPACITY_PER_MS;
+      carryOn(3000, OverloadTest.this::halfLoad);
+      assertNoFailure(5 * 4100);
+    }
+
+    /** The node has room for all, and each answer takes this long whatever the load. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 60, 110, 400})
+    void aDelayThatLoadDoesNotCauseFailsNothing(int delayMillis) {
+      capacityPerMs = 1000;
+      vectorNanos = delayMillis * MS;
+      int airsPerMs = 1000 / delayMillis;
+      repeat(300 * airsPerMs, () -> mme(0).write(mme(0).air(imsi())));
+      Runnable load =
+          () -> {
+            repeat(airsPerMs, () -> mme(0).write(mme(0).air(imsi())));
+            repeat(5, () -> mme(1).write(mme(1).ulr(imsi())));
+          };
+      run(12_000, load);
+      assertNoFailure((airsPerMs + 5) * 11_000);
     }
   }
 
@@ -620,10 +679,7 @@ class OverloadTest {
       rig.advance(MS);
       repeat(Math.min(capacityPerMs, rig.calls.size()), this::serve);
       while (!committing.isEmpty() && committing.firstKey() <= rig.nowNanos) {
-        committing
-            .pollFirstEntry()
-            .getValue()
-            .forEach(id -> rig.tell(new ToAgent.Reply(id, REGISTERED)));
+        committing.pollFirstEntry().getValue().forEach(rig::tell);
       }
       mmes.forEach(this::read);
     }
@@ -646,15 +702,23 @@ class OverloadTest {
 
   private void serve() {
     if (rig.calls.element().request() instanceof Request.Authenticate) {
-      rig.reply(VECTOR);
+      replyAfter(vectorNanos, VECTOR);
     } else if (rig.calls.element().request() instanceof Request.RouteSms) {
       rig.reply(Refusal.USER_UNKNOWN.answer());
     } else if (passesDone.merge(rig.calls.element().id(), 1, Integer::sum) < ulrPasses) {
       rig.calls.add(rig.calls.remove());
     } else {
+      replyAfter(commitNanos, REGISTERED);
+    }
+  }
+
+  private void replyAfter(long nanos, Answer answer) {
+    if (nanos == 0) {
+      rig.reply(answer);
+    } else {
       committing
-          .computeIfAbsent(rig.nowNanos + commitNanos, _ -> new ArrayList<>())
-          .add(rig.calls.remove().id());
+          .computeIfAbsent(rig.nowNanos + nanos, _ -> new ArrayList<>())
+          .add(new ToAgent.Reply(rig.calls.remove().id(), answer));
     }
   }
 

@@ -21,7 +21,7 @@ import java.util.function.Predicate;
 public final class Admission {
   private static final long WINDOW_NANOS = 25_000_000;
 
-  /** Calls that cross to another site may take this share of {@code maxInFlight}. */
+  /** Calls that cross to another site may take this share of the places. */
   private static final int FAR_WINDOWS = 5;
 
   private static final int ROUTE_WINDOWS = 2;
@@ -46,6 +46,8 @@ public final class Admission {
   private final List<Gate> gates = new ArrayList<>();
   private final Waiters waiters;
   private final HotSubscribers hotSubscribers = new HotSubscribers();
+  private final Pace pace = new Pace();
+  private final Places places;
   private final Timings timings;
   private final LongSupplier wallMillis;
   private final BooleanSupplier servedLocally;
@@ -69,10 +71,12 @@ public final class Admission {
     this.limits = limits;
     this.wallMillis = wallMillis;
     this.servedLocally = servedLocally;
+    places = new Places(limits.maxInFlight(), pace, wallMillis);
   }
 
   public void reconfigure(Limits limits) {
     this.limits = limits;
+    places.reset(limits.maxInFlight());
     for (Gate gate : gates) {
       gate.reconfigure(limits);
     }
@@ -141,6 +145,11 @@ public final class Admission {
     gate(RequestClass.of(command)).leave(place);
   }
 
+  /** An AIR has been served, this long after it took its place. */
+  public void onVectors(long tookNanos) {
+    pace.onVectors(tookNanos);
+  }
+
   /** RFC 7683 5.1.2: every answer to a request that offered DOIC says that we speak it. */
   public static void putFeatures(MessageWriter out) {
     OverloadReport.putFeatures(out);
@@ -161,7 +170,10 @@ public final class Admission {
       wasServedLocally = servedLocally.getAsBoolean();
       hotSubscribers.endWindow(anyOwnGate(Gate::isShedding), anyOwnGate(Gate::isLate));
     }
-    int farWindow = Math.ceilDiv(limits.maxInFlight(), FAR_WINDOWS);
+    if (pace.endTurn(nowNanos, gate(RequestClass.AUTHENTICATION).isCrowded())) {
+      followTheNodes(nowNanos);
+    }
+    int farWindow = Math.ceilDiv(places.count(), FAR_WINDOWS);
     long farNanos = 4 * timings.roundTripNanos();
     gate(RequestClass.UPDATE).endTurn(nowNanos, farWindow, farNanos);
     // Else SRRs, which are few, would all be served, at the cost of attaches.
@@ -170,14 +182,29 @@ public final class Admission {
     gate(RequestClass.AUTHENTICATION)
         .endTurn(
             nowNanos,
-            wasServedLocally
-                ? RequestClass.AUTHENTICATION.callsPerTurn(limits.maxInFlight())
-                : farWindow,
+            wasServedLocally ? RequestClass.AUTHENTICATION.callsPerTurn(places.count()) : farWindow,
             2 * timings.roundTripNanos());
     for (int i = FIRST_ROUTE; i < gates.size(); i++) {
       gates
           .get(i)
           .endTurn(nowNanos, Math.ceilDiv(limits.maxInFlight(), ROUTE_WINDOWS), ROUTE_STUCK_NANOS);
+    }
+  }
+
+  private void followTheNodes(long nowNanos) {
+    Gate airs = gate(RequestClass.AUTHENTICATION);
+    if (wasServedLocally) {
+      boolean slow = pace.lagNanos() > 1_000_000L * limits.queueDelayMillis();
+      places.adjust(
+          nowNanos, slow || airs.isCrowded(), airs.isShedding(), anyOwnGate(Gate::hasSurplus));
+      if (!places.isOnTrial()) {
+        airs.foresee(pace, nowNanos);
+      }
+    } else {
+      places.reset(limits.maxInFlight());
+    }
+    for (int i = 0; i < FIRST_ROUTE; i++) {
+      gates.get(i).resize(places.count());
     }
   }
 

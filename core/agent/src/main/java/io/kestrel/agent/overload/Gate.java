@@ -17,6 +17,12 @@ public final class Gate {
   /** Time for the backlog of a 2 s stall to drain at four fifths of capacity. */
   private static final long LONGEST_LATE_NANOS = 10_000_000_000L;
 
+  /** The work that a backlog may hold. At nodes of the usual speed, that fills its memory. */
+  private static final long BACKLOG_NANOS = 2_000_000_000;
+
+  /** That bound counts only once a request has really waited this long. */
+  private static final long FORESIGHT_NANOS = 1_000_000_000;
+
   /** An overload ends with a period in which under one request in 20 was refused. */
   private static final long PERIOD_NANOS = 600_000_000;
 
@@ -44,6 +50,11 @@ public final class Gate {
   private final Message request = new Message();
   private final Arrival arrival = new Arrival();
   private Limits limits;
+  private int places;
+
+  /** It follows a cut slowly, or a heavy sender's backlog would leave the others no room. */
+  private int backlogPlaces;
+
   private int window;
   private int waiting;
   private long turn;
@@ -57,6 +68,7 @@ public final class Gate {
   private boolean givesWay;
   private boolean shedding;
   private boolean late;
+  private long longestNanos;
   private long promptNanos;
   private long periodStartNanos;
   private long started;
@@ -67,11 +79,21 @@ public final class Gate {
     patienceNanos = kind.patienceNanos(timings);
     this.limits = limits;
     this.waiters = waiters;
+    places = limits.maxInFlight();
+    backlogPlaces = places;
     window = callsPerTurn();
   }
 
   void reconfigure(Limits limits) {
     this.limits = limits;
+    places = limits.maxInFlight();
+    backlogPlaces = places;
+  }
+
+  /** Its turns, and its backlog in an overload, are sized for this many places. */
+  void resize(int places) {
+    this.places = places;
+    backlogPlaces = Math.max(places, backlogPlaces - backlogPlaces / 8);
   }
 
   /** While it gives way, it starts an eighth as many calls in a turn. */
@@ -86,6 +108,25 @@ public final class Gate {
   /** Whether a request has been waiting here for longer than an overload would let it. */
   boolean isLate() {
     return late && !backlogs.isEmpty();
+  }
+
+  boolean isCrowded() {
+    return crowded;
+  }
+
+  boolean hasSurplus() {
+    return inFlight.all() > window;
+  }
+
+  /** Begins an overload once slow nodes could not work the backlog off in time. */
+  void foresee(Pace pace, long nowNanos) {
+    if (isLate()
+        && longestNanos > FORESIGHT_NANOS
+        && pace.steadyNanos() > FORESIGHT_NANOS / 2
+        && pace.lagNanos() > 0
+        && waiting > pace.callsIn(BACKLOG_NANOS)) {
+      beginShedding(nowNanos);
+    }
   }
 
   /** Starts a request that has just been read, keeps a copy of it, or refuses it. */
@@ -119,7 +160,7 @@ public final class Gate {
     if (fillings > 0) {
       beginShedding(nowNanos);
     }
-    long room = (long) WAITING_TURNS * callsPerTurn() * (30 - priority) / 20 - waiting;
+    long room = (long) WAITING_TURNS * callsPerTurn(backlogPlaces) * (30 - priority) / 20 - waiting;
     boolean excess = shedding && (backlog.size() > Math.max(0, 2 * room) || fillings > 1);
     refused += excess ? 1 : 0;
     return excess;
@@ -169,7 +210,7 @@ public final class Gate {
 
   private void expire(long nowNanos) {
     long limitNanos = 1_000_000L * kind.delayFactor * limits.queueDelayMillis();
-    long longestNanos = 0;
+    longestNanos = 0;
     int refusals = REFUSALS_PER_CALL * callsPerTurn();
     for (int left = backlogs.size(); left > 0; left--) {
       WaitingRequests backlog = backlogs.remove();
@@ -237,7 +278,11 @@ public final class Gate {
   }
 
   private int callsPerTurn() {
-    return Math.ceilDiv(kind.callsPerTurn(limits.maxInFlight()), givesWay ? GIVING_WAY : 1);
+    return callsPerTurn(places);
+  }
+
+  private int callsPerTurn(int places) {
+    return Math.ceilDiv(kind.callsPerTurn(places), givesWay ? GIVING_WAY : 1);
   }
 
   private void beginShedding(long nowNanos) {

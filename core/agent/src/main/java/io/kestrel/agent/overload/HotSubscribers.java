@@ -14,6 +14,9 @@ final class HotSubscribers {
 
   private static final int LEAST_FLOOD_REQUESTS = 5;
 
+  /** A shorter flood is a burst, and waits beside it may be a stall's. */
+  private static final int LATE_WINDOWS = 10;
+
   /** How long refusals may outlast an overload: from 2 s to about a minute. */
   private static final long LEAST_HOLD_WINDOWS = 80;
 
@@ -27,6 +30,7 @@ final class HotSubscribers {
 
   private long holdWindows = LEAST_HOLD_WINDOWS;
   private long calmWindows = 2 * MOST_HOLD_WINDOWS;
+  private int lateWindows;
   private boolean enforcing;
 
   /** Whether a flood was still being refused when the limit last ended. */
@@ -40,12 +44,14 @@ final class HotSubscribers {
    * lifting them can tell, so that is tried, less often each time that the overload returns at
    * once.
    *
-   * @param late whether requests wait long. Beside a flood that counts as an overload at once,
-   *     since the gate's patience would be paid for by everyone else.
+   * @param late whether requests wait long. Beside a flood that soon counts as an overload, since
+   *     the gate's patience would be paid for by everyone else.
    */
   void endWindow(boolean shedding, boolean late) {
     boolean flooded = excess >= Math.clamp(requests / 4, LEAST_FLOOD_REQUESTS, FLOOD_REQUESTS);
-    boolean overloaded = shedding || (late && flooded);
+    lateWindows = late && flooded ? Math.min(lateWindows + 1, LATE_WINDOWS) : 0;
+    boolean overloaded =
+        shedding || (late && flooded && (enforcing || lateWindows == LATE_WINDOWS));
     if (overloaded && !enforcing) {
       boolean relapse = liftedOnTrial && calmWindows < holdWindows + RELAPSE_WINDOWS;
       holdWindows = relapse ? Math.min(2 * holdWindows, MOST_HOLD_WINDOWS) : LEAST_HOLD_WINDOWS;

@@ -46,8 +46,12 @@ enum RequestClass {
         : timings.callNanos() - 4 * timings.roundTripNanos();
   }
 
-  int callsPerTurn(int maxInFlight) {
-    return Math.ceilDiv(maxInFlight, turnsToFill);
+  int callsPerTurn(int places) {
+    return Math.ceilDiv(places, turnsToFill);
+  }
+
+  long placesFor(long callsPerTurn) {
+    return callsPerTurn * turnsToFill;
   }
 
   long waitingBytes(int maxInFlight) {
