@@ -29,12 +29,15 @@ The second row needs a latest time of arrival, so the agent tells each further s
 its agent's reach. That holds even just after the ULA, as one run of the audit showed 2 s after a cut. It can also get 3004 if it was sent about 30 ms after the ULR, through another site, and was then slow on its way. A ULR that is a copy, or says nothing of
 its MME's registration for SMS, would have ended otherwise after a purge, so a PUR cannot be placed before it.
 
-An independent tester of notices then found a case with no fault: a ULR at one site, and just after it a PUR and another ULR at a second. About 40% of those PURs got 3004.
-By reading, the second site cannot place the first ULR, and by the time that the first site is asked, the second ULR hides it.
+**A second round.** An independent tester of notices then found a case with no fault: a ULR at one site, and just after it a PUR and another ULR at a second. About 40% of those PURs got 3004.
+The second site cannot place the first ULR, and by the time that the first site is asked, the second ULR hides it. So a PUR that no site could place now goes round them once more.
 
-**Cost.** A PUR beside a report takes one more entry. Each replica remembers up to 256 registrations and reports, where it remembered 128.
+That also bears on the full audit's three refusals. Each PUR left 46 to 102 ms after its MME's ULR, through another site, and 21 to 37 ms before the ULA. By reading, the ULR's site bounds the arrival by one heartbeat and one call,
+and their delays on a busy machine make the span longer than the ULR. The second round takes both bounds anew. It cannot help if the agent itself was late to read the PUR.
 
-**Test.** `YieldingPurTest`. Its `aPurBesideAUlrAcrossACutLinkIsServed` and `aPurBetweenTwoUlrsIsServed` are expected to fail.
+**Cost.** A PUR beside a report takes one more entry. One that is refused takes six entries where it took three, and twice as long. Each replica remembers up to 256 registrations and reports, where it remembered 128.
+
+**Test.** `YieldingPurTest`. Its `aPurBetweenTwoUlrsIsServed` failed without the second round, and `aPurBesideAUlrAcrossACutLinkIsServed` is expected to fail.
 
 **State.** Fixed, but for the cases above. A fix for a cut link is possible and was not tried: the PUR would have to reach the ULR's site through the third.
-For two ULRs, asking the PUR's own site once more is left to try.
+That is a new path for calls, and a longer one, so it would place fewer PURs.

@@ -34,6 +34,9 @@ public abstract class Call {
   /** A bit for each site that has said NOT_HERE since the last wait. */
   int declinedSites;
 
+  /** Whether a PUR that no site could place is going round them for the second time. */
+  boolean secondRound;
+
   long startedNanos;
   long deadlineNanos;
 
@@ -75,6 +78,7 @@ public abstract class Call {
     request = next;
     arrivedNanos = nextArrivedNanos;
     declinedSites = 0;
+    secondRound = false;
     waitedNanos = 0;
     abandoned = false;
     answered = false;

@@ -76,6 +76,11 @@ final class Dispatcher {
       return false;
     }
     call.declinedSites |= 1 << from.link.peer().site();
+    if (!call.secondRound && router.apply(call) == null) {
+      // A later ULR may have come meanwhile, and each try bounds the PUR's arrival anew.
+      call.secondRound = true;
+      call.declinedSites = 0;
+    }
     long ageNanos = Math.max(1, nowNanos - call.startedNanos);
     call.request = new PeerReport.Purge(pur.imsi(), pur.hostKey(), ageNanos, 0);
     return router.apply(call) != null;

@@ -57,6 +57,7 @@ public final class Procedures {
       case Request.HeldUp(long ageNanos, Request.UpdateLocation ulr) ->
           register(ulr, log.indexAt(arrivedNanos - ageNanos), arrivedNanos, reply);
       case PeerReport.Purge pur -> log.purge(pur, arrivedNanos, reply);
+      case PeerReport report -> log.report(report, arrivedNanos, reply);
       case Request.RouteSms srr -> routing.serve(srr, arrivedNanos, reply);
       case Request.FindNumber find ->
           read(find.fresh(), arrivedNanos, reply, () -> log.state().numbers.find(find.msisdn()));

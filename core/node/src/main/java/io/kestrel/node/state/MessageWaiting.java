@@ -139,7 +139,7 @@ public final class MessageWaiting {
       int row, long index, Horizons horizons, int site, boolean memoryAvailable) {
     if (horizons.guardsReports()) {
       state.registrations.stamp(row, index);
-      state.stamps.keepAsReport();
+      state.stamps.keepAsReport(state.subscribers.imsi(row));
     }
     onReachable(row, index, horizons, site, memoryAvailable);
   }

@@ -17,6 +17,7 @@ public final class PartitionLog {
   private final PartitionMachine machine;
   private final Context context;
   private final Purges purges;
+  private final LateReports reports;
   private boolean refusing = true;
   private boolean betterElsewhere;
   private boolean everCurrent;
@@ -28,6 +29,7 @@ public final class PartitionLog {
     this.replica = replica;
     this.machine = machine;
     purges = new Purges(context, this, replica);
+    reports = new LateReports(context, this);
   }
 
   /** The local copy, which may be stale. */
@@ -118,6 +120,11 @@ public final class PartitionLog {
   /** The same for a PUR, which must not undo a registration that followed it. */
   public void purge(PeerReport.Purge request, long arrivedNanos, Consumer<Answer> done) {
     purges.serve(request, arrivedNanos, done);
+  }
+
+  /** The same for a NOR or an RDR. */
+  public void report(PeerReport request, long arrivedNanos, Consumer<Answer> done) {
+    reports.serve(request, arrivedNanos, done);
   }
 
   /**

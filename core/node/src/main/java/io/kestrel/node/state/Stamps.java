@@ -1,12 +1,14 @@
 package io.kestrel.node.state;
 
 import io.kestrel.protocol.ServingNode;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What this replica knows of the last entries that moved a subscriber's registered index: which
  * were mere reports, and when it asked for and answered its own. {@link Purges} places a PUR by
- * them. No entry's effect depends on them, and no snapshot has them.
+ * them, and {@link LateReports} an RDR. No entry's effect depends on them, and no snapshot has
+ * them.
  */
 final class Stamps {
   private static final int COUNT = 256;
@@ -20,6 +22,9 @@ final class Stamps {
 
     /** A NOR or an RDR. Any other that is kept was proposed here. */
     boolean report;
+
+    /** A report's subscriber. */
+    long imsi;
 
     /** A ULR that would have left no trace of a PUR just before it. */
     boolean registersAnew;
@@ -35,8 +40,12 @@ final class Stamps {
   private Stamp last = new Stamp();
   private int next;
 
+  /** Every report after this entry is kept. */
+  private long completeIndex = Long.MAX_VALUE;
+
   /** It is forgotten at the next one, unless it is kept. */
   void add(long index, long replacedIndex) {
+    completeIndex = Math.min(completeIndex, index - 1);
     last.index = index;
     last.replacedIndex = replacedIndex;
     last.report = false;
@@ -48,7 +57,8 @@ final class Stamps {
     last.formerHostKey = former == null ? 0 : former.host().key();
   }
 
-  void keepAsReport() {
+  void keepAsReport(long imsi) {
+    last.imsi = imsi;
     last.report = true;
     keep();
   }
@@ -75,8 +85,18 @@ final class Stamps {
     return null;
   }
 
+  boolean mayHaveReport(long imsi, long afterIndex) {
+    return completeIndex > afterIndex
+        || Arrays.stream(kept)
+            .anyMatch(
+                one -> one != null && one.report && one.imsi == imsi && one.index > afterIndex);
+  }
+
   private void keep() {
     Stamp oldest = kept[next];
+    if (oldest != null && oldest.report) {
+      completeIndex = oldest.index;
+    }
     kept[next] = last;
     last = oldest == null ? new Stamp() : oldest;
     next = (next + 1) % COUNT;

@@ -125,10 +125,6 @@ class YieldingPurTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each site can place only its own ULR, and is asked once",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("the PUR's result.*but was: .3004")
   void aPurBetweenTwoUlrsIsServed() {
     tell(s -> {
       s.succeed(s.first.register(ALICE, A));
