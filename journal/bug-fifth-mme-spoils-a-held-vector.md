@@ -14,4 +14,6 @@ the card refuses the lower (TS 33.102 C.2.2). S6a neither tells the HSS which ve
 Ours is 5 because the 32 INDs are all in use. Sites that are cut off cannot agree on SEQs, so each of the three needs its own. A site that has lost its table must avoid all that it last used, which halves its ten.
 That also settles lost disks: after the second, both halves may be held, and nothing records by whom. A copy of the table in the log would miss what was given out in a split.
 
+The fifth MME need not have got a vector. In one audit its AIR went from a healing site to the issuing one, which served it, and still ended in 4181. An answer that is lost cannot be unissued.
+
 The phone pays one resynchronisation. No fix is left to try.

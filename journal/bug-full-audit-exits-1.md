@@ -1,16 +1,26 @@
-# The full audit exits 1 (open)
+# The full audit exits 1
 
 **Found by.** Both default campaigns on f9c9d3f5, each on 10 cores of its own, but for a few short builds: seed 1 with agents inside the nodes, and seed 2 with separate ones.
 They had 108 faults and 3.2 million first transmissions. No SQN repeated, nothing acknowledged was lost, and no query named a replaced MME.
 
-| Violation | Inside | Separate | Traced to |
-|---|---|---|---|
-| Spared | 55 | 35 | The ten that the reports print are 4181s at the one site left in a waiver. Nine are for subscribers that the audit keeps deleting, and one for a new one. A lone site refuses an IMSI that it does not hold, since 5001 would make a new SIM give up. The others were not read. |
-| A PUR got 3004 with no fault, or in a resize | 2 | 1 | The one that was read overlapped its own MME's ULR at another site, and its copy succeeded: [the PUR's refusal](bug-pur-yields-with-no-fault.md). |
-| A ULR got 3002 on lossy links, and an RDR 3004 as a link was cut | 2 | 0 | Not traced. Each took over 0.5 s, after which a request may undo no newer registration. |
-| A held vector was refused | 1 | 0 | [A fifth other MME](bug-fifth-mme-spoils-a-held-vector.md), by inference, as follows. |
+All 96 violations were read in the records. No log of a process was kept, so a cause inside the HSS is inferred, and was then reproduced in a test.
 
-The record shows only four other MMEs that site b served while the vector was held. A fifth had asked site c as a split healed, and got 4181 after 0.76 s. The INDs that b gave later fit its having served that AIR too:
-the one IND that nobody was seen to get was next in line at just that place. A recovery's jump hid the SEQs. The audit counts no such AIR that ended in 4181, and was left so.
+| Violation | Inside | Separate | Cause | State |
+|---|---|---|---|---|
+| 4181 at the one site left in a waiver | 39 | 32 | It did not hold the subscriber | The check was wrong, and is replaced |
+| SRRs got 3004 as a split moved | 16 | 0 | [A site that had been alone](bug-returning-site-refuses-for-a-moment.md) | Open |
+| AIRs got 3004 after a waiver | 0 | 3 | [A burst was taken for a flood](bug-burst-in-a-stall-is-taken-for-a-flood.md) | Fixed |
+| A PUR got 3004 with no fault, or in a resize | 2 | 1 | [It overlapped its MME's ULR at another site](bug-pur-yields-with-no-fault.md) | Rarer |
+| An RDR got 3004 as a link was cut | 1 | 0 | [It yielded to a ULR or a purge](bug-slow-report-is-refused.md) | Fixed |
+| A ULR got 3002 on lossy links | 1 | 0 | [It yielded to an earlier ULR](bug-later-ulr-yields-to-an-earlier-one.md) | Open |
+| A held vector was refused | 1 | 0 | [A fifth other MME](bug-fifth-mme-spoils-a-held-vector.md) | No fix is possible |
 
-**State.** No fix was tried for any of these. Only the PUR's refusal and the fifth MME have tests.
+**The 4181s.** Seventy were for ten subscribers that the audit keeps deleting. Each had a deletion under way or done when the second site crashed, and the first answer after the waiver showed it gone.
+One was for a subscriber whose creation was acknowledged 26 ms before that crash, too late for the last site to hear of the commit. That site has no keys to use. Its only other answer, 5001, would be a guess, and makes a new SIM give up.
+
+The check now excuses just those: a 4181, after two sites have crashed, for a subscriber that may have been deleted before, or whose creation at another site was acknowledged in the last 0.1 s. Twelve doctored records hold its edges, and nine of them must fail.
+
+**The vector.** The record shows only four other MMEs that site b served while it was held. A fifth had asked site c as a split healed, and got 4181 after 0.76 s. The INDs that b gave later fit its having served that AIR too.
+The audit counts an unseen AIR only if it got no answer or 3002. Counting a 4181 that took over 0.2 s as well, on the same evidence, explains this refusal. That would widen an excuse, and was not done.
+
+**State.** A whole campaign was not run again. It can still exit 1 for each row that is not fixed.

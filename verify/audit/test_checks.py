@@ -477,6 +477,38 @@ class ChecksTest(unittest.TestCase):
                 story.blocked(A, 0, MOVER, 1)
                 self.assertEqual(bool(verdicts_on(story).known), excused)
 
+    def test_the_last_site_may_refuse_only_a_subscriber_that_it_need_not_hold(self) -> None:
+        old = ("PUT", 201, 0), "wait"
+        cases: dict[str, tuple[tuple[object, ...], str, int, bool]] = {
+            "deleted": ((*old, ("DELETE", 200, 0), "wait", "crash"), "ab", d.NO_VECTOR, True),
+            "perhaps deleted": ((*old, ("DELETE", 0, 0), "crash"), "ab", d.NO_VECTOR, True),
+            "just created": ((("PUT", 201, 0), "crash"), "ab", d.NO_VECTOR, True),
+            "just created through this site": ((("PUT", 201, 2), "crash"), "ab", d.NO_VECTOR, False),
+            "just changed": ((*old, ("PUT", 200, 0), "crash"), "ab", d.NO_VECTOR, False),
+            "created earlier": ((*old, "crash"), "ab", d.NO_VECTOR, False),
+            "created again": ((*old, ("DELETE", 200, 0), *old, "crash"), "ab", d.NO_VECTOR, False),
+            "loaded": (("crash",), "ab", d.NO_VECTOR, False),
+            "its deletion was refused": ((*old, ("DELETE", 503, 0), "crash"), "ab", d.NO_VECTOR, False),
+            "its deletion came too late": ((*old, "crash", ("DELETE", 0, 2)), "ab", d.NO_VECTOR, False),
+            "two sites are left": ((*old, ("DELETE", 200, 0), "crash"), "a", d.NO_VECTOR, False),
+            "another refusal": ((*old, ("DELETE", 200, 0), "crash"), "ab", d.BUSY, False),
+        }
+        for name, (steps, stopped, result, excused) in cases.items():
+            with self.subTest(name):
+                story = scripted("")
+                for step in steps:
+                    match step:
+                        case (str(method), int(status), int(site)):
+                            story.http(method, NEW, status, site)
+                        case "wait":
+                            story.time += 1
+                        case _:
+                            now, crashes = story.time, dict.fromkeys(stopped, story.time)
+                            story.note("fault", asdict(Fault("waiver", now, now + 9, stopped=stopped, crashes=crashes)))
+                story.call(A, 2, d.AIR, d.air(sim.imsi_of(NEW), 1), result)
+                refusals = [case for case in verdicts_on(story).broken["spared"] if "AIR" in case]
+                self.assertEqual(len(refusals), 0 if excused else 1)
+
     def test_an_sqn_from_an_earlier_run_is_caught(self) -> None:
         self.assertIn("unique_sqn", verdicts_on(Story(), Story()).broken)
 

@@ -14,6 +14,8 @@ from .verdicts import Verdicts
 
 # A ULR that waits for the answer to a notice is refused after a second.
 NOTICE_WAIT = 0.9
+# The third site hears of a commit within this time.
+COMMIT_NEWS = 0.1
 
 
 def check(history: History, verdicts: Verdicts) -> None:
@@ -54,7 +56,9 @@ def check(history: History, verdicts: Verdicts) -> None:
     for fault, (start, until) in zip(faults, pairwise([*starts, end])):
         spared = [c for c in between(start, until) if _is_spared(c, fault)]
         for call in spared:
-            if fault.harmless or _must_be_served(call, fault):
+            if _may_be_unknown_at_the_last_site(history, call, fault):
+                verdicts.excused["a 4181 at the last site left, for a subscriber that was deleted or just created"] += 1
+            elif fault.harmless or _must_be_served(call, fault):
                 hold("harmless" if fault.harmless else "spared", call, fault)
         _note(verdicts, fault, [c for c in spared if isinstance(c, Call)])
         touched = fault.stopped + fault.restarted + fault.rebuilt
@@ -144,6 +148,22 @@ def _changes_since_it_served(call: Call, updates: list[Call], writes: list[Http]
     since = max(own[0].sent, returned - BLOCK_SECONDS)
     moves = (c for c in updates if c.host != call.host and since < _ended(c))
     return [*moves, *(c for c in writes if c.sent < call.answered and since < c.answered)]
+
+
+def _may_be_unknown_at_the_last_site(history: History, call: Call | Http, fault: Fault) -> bool:
+    """Such a site has no keys, and 5001 would be a guess. A subscriber that it must hold is never excused."""
+    if not (isinstance(call, Call) and call.command == d.AIR and call.result == d.NO_VECTOR):
+        return False
+    if len(set(fault.stopped)) != 2 or not fault.crashes or call.answered < max(fault.crashes.values()):
+        return False
+    left_alone = max(fault.crashes.values())
+    writes = [c for c in history.http if c.subscriber == call.index and c.sent < left_alone]
+    stored = max((c for c in writes if c.method == "PUT" and c.status // 100 == 2), key=lambda c: c.sent, default=None)
+    deletions = (c for c in writes if c.method == "DELETE" and (c.status // 100 == 2 or c.in_doubt))
+    if any(stored is None or stored.sent < c.answered for c in deletions):
+        return True
+    is_new = stored is not None and stored.status == 201
+    return is_new and stored.site != call.site and stored.answered > left_alone - COMMIT_NEWS
 
 
 def _is_spared(call: Call | Http, fault: Fault) -> bool:
