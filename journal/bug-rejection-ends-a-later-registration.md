@@ -1,11 +1,16 @@
-# A rejected DSR ended the registration that came after it (open)
+# A rejected DSR ended the registration that came after it
 
 **Found by.** The simulator, at seed 8506. It has not been shown on real processes.
 
 **How it showed.** An MME rejected a DSR. It registered the phone again 25 ms later, and got success. Then it got a CLR, and an SRR said that the phone was absent.
 
-**Cause.** From the trace alone: a rejected update gives way to a cancel, and the rejection seems to have reached the log after the new ULR. The CLR calls on the phone to attach again.
+**Cause.** A rejected update gives way to a cancel. Answers are gathered before they go to the log, and a ULR by the copy's own connection does not wait for them. So the rejection was applied after the new ULR.
+The third unanswered copy of an update had the same fault.
 
-**State.** No fix was tried, and one is left: a rejection should count only against the registration that its copy was sent to.
+**Fix.** A ULR marks the live copy that its ULA follows. The rejection of such a copy, or its silence, counts for nothing, and the update is sent again.
 
-**Test.** `RandomRunTest.aRejectedUpdateEndsNoLaterRegistration` is expected to fail. It replays that seed, so a change of the schedule can make it pass with the bug still there.
+**Not chosen.** Dropping the update at the ULR, since its ULA has all the data. That ULA can be lost, and the change with it.
+
+**Cost.** One more IDR, and DSR. An MME that rejects those too still gets the cancel.
+
+**Test.** `UpdatesTest.aCopyCountsOnlyAgainstTheRegistrationThatItWasSentTo`. `RandomRunTest.aRejectedUpdateEndsNoLaterRegistration` replays the seed; it was expected to fail, and now passes.

@@ -47,9 +47,6 @@ class RandomRunTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-rejection-ends-a-later-registration.md",
-      withExceptions = AssertionError.class)
   void aRejectedUpdateEndsNoLaterRegistration() {
     assertThat(failuresOf(8506)).noneMatch(failure -> failure.contains("got e5550"));
   }

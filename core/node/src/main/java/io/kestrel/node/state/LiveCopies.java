@@ -20,6 +20,9 @@ final class LiveCopies {
   /** A relay had no way to its peer, whose silence thus shows nothing. */
   static final int UNDELIVERED = 1 << 4;
 
+  /** Its MME has registered the subscriber anew since, so its end says nothing against that. */
+  static final int FOLLOWED = 1 << 5;
+
   private static final int CARRIER = 0;
   private static final int INDEX = 1;
   private static final int ROW_AND_FLAGS = 2;

@@ -2,6 +2,7 @@ package io.kestrel.node.state;
 
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
 import java.util.Arrays;
@@ -127,6 +128,25 @@ public final class NoticeTable {
   /** The same subscriber's next row, or {@link #NONE}. */
   int after(int row) {
     return seek(next(row), imsi(row));
+  }
+
+  int findAlert(long imsi, ServiceCentre centre, boolean byHost) {
+    int row = first(imsi);
+    while (row != NONE
+        && (kind(row) != Owed.Kind.ALERT
+            || centreAddress(row) != centre.address()
+            || (byHost && target(row).key() != centre.host().key()))) {
+      row = after(row);
+    }
+    return row;
+  }
+
+  int findForMme(long imsi, long hostKey) {
+    int row = first(imsi);
+    while (row != NONE && (kind(row) == Owed.Kind.ALERT || target(row).key() != hostKey)) {
+      row = after(row);
+    }
+    return row;
   }
 
   /** A row with no debt and no id. */

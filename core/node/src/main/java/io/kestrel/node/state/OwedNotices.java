@@ -29,7 +29,8 @@ import org.agrona.collections.LongArrayQueue;
  *       any, it ends when its entry is quiet.
  *   <li>A ULR takes no effect while its MME has a live copy that its ULA could overtake.
  *   <li>An answer ends the debt only if its copy was final.
- *   <li>An update that its MME will not take gives way to a cancel.
+ *   <li>An update that its MME will not take gives way to a cancel, of the registration that the
+ *       copy was sent to.
  * </ol>
  */
 public final class OwedNotices {
@@ -142,7 +143,7 @@ public final class OwedNotices {
 
   /** Whether a ULA by this site and route could overtake a live copy, or an insistent debt. */
   public boolean blocks(long imsi, long hostKey, long route, int site) {
-    int row = findForMme(imsi, hostKey);
+    int row = table.findForMme(imsi, hostKey);
     return row != NONE
         && (isInsistent(row)
             || (isLive(row)
@@ -166,7 +167,7 @@ public final class OwedNotices {
 
   /** Has the MME's withdrawal hold back its ULRs, unless that follows a recent ULA. */
   void insist(long imsi, long hostKey) {
-    int row = findForMme(imsi, hostKey);
+    int row = table.findForMme(imsi, hostKey);
     if (table.answerIndex(row) == 0) {
       table.setAnswerIndex(row, Owed.INSISTENT);
     }
@@ -177,7 +178,7 @@ public final class OwedNotices {
    * way, so that it does not block the phone's next attempt.
    */
   void await(Request.UpdateLocation ulr, int site, Horizons horizons) {
-    int row = findForMme(ulr.imsi(), ulr.mme().host().key());
+    int row = table.findForMme(ulr.imsi(), ulr.mme().host().key());
     if (!isLive(row)) {
       table.setCarrier(row, Carrier.of(ulr.connection(), site));
       onDebt(row);
@@ -194,7 +195,7 @@ public final class OwedNotices {
 
   /** Replaces what the MME was owed for this subscriber. */
   void owe(long imsi, Owed.Kind kind, Host mme, long carrier, long answerIndex, Withdrawn gone) {
-    int row = findForMme(imsi, mme.key());
+    int row = table.findForMme(imsi, mme.key());
     boolean isNew = row == NONE;
     row = isNew ? table.add(imsi, mme, Digits.NONE) : row;
     table.setDebt(row, kind, mme, carrier, answerIndex, gone);
@@ -210,7 +211,7 @@ public final class OwedNotices {
    * is final until this entry is quiet.
    */
   void oweAlert(long imsi, ServiceCentre centre, int site, long index, Horizons horizons) {
-    int row = findAlert(imsi, centre, horizons.format6());
+    int row = table.findAlert(imsi, centre, horizons.format6());
     row = row == NONE ? table.add(imsi, centre.host(), centre.address()) : row;
     long carrier = Carrier.of(Carrier.ANY_ROUTE, site);
     long answerIndex = horizons.format6() ? index : 0;
@@ -220,7 +221,7 @@ public final class OwedNotices {
 
   /** Whether the centre is owed an alert whose last copy has yet to be sent. */
   boolean willRepeatAlert(long imsi, ServiceCentre centre) {
-    int row = findAlert(imsi, centre, true);
+    int row = table.findAlert(imsi, centre, true);
     return row != NONE
         && table.isOwed(row)
         && (!isLive(row) || (copies.flags(table.id(row)) & LiveCopies.FINAL) == 0);
@@ -228,7 +229,7 @@ public final class OwedNotices {
 
   /** Lets an alert that this entry has made owed rest first, as after a copy that had ended so. */
   void holdAlert(long imsi, ServiceCentre centre, CopyOutcome asAfter) {
-    int row = findAlert(imsi, centre, true);
+    int row = table.findAlert(imsi, centre, true);
     if (due.removeInt(row)) {
       leaveToClaim(row, asAfter);
     }
@@ -239,13 +240,23 @@ public final class OwedNotices {
    * earlier ULA may still be on its way by another carrier.
    */
   boolean onReturn(long imsi, long hostKey, long carrier, long quietIndex) {
-    int row = findForMme(imsi, hostKey);
+    int row = table.findForMme(imsi, hostKey);
     if (row == NONE || !table.isOwed(row)) {
       return forgottenIndex > quietIndex;
     }
     boolean elsewhere = table.answerIndex(row) > quietIndex && table.carrier(row) != carrier;
     clear(row);
     return elsewhere;
+  }
+
+  /**
+   * The serving MME has registered the subscriber again. An update stays owed: a ULA can be lost.
+   */
+  void onRenewed(long imsi, long hostKey) {
+    int row = table.findForMme(imsi, hostKey);
+    if (row != NONE && isLive(row)) {
+      copies.setFlags(table.id(row), copies.flags(table.id(row)) | LiveCopies.FOLLOWED);
+    }
   }
 
   /** Ends a debt. Its live copy stays. */
@@ -424,7 +435,11 @@ public final class OwedNotices {
     }
     if (horizons.format6() && table.isOwed(row) && table.kind(row) == Owed.Kind.UPDATE) {
       boolean away = outcome == CopyOutcome.UNANSWERED && (flags & LiveCopies.UNDELIVERED) != 0;
-      judgeUpdate(row, away ? CopyOutcome.UNWRITTEN : outcome, (flags & LiveCopies.FINAL) != 0);
+      if ((flags & LiveCopies.FOLLOWED) == 0 || outcome == CopyOutcome.ACCEPTED) {
+        judgeUpdate(row, away ? CopyOutcome.UNWRITTEN : outcome, (flags & LiveCopies.FINAL) != 0);
+      } else {
+        flags &= ~LiveCopies.FINAL; // The next copy asks for the new registration.
+      }
     }
     boolean awaited = (flags & LiveCopies.AWAITED) != 0;
     if (isInsistent(row)
@@ -458,25 +473,5 @@ public final class OwedNotices {
 
   private boolean isLive(int row) {
     return copies.row(table.id(row)) == row;
-  }
-
-  private int findAlert(long imsi, ServiceCentre centre, boolean byHost) {
-    int row = table.first(imsi);
-    while (row != NONE
-        && (table.kind(row) != Owed.Kind.ALERT
-            || table.centreAddress(row) != centre.address()
-            || (byHost && table.target(row).key() != centre.host().key()))) {
-      row = table.after(row);
-    }
-    return row;
-  }
-
-  private int findForMme(long imsi, long hostKey) {
-    int row = table.first(imsi);
-    while (row != NONE
-        && (table.kind(row) == Owed.Kind.ALERT || table.target(row).key() != hostKey)) {
-      row = table.after(row);
-    }
-    return row;
   }
 }

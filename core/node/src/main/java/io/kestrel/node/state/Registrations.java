@@ -164,6 +164,7 @@ public final class Registrations {
     table.set(row, Flag.ROAMING, horizons.format5() && request.roaming());
     if (horizons.format6()) {
       table.setTraits(row, request.ignoresBars());
+      state.notices.onRenewed(request.imsi(), host.key());
     }
     if (!smsDenied && offered) {
       state.messageWaiting.onReturned(row, horizons, false);

@@ -63,10 +63,15 @@ final class Phones {
   }
 
   void register(int phone, Host host, int flags) {
+    registerAtOnce(phone, host, flags);
+    longAgo = index;
+  }
+
+  /** The same, after which no time passes. */
+  void registerAtOnce(int phone, Host host, int flags) {
     var mme = new ServingNode(host, Digits.pack("4477"));
     var ulr = new Request.UpdateLocation(imsi(phone), mme, Hashes.mix(index), 2, false, 0, flags);
     assertThat(call(ulr)).isEqualTo(Answer.DONE);
-    longAgo = index;
   }
 
   Answer route(int phone) {
@@ -87,11 +92,16 @@ final class Phones {
     return owed(phone).stream().map(Owed::target).toList();
   }
 
-  /** Sends a copy of each notice that has none, and ends them all so. */
-  void answer(int phone, CopyOutcome outcome) {
+  /** Sends a copy of each notice that has none. */
+  void send(int phone) {
     var claims = new Settlement(0);
     owed(phone).forEach(owed -> claims.claims.add(new Settlement.Claim(owed.imsi(), owed.id(), 2)));
     apply(new Command.Settle(0, claims));
+  }
+
+  /** The same, and ends them all so. */
+  void answer(int phone, CopyOutcome outcome) {
+    send(phone);
     var ends = new Settlement(0);
     if (outcome == CopyOutcome.UNANSWERED) {
       longAgo = index;

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of subscription takes effect at every kind of MME. */
@@ -65,6 +66,24 @@ class UpdatesTest {
       phones.answer(1, CopyOutcome.UNANSWERED);
       phones.reload();
     }
+    assertThat(phones.notices(1)).containsExactly(ATTACH_AGAIN);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REJECTED", "UNANSWERED"})
+  void aCopyCountsOnlyAgainstTheRegistrationThatItWasSentTo(CopyOutcome end) {
+    phones.register(1, FIRST, 0);
+    phones.put(1, "other", false);
+    phones.answer(1, CopyOutcome.UNANSWERED);
+    phones.answer(1, CopyOutcome.UNANSWERED);
+    phones.send(1);
+    phones.registerAtOnce(1, FIRST, 0);
+    phones.reload();
+    phones.answer(1, end);
+    assertThat(phones.route(1)).isInstanceOf(Answer.SmsRoute.class);
+    assertThat(phones.notices(1)).singleElement().isInstanceOf(Notice.Update.class);
+
+    phones.answer(1, end);
     assertThat(phones.notices(1)).containsExactly(ATTACH_AGAIN);
   }
 
