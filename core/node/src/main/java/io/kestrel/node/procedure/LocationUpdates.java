@@ -11,6 +11,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscription;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +57,7 @@ final class LocationUpdates {
         new Update(
             late ? request.asRetransmitted() : request, route, heldUpIndex, arrivedNanos, reply);
     if (leastAgeNanos > context.timings.failoverNanos()
-        && !log.state().registrations.wasAppliedAfter(0, request)) {
+        && !log.state().registrations.applied.wasAppliedAfter(0, request)) {
       update.refuse(Refusal.OLD_COPY); // What has followed it may be too old to be protected.
     } else {
       update.submit();
@@ -102,6 +103,9 @@ final class LocationUpdates {
     private Overtakings.@Nullable Watch overtaking;
     private boolean gaveWay;
 
+    /** Whether it was sent before its MME took a revocation, and so may be the old SIM's. */
+    private boolean suspect;
+
     /** Whether the command has the MME's names, and not just their fingerprint. */
     private boolean named;
 
@@ -134,14 +138,16 @@ final class LocationUpdates {
       if (gaveWay) {
         return new Command.Overtaken(context.site(), request.via(route));
       }
+      // Like a retransmission, a suspect yields to what has registered while it waited.
+      Request.UpdateLocation ulr = suspect ? request.asRetransmitted() : request;
       return named
-          ? new Command.Call(context.site(), request.via(route))
-          : new Command.Register(context.site(), request, route);
+          ? new Command.Call(context.site(), ulr.via(route))
+          : new Command.Register(context.site(), ulr, route);
     }
 
     private long sentIndex() {
       if (!request.retransmitted()) {
-        return 0;
+        return suspect ? blockedIndex : 0;
       }
       long hostKey = request.mme().host().key();
       OptionalLong dated =
@@ -183,7 +189,7 @@ final class LocationUpdates {
     private boolean succeededEarlier() {
       return request.isRepeated()
           && !request.retransmitted()
-          && log.state().registrations.wasAppliedAfter(log.indexAt(arrivedNanos), request);
+          && log.state().registrations.applied.wasAppliedAfter(log.indexAt(arrivedNanos), request);
     }
 
     private Subscription subscription() {
@@ -196,6 +202,12 @@ final class LocationUpdates {
     }
 
     private void block() {
+      PartitionState state = log.state();
+      suspect |= state.notices.insists(request.imsi(), request.mme().host().key());
+      if (suspect && isServedElsewhere(state)) {
+        refuse(Refusal.NOTICE_IN_FLIGHT); // The old SIM must not take the new one's place.
+        return;
+      }
       if (blockedIndex == 0) {
         context.count(Stat.UPDATES_BLOCKED);
         blockedIndex = log.appliedIndex();
@@ -206,6 +218,11 @@ final class LocationUpdates {
         overtaking = log.state().registrations.overtakings.watch(request);
       }
       blocked.add(this);
+    }
+
+    private boolean isServedElsewhere(PartitionState state) {
+      ServingNode mme = state.registrations.mme(state.subscribers.find(request.imsi()));
+      return mme != null && mme.host().key() != request.mme().host().key();
     }
 
     private void stopWatching() {

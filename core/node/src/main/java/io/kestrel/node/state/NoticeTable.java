@@ -31,6 +31,7 @@ public final class NoticeTable {
   private static final int FAILURES = 46;
   private static final int ROW_BYTES = 48;
   private static final int OWED = 1 << 8;
+  private static final int INSISTENT = 1 << 9;
   private static final int LEAST_BUCKETS = 64;
 
   /** A table that has grown past this gives its memory back when it is empty. */
@@ -72,7 +73,7 @@ public final class NoticeTable {
   }
 
   public Owed.Kind kind(int row) {
-    return KINDS[rows.getShort(row, KIND) & ~OWED];
+    return KINDS[rows.getShort(row, KIND) & OWED - 1];
   }
 
   public Host target(int row) {
@@ -100,6 +101,7 @@ public final class NoticeTable {
         target(row),
         carrier(row),
         answerIndex(row),
+        isInsistent(row),
         withdrawn.getOrDefault(row, Withdrawn.NOTHING),
         centreAddress(row));
   }
@@ -177,17 +179,23 @@ public final class NoticeTable {
     rows.putLong(row, CARRIER, carrier);
   }
 
-  void setAnswerIndex(int row, long index) {
-    rows.putLong(row, ANSWER_INDEX, index);
+  boolean isInsistent(int row) {
+    return (rows.getShort(row, KIND) & INSISTENT) != 0;
+  }
+
+  /** Of a notice that is owed. It lasts when another debt takes this one's place. */
+  void setInsistent(int row, boolean insistent) {
+    rows.putShort(row, KIND, kind(row).ordinal() | OWED | (insistent ? INSISTENT : 0));
   }
 
   void setDebt(
       int row, Owed.Kind kind, Host target, long carrier, long answerIndex, Withdrawn gone) {
+    boolean insistent = isInsistent(row);
     clearDebt(row);
     targets[row] = target;
     setCarrier(row, carrier);
-    setAnswerIndex(row, answerIndex);
-    rows.putShort(row, KIND, kind.ordinal() | OWED);
+    rows.putLong(row, ANSWER_INDEX, answerIndex);
+    rows.putShort(row, KIND, kind.ordinal() | OWED | (insistent ? INSISTENT : 0));
     setFailures(row, 0);
     if (kind == Owed.Kind.UPDATE) {
       withdrawn.put(row, gone);

@@ -10,8 +10,9 @@ import io.kestrel.protocol.Host;
  *
  * @param imsi or the {@link #subjectOf} a number that has gone to another subscriber
  * @param carrier the {@link Carrier} of the target's last ULA
- * @param answerIndex the entry that this ULA answers, or 0 if it can no longer be on its way, or
- *     else {@link #INSISTENT}
+ * @param answerIndex the entry that this ULA answers, or 0 if it can no longer be on its way
+ * @param insistent whether the target may serve a SIM that was revoked, and so must accept this
+ *     cancel before any of its ULRs counts
  */
 public record Owed(
     long id,
@@ -20,12 +21,10 @@ public record Owed(
     Host target,
     long carrier,
     long answerIndex,
+    boolean insistent,
     Withdrawn withdrawn,
     long centreAddress)
     implements Encodable {
-  /** Marks a withdrawal that follows no ULA, and that its MME must answer before any ULR counts. */
-  static final long INSISTENT = -1;
-
   /** What the peer is to be told. */
   public enum Kind {
     CANCEL,
@@ -40,13 +39,20 @@ public record Owed(
   }
 
   public static Owed decode(Decoder in) {
+    long id = in.getLong();
+    long imsi = in.getLong();
+    Kind kind = in.getEnum(Kind.values());
+    Host target = Host.decode(in);
+    long carrier = in.getLong();
+    long index = in.getLong();
     return new Owed(
-        in.getLong(),
-        in.getLong(),
-        in.getEnum(Kind.values()),
-        Host.decode(in),
-        in.getLong(),
-        in.getLong(),
+        id,
+        imsi,
+        kind,
+        target,
+        carrier,
+        index < 0 ? ~index : index,
+        index < 0,
         Withdrawn.decode(in),
         in.getLong());
   }
@@ -58,7 +64,7 @@ public record Owed(
         .putEnum(kind)
         .put(target)
         .putLong(carrier)
-        .putLong(answerIndex)
+        .putLong(insistent ? ~answerIndex : answerIndex)
         .put(withdrawn)
         .putLong(centreAddress);
   }

@@ -145,7 +145,7 @@ public final class OwedNotices {
   public boolean blocks(long imsi, long hostKey, long route, int site) {
     int row = table.findForMme(imsi, hostKey);
     return row != NONE
-        && (isInsistent(row)
+        && (table.isInsistent(row)
             || (isLive(row)
                 && !Carrier.keepOrder(copies.carrier(table.id(row)), Carrier.of(route, site))));
   }
@@ -165,12 +165,25 @@ public final class OwedNotices {
     return false;
   }
 
-  /** Has the MME's withdrawal hold back its ULRs, unless that follows a recent ULA. */
-  void insist(long imsi, long hostKey) {
-    int row = table.findForMme(imsi, hostKey);
-    if (table.answerIndex(row) == 0) {
-      table.setAnswerIndex(row, Owed.INSISTENT);
+  /** Has each cancel that is owed for this subscriber hold back the ULRs of its MME. */
+  void insist(long imsi) {
+    for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
+      Owed.Kind kind = table.kind(row);
+      if (table.isOwed(row) && (kind == Owed.Kind.CANCEL || kind == Owed.Kind.WITHDRAWAL)) {
+        table.setInsistent(row, true);
+      }
     }
+  }
+
+  /** The same for one MME, which is owed a cancel. */
+  void insist(long imsi, long hostKey) {
+    table.setInsistent(table.findForMme(imsi, hostKey), true);
+  }
+
+  /** Whether the MME may still serve a SIM that was revoked, whose ULR looks like a new SIM's. */
+  public boolean insists(long imsi, long hostKey) {
+    int row = table.findForMme(imsi, hostKey);
+    return row != NONE && table.isInsistent(row);
   }
 
   /**
@@ -179,14 +192,13 @@ public final class OwedNotices {
    */
   void await(Request.UpdateLocation ulr, int site, Horizons horizons) {
     int row = table.findForMme(ulr.imsi(), ulr.mme().host().key());
-    if (!isLive(row)) {
-      table.setCarrier(row, Carrier.of(ulr.connection(), site));
-      onDebt(row);
-      return;
-    }
     if (horizons.format6() && table.carrier(row) != Carrier.of(ulr.connection(), site)) {
       // The last ULA went another way, so this one must not count as keeping order with it.
       table.setCarrier(row, Carrier.of(ulr.connection() | Carrier.RELAYED, site));
+    }
+    if (!isLive(row)) {
+      onDebt(row);
+      return;
     }
     long id = table.id(row);
     copies.setFlags(id, copies.flags(id) | LiveCopies.AWAITED);
@@ -362,6 +374,7 @@ public final class OwedNotices {
     table.setId(row, notice.id());
     table.setDebt(
         row, notice.kind(), target, notice.carrier(), notice.answerIndex(), notice.withdrawn());
+    table.setInsistent(row, notice.insistent());
   }
 
   void load(SavedCopy copy) {
@@ -442,14 +455,18 @@ public final class OwedNotices {
       }
     }
     boolean awaited = (flags & LiveCopies.AWAITED) != 0;
-    if (isInsistent(row)
-        && (outcome == CopyOutcome.REFUSED || (outcome == CopyOutcome.UNANSWERED && awaited))) {
-      table.setAnswerIndex(row, 0); // An MME that takes no cancel must not shut its phone out.
-    }
     boolean outdated = (flags & LiveCopies.OUTDATED) != 0;
+    if (table.isInsistent(row) && outcome == CopyOutcome.ACCEPTED && !outdated) {
+      table.setInsistent(row, false);
+    }
+    // A ULR that has waited goes first, unless it must wait for the next copy too.
+    boolean sendsAtOnce =
+        awaited
+            ? table.isInsistent(row) && (outdated || outcome == CopyOutcome.UNWRITTEN)
+            : outdated;
     if (!table.isOwed(row) || (outcome.endsDebt() && (flags & LiveCopies.FINAL) != 0)) {
       table.remove(row);
-    } else if (outdated && !awaited) {
+    } else if (sendsAtOnce) {
       due.addInt(row);
     } else {
       // An answer to an outdated copy says nothing of the new debt, which was never written.
@@ -465,10 +482,6 @@ public final class OwedNotices {
     if (table.silences(row) >= MAX_SILENCES || (outcome == CopyOutcome.REJECTED && isFinal)) {
       unheeded.addLong(table.imsi(row));
     }
-  }
-
-  private boolean isInsistent(int row) {
-    return table.isOwed(row) && table.answerIndex(row) == Owed.INSISTENT;
   }
 
   private boolean isLive(int row) {

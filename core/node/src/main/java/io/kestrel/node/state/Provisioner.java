@@ -58,8 +58,8 @@ final class Provisioner {
       if (!cutOff(row, index, horizons, request.routedAway())) {
         return Refusal.BUSY.answer();
       }
-      if (!wanted.keepsKeysOf(state.records.subscriber(row, true))) {
-        state.unlocated.revoke(row, horizons);
+      if (!request.routedAway() && !wanted.keepsKeysOf(state.records.subscriber(row, true))) {
+        retireSim(row, horizons);
       }
       change(row, index, horizons, profile, wanted);
     } else {
@@ -67,7 +67,7 @@ final class Provisioner {
     }
     state.messageWaiting.onNumberGiven(row, index, horizons);
     if (request.routedAway()) {
-      state.unlocated.onCopied(row);
+      state.unlocated.onCopied(row, created);
     }
     table.raiseOffset(row, state.epochs.offsetAfter(wanted.seq()));
     return new Answer.Stored(table.version(row), created);
@@ -108,7 +108,7 @@ final class Provisioner {
     if (!cutOff(row, index, horizons, request.routedAway())) {
       return Refusal.BUSY.answer();
     }
-    state.unlocated.revoke(row, horizons);
+    retireSim(row, horizons);
     state.registrations.withdraw(
         row, index, horizons); // Also where none served it, for stragglers.
     state.messageWaiting.onNumberLost(row, index, horizons);
@@ -176,6 +176,14 @@ final class Provisioner {
       state.unlocated.revoke(row, horizons);
     }
     return new Answer.Mmes(state.registrations.withdrawalsOwed(row));
+  }
+
+  /** Once it is cut off. A ULR needs no vector, so the old SIM's must not excuse its MME. */
+  private void retireSim(int row, Horizons horizons) {
+    if (horizons.format6()) {
+      state.unlocated.revoke(row, horizons);
+      state.notices.insist(state.subscribers.imsi(row));
+    }
   }
 
   /** Returns false, and changes nothing, if too many notices are owed. */

@@ -3,7 +3,6 @@ package io.kestrel.node.state;
 import io.kestrel.node.state.SubscriberTable.Flag;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
@@ -18,12 +17,13 @@ import org.jspecify.annotations.Nullable;
 /** Which MME serves each subscriber (TS 29.272 5.2.1), and what is owed to those that did. */
 public final class Registrations {
   public final Overtakings overtakings = new Overtakings();
-  final EarlierRequests earlier = new EarlierRequests();
+  public final AppliedUlrs applied;
   final DeniedRequests denied = new DeniedRequests();
   private final PartitionState state;
 
   Registrations(PartitionState state) {
     this.state = state;
+    applied = new AppliedUlrs(state);
   }
 
   /** Whether this ULR is the one that the subscriber's registration rests on. */
@@ -67,7 +67,7 @@ public final class Registrations {
     int row = state.subscribers.find(request.imsi());
     Refusal refusal =
         row == SubscriberTable.NO_ROW ? Refusal.USER_UNKNOWN : refusal(row, horizons, request);
-    long name = nameOf(request.imsi(), request.requestKey());
+    long name = AppliedUlrs.nameOf(request.imsi(), request.requestKey());
     if (denied.contains(name, horizons.quietIndex()) && refusal == null) {
       refusal = ignoresBar(row, request) ? Refusal.BARRED : Refusal.OLD_COPY;
     }
@@ -76,31 +76,10 @@ public final class Registrations {
     if (request.isRepeated()
         && answer instanceof Answer.Refused(Refusal reason)
         && reason.deniesService()
-        && (mayHaveApplied(horizons, request) || !denied.add(name, index))) {
+        && (applied.mayHaveApplied(horizons, request) || !denied.add(name, index))) {
       return Refusal.OLD_COPY.answer();
     }
     return answer;
-  }
-
-  /** A deleted subscriber's row still remembers its ULRs. */
-  private boolean mayHaveApplied(Horizons horizons, Request.UpdateLocation request) {
-    int row = state.subscribers.index.find(request.imsi());
-    return row != SubscriberTable.NO_ROW
-        && (isCopy(row, horizons, request) || isUncheckable(row, horizons));
-  }
-
-  /** Whether a copy of this ULR may have taken effect after an entry. */
-  public boolean wasAppliedAfter(long index, Request.UpdateLocation request) {
-    SubscriberTable table = state.subscribers;
-    int row = table.find(request.imsi());
-    if (row == SubscriberTable.NO_ROW) {
-      return false;
-    }
-    int age = table.requestAge(row, request.requestKey());
-    return (age >= 0
-            ? table.requestIndex(row, age)
-            : earlier.indexOf(nameOf(request.imsi(), request.requestKey())))
-        > index;
   }
 
   private Answer accept(
@@ -134,13 +113,13 @@ public final class Registrations {
       otherCarrier =
           state.notices.onReturn(request.imsi(), host.key(), carrier, horizons.quietIndex());
     }
-    boolean copy = overtaken || isCopy(row, horizons, request);
-    boolean uncheckable = isUncheckable(row, horizons);
+    boolean copy = overtaken || applied.isCopy(row, horizons, request);
+    boolean uncheckable = applied.isUncheckable(row, horizons);
     if (!copy) {
-      keepOldest(row, index, horizons);
+      applied.keepOldest(row, index, horizons);
       table.rememberRequest(row, request.requestKey());
     } else if (overtaken) {
-      rememberOnce(row, index, horizons, request);
+      applied.rememberOnce(row, index, horizons, request);
     }
     table.setCarrier(row, otherCarrier ? Carrier.of(Carrier.ANY_ROUTE, site) : carrier);
     stamp(row, index);
@@ -184,13 +163,14 @@ public final class Registrations {
         || mme(row) == null
         || state.subscribers.has(row, Flag.PURGED)
         || ignoresBar(row, request)
+        || state.notices.insists(request.imsi(), host.key())
         || profileRefusal(row, request) != null) {
       return updateLocation(index, horizons, site, request);
     }
     if (isAttachedAt(row, host)) {
       return accept(row, index, horizons, site, request, true);
     }
-    rememberOnce(row, index, horizons, request);
+    applied.rememberOnce(row, index, horizons, request);
     long carrier = Carrier.of(request.connection(), site);
     if (state.notices.onReturn(request.imsi(), host.key(), carrier, horizons.quietIndex())) {
       carrier = Carrier.of(Carrier.ANY_ROUTE, site);
@@ -334,7 +314,7 @@ public final class Registrations {
 
   private @Nullable Refusal refusal(int row, Horizons horizons, Request.UpdateLocation request) {
     SubscriberTable table = state.subscribers;
-    if (isCopy(row, horizons, request)) {
+    if (applied.isCopy(row, horizons, request)) {
       if (!isLatest(row, request)) {
         return Refusal.OLD_COPY; // It took effect once, and has been superseded.
       }
@@ -343,8 +323,12 @@ public final class Registrations {
     } else {
       boolean overtaken =
           request.retransmitted() && table.registeredIndex(row) > horizons.retransmissionIndex();
-      if ((isUncheckable(row, horizons) || overtaken) && !isAttachedAt(row, request.mme().host())) {
+      if ((applied.isUncheckable(row, horizons) || overtaken)
+          && !isAttachedAt(row, request.mme().host())) {
         return overtaken ? Refusal.OLD_COPY : Refusal.STRAGGLER;
+      }
+      if (overtaken && horizons.format6() && state.smsRegistrations.wouldChange(row, request)) {
+        return Refusal.OLD_COPY; // Its MME may have asked otherwise since.
       }
     }
     Refusal byProfile = profileRefusal(row, request);
@@ -352,40 +336,6 @@ public final class Registrations {
       return byProfile;
     }
     return state.mmes.hasRoomFor(request.mme()) ? null : Refusal.BUSY;
-  }
-
-  /** An agent repeats a call whose link fails, and the other copy may have been forgotten. */
-  private boolean isUncheckable(int row, Horizons horizons) {
-    return state.subscribers.forgottenIndex(row) > horizons.arrivalIndex()
-        && (!horizons.format6() || earlier.lostIndex() > horizons.arrivalIndex());
-  }
-
-  /** Call it before the row remembers another ULR. */
-  private void keepOldest(int row, long index, Horizons horizons) {
-    SubscriberTable table = state.subscribers;
-    if (horizons.format6()) {
-      long key = table.oldestRequest(row);
-      long appliedIndex = key == 0 ? 0 : table.requestIndex(row, SubscriberTable.MAX_REQUESTS - 1);
-      earlier.add(index, nameOf(table.imsi(row), key), appliedIndex);
-    }
-  }
-
-  private static long nameOf(long imsi, long requestKey) {
-    return SubscriberTable.storedPart(requestKey) ^ Hashes.mix(imsi);
-  }
-
-  /** Its agent may have sent another copy, which must not take effect after the ULA. */
-  private void rememberOnce(
-      int row, long index, Horizons horizons, Request.UpdateLocation overtaken) {
-    if (state.subscribers.requestAge(row, overtaken.requestKey()) >= 0) {
-      return;
-    }
-    keepOldest(row, index, horizons);
-    if (horizons.format6()) {
-      state.subscribers.rememberEarlierRequest(row, overtaken.requestKey());
-    } else {
-      state.subscribers.rememberRequest(row, overtaken.requestKey());
-    }
   }
 
   /** Tells each waiting ULR that would have left no trace, had it come just before this one. */
@@ -398,18 +348,6 @@ public final class Registrations {
               && (later.mme().smsNumber() != Digits.NONE
                   || waiting.mme().smsNumber() == Digits.NONE));
     }
-  }
-
-  /** RFC 6733 3: a sender may use an End-to-End id again after 4 minutes. */
-  private boolean isCopy(int row, Horizons horizons, Request.UpdateLocation request) {
-    int age = state.subscribers.requestAge(row, request.requestKey());
-    if (age >= 0) {
-      return request.retransmitted()
-          || state.subscribers.requestIndex(row, age) > horizons.expiredIndex();
-    }
-    return horizons.format6()
-        && state.subscribers.forgottenIndex(row) > earlier.lostIndex()
-        && earlier.indexOf(nameOf(request.imsi(), request.requestKey())) > horizons.expiredIndex();
   }
 
   private @Nullable Refusal profileRefusal(int row, Request.UpdateLocation request) {

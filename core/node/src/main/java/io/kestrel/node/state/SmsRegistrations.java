@@ -39,6 +39,13 @@ final class SmsRegistrations {
         && !state.subscribers.has(row, SubscriberTable.Flag.PURGED);
   }
 
+  /** Whether a ULR of the row's own MME would begin or end its registration for SMS. */
+  boolean wouldChange(int row, Request.UpdateLocation request) {
+    boolean offered = request.mme().smsNumber() != Digits.NONE;
+    return state.profileOf(row).sms()
+        && (exists(row, state.registrations.mme(row)) ? !offered && !request.keepsSms() : offered);
+  }
+
   /**
    * Ends a registration that the profile no longer allows. Returns the change that its MME is to
    * hear of, which withdraws SMS only from one that had it.

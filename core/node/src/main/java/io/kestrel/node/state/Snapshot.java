@@ -68,7 +68,7 @@ final class Snapshot implements StateMachine.Source {
     long forgottenIndex = state.notices.forgottenIndex;
     others.add(out -> out.putEnum(Kind.FORGOTTEN).putLong(forgottenIndex));
     addNow(Kind.UNLOCATED, state.unlocated::save);
-    Encodable requests = state.registrations.earlier.saved();
+    Encodable requests = state.registrations.applied.earlier.saved();
     Encodable denied = state.registrations.denied.saved();
     others.add(out -> out.putEnum(Kind.REQUESTS).put(requests).put(denied));
     addNow(Kind.UNLOCATED_SCOPE, state.unlocated::saveScope);
@@ -104,7 +104,7 @@ final class Snapshot implements StateMachine.Source {
       case FORGOTTEN -> state.notices.forgottenIndex = in.getLong();
       case UNLOCATED -> state.unlocated.load(in);
       case REQUESTS -> {
-        state.registrations.earlier.load(in);
+        state.registrations.applied.earlier.load(in);
         state.registrations.denied.load(in);
       }
       case UNLOCATED_SCOPE -> state.unlocated.loadScope(in);

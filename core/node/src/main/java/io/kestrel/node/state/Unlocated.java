@@ -176,16 +176,20 @@ final class Unlocated {
   void revoke(int row, Horizons horizons) {
     if (horizons.format6() && !state.registrations.hasRegistered(row)) {
       revoked.set(row);
-      for (Host mme : state.registrations.withdrawalsOwed(row)) {
-        state.notices.insist(state.subscribers.imsi(row), mme.key());
-      }
+      state.notices.insist(state.subscribers.imsi(row));
     }
   }
 
-  /** While another HSS has the row, a write only copies what that HSS has enforced itself. */
-  void onCopied(int row) {
+  /**
+   * While another HSS has the row, a write only copies what that HSS has enforced itself.
+   *
+   * @param afresh whether the copy replaces all that we knew, our own revocation included
+   */
+  void onCopied(int row, boolean afresh) {
     routed.set(row);
-    revoked.set(row, revoked.get(row) && cutOff.get(row));
+    if (afresh && !cutOff.get(row)) {
+      revoked.clear(row);
+    }
   }
 
   Answer end() {
@@ -218,7 +222,7 @@ final class Unlocated {
     if (isOutOfService(row)) {
       unheard.set(row);
     }
-    onCopied(row);
+    onCopied(row, true);
   }
 
   void forget(long hostKey) {

@@ -5,8 +5,10 @@ import static io.kestrel.node.state.Phones.SECOND;
 import static io.kestrel.node.state.Phones.imsi;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
@@ -15,8 +17,11 @@ import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A revoked SIM's ULR is held back until its MME has answered the cancel. */
+/** A revoked SIM's ULR is held back until its MME has accepted the cancel. */
 class InsistentCancelTest {
   private final Phones phones = new Phones();
 
@@ -39,10 +44,70 @@ class InsistentCancelTest {
     assertHeldBackUntilAnswered();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whenTheSimWasRegisteredThere(boolean byDeletion) {
+    phones.add(1);
+    phones.registerAtOnce(1, FIRST, 0);
+    if (byDeletion) {
+      phones.delete(1);
+    }
+    writeNewKeys();
+    phones.answer(1, CopyOutcome.UNWRITTEN);
+    phones.reload();
+    assertHeldBackUntilAnswered();
+  }
+
+  @Test
+  void whenThatMmeHadYetToHearThatTheSimHadLeft() {
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    phones.register(1, SECOND, 0);
+    phones.answer(1, CopyOutcome.UNWRITTEN);
+    writeNewKeys();
+    assertThat(ulr(FIRST)).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
+  }
+
+  @Test
+  void theAnswerToAnEarlierUpdateIsNoAnswerToIt() {
+    phones.putProfile("other", 1, true, true);
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    phones.put(1, "other", false);
+    writeNewKeys();
+    assertThat(ulr(FIRST)).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
+    phones.answer(1, CopyOutcome.ACCEPTED);
+    assertThat(phones.state().notices.hasCopyUpTo(Long.MAX_VALUE)).as("sent at once").isTrue();
+    assertHeldBackUntilAnswered();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it looks like the new SIM's attach: journal/bug-reset-comes-before-a-cancel.md",
+      withExceptions = AssertionError.class)
+  void theOldSimDoesNotEscapeToAnotherMme() {
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    writeNewKeys();
+    phones.answer(1, CopyOutcome.UNWRITTEN);
+    assertThat(ulr(SECOND)).isNotEqualTo(Answer.DONE);
+  }
+
+  private void writeNewKeys() {
+    byte[] keys = new byte[Subscriber.KEYS_BYTES];
+    keys[0] = 1;
+    var wanted = new Subscriber(imsi(1), Digits.NONE, keys, 0, 0, "default", false, List.of());
+    assertThat(phones.call(new Provision.Put(wanted, phones.state().records.version(imsi(1)))))
+        .isInstanceOf(Answer.Stored.class);
+  }
+
+  private Answer ulr(Host host) {
+    var mme = new ServingNode(host, Digits.NONE);
+    return phones.call(new Request.UpdateLocation(imsi(1), mme, -1, 2, false, 0, 0));
+  }
+
   private void assertHeldBackUntilAnswered() {
-    var mme = new ServingNode(FIRST, Digits.NONE);
-    assertThat(phones.call(new Request.UpdateLocation(imsi(1), mme, -1, 2, false, 0, 0)))
-        .isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
+    assertThat(ulr(FIRST)).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
     assertThat(phones.targets(1)).containsExactly(FIRST);
 
     phones.answer(1, CopyOutcome.ACCEPTED);

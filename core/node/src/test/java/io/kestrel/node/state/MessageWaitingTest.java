@@ -43,6 +43,7 @@ class MessageWaitingTest {
       case "answers its MME" -> notifyReady(false);
       default -> {
         phone.put(NUMBER, 1);
+        phone.acceptNotices();
         phone.register(FIRST);
       }
     }
@@ -168,6 +169,7 @@ class MessageWaitingTest {
     phone.register(FIRST);
     phone.report(CENTRE, MEMORY_FULL);
     phone.put(NUMBER, 1);
+    phone.acceptNotices();
     phone.register(FIRST);
     assertThat(alerted()).containsExactly(CENTRE.host());
   }

@@ -137,6 +137,18 @@ class UnlocatedTest {
   }
 
   @Test
+  void anImportUndoesNeitherACancelNorASwap() {
+    List.of(10, 11).forEach(phone -> writeKeys(phone, 0, true));
+    phones.call(new Maintenance.Cancel(imsi(10)));
+    writeKeys(11, 1, false);
+    writeKeys(10, 0, true);
+    writeKeys(11, 1, true);
+    suspect(RANGE, FIRST);
+    assertThat(List.of(10, 11))
+        .allSatisfy(phone -> assertThat(phones.targets(phone)).containsExactly(FIRST));
+  }
+
+  @Test
   void aUlrBeforeTheResetOfItsRangeDoesNotHideAReplacedSim() {
     writeKeys(10, 0, true);
     writeKeys(10, 1, false);
@@ -263,29 +275,28 @@ class UnlocatedTest {
     }
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"ACCEPTED", "REFUSED"})
-  void aCancelForNewKeysOutlastsAUlrOfTheOldSim(CopyOutcome end) {
-    endACancelThatAUlrAwaited(end);
+  @Test
+  void aCancelForNewKeysOutlastsAUlrOfTheOldSim() {
+    endACancelThatAUlrAwaited(CopyOutcome.ACCEPTED);
     phones.register(1, FIRST, 0);
     assertThat(phones.owed(1)).isEmpty();
   }
 
-  @Test
-  void anMmeThatNeverAnswersSuchACancelDoesNotShutTheNewSimOut() {
-    endACancelThatAUlrAwaited(CopyOutcome.UNANSWERED);
+  @ParameterizedTest
+  @EnumSource(names = {"UNANSWERED", "REFUSED"})
+  void suchACancelThatWasLostOrRefusedStaysOwed(CopyOutcome end) {
+    endACancelThatAUlrAwaited(end);
+    assertHeldBack(1, FIRST);
+    phones.answer(1, CopyOutcome.ACCEPTED);
     phones.register(1, FIRST, 0);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "silence counts as an answer: journal/bug-reset-comes-before-a-cancel.md",
-      withExceptions = AssertionError.class)
-  void suchACancelThatWasLostStaysOwed() {
-    endACancelThatAUlrAwaited(CopyOutcome.UNANSWERED);
-    var mme = new ServingNode(FIRST, Digits.NONE);
-    phones.call(new Request.UpdateLocation(imsi(1), mme, -2, 2, false, 0, 0));
-    assertThat(phones.targets(1)).containsExactly(FIRST);
+  void theOperatorCanLetTheNewSimInAtAnMmeThatTakesNoCancel() {
+    endACancelThatAUlrAwaited(CopyOutcome.REFUSED);
+    phones.call(new Maintenance.EndSuspicion(0));
+    phones.call(new Maintenance.Forget(0, FIRST.key()));
+    phones.register(1, FIRST, 0);
   }
 
   private void endACancelThatAUlrAwaited(CopyOutcome end) {

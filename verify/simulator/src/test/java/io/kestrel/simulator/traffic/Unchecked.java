@@ -7,6 +7,7 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.simulator.cluster.AgentHost;
 import io.kestrel.simulator.model.Step;
@@ -19,6 +20,11 @@ import java.util.function.Function;
  */
 public final class Unchecked {
   private Unchecked() {}
+
+  public static Host host(Mme mme) {
+    String name = Mme.host(mme.number());
+    return new Host(name, name.split("\\.", 2)[1]);
+  }
 
   public static MessageWriter ulr(Mme mme, int subscriber) {
     return mme.begin(Command.UPDATE_LOCATION, subscriber)
@@ -57,6 +63,17 @@ public final class Unchecked {
         .serve(
             Mme.host(mme.number()),
             request -> seen[0]++ < requests ? result : usual.apply(request));
+  }
+
+  /**
+   * Has the MME give this answer to our requests about one subscriber, and act on none of those.
+   */
+  public static void answerFor(Mme mme, int subscriber, Result result) {
+    mme.port()
+        .serve(
+            Mme.host(mme.number()),
+            request ->
+                Messages.subscriber(request) == subscriber ? result : mme.onRequest(request));
   }
 
   /** Notes each request that the MME gets by a port, and acts on it as usual. */

@@ -25,7 +25,7 @@ import java.util.function.Function;
  * A SIM that the checker does not watch, for stories in which its subscriber is lost or changed.
  */
 final class Card {
-  private static final int INDEX = 50;
+  static final int INDEX = 50;
   private static final long IMSI = TestSubscribers.packedImsi(INDEX);
 
   private final Story story;
@@ -62,6 +62,11 @@ final class Card {
 
   boolean isStored() {
     return call(A, new Provision.Get(IMSI, true), answer -> answer) instanceof Answer.Found;
+  }
+
+  /** What an SRR would be told. */
+  Answer route() {
+    return call(A, new Request.RouteSms(IMSI, Digits.NONE, List.of(), false), answer -> answer);
   }
 
   void advance(long seqs) {

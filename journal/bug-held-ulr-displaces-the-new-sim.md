@@ -1,0 +1,15 @@
+# An old SIM's ULR that had been held back took the new SIM's place
+
+**Found by** a reading of the code, by a model, and then shown in the simulator.
+
+**How it showed.** The new SIM had registered at a second MME. The first MME sent a ULR for the old one, which waited for its CLR. After the CLA it took effect, and the second MME was cancelled.
+
+**Cause.** The wait only ordered the ULR behind the CLR. But it was sent before its MME knew, so it may be the old SIM's.
+
+**Fix.** Such a ULR gets 3004 if another MME has the IMSI. Otherwise it counts as a retransmission, and so yields to whatever registers while it waits. Being overtaken no longer ends its MME's debt.
+
+**Not chosen.** Refusing every such ULR is simpler, but fails a new SIM's first attach with no fault.
+
+**Cost.** A new SIM that moves to an MME which has yet to accept the cancel is refused once.
+
+**Test.** `RevokedSimTest.itsUlrDoesNotDisplaceTheNewSim` and `norDoesOneThatWasWaitingWhenThatRegistered`.

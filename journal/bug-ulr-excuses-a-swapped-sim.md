@@ -1,0 +1,15 @@
+# A ULR of the old SIM ended the cancel for a swap
+
+**Found by** an independent tester of peers, on real processes.
+
+**How it showed.** Registered SIMs got new keys, or were deleted and added again, while their MME's connection was down. It returned, and sent a ULR for each old SIM. All succeeded, and no CLR came.
+
+**Cause.** A ULR ends every debt to its MME. The [rule that a revocation outlasts it](bug-reset-comes-before-a-cancel.md) held only for unlocated subscribers.
+Its mark shared a field with the index of the last ULA, so a cancel that followed a ULA could not have it.
+
+**Fix.** The mark is a bit of its own. New keys and a deletion set it on every cancel that is owed for the IMSI, also to an MME that the phone has left. The MME's acceptance clears it.
+`hss subscriber cancel` of a registered phone does not set it, since the same SIM may attach again.
+
+**Cost.** The new SIM's ULR waits for the CLA also on the CLR's own connection. At an MME that accepts no CLR it gets 3004, until `hss forget`.
+
+**Test.** `InsistentCancelTest.whenTheSimWasRegisteredThere`, `whenThatMmeHadYetToHearThatTheSimHadLeft` and `theAnswerToAnEarlierUpdateIsNoAnswerToIt`.

@@ -1,0 +1,87 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traffic.Unchecked.host;
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.tell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.simulator.traffic.Mme;
+import io.kestrel.simulator.traffic.Reply;
+import io.kestrel.simulator.traffic.Unchecked;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An unlocated SIM is replaced. The first MME has it, and has refused its cancel so far. */
+class RevokedSimTest {
+  @Test
+  void itsUlrsFailUntilTheCancelIsTaken() {
+    swap((s, card) -> {
+      s.assertFails(register(s.first));
+      s.assertFails(register(s.first));
+      assertThat(card.route()).isInstanceOf(Answer.Absent.class);
+      Unchecked.answerFor(s.first, Card.INDEX, Result.SUCCESS);
+      s.succeed(register(s.first));
+    });
+  }
+
+  @Test
+  void itsUlrDoesNotDisplaceTheNewSim() {
+    swap((s, card) -> {
+      s.succeed(register(s.second));
+      Unchecked.answerFor(s.first, Card.INDEX, Result.SUCCESS);
+      s.await(register(s.first));
+      assertRoutedTo(s.second, card);
+
+      s.run(500);
+      s.succeed(register(s.first)); // This can only be the new SIM, which has moved.
+      assertRoutedTo(s.first, card);
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneThatWasWaitingWhenThatRegistered(boolean retransmitted) {
+    swap((s, card) -> {
+      Unchecked.answerFor(s.first, Card.INDEX, Result.SUCCESS);
+      s.stallTo(s.first, A);
+      Reply old = register(s.first);
+      s.run(100);
+      MessageWriter ulr = Unchecked.ulr(s.second, Card.INDEX);
+      s.succeed(Unchecked.send(s.second.port(), A, retransmitted ? ulr.markRetransmitted() : ulr));
+      s.heal();
+      s.await(old);
+      assertRoutedTo(s.second, card);
+    });
+  }
+
+  private static void swap(BiConsumer<Story, Card> plot) {
+    tell(s -> {
+      new Card(s, 1).put(0);
+      Unchecked.answerFor(s.first, Card.INDEX, Result.TOO_BUSY);
+      Unchecked.answerFor(s.second, Card.INDEX, Result.SUCCESS);
+      s.succeed(s.operator.call(A, new Maintenance.Suspect(0, List.of(host(s.first)))));
+      Card card = new Card(s, 2).put(0);
+      s.run(500);
+      plot.accept(s, card);
+      card.delete();
+    });
+  }
+
+  private static Reply register(Mme mme) {
+    return Unchecked.send(mme.port(), A, Unchecked.ulr(mme, Card.INDEX));
+  }
+
+  private static void assertRoutedTo(Mme mme, Card card) {
+    assertThat(card.route())
+        .isInstanceOfSatisfying(
+            Answer.SmsRoute.class,
+            route -> assertThat(route.mme().host().key()).isEqualTo(host(mme).key()));
+  }
+}
