@@ -22,8 +22,9 @@ public final class KeyWatch {
   private boolean ticked;
   private long tickNanos;
 
-  /** Since the last start, pause or cut, after which it has yet to hear what it missed. */
-  private long askingSinceNanos;
+  // After a start, a pause or a cut, it has yet to hear what it missed.
+  private long runningSinceNanos;
+  private long inTouchSinceNanos;
 
   private boolean inTouch;
   private boolean betterSiteServes;
@@ -41,8 +42,11 @@ public final class KeyWatch {
    * @param knowsBetterSite whether another site is heard and serves, and surely has later keys
    */
   public void tick(boolean nowInTouch, boolean knowsBetterSite) {
-    if (wasPaused() || (nowInTouch && !inTouch)) {
-      askingSinceNanos = context.nowNanos();
+    if (wasPaused()) {
+      runningSinceNanos = context.nowNanos();
+    }
+    if (!inTouch) {
+      inTouchSinceNanos = context.nowNanos();
     }
     ticked = true;
     tickNanos = context.nowNanos();
@@ -59,10 +63,17 @@ public final class KeyWatch {
     if (log.isBetterElsewhere()) {
       return Verdict.GO_ELSEWHERE;
     }
-    if (mayWait && (wasPaused() || context.nanosSince(askingSinceNanos) < leaseNanos)) {
+    if (mayWait && isAsking()) {
       return Verdict.WAIT;
     }
     return betterSiteServes ? Verdict.GO_ELSEWHERE : Verdict.SERVE;
+  }
+
+  /** A link that falls silent again ends the wait, or an AIR could spend all its time on flaps. */
+  private boolean isAsking() {
+    return wasPaused()
+        || context.nanosSince(runningSinceNanos) < leaseNanos
+        || (inTouch && context.nanosSince(inTouchSinceNanos) < leaseNanos);
   }
 
   private boolean wasPaused() {
