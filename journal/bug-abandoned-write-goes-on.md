@@ -21,9 +21,16 @@ On a slow link, 1,500 rows did.
 So a load with a stated length of up to 16 MiB now begins only once it is all there. Any other reads up to 16 MiB ahead, also while it is stalled, which only narrows the case.
 Holding a chunked load back too would turn a paced import into bursts.
 
+**Our own commands** send chunked loads, so an interrupted `hss import` left its close behind its rows. Their loads now go over a socket with `SO_LINGER` 0, whose close is a reset that overtakes them, also after a kill.
+The JDK's HTTP clients cannot set that, so `ResettingPost` speaks this one request itself. Sending parts of 16 MiB with a length lost on paper: each part would drain the pipeline, and a paced import would come in bursts.
+
 **What remains.** An agent that gets no close cannot tell a caller that has given up from one that waits, and must serve the second. That is so behind a proxy that keeps its connection, or a cut network.
-It is also so while the close waits behind the rows of a chunked or larger load, and `hss import` sends chunked ones. That is left open. Sending the caller an interim answer would draw a reset in that last case. It was not tried: Python's `http.client` takes a 102 for the final answer.
+It is also so while another client's plain close waits behind the rows of a chunked or larger load. Three ways were weighed, and none was built.
 
-**Cost.** One system call for each request, each bulk row and each write that reads. Up to 16 MiB of heap for each load. A caller that half-closes its connection after the request gets 503.
+- Holding every load until its end needs room for 40 million rows with their keys, and a stream that stays open for hours would store nothing.
+- An interim answer would draw a reset, but one is needed between each read and its write, and Python's `http.client` takes a 102 for the final answer.
+- Reading further ahead only narrows the case: on a slow link, rows still arrive after the close.
 
-**Test.** `AbandonedWritesTest`, whose cases failed without the fix. Its `aWriteThatAProxyKeepsOpenLiftsNoLaterBar` and `aChunkedLoadThatIsClosedWithRowsUnsentLiftsNoLaterBar` are expected to fail.
+**Cost.** One system call for each request, each bulk row and each write that reads. Up to 16 MiB of heap for each load. A caller that half-closes its connection after the request gets 503. The commands' loads take one more round trip, and ignore Java's proxy settings.
+
+**Test.** `AbandonedWritesTest`, whose cases failed without the fix, as did `ourOwnLoadThatIsClosedWithRowsUnsentLiftsNoLaterBar` without the reset. `CommandConnectionTest` has loads over TLS. Its `aWriteThatAProxyKeepsOpenLiftsNoLaterBar` and `aChunkedLoadThatIsClosedWithRowsUnsentLiftsNoLaterBar` are expected to fail.

@@ -7,9 +7,11 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -24,6 +26,8 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
@@ -41,6 +45,7 @@ public final class AdminClient implements AutoCloseable {
   private final URI base;
   private final String token;
   private final HttpClient http;
+  private final Set<ResettingPost> loads = ConcurrentHashMap.newKeySet();
 
   public AdminClient(URI base, String token) {
     this(base, token, Optional.empty());
@@ -138,7 +143,7 @@ public final class AdminClient implements AutoCloseable {
         .rows();
   }
 
-  /** Streams the rows as PUTs, in constant memory. The iterator is called on another thread. */
+  /** Streams the rows as PUTs, in constant memory. A load that is given up writes no more. */
   public BulkResult bulk(Iterator<SubscriberWrite> rows) {
     return bulk(rows, Existing.REPLACE);
   }
@@ -148,34 +153,57 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private BulkResult bulk(Iterator<SubscriberWrite> rows, String query) {
-    return read(
-        open(request("POST", "/v1/subscribers:bulk?existing=" + query, asLines(rows))),
-        BulkResult.class);
+    // The builder refuses a token that a header cannot hold.
+    HttpRequest request =
+        request("POST", "/v1/subscribers:bulk?existing=" + query, BodyPublishers.noBody()).build();
+    try (var post = new ResettingPost(request.uri())) {
+      loads.add(post);
+      try {
+        return load(post, request, rows);
+      } finally {
+        loads.remove(post);
+      }
+    } catch (IOException e) {
+      throw unreachable(e);
+    }
+  }
+
+  /** Throws an IOException only while nothing has been sent. */
+  private BulkResult load(ResettingPost post, HttpRequest request, Iterator<SubscriberWrite> rows)
+      throws IOException {
+    post.connect(http.sslContext(), CONNECT_TIMEOUT);
+    try {
+      ResettingPost.Response response = post.send(token, chunksOf(rows));
+      return read(
+          bodyOf(response.status(), new ByteArrayInputStream(response.body())), BulkResult.class);
+    } catch (IOException e) {
+      throw unanswered(request, e);
+    }
   }
 
   private static BodyPublisher asLines(Iterator<SubscriberWrite> rows) {
-    Iterator<byte[]> chunks =
-        new Iterator<>() {
-          @Override
-          public boolean hasNext() {
-            return rows.hasNext();
-          }
+    return BodyPublishers.ofByteArrays(() -> chunksOf(rows));
+  }
 
-          @Override
-          public byte[] next() {
-            var chunk = new ByteArrayOutputStream(2 * CHUNK_BYTES);
-            // A slow source's rows leave as they come, not in bursts.
-            long dueNanos = System.nanoTime() + CHUNK_NANOS;
-            do {
-              chunk.writeBytes(Json.bytes(rows.next()));
-              chunk.write('\n');
-            } while (chunk.size() < CHUNK_BYTES
-                && System.nanoTime() - dueNanos < 0
-                && rows.hasNext());
-            return chunk.toByteArray();
-          }
-        };
-    return BodyPublishers.ofByteArrays(() -> chunks);
+  private static Iterator<byte[]> chunksOf(Iterator<SubscriberWrite> rows) {
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return rows.hasNext();
+      }
+
+      @Override
+      public byte[] next() {
+        var chunk = new ByteArrayOutputStream(2 * CHUNK_BYTES);
+        // A slow source's rows leave as they come, not in bursts.
+        long dueNanos = System.nanoTime() + CHUNK_NANOS;
+        do {
+          chunk.writeBytes(Json.bytes(rows.next()));
+          chunk.write('\n');
+        } while (chunk.size() < CHUNK_BYTES && System.nanoTime() - dueNanos < 0 && rows.hasNext());
+        return chunk.toByteArray();
+      }
+    };
   }
 
   /** Any call whose body, if it has one, and answer are JSON. Headers come as name, value. */
@@ -202,6 +230,13 @@ public final class AdminClient implements AutoCloseable {
   @Override
   public void close() {
     http.shutdownNow();
+    for (ResettingPost load : loads) {
+      try {
+        load.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   /** Judged without a look-up, whose answer could change. */
@@ -233,11 +268,7 @@ public final class AdminClient implements AutoCloseable {
     try {
       HttpResponse<InputStream> response =
           http.send(request, HttpResponse.BodyHandlers.ofInputStream());
-      if (response.statusCode() / 100 == 2) {
-        return response.body();
-      }
-      String error = read(response.body(), ApiException.Body.class).error();
-      throw new ApiException(response.statusCode(), error);
+      return bodyOf(response.statusCode(), response.body());
     } catch (ConnectException | HttpConnectTimeoutException | SSLHandshakeException e) {
       throw unreachable(e);
     } catch (IOException e) {
@@ -246,6 +277,13 @@ public final class AdminClient implements AutoCloseable {
       Thread.currentThread().interrupt();
       throw unanswered(request, e);
     }
+  }
+
+  private InputStream bodyOf(int status, InputStream body) {
+    if (status / 100 != 2) {
+      throw new ApiException(status, read(body, ApiException.Body.class).error());
+    }
+    return body;
   }
 
   private <T> T read(InputStream body, Class<T> type) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +39,8 @@ class AdminClientTest {
     try (var api =
         new AdminClient(URI.create("http://127.0.0.1:" + agent.getAddress().getPort()), "token")) {
       assertThatThrownBy(() -> api.delete("001010000000001"))
+          .hasMessageContaining("may or may not");
+      assertThatThrownBy(() -> api.bulk(Collections.emptyIterator()))
           .hasMessageContaining("may or may not");
       assertThatThrownBy(api::status).hasMessageNotContaining("may or may not");
     } finally {

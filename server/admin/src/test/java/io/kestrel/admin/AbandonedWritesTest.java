@@ -2,8 +2,13 @@ package io.kestrel.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeout;
 
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.Existing;
+import io.kestrel.api.SubscriberWrite;
 import io.kestrel.client.NodeClient;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Maintenance;
@@ -14,6 +19,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
@@ -22,6 +28,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -160,6 +168,33 @@ class AbandonedWritesTest {
       agent.awaitCall();
       sendUntilStuck(caller.getChannel());
     }
+    node.store(BARRED);
+    agent.paused = false;
+    while (node.subscribers.containsValue(BARRED) && !isAnswered()) {
+      Thread.sleep(1);
+    }
+    assertThat(node.subscribers).containsValue(BARRED);
+  }
+
+  /** The commands' client, as when an import is interrupted while the cluster is busy. */
+  @Test
+  void ourOwnLoadThatIsClosedWithRowsUnsentLiftsNoLaterBar() throws Exception {
+    var row =
+        new SubscriberWrite(IMSI, null, null, null, null, null, null, null, false, null, null);
+    var taken = new AtomicLong();
+    var rows = Stream.generate(() -> row).peek(_ -> taken.incrementAndGet()).iterator();
+    CompletableFuture<?> load;
+    try (var api =
+        new AdminClient(URI.create("http://127.0.0.1:" + agent.port), PlayedAgent.TOKEN)) {
+      load =
+          CompletableFuture.runAsync(
+              () -> api.bulk(rows, Existing.MERGE), Thread::startVirtualThread);
+      agent.awaitCall();
+      for (long before = -1; before != taken.get(); Thread.sleep(1000)) {
+        before = taken.get();
+      }
+    }
+    assertThatThrownBy(load::join).hasCauseInstanceOf(ApiException.class);
     node.store(BARRED);
     agent.paused = false;
     while (node.subscribers.containsValue(BARRED) && !isAnswered()) {

@@ -1,0 +1,162 @@
+package io.kestrel.api;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Locale;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+
+/**
+ * One chunked POST, on a connection that ends with a reset, also when the process is killed. A
+ * plain close would wait behind the unsent rows, and the agent would go on writing for a caller
+ * that has gone. The JDK's HTTP clients cannot set SO_LINGER.
+ */
+final class ResettingPost implements Closeable {
+  private static final int CONTINUE = 100;
+  private static final int FIRST_FINAL_STATUS = 200;
+  private static final int MAX_LINE_BYTES = 8192;
+  private static final int BUFFER_BYTES = 128 * 1024;
+
+  record Response(int status, byte[] body) {}
+
+  private record Head(int status, Map<String, String> fields) {}
+
+  private final URI uri;
+
+  /** A channel's socket, since an interrupt ends its calls. */
+  private final Socket raw = SocketChannel.open().socket();
+
+  private Socket socket = raw;
+
+  ResettingPost(URI uri) throws IOException {
+    this.uri = uri;
+  }
+
+  void connect(SSLContext tls, Duration timeout) throws IOException {
+    boolean secure = uri.getScheme().equals("https");
+    int port = uri.getPort() >= 0 ? uri.getPort() : secure ? 443 : 80;
+    raw.setSoLinger(true, 0);
+    raw.setTcpNoDelay(true);
+    raw.connect(new InetSocketAddress(uri.getHost(), port), (int) timeout.toMillis());
+    if (secure) {
+      var wrapped = (SSLSocket) tls.getSocketFactory().createSocket(raw, uri.getHost(), port, true);
+      SSLParameters parameters = wrapped.getSSLParameters();
+      parameters.setEndpointIdentificationAlgorithm("HTTPS");
+      wrapped.setSSLParameters(parameters);
+      raw.setSoTimeout((int) timeout.toMillis());
+      wrapped.startHandshake();
+      raw.setSoTimeout(0);
+      socket = wrapped;
+    }
+  }
+
+  /** No chunk may be empty. */
+  Response send(String token, Iterator<byte[]> chunks) throws IOException {
+    var in = new BufferedInputStream(socket.getInputStream());
+    var out = new BufferedOutputStream(socket.getOutputStream(), BUFFER_BYTES);
+    // A refusal could be lost once rows are on their way, so they wait (RFC 9110 10.1.1).
+    write(
+        out,
+        "POST " + uri.getRawPath() + "?" + uri.getRawQuery() + " HTTP/1.1",
+        "Host: " + uri.getHost() + (uri.getPort() < 0 ? "" : ":" + uri.getPort()),
+        "Authorization: Bearer " + token,
+        "Transfer-Encoding: chunked",
+        "Expect: 100-continue",
+        "Connection: close",
+        "");
+    out.flush();
+    Head head = readHead(in);
+    if (head.status == CONTINUE) {
+      while (chunks.hasNext()) {
+        writeChunk(out, chunks.next());
+      }
+      writeChunk(out, new byte[0]);
+    }
+    while (head.status < FIRST_FINAL_STATUS) {
+      head = readHead(in);
+    }
+    return new Response(head.status, readBody(in, head.fields));
+  }
+
+  /** Any thread may call this. */
+  @Override
+  public void close() throws IOException {
+    raw.close();
+  }
+
+  private static void writeChunk(OutputStream out, byte[] chunk) throws IOException {
+    write(out, Integer.toHexString(chunk.length));
+    out.write(chunk);
+    write(out, "");
+    out.flush();
+  }
+
+  private static void write(OutputStream out, String... lines) throws IOException {
+    for (String line : lines) {
+      out.write((line + "\r\n").getBytes(ISO_8859_1));
+    }
+  }
+
+  private static Head readHead(InputStream in) throws IOException {
+    int status = number(readLine(in).replaceFirst("^HTTP/1\\.\\d (\\d{3}).*", "$1"), 10);
+    Map<String, String> fields = new HashMap<>();
+    for (String line = readLine(in); !line.isEmpty(); line = readLine(in)) {
+      String[] field = line.toLowerCase(Locale.ROOT).split(":", 2);
+      fields.put(field[0], field[field.length - 1].strip());
+    }
+    return new Head(status, fields);
+  }
+
+  /** RFC 9112 6.3. */
+  private static byte[] readBody(InputStream in, Map<String, String> fields) throws IOException {
+    if (!fields.containsKey("transfer-encoding")) {
+      String length = fields.get("content-length");
+      return length == null ? in.readAllBytes() : in.readNBytes(number(length, 10));
+    }
+    var body = new ByteArrayOutputStream();
+    for (int size; (size = number(readLine(in).split(";", 2)[0], 16)) > 0; readLine(in)) {
+      body.writeBytes(in.readNBytes(size));
+    }
+    return body.toByteArray();
+  }
+
+  private static String readLine(InputStream in) throws IOException {
+    var line = new StringBuilder();
+    for (int next; (next = in.read()) != '\n'; line.append((char) next)) {
+      if (next < 0 || line.length() == MAX_LINE_BYTES) {
+        throw new EOFException("the answer is missing or cut short");
+      }
+    }
+    return line.toString().strip();
+  }
+
+  private static int number(String text, int radix) throws ProtocolException {
+    try {
+      int number = Integer.parseInt(text, radix);
+      if (number >= 0) {
+        return number;
+      }
+    } catch (NumberFormatException _) {
+      // Reported below, without the text.
+    }
+    throw new ProtocolException("the answer is not HTTP");
+  }
+}
