@@ -10,7 +10,7 @@
 
 **Cost.** One more call, with one log entry for each partition.
 
-**Tests.** `RestoreChainTest.aRestoreThatMayNotWriteLeavesTheLedgerAlone`. `RestoreHistoryTest.aRestoreThatWasGivenUpDoesNotCountTheTimeSince` is expected to fail.
+**Tests.** `RestoreChainTest.aRestoreThatMayNotWriteLeavesTheLedgerAlone`, which fails without that call. `RestoreHistoryTest.aRestoreThatWasGivenUpDoesNotCountTheTimeSince` is expected to fail.
 
 **What is left has no fix, by this proof.** A restore may be given up after its line, as when the old cluster comes back. Compare that with one whose cluster was opened, served for 45 days and was then lost.
 The next restore sees the same ledger and the same backup in both, and must pass those 45 days in the second. A line at `hss cluster open` would not tell them apart, since a cluster also opens by an edit of

@@ -26,9 +26,12 @@ And raising only the new surcharge: a subscriber that was added after the end of
   Written again after the restore of an older backup, such a row got all of it. Now the restore of another backup counts with its whole surcharge. If the cluster already had one, going from one backup
   to another costs that much more. Lifting the other rows at an overwrite failed on paper: their growth since the backup would count twice, and pass what the ledger says.
 
-**Tests.** `RestoreHistoryTest`: each case, the chain, and 40,000 random histories with branches, overwrites, new subscribers and ended surcharges. Both gaps' tests failed without the fix.
-`theLostClusterIsKnownUnderANewKey` is expected to fail.
+**The lost cluster under a new key.** An earlier proof here said that the rows may hold any SEQ in both histories. They cannot: a restore lifts each row above its jump, and deleted rows stay in backups.
+So a backup whose SEQs all lie below the jump of an earlier release's restore now counts as lacking it. If that restore stored no row, the next one jumps further than it needs to.
+
+**Tests.** `RestoreHistoryTest`: each case, the chain, and 40,000 random histories with branches, overwrites, new subscribers and ended surcharges. Both gaps' tests failed without the fix,
+as did `theLostClusterIsKnownUnderANewKey`. `alsoIfOneOfItsCardsHasAHighSqn` is expected to fail.
 
 **What is left has no fix, by this proof.** An earlier release restored a backup of key 1 into key 2, and a later backup has key 3. Either cluster may have changed to that key, and both histories leave the
-same ledger. Those releases put no mark of descent on a cluster, and their rows may hold any SEQ in both. If the restored one changed, counting the restore and the time since takes every card out of range after 37 days.
+same ledger. Those releases put no mark of descent on a cluster, and one row above the jump fits both: the restored cluster may have had only that row, and added the others since. If the restored one changed, counting the restore and the time since takes every card out of range after 37 days.
 If the lost one did, leaving it out can repeat SQNs. One of the two histories gets wrong vectors under any rule, and we keep the usual one right. No fix is left to try.

@@ -15,4 +15,4 @@ Before a played node that lost one partition's rows, `--resume` exited 0 with "2
 
 **Cost.** Two more calls at an import's start. An import starts afresh after a change of master key, or if an earlier release wrote its note.
 
-**Test.** `OperatorTest.anImportNamesBadLinesResumesAndUndoesNothing`, which now takes its note from a real import. `DisturbedImportTest.aResumeSkipsNoRowThatASecondWaiverLostInAnotherPartition` failed without the sum.
+**Test.** `OperatorTest.anImportNamesBadLinesResumesAndUndoesNothing`, which now takes its note from a real import, and fails if the note's options and cluster are not compared. `DisturbedImportTest.aResumeSkipsNoRowThatASecondWaiverLostInAnotherPartition` failed without the sum.

@@ -49,6 +49,11 @@ public final class RestoreRule {
       return surcharge.totalSeqs() > ofBackup.totalSeqs();
     }
 
+    /** An earlier release's restore has no total, but its heirs keep rows above its jump. */
+    private boolean leftNoRowAsLowAs(long seq) {
+      return surcharge.totalSeqs() == 0 && seq < jump;
+    }
+
     /**
      * A row that only the other backup has may have been written again after this restore, with all
      * of its surcharge. It need not have had any before: a surcharge can be ended, an overwrite
@@ -63,14 +68,26 @@ public final class RestoreRule {
 
   private RestoreRule() {}
 
+  /** For a backup whose rows say nothing of its descent. */
+  static long jump(
+      String backupId, Instant taken, Surcharge surcharge, Instant now, List<Restore> ledger) {
+    return jump(backupId, taken, surcharge, Long.MAX_VALUE, now, ledger);
+  }
+
   /**
    * The jump for a restore now.
    *
    * @param surcharge the backup's
+   * @param highestSeq of any of the backup's rows, deleted ones too
    * @param ledger the lines for this cluster's backups, oldest first
    */
   public static long jump(
-      String backupId, Instant taken, Surcharge surcharge, Instant now, List<Restore> ledger) {
+      String backupId,
+      Instant taken,
+      Surcharge surcharge,
+      long highestSeq,
+      Instant now,
+      List<Restore> ledger) {
     if (now.plus(CLOCK_SLACK).isBefore(taken)) {
       throw new IllegalStateException(
           "this machine's clock says "
@@ -94,6 +111,7 @@ public final class RestoreRule {
       } else if (reached > 0
           || line.backupId().equals(backupId)
           || line.isMissingFrom(surcharge)
+          || line.leftNoRowAsLowAs(highestSeq)
           || isOfAClusterFromBefore(backupId, at, ledger)
           || line.time().plus(CLOCK_SLACK).isAfter(taken)) {
         reached = Math.max(byThen, inBackup.getOrDefault(line.backupId(), byThen) + line.jump());

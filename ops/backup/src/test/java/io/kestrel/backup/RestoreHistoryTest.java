@@ -77,7 +77,9 @@ class RestoreHistoryTest {
     }
 
     long overwrite(Backup backup) {
-      long jump = RestoreRule.jump(backup.id, backup.taken, backup.state.surcharge, now, ledger);
+      long highest = backup.state.seqs.values().stream().reduce(0L, Math::max);
+      long jump =
+          RestoreRule.jump(backup.id, backup.taken, backup.state.surcharge, highest, now, ledger);
       Surcharge left = backup.state.surcharge.plus(jump);
       serving = new State(serving.seqs, serving.surcharge.max(left), serving.key);
       backup.state.seqs.forEach((who, seq) -> serving.seqs.merge(who, seq + jump, Math::max));
@@ -115,11 +117,20 @@ class RestoreHistoryTest {
   }
 
   @Test
+  void theLostClusterIsKnownUnderANewKey() {
+    History h = restoredByAnEarlierRelease();
+    assertThat(h.restore(h.backUp(underANewKey(h.lost.getFirst()))))
+        .isGreaterThanOrEqualTo(2 * STEP);
+    h.serve(1, 0);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "the ledger is the same as if the restored cluster had changed its key",
       withExceptions = AssertionError.class)
-  void theLostClusterIsKnownUnderANewKey() {
+  void alsoIfOneOfItsCardsHasAHighSqn() {
     History h = restoredByAnEarlierRelease();
+    h.lost.getFirst().seqs.put(4, 1000 * STEP);
     assertThat(h.restore(h.backUp(underANewKey(h.lost.getFirst()))))
         .isGreaterThanOrEqualTo(2 * STEP);
   }

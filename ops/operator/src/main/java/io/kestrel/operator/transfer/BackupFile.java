@@ -33,6 +33,7 @@ record BackupFile(
     List<Host> mmes,
     List<Uncancelled> uncancelled,
     Surcharge surcharge,
+    long highestSeq,
     long subscribers,
     long deleted) {
   interface Reading<T> {
@@ -48,9 +49,11 @@ record BackupFile(
         reader -> {
           long entries = 0;
           long deleted = 0;
+          long highestSeq = 0;
           Set<String> lacked = new TreeSet<>();
           for (; reader.hasNext(); entries++) {
             BackupReader.Entry entry = reader.next();
+            highestSeq = Math.max(highestSeq, entry.subscriber().seq());
             if (entry.deleted()) {
               deleted++;
             } else {
@@ -68,6 +71,7 @@ record BackupFile(
               reader.mmes(),
               reader.uncancelled(),
               reader.surcharge(),
+              highestSeq,
               entries - deleted,
               deleted);
         });

@@ -185,7 +185,13 @@ public final class RestoreCommand extends ApiCommand {
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     List<Restore> earlier = ledger().restores();
     long jump =
-        RestoreRule.jump(backup.id(), backup.taken(), backup.surcharge(), now, ledger().lines())
+        RestoreRule.jump(
+                backup.id(),
+                backup.taken(),
+                backup.surcharge(),
+                backup.highestSeq(),
+                now,
+                ledger().lines())
             + Fields.inRange("--extra-jump", requireNonNullElse(extraJump, 0L), 0, 16 * Sqn.DELTA);
     say(backup.toString());
     if (!backup.lackedProfiles().isEmpty()) {
