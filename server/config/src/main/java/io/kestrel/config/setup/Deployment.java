@@ -23,6 +23,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The folder that {@code hss init} fills. The authority's key stays in it; each host gets a copy of
@@ -266,21 +267,53 @@ public final class Deployment {
     List<Path> masterKeys =
         member.isNode() ? handOut(member, nodeSecrets(known)).masterKeys() : List.of();
     handOut(member, authority, List.of(CA));
+    ProcessConfig.Tls own = issue(member, cluster);
+    Optional<Path> former =
+        known.stream()
+            .filter(other -> member.hasAgent() && other.name().equals(member.name()))
+            .map(this::processFile)
+            .filter(Files::exists)
+            .findFirst();
     var process =
         new ProcessConfig(
             member.name(),
             CLUSTER,
             layout.dataRoot.resolve(member.name()),
             member.isNode() ? layout.witnessRoot.resolve(member.name()) : null,
-            issue(member, cluster),
+            own,
             masterKeys,
             List.of(),
             null,
             null,
-            null,
-            null,
+            carry(member, former, ProcessConfig::adminTls),
+            carry(member, former, ProcessConfig::diameterTls),
             layout.via.apply(member));
     PrivateFiles.write(processFile(member), YamlFile.format(process));
+  }
+
+  /** A process that moves keeps a listener's TLS, and the files of it that its old folder has. */
+  private ProcessConfig.@Nullable Tls carry(
+      Member member,
+      Optional<Path> formerFile,
+      Function<ProcessConfig, ProcessConfig.@Nullable Tls> listener)
+      throws IOException {
+    Path file = formerFile.map(path -> path.toAbsolutePath().normalize()).orElse(null);
+    ProcessConfig.Tls tls = file == null ? null : listener.apply(ProcessConfig.read(file));
+    if (file == null || tls == null) {
+      return null;
+    }
+    Path folder = file.resolveSibling("");
+    List<Path> paths =
+        Stream.of(tls.ca(), tls.certificate(), tls.key())
+            .map(path -> path.startsWith(folder) ? folder.relativize(path) : path)
+            .toList();
+    handOut(
+        member,
+        folder,
+        paths.stream()
+            .filter(path -> !path.isAbsolute() && Files.exists(folder.resolve(path)))
+            .toList());
+    return new ProcessConfig.Tls(paths.get(0), paths.get(1), paths.get(2));
   }
 
   /** For a new agent, and for a node that takes one in. */

@@ -96,6 +96,33 @@ class DeploymentTest {
   }
 
   @Test
+  void aReplacedNodeKeepsItsListenersTls() throws Exception {
+    deployment = new Deployment(dir.resolve("fresh"));
+    host = dir.resolve("fresh/hosts/192.0.2.11");
+    Files.writeString(clusterFile, Files.readString(EXAMPLE));
+    update();
+    Authority.create(host.resolve("mmes.pem"), dir.resolve("mmes-key.pem"));
+    String peers = Files.readString(host.resolve("mmes.pem"));
+    edit(
+        "a-node1.yaml",
+        "\\z",
+        """
+        adminTls: {ca: ca.pem, certificate: a-node1.pem, key: a-node1-key.pem}
+        diameterTls: {ca: mmes.pem, certificate: a-node1.pem, key: a-node1-key.pem}
+        """);
+    var editor = new ClusterEditor(clusterFile);
+    editor.move(editor.node("a-node1"), "192.0.2.13");
+    update();
+    deployment.clearDeparted();
+
+    host = dir.resolve("fresh/hosts/192.0.2.13");
+    assertThat(node().process().adminTls()).isEqualTo(node().process().tls());
+    assertThat(node().process().diameterTls().ca()).hasParent(host).hasContent(peers);
+    assertThat(certificate("a-node1.pem").getSubjectAlternativeNames())
+        .contains(List.of(7, "192.0.2.13"));
+  }
+
+  @Test
   void eachReplacementOfAHostIsCounted() throws Exception {
     var editor = new ClusterEditor(clusterFile);
     editor.move(editor.node("a-node1"), "192.0.2.13");
