@@ -107,6 +107,7 @@ class ProvisioningTest {
     assertThat(lab.printed).contains("no place for a ban on roaming");
     Path file = work.resolve("update." + format);
     String update = "import --update --format " + format;
+    long sqn = api.get(imsi).sqn();
 
     assertThat(
             lab.ok(
@@ -123,6 +124,7 @@ class ProvisioningTest {
     assertThat(api.get(imsi))
         .extracting(SubscriberView::amf, SubscriberView::profile, SubscriberView::staticAddresses)
         .containsExactly("9000", "home", addresses);
+    assertThat(api.get(imsi).sqn()).as("the bound, after its export came back").isEqualTo(sqn);
   }
 
   @Test

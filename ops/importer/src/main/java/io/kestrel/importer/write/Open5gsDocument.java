@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kestrel.api.Fields;
 import io.kestrel.api.Json;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.protocol.Apn;
@@ -26,7 +25,8 @@ final class Open5gsDocument {
     if (!requireNonNull(row.msisdn()).isEmpty()) {
       numbers.add(row.msisdn());
     }
-    // Open5GS stores the next SQN to use.
+    // Open5GS stores the next SQN to use. A bound is unused, and must keep its mark to be known
+    // again.
     document
         .putObject("security")
         .put("k", k)
@@ -34,7 +34,7 @@ final class Open5gsDocument {
         .put("opc", opc)
         .put("amf", row.amf())
         .putObject("sqn")
-        .put("$numberLong", Long.toString(Math.min(requireNonNull(row.sqn()) + 1, Fields.MAX_SQN)));
+        .put("$numberLong", Long.toString(requireNonNull(row.sqn())));
     putRates(document, profile.uplinkBitsPerSecond(), profile.downlinkBitsPerSecond());
     ArrayNode sessions =
         document
