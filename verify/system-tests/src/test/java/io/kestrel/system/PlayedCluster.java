@@ -41,10 +41,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
 
 /** A real admin server before a played node, for moments that a lab cannot be made to hit. */
 final class PlayedCluster implements AutoCloseable {
   static final String TOKEN = "writer";
+  static final String READ_TOKEN = "reader";
   static final Topology TOPOLOGY =
       new Topology(
           2,
@@ -68,8 +70,15 @@ final class PlayedCluster implements AutoCloseable {
   private final NodeClient client = new NodeClient(0, TOPOLOGY, Timings.DEFAULT);
   private final ScheduledExecutorService reactor = Executors.newSingleThreadScheduledExecutor();
   private final AdminServer server;
+  private final String scheme;
 
   PlayedCluster(Path folder) throws IOException {
+    this(folder, Optional.empty(), Optional.empty());
+  }
+
+  PlayedCluster(Path folder, Optional<SSLContext> tls, Optional<Path> backupKey)
+      throws IOException {
+    scheme = tls.isPresent() ? "https" : "http";
     var node = new Node();
     client.onOpen(node);
     for (int partition = 0; partition < TOPOLOGY.partitions(); partition++) {
@@ -80,18 +89,18 @@ final class PlayedCluster implements AutoCloseable {
     var settings =
         new AdminSettings(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            Optional.empty(),
-            List.of(new Token("crm", TOKEN, true)),
+            tls,
+            List.of(new Token("crm", TOKEN, true), new Token("noc", READ_TOKEN, false)),
             List.of("a", "b", "c"),
             0,
             TOPOLOGY,
             folder.resolve("audit.log"),
-            Optional.empty());
+            backupKey);
     server = new AdminServer(settings, reactor, client, List.of());
   }
 
   String admin() {
-    return "http://127.0.0.1:" + server.port();
+    return scheme + "://127.0.0.1:" + server.port();
   }
 
   /** Writes a record on whatever version it has. */

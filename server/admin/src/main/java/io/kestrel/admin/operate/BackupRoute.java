@@ -51,6 +51,11 @@ public final class BackupRoute {
               .toList());
       backup.writeSurcharge(new SurchargeRoutes(cluster).highest());
       backup.finish();
+    } catch (ApiException e) {
+      if (!http.res().isCommitted()) {
+        http.res().resetBuffer(); // The error must not follow the file's header.
+      }
+      throw e;
     } finally {
       running.release();
     }
