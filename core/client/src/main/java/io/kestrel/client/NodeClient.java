@@ -203,14 +203,21 @@ public final class NodeClient implements Core {
       case ToAgent.Deliver deliver -> notices.accept(link, deliver);
       case ToAgent.Retired(long hostKey) -> retired.accept(hostKey);
       case ToAgent.Hosting hosting -> onHosting(shard, hosting);
-      case ToAgent.Heartbeat(long nanos, boolean hearsYou) -> {
+      case ToAgent.Heartbeat(long nanos, boolean hearsYou, long echoNanos) -> {
         // One that waited out a pause of ours would make every new call look as old as the pause.
-        if (!shard.connected || (backlogNanos == 0 && !endsAPause())) {
+        boolean fresh = backlogNanos == 0 && !endsAPause();
+        if (!shard.connected || fresh) {
           shard.clock.observe(nanos, nowNanos);
         }
         shard.connected = true;
+        // A node gives such a link up first, and then keeps the AIRs that it would send us along
+        // it.
+        boolean tooSlow =
+            fresh
+                && echoNanos != ToAgent.Heartbeat.NO_ECHO
+                && nowNanos - echoNanos >= timings.uselessNanos() + 2 * timings.roundTripNanos();
         // At home a cut in one direction is unlikely, and a pause of ours would look like one.
-        shard.contact.onHeartbeat(hearsYou || link.peer().site() == site);
+        shard.contact.onHeartbeat((hearsYou && !tooSlow) || link.peer().site() == site);
         if (!shard.isUsable()) {
           avoid(shard);
         }

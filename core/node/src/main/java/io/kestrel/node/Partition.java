@@ -177,6 +177,7 @@ final class Partition implements Checkpoints.Subject {
         && !shard.stopping
         && !move.isLeaving()
         && !shard.log.isStalled()
+        && !shard.neighbours.isOutlying(id)
         && !isDrained();
   }
 

@@ -2,19 +2,25 @@ package io.kestrel.protocol;
 
 /**
  * The failure detector: one end's view of a link. Both ends send heartbeats, which may say whether
- * the other is heard, since a cut can be in one direction alone. A new link starts as good.
+ * the other is heard, since a cut can be in one direction alone. They may also echo each other,
+ * since a link can be slow and never silent. A new link starts as good.
  */
 public final class Contact {
   private final ListeningClock clock;
   private final Timings timings;
+  private final long openedNanos;
   private long heardNanos;
   private long lossyUntilNanos;
   private boolean hearsUs = true;
+  private long roundTripNanos;
+  private long lateSinceNanos;
+  private boolean late;
 
   public Contact(ListeningClock clock, Timings timings) {
     this.clock = clock;
     this.timings = timings;
-    heardNanos = clock.nanos();
+    openedNanos = clock.nanos();
+    heardNanos = openedNanos;
   }
 
   /** Any message is a sign of life: a heartbeat may be queued behind many others. */
@@ -29,6 +35,24 @@ public final class Contact {
     hearsUs = peerHearsUs;
   }
 
+  /** What our own heartbeats give the other end to echo. */
+  public long stampNanos() {
+    return clock.nanos() - openedNanos;
+  }
+
+  /** The old echoes behind a stall come all at once, so they do not make a link late. */
+  public void onEcho(long stampNanos) {
+    if (roundTripNanos <= timings.lateNanos()) {
+      lateSinceNanos = clock.nanos();
+    }
+    roundTripNanos = stampNanos() - stampNanos;
+    if (roundTripNanos < timings.lateNanos() - 2 * timings.roundTripNanos()) {
+      late = false;
+    } else if (clock.nanos() - lateSinceNanos >= timings.lateNanos()) {
+      late = true;
+    }
+  }
+
   /** The present silence, less the round trip in which TCP would mend a lossy link. */
   public long unexplainedNanos() {
     return silenceNanos() - (heardNanos < lossyUntilNanos ? timings.roundTripNanos() : 0);
@@ -39,9 +63,14 @@ public final class Contact {
     return silenceNanos() < timings.suspectNanos();
   }
 
-  /** Whether messages pass both ways. */
+  /** Whether messages pass both ways, in time for a call. */
   public boolean isGood() {
-    return hearsUs && isHeard();
+    return hearsUs && isHeard() && roundTripNanos < timings.uselessNanos();
+  }
+
+  /** Whether messages come, but for some time have taken far too long. */
+  public boolean isLate() {
+    return late && isHeard();
   }
 
   private long silenceNanos() {

@@ -84,6 +84,9 @@ public final class Timings {
     check(
         callNanos() > keyLeaseNanos() + electionNanos() + 4 * roundTripNanos,
         "a change of keys outlasts an election and a lease");
+    check(
+        keyLeaseNanos() > lateNanos() && uselessNanos() > lateNanos(),
+        "ownership leaves a site with slow links before they fail anything");
     check(retransmissionNanos() > failoverNanos(), "no retransmission is between the two rules");
     check(duplicateNanos() > retransmissionNanos(), "a retransmission is known as a duplicate");
   }
@@ -139,6 +142,16 @@ public final class Timings {
   /** An owner that was silent for this long is replaced, whatever its links say. */
   public long electionNanos() {
     return 280 * MS + 2 * roundTripNanos;
+  }
+
+  /** A link whose round trip stays above this is used only where there is no better way. */
+  public long lateNanos() {
+    return electionNanos();
+  }
+
+  /** A link with this round trip leaves a call no time, and counts as cut. */
+  public long uselessNanos() {
+    return callNanos() - 4 * roundTripNanos;
   }
 
   /** A ULR older than this may not replace a registration that was made after it arrived. */

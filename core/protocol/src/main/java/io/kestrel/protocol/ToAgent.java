@@ -10,11 +10,17 @@ import org.jspecify.annotations.Nullable;
 public sealed interface ToAgent extends Encodable {
 
   /** The sender's clock: first on a new link, then at every heartbeat interval. */
-  record Heartbeat(long nanos, boolean hearsYou) implements ToAgent {
+  record Heartbeat(long nanos, boolean hearsYou, long echoNanos) implements ToAgent {
+    /** In place of the time in the agent's last heartbeat, before there is one. */
+    public static final long NO_ECHO = 0;
+
+    public Heartbeat(long nanos, boolean hearsYou) {
+      this(nanos, hearsYou, NO_ECHO);
+    }
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(1).putLong(nanos).putBoolean(hearsYou);
+      out.putByte(1).putLong(nanos).putBoolean(hearsYou).putLong(echoNanos);
     }
   }
 
@@ -92,7 +98,7 @@ public sealed interface ToAgent extends Encodable {
   static ToAgent decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
-      case 1 -> new Heartbeat(in.getLong(), in.getBoolean());
+      case 1 -> new Heartbeat(in.getLong(), in.getBoolean(), in.getLong());
       case 2 ->
           new Hosting(in.getShort(), in.getLong(), in.getEnum(Readiness.values()), in.getBoolean());
       case 3 -> new Reply(in.getLong(), Answer.decode(in));

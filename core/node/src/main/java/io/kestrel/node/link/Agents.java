@@ -39,6 +39,7 @@ public final class Agents {
     final List<Route> routes = new ArrayList<>();
     final Contact contact = context.newContact();
     final long number = linksOpened++;
+    long echoNanos = ToAgent.Heartbeat.NO_ECHO;
 
     Agent(Link link) {
       this.link = link;
@@ -171,6 +172,7 @@ public final class Agents {
   public void onHeartbeat(Link link, long peerNanos) {
     Agent agent = agent(link);
     agent.clock.observe(peerNanos, context.nowNanos());
+    agent.echoNanos = peerNanos;
     agent.contact.onMessage(); // Calls do not count, which spares each a look-up.
   }
 
@@ -245,7 +247,8 @@ public final class Agents {
 
   public void sendHeartbeats() {
     for (Agent agent : agents.values()) {
-      agent.link.send(new ToAgent.Heartbeat(context.nowNanos(), agent.contact.isHeard()));
+      agent.link.send(
+          new ToAgent.Heartbeat(context.nowNanos(), agent.contact.isHeard(), agent.echoNanos));
     }
   }
 

@@ -16,6 +16,8 @@ public final class Neighbour {
   final Contact contact;
   boolean flushesQuickly;
   boolean canWrite = true;
+  int nearSites;
+  long stampNanos;
   boolean listed;
   ToShard.Roster roster = new ToShard.Roster(List.of(), List.of());
   final LastEnvelopes received;

@@ -74,6 +74,9 @@ public final class Neighbours {
     switch (message) {
       case ToShard.Heartbeat heartbeat -> {
         from.contact.onHeartbeat(heartbeat.hearsYou());
+        from.contact.onEcho(heartbeat.echoNanos());
+        from.stampNanos = heartbeat.stampNanos();
+        from.nearSites = heartbeat.nearSites();
         from.flushesQuickly = heartbeat.flushesQuickly();
         from.canWrite = heartbeat.canWrite();
       }
@@ -106,13 +109,23 @@ public final class Neighbours {
         }
       }
     }
+    int nearSites = 0;
+    for (Neighbour neighbour : neighbours.values()) {
+      nearSites |= isNear(neighbour) ? 1 << neighbour.endpoint().site() : 0;
+    }
     for (Neighbour neighbour : neighbours.values()) {
       if (neighbour.partner
           || context.nanosSince(neighbour.heartbeatNanos) >= context.timings.heartbeatNanos()) {
         neighbour.partner = false;
         neighbour.heartbeatNanos = context.nowNanos();
         neighbour.send(
-            new ToShard.Heartbeat(neighbour.contact.isHeard(), flushesQuickly, canWrite));
+            new ToShard.Heartbeat(
+                neighbour.contact.isHeard(),
+                flushesQuickly,
+                canWrite,
+                nearSites,
+                neighbour.contact.stampNanos(),
+                neighbour.stampNanos));
       }
     }
   }
@@ -154,6 +167,17 @@ public final class Neighbours {
 
   public boolean reaches(int site, int partition) {
     return isGood(host(site, partition));
+  }
+
+  /**
+   * Whether our links are slow while the other two sites have a quick one, and would own better.
+   */
+  public boolean isOutlying(int partition) {
+    Neighbour one = host(otherSite(1), partition);
+    Neighbour other = host(otherSite(2), partition);
+    return !isNear(one)
+        && !isNear(other)
+        && (isLateButNear(one, otherSite(2)) || isLateButNear(other, otherSite(1)));
   }
 
   /** Whether a site's replica is reached, but its disk takes nothing or it has no generation. */
@@ -279,13 +303,16 @@ public final class Neighbours {
         .toList();
   }
 
-  /** The direct link, or the third site while only that one works. */
+  /** The direct link, or the third site while only that way works or is quick. */
   private @Nullable Neighbour wayTo(int site, int partition) {
     Neighbour direct = host(site, partition);
-    if (isGood(direct)) {
+    if (isNear(direct)) {
       return direct;
     }
     Neighbour third = host(SITES - site - context.site(), partition);
+    if (isGood(direct)) {
+      return isNear(third) && saysIsNear(third, site) ? third : direct;
+    }
     return isGood(third) ? third : direct;
   }
 
@@ -314,6 +341,18 @@ public final class Neighbours {
 
   private boolean isGood(@Nullable Neighbour neighbour) {
     return neighbour != null && neighbour.contact.isGood();
+  }
+
+  private boolean isNear(@Nullable Neighbour neighbour) {
+    return neighbour != null && neighbour.contact.isGood() && !neighbour.contact.isLate();
+  }
+
+  private static boolean isLateButNear(@Nullable Neighbour neighbour, int site) {
+    return neighbour != null && neighbour.contact.isLate() && saysIsNear(neighbour, site);
+  }
+
+  private static boolean saysIsNear(@Nullable Neighbour neighbour, int site) {
+    return neighbour != null && (neighbour.nearSites & 1 << site) != 0;
   }
 
   private void chooseHost(int site, int partition) {

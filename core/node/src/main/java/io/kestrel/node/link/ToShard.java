@@ -13,11 +13,25 @@ import java.util.List;
 /** What shards say to each other. */
 public sealed interface ToShard extends Encodable {
 
-  record Heartbeat(boolean hearsYou, boolean flushesQuickly, boolean canWrite) implements ToShard {
+  /**
+   * The pulse of a link.
+   *
+   * @param nearSites a bit for each site to which the sender has a good link that is not late
+   * @param echoNanos the last stamp that the sender got on this link, or 0
+   */
+  record Heartbeat(
+      boolean hearsYou,
+      boolean flushesQuickly,
+      boolean canWrite,
+      int nearSites,
+      long stampNanos,
+      long echoNanos)
+      implements ToShard {
 
     @Override
     public void encode(Encoder out) {
       out.putByte(1).putBoolean(hearsYou).putBoolean(flushesQuickly).putBoolean(canWrite);
+      out.putByte(nearSites).putVarLong(stampNanos).putVarLong(echoNanos);
     }
   }
 
@@ -113,7 +127,14 @@ public sealed interface ToShard extends Encodable {
   /** Tag 0 is {@link LastEnvelopes}' own. */
   static ToShard decode(int tag, Decoder in) {
     return switch (tag) {
-      case 1 -> new Heartbeat(in.getBoolean(), in.getBoolean(), in.getBoolean());
+      case 1 ->
+          new Heartbeat(
+              in.getBoolean(),
+              in.getBoolean(),
+              in.getBoolean(),
+              in.getByte(),
+              in.getVarLong(),
+              in.getVarLong());
       case 2 -> new Replication(in.getShort(), Envelope.decode(in));
       case 3 ->
           new Hosting(

@@ -13,6 +13,7 @@ public final class Network {
   private final World world;
   private final long oneWayNanos;
   private final boolean[][] cut = new boolean[Endpoint.SITES][Endpoint.SITES];
+  private final long[][] queueNanos = new long[Endpoint.SITES][Endpoint.SITES];
   private final List<Socket> sockets = new ArrayList<>();
   private long jitterNanos;
   private double loss;
@@ -27,6 +28,11 @@ public final class Network {
   public void degrade(double newLoss, long newJitterNanos) {
     loss = newLoss;
     jitterNanos = newJitterNanos;
+  }
+
+  /** Makes one direction slower by this much, as a standing queue does. */
+  public void setQueue(int from, int to, long nanos) {
+    queueNanos[from][to] = nanos;
   }
 
   /** Stops the traffic in one direction. It is held, as TCP holds it, and nobody is told. */
@@ -92,7 +98,7 @@ public final class Network {
   long delayNanos(SimProcess from, SimProcess to) {
     return from.site() == to.site()
         ? world.random().nextLong(LOCAL_NANOS)
-        : repairNanos() + crossingNanos();
+        : repairNanos() + crossingNanos() + queueNanos[from.site()][to.site()];
   }
 
   private long crossingNanos() {

@@ -1,0 +1,23 @@
+# A site whose links turned slow failed requests at the healthy sites
+
+**Fixed.** Nothing was lost, and no answer was wrong.
+
+**Found by** a model, as an independent tester, on real processes.
+
+**How it showed.** c's links slowed to 0.9 s each way over 4 s, and lost nothing. For as long as that lasted, a and b failed the AIRs and ULRs of the third of the partitions that c owned. A cut cost no AIR.
+
+**Cause.** Every detector measured silence, and a slow link is never silent. So c stayed the owner. The others could not renew their leases through it, and sent each AIR on to a site that looked better.
+
+**Fix.** Heartbeats echo a stamp, which gives the round trip. A link that stays over 0.4 s is late: the log takes the way through the third site if that is quick, and a site with no quick link is unfit to own
+if the other two have one. A link over 1.26 s leaves a call no time, and counts as cut. An agent gives it up a little later than a node, so that no node sends it along a link that it has left.
+
+**Designs that were dropped** before they were written.
+
+- One limit, above which a link is cut. With one site dead, a queue on the only link would make both others refuse what they can still do slowly.
+- Serving AIRs from the local copy as soon as the links are late. A site that can still ask would give vectors of replaced keys.
+
+**What failed.** At first the agent's limit was a whole call. An AIR then failed at a round trip just below that.
+
+**Cost.** About 13 bytes in each heartbeat between shards, and 8 in each to an agent.
+
+**Test.** `SlowLinkTest`.
