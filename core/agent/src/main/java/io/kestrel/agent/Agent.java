@@ -101,6 +101,7 @@ public final class Agent implements Core {
             transactions,
             admission,
             migration,
+            new FormerNumbers(peers, client),
             relayed -> switchboard.carry(this, relayed),
             () -> switchboard.lastRelays);
     router = new Router(peers, transactions, relay, new OtherHss(peers, client, relay));

@@ -48,6 +48,7 @@ final class Relay {
   private final Consumer<Relayed> carrier;
   private final Supplier<LastRelays> lastRelays;
   private final Migration migration;
+  private final FormerNumbers formerNumbers;
   private final OpenNotices notices = new OpenNotices();
   private int relayedBytes;
 
@@ -57,10 +58,12 @@ final class Relay {
       Transactions transactions,
       Admission admission,
       Migration migration,
+      FormerNumbers formerNumbers,
       Consumer<Relayed> carrier,
       Supplier<LastRelays> lastRelays) {
     this.lastRelays = lastRelays;
     this.migration = migration;
+    this.formerNumbers = formerNumbers;
     this.peers = peers;
     this.transactions = transactions;
     this.admission = admission;
@@ -107,6 +110,7 @@ final class Relay {
     relayed.senderHopByHopId = request.hopByHopId();
     relayed.gate = null;
     relayed.fromHss = request.command().isFromHss();
+    relayed.byNumber = false;
     relayed.migrating = null;
     relayed.resends = MAX_RESENDS;
     relayed.failedHops.clear();
@@ -195,26 +199,41 @@ final class Relay {
 
   /** A request whose way is lost takes another (RFC 6733 5.5.4). */
   void finish(Relayed relayed, @Nullable Message answer, boolean wayLost) {
-    PeerLink sender = relayed.sender;
-    if (wayLost && relayed.resends-- > 0 && !sender.isGone()) {
+    if (wayLost && relayed.resends-- > 0 && !relayed.sender.isGone()) {
       relayed.request.markRetransmitted();
       carrier.accept(relayed);
       return;
     }
     if (answer == null) {
-      refuse(relayed, undeliverable);
+      fail(relayed, undeliverable);
+    } else if (relayed.byNumber) {
+      formerNumbers.vet(answer, kept -> pass(relayed, kept), fault -> fail(relayed, fault));
     } else {
-      if (relayed.migrating != null) {
-        migration.noteUla(relayed.migrating, answer);
-      }
-      sender
-          .connection()
-          .send(out.beginLike(answer, relayed.senderHopByHopId).putAvpsOf(answer).end());
+      pass(relayed, answer);
     }
+  }
+
+  private void pass(Relayed relayed, Message answer) {
+    if (relayed.migrating != null) {
+      migration.noteUla(relayed.migrating, answer);
+    }
+    relayed
+        .sender
+        .connection()
+        .send(out.beginLike(answer, relayed.senderHopByHopId).putAvpsOf(answer).end());
+    release(relayed);
+  }
+
+  private void fail(Relayed relayed, DiameterException fault) {
+    refuse(relayed, fault);
+    release(relayed);
+  }
+
+  private void release(Relayed relayed) {
     if (relayed.fromHss) {
       notices.remove(relayed);
     }
-    sender.end();
+    relayed.sender.end();
     relayedBytes -= relayed.request.length();
     Gate gate = relayed.gate;
     if (gate != null) {

@@ -37,6 +37,9 @@ final class Relayed implements Consumer<@Nullable Message> {
   /** Whether it is another HSS's request to one of our peers. */
   boolean fromHss;
 
+  /** Whether it names no IMSI, so that only its answer shows whom it was about. */
+  boolean byNumber;
+
   /** If it is a ULR for a range that is to move here, what its success will mean. */
   Request.@Nullable RegisteredElsewhere migrating;
 

@@ -126,6 +126,7 @@ final class Router {
       if (first.isByImsi()) {
         String realm = link.fields().destinationRealm();
         Relayed prepared = relay.prepare(link, request);
+        prepared.byNumber = true;
         return new Transaction.Elsewhere() {
           @Override
           public boolean takes(long imsi) {

@@ -171,6 +171,35 @@ class RoutingTest {
   }
 
   @Test
+  void theOldHssIsNotBelievedAboutTheFormerNumberOfASubscriberThatHasMovedHere() {
+    TestPeer old = rig.open(OLD_HSS);
+    TestPeer smsc = rig.open("smsc");
+    Map<Answer, Result> results =
+        Map.of(
+            new Answer.Missing(3),
+            Result.USER_UNKNOWN,
+            new Answer.Missing(0),
+            Result.SUCCESS, // An SMS router makes its IMSIs up.
+            Refusal.BUSY.answer(),
+            Result.UNABLE_TO_DELIVER);
+    results.forEach((held, result) -> {
+      askForAStrangersNumber(smsc, old, IMSI);
+      assertThat(smsc.inbox).isEmpty();
+      rig.reply(held);
+      assertThat(smsc.result()).isEqualTo(result);
+    });
+    askForAStrangersNumber(smsc, old, OLD_IMSI);
+    assertThat(smsc.result()).isEqualTo(Result.SUCCESS);
+  }
+
+  private void askForAStrangersNumber(TestPeer smsc, TestPeer old, String itsImsi) {
+    smsc.write(smsc.request(Command.SEND_ROUTING_INFO_FOR_SM).putTbcd(Avp.MSISDN, "4477009"));
+    rig.reply(new Answer.Claim(Digits.NONE, 0));
+    rig.reply(new Answer.Claim(Digits.NONE, 0));
+    old.write(old.answer(old.read(), Result.SUCCESS).putText(Avp.USER_NAME, itsImsi));
+  }
+
+  @Test
   void aNumberFollowsItsHoldersRouteEvenIfWeHaveACopy() {
     TestPeer old = rig.open(OLD_HSS);
     TestPeer smsc = rig.open("smsc");
