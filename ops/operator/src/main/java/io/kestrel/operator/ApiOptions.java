@@ -73,9 +73,10 @@ public final class ApiOptions {
     String token;
     if (lab != null) {
       JsonNode description = Json.MAPPER.readTree(Files.readAllBytes(lab.resolve("lab.json")));
-      description
-          .path("sites")
-          .forEach(site -> agents.add(URI.create(site.path("admin").asText())));
+      for (JsonNode site : description.path("sites")) {
+        agents.add(URI.create(site.path("admin").asText()));
+        site.path("otherAdmins").forEach(other -> agents.add(URI.create(other.asText())));
+      }
       token = description.path("adminToken").asText();
     } else if (admin != null && tokenFile != null) {
       agents.add(urlOf(admin));

@@ -22,7 +22,7 @@ abstract class EveryAgentCommand extends ApiCommand {
   /**
    * Asks each agent, and waits as long as it takes. One that fails is reported, and gives nothing.
    */
-  final <T> List<Optional<T>> askAgents(int atOnce, String path, Class<T> answer)
+  final <T> List<Optional<T>> askAgents(int atOnce, String method, String path, Class<T> answer)
       throws IOException {
     return connection.openAll(others).stream()
         .gather(
@@ -30,7 +30,7 @@ abstract class EveryAgentCommand extends ApiCommand {
                 atOnce,
                 agent -> {
                   try (agent) {
-                    return Optional.of(agent.await("POST", path, answer));
+                    return Optional.of(agent.await(method, path, answer));
                   } catch (ApiException e) {
                     warn("hss: " + e.reason());
                     fail();

@@ -3,8 +3,10 @@ package io.kestrel.operator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
 import io.kestrel.api.MmeList;
 import io.kestrel.api.ResetResult;
+import io.kestrel.api.ResetScope;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.time.Duration;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -57,7 +60,40 @@ public final class ResetCommand extends EveryAgentCommand {
             + prefixes.stream()
                 .map(prefix -> "&prefix=" + URLEncoder.encode(prefix, UTF_8))
                 .collect(Collectors.joining());
-    report(askAgents(1, path, ResetResult.class).stream().flatMap(Optional::stream).toList());
+    List<ResetScope> scopes = ask("GET", path, ResetScope.class);
+    requireSameRoutes(scopes);
+    Set<String> unasked = new TreeSet<>();
+    scopes.forEach(scope -> unasked.addAll(scope.agents()));
+    scopes.forEach(scope -> unasked.remove(scope.agent()));
+    // An agent that was not asked may have taken the route out, and be registering phones here.
+    boolean agreed = unasked.isEmpty() && !scopes.isEmpty();
+    report(ask("POST", path + "&release=" + agreed, ResetResult.class));
+    if (!unasked.isEmpty()) {
+      warn(
+          "The Reset is not complete without the agents in "
+              + String.join(", ", unasked)
+              + ". Run it again with every agent's address in --also.");
+      fail();
+    }
+  }
+
+  private <T> List<T> ask(String method, String path, Class<T> answer) throws IOException {
+    return askAgents(1, method, path, answer).stream().flatMap(Optional::stream).toList();
+  }
+
+  /** A route in one stale file would make a range that has moved here look as if it had left. */
+  private static void requireSameRoutes(List<ResetScope> scopes) {
+    if (scopes.stream().map(ResetScope::routed).distinct().count() > 1) {
+      throw ApiException.invalid(
+          scopes.stream()
+              .map(scope -> scope.agent() + " routes " + scope.routed())
+              .distinct()
+              .collect(
+                  Collectors.joining(
+                      ", ",
+                      "nothing was sent, since the agents' cluster files differ: ",
+                      "; mend the stale file, and see that its process has read it")));
+    }
   }
 
   private void report(List<ResetResult> results) {

@@ -42,7 +42,7 @@ public final class TraceCommand extends EveryAgentCommand {
     try (var pcap = PrivateFile.createNew(file)) {
       warn("Recording for " + seconds + " s...");
       List<List<Trace.Message>> byAgent =
-          askAgents(MAX_AGENTS, path, Trace.class).stream()
+          askAgents(MAX_AGENTS, "POST", path, Trace.class).stream()
               .map(trace -> trace.map(Trace::messages).orElse(List.of()))
               .toList();
       Pcap.write(byAgent, pcap.out());

@@ -13,6 +13,7 @@ import io.kestrel.admin.access.TokenCheck;
 import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Roster;
 import io.kestrel.admin.provision.Condition;
 import io.kestrel.admin.watch.AgentCounts;
 import io.kestrel.admin.watch.Metrics;
@@ -113,6 +114,10 @@ public final class AdminServer implements AutoCloseable {
   /** It counts from the next backup. */
   public void setBackupKey(Optional<Path> file) {
     backupKey.set(file);
+  }
+
+  public void setRoster(Roster roster) {
+    cluster.setRoster(roster);
   }
 
   public void reportCertificateExpiry(Instant expiry) {

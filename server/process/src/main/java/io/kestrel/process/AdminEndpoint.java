@@ -4,11 +4,13 @@ import io.kestrel.admin.AdminServer;
 import io.kestrel.admin.AdminSettings;
 import io.kestrel.admin.access.Token;
 import io.kestrel.admin.cluster.AgentThread;
+import io.kestrel.admin.cluster.Roster;
 import io.kestrel.agent.Agent;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.client.NodeClient;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.Configuration;
+import io.kestrel.config.Member;
 import io.kestrel.config.ProcessConfig;
 import io.kestrel.protocol.Topology;
 import io.kestrel.transport.Reactor;
@@ -58,6 +60,7 @@ final class AdminEndpoint implements Closeable {
     agents.forEach((thread, agent) -> threads.add(new AgentThread(agent, thread)));
     server = new AdminServer(settings, reactor, client, threads);
     server.setStarting(true);
+    server.setRoster(roster(configuration));
     server.reportCertificateExpiry(configuration.certificateExpiry());
     server.setRestoring(configuration.process().awaitsRestore());
   }
@@ -93,6 +96,7 @@ final class AdminEndpoint implements Closeable {
       reactor.execute(() -> client.routeAway(diameter::routesAway));
       server.reconfigure(topology, tokens, tls);
       server.setBackupKey(Optional.ofNullable(next.process().backupKey()));
+      server.setRoster(roster(next));
       server.reportCertificateExpiry(expiry);
       server.setRestoring(next.process().awaitsRestore());
     };
@@ -110,6 +114,15 @@ final class AdminEndpoint implements Closeable {
   public void close() throws IOException {
     server.close();
     reactor.close();
+  }
+
+  private static Roster roster(Configuration configuration) {
+    return new Roster(
+        configuration.self().name(),
+        configuration.cluster().members().stream()
+            .filter(Member::hasAgent)
+            .map(Member::name)
+            .toList());
   }
 
   private static List<Token> tokens(Configuration configuration) {

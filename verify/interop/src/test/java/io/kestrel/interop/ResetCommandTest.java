@@ -4,6 +4,7 @@ import static io.kestrel.interop.rig.TestLab.PATIENCE;
 import static io.kestrel.interop.rig.TestLab.REALM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Envelope;
@@ -12,6 +13,7 @@ import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.interop.rig.LabTest;
 import io.kestrel.interop.rig.RawPeer;
+import io.kestrel.interop.rig.TestLab;
 import io.kestrel.operator.ResetCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -47,6 +49,23 @@ class ResetCommandTest extends LabTest {
         .contains("unable." + REALM + " did not confirm: 3001", "1 MMEs confirmed")
         .doesNotContain("willing");
     lab.admin("a", "DELETE", "/v1/unlocated", "");
+  }
+
+  @Test
+  void anAgentSaysWhoItIsAndWhichOfTheResetsRangesItRoutesAway() throws Exception {
+    closedLater(() -> lab.configure("{routes: []}"));
+    lab.configure(
+        "routes: [{firstImsi: '001018', lastImsi: '001019', via: [old-hss." + REALM + "]}]");
+    TestLab.await("b has the route", () -> scopeAtB("0010185").path("routed").size() == 1);
+    assertThat(scopeAtB("0010185").path("routed").get(0).asText()).isEqualTo("001018 to 001019");
+    JsonNode elsewhere = scopeAtB("001017");
+    assertThat(elsewhere.path("routed")).isEmpty();
+    assertThat(elsewhere.path("agent").asText()).startsWith("b-");
+    assertThat(elsewhere.path("agents")).hasSize(3).contains(elsewhere.path("agent"));
+  }
+
+  private JsonNode scopeAtB(String prefix) throws IOException {
+    return lab.admin("b", "GET", "/v1/reset?prefix=" + prefix, "");
   }
 
   private static Message answerReset(RawPeer mme, String name, Result result) throws IOException {

@@ -14,8 +14,8 @@ public record Manifest(
     List<Site> sites,
     List<Entry> processes) {
 
-  /** A site: every agent's Diameter address, and its first agent's admin API. */
-  public record Site(String name, List<String> diameter, String admin) {}
+  /** A site: every agent's Diameter address, its first agent's admin API, and the others'. */
+  public record Site(String name, List<String> diameter, String admin, List<String> otherAdmins) {}
 
   /** A node or an agent. */
   public record Entry(String name, String site, String role, String dataDir) {}
@@ -37,9 +37,12 @@ public record Manifest(
   }
 
   private static Site describe(ClusterConfig.Site site) {
+    List<String> admins =
+        site.allAgents().stream().map(agent -> "http://" + agent.admin()).toList();
     return new Site(
         site.name(),
         site.allAgents().stream().map(agent -> agent.diameterAddress().toString()).toList(),
-        "http://" + site.allAgents().getFirst().admin());
+        admins.getFirst(),
+        admins.subList(1, admins.size()));
   }
 }

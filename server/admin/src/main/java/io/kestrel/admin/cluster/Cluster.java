@@ -39,6 +39,7 @@ public final class Cluster {
   private final int site;
   private final Object profileQueue = new Object();
   private volatile Topology topology;
+  private volatile Roster roster = new Roster("", List.of());
   private volatile boolean restoring;
   private volatile boolean starting;
   private volatile boolean closed;
@@ -63,6 +64,14 @@ public final class Cluster {
 
   public boolean isStarting() {
     return starting;
+  }
+
+  public void setRoster(Roster roster) {
+    this.roster = roster;
+  }
+
+  public Roster roster() {
+    return roster;
   }
 
   public void setRestoring(boolean restoring) {

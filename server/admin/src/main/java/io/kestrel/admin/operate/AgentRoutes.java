@@ -4,9 +4,11 @@ import io.javalin.http.Context;
 import io.kestrel.admin.access.QueryParameters;
 import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Roster;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Fields;
 import io.kestrel.api.ResetResult;
+import io.kestrel.api.ResetScope;
 import io.kestrel.api.Trace;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
@@ -38,18 +40,30 @@ public final class AgentRoutes {
     this.threads = threads;
   }
 
+  public void resetScope(Context http) {
+    List<ImsiRange> named = rangesOf(prefixes(http));
+    Roster roster = cluster.roster();
+    http.json(
+        new ResetScope(
+            roster.self(),
+            roster.agents(),
+            routedRanges().stream()
+                .filter(range -> named.stream().anyMatch(range::overlaps))
+                .map(range -> Digits.unpack(range.first()) + " to " + Digits.unpack(range.last()))
+                .sorted()
+                .toList()));
+  }
+
   public void reset(Context http) throws InterruptedException {
     Duration gap =
         Duration.ofMillis(QueryParameters.number(http, "gapMillis", 1000, MAX_GAP_MILLIS));
-    List<String> prefixes = http.queryParams("prefix");
-    if (!prefixes.stream().allMatch(prefix -> prefix.matches("[0-9]{5,15}"))) {
-      throw ApiException.invalid("a prefix is an MCC, an MNC and any further digits of an IMSI");
-    }
+    List<String> prefixes = prefixes(http);
+    boolean release = "true".equals(http.queryParam("release"));
     acquire(resets, "a Reset is already under way at this agent");
     try {
       var cancels = new CancelRoutes(cluster);
       List<Host> known = cancels.knownMmes();
-      List<ImsiRange> named = prefixes.stream().map(each -> ImsiRange.of(each, each)).toList();
+      List<ImsiRange> named = rangesOf(prefixes);
       var round = new ResetRound(threads, prefixes, gap);
       // Before any RSR: the ULR that follows one would locate a phone that is to be cancelled.
       cancels.suspect(round.expected(known), named, routedRanges());
@@ -59,7 +73,9 @@ public final class AgentRoutes {
             Stream.concat(known.stream(), round.tried().stream()).distinct().toList(),
             named,
             routedRanges());
-        cancels.release(named, routedRanges());
+        if (release) {
+          cancels.release(named, routedRanges());
+        }
       } catch (ApiException e) {
         throw new ApiException(e.status(), "the RSRs were sent, but " + e.reason());
       }
@@ -67,6 +83,18 @@ public final class AgentRoutes {
     } finally {
       resets.release();
     }
+  }
+
+  private static List<String> prefixes(Context http) {
+    List<String> prefixes = http.queryParams("prefix");
+    if (!prefixes.stream().allMatch(prefix -> prefix.matches("[0-9]{5,15}"))) {
+      throw ApiException.invalid("a prefix is an MCC, an MNC and any further digits of an IMSI");
+    }
+    return prefixes;
+  }
+
+  private static List<ImsiRange> rangesOf(List<String> prefixes) {
+    return prefixes.stream().map(each -> ImsiRange.of(each, each)).toList();
   }
 
   private List<ImsiRange> routedRanges() {

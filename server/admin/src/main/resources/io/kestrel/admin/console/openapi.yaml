@@ -299,9 +299,17 @@ paths:
         "200": {description: In the order of the partitions, content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Surcharge"}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/reset:
+    get:
+      summary: This agent's name, those of all agents, and its routes to another HSS that overlap the prefixes
+      parameters:
+        - {name: prefix, in: query, schema: {type: array, items: {type: string}}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
     post:
       summary: Send a Reset to each MME that this agent can reach, and answer at the end
       parameters:
+        - {name: release, in: query, description: "Drop the registrations of routed ranges. Give it only if every agent has those routes", schema: {type: boolean}}
         - {name: gapMillis, in: query, schema: {type: integer, minimum: 1, maximum: 600000, default: 1000}}
         - {name: prefix, in: query, schema: {type: array, items: {type: string}}}
       responses:
