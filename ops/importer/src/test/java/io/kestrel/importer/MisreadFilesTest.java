@@ -166,6 +166,38 @@ class MisreadFilesTest extends Reading {
         .hasMessageContaining("each batch by itself");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"opc", "eop"})
+  void aBatchThatNamesItsOpcOtherwiseIsNotDecryptedAsTheFirstWas(String name) {
+    var key = new TransportKey(TRANSPORT_KEY, TransportKey.Mode.AES_ECB, null, "c6a13b");
+    transportKey = Optional.of(key);
+    String keys = key.encrypt(K) + "," + key.encrypt(OPC) + "\n";
+    String file = "imsi,eki,eopc\n$IMSI," + keys + "imsi,eki," + name + "\n001010000000002," + keys;
+    assertThatThrownBy(() -> read(Format.CSV, file)).hasMessageContaining("each batch by itself");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "imsi,eki,eopc,puk",
+        "IMSI;Ki;OP",
+        "iccid,imsi,ki,op",
+        "IMSI KI OP PUK",
+        "# Keys are encrypted with AES",
+        "Transport key index 7"
+      })
+  void aFileThatWasJoinedOntoTheLastCardsLineStopsTheImport(String top) {
+    String file = "imsi,ki,opc,puk\n$IMSI,$K,$OPC,12345678" + top + "\n001010000000002,$K,$OPC,1";
+    assertThatThrownBy(() -> read(Format.CSV, file)).hasMessageContaining("line 2 runs into");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"order #1042", "new IMSI and key", "3 spare cards", "not encrypted"})
+  void aRemarkBehindACardIsNoOtherFile(String remark) throws IOException {
+    assertThat(write(read(Format.CSV, "imsi,ki,opc,note\n$IMSI,$K,$OPC," + remark)).imsi())
+        .isEqualTo(IMSI);
+  }
+
   @Test
   void aDocumentChangesOnlyTheFieldsThatItHas() throws IOException {
     String keys = "{\"imsi\": \"$IMSI\", \"security\": {\"k\": \"$K\", \"opc\": \"$OPC\"}}";

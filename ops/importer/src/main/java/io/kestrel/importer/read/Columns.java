@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** What a table's header says that each cell is. */
 final class Columns {
@@ -53,6 +54,7 @@ final class Columns {
   private final int width;
   private final int leastCells;
   private final boolean namesEncryptedKeys;
+  private final List<String> operatorKeyNames;
 
   Columns(Header named, KeySigns signs, ReadOptions options, BiConsumer<Long, String> notes) {
     List<String> header = named.cells();
@@ -103,10 +105,16 @@ final class Columns {
     namesEncryptedKeys =
         indexes.containsKey(Column.K)
             && ENCRYPTED.matcher(plain(header.get(indexes.get(Column.K)))).matches();
+    operatorKeyNames =
+        Stream.of(Column.OP, Column.OPC)
+            .filter(indexes::containsKey)
+            .map(column -> plain(header.get(indexes.get(column))))
+            .toList();
   }
 
-  boolean namesEncryptedKeys() {
-    return namesEncryptedKeys;
+  /** Whether a card that has proved how those columns are encrypted has proved it for these. */
+  boolean isEncryptedAs(Columns proven) {
+    return namesEncryptedKeys && operatorKeyNames.equals(proven.operatorKeyNames);
   }
 
   static int indexOfImsi(List<String> header) {

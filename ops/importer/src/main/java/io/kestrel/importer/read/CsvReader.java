@@ -86,6 +86,7 @@ final class CsvReader implements RowReader {
       return;
     }
     long line = next.line().number();
+    Columns above = columns;
     try {
       if (!next.cells().equals(header.cells()) || next.separator() != header.separator()) {
         columns = columnsOf(next);
@@ -93,9 +94,11 @@ final class CsvReader implements RowReader {
     } catch (ApiException e) {
       throw new IOException("line " + line + ": " + e.reason(), e);
     }
-    if (options.transportKey().isPresent() && !columns.namesEncryptedKeys()) {
+    if (options.transportKey().isPresent() && !columns.isEncryptedAs(above)) {
       throw new IOException(
-          "line " + line + " begins a batch that may be in the clear: import each batch by itself");
+          "line "
+              + line
+              + " begins a batch that may be encrypted otherwise, or not at all: import each batch by itself");
     }
     header = next;
   }
