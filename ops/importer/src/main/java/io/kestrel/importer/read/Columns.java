@@ -107,8 +107,8 @@ final class Columns {
             && ENCRYPTED.matcher(plain(header.get(indexes.get(Column.K)))).matches();
     operatorKeyNames =
         Stream.of(Column.OP, Column.OPC)
-            .filter(indexes::containsKey)
-            .map(column -> plain(header.get(indexes.get(column))))
+            .flatMap(column -> Stream.ofNullable(indexes.get(column)))
+            .map(index -> plain(header.get(index)))
             .toList();
   }
 
