@@ -72,25 +72,43 @@ public final class SendingTimes {
     return rising >= LEAST_SAMPLES ? OptionalLong.of(lastButOneNanos) : OptionalLong.empty();
   }
 
-  /** A time by which the host had first sent this id, if its samples show one. */
-  public OptionalLong by(long hostKey, int endToEndId, long nowNanos) {
+  /**
+   * A time by which the host had first sent this id, if a run of higher samples shows one. Lower
+   * ones after that run mean that its counter has started again.
+   *
+   * @param relayed whether they may instead be of a queue that a relay has held. They are taken so
+   *     while the higher ids keep coming.
+   */
+  public OptionalLong by(long hostKey, int endToEndId, boolean relayed, long nowNanos) {
     ArrayDeque<Sent> ofHost = samples.get(hostKey);
+    OptionalLong earliest = OptionalLong.empty();
     if (ofHost == null || nowNanos - ofHost.getLast().beforeNanos > CURRENT_NANOS) {
-      return OptionalLong.empty();
+      return earliest;
     }
-    int higher = 0;
-    long earliestNanos = 0;
+    int run = 0;
+    int highest = 0;
+    long higherNanos = nowNanos;
+    boolean pastLower = false;
     for (Sent sent : ofHost.reversed()) {
       int above = sent.id - endToEndId;
-      if (above < 0 || above >= NEAR) {
-        break; // Any higher id before this one may be of a counter that has since started again.
+      pastLower |= above < 0;
+      if (above >= NEAR
+          || (pastLower && (!relayed || higherNanos - sent.beforeNanos >= CURRENT_NANOS))) {
+        break;
       }
-      if (above > 0) {
-        higher++;
-        earliestNanos = sent.beforeNanos;
+      // One counter does not fall from an id to those that followed it.
+      if (above < 0 || (pastLower && highest > 0 && above > highest)) {
+        run = 0;
+      } else if (above > 0) {
+        pastLower = false;
+        highest = Math.max(highest, above);
+        higherNanos = sent.beforeNanos;
+        if (++run >= LEAST_SAMPLES) {
+          earliest = OptionalLong.of(higherNanos);
+        }
       }
     }
-    return higher >= LEAST_SAMPLES ? OptionalLong.of(earliestNanos) : OptionalLong.empty();
+    return earliest;
   }
 
   private void dropBefore(long nanos) {

@@ -2,6 +2,7 @@ package io.kestrel.node.procedure;
 
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
+import io.kestrel.node.state.Carrier;
 import io.kestrel.node.state.Command;
 import io.kestrel.node.state.Overtakings;
 import io.kestrel.node.state.PartitionLog;
@@ -49,7 +50,7 @@ final class LocationUpdates {
     long hostKey = request.mme().host().key();
     OptionalLong sent =
         context.sendingTimes.by(
-            hostKey, Hashes.endToEndId(hostKey, request.requestKey()), context.nowNanos());
+            hostKey, Hashes.endToEndId(hostKey, request.requestKey()), (route & Carrier.RELAYED) != 0, context.nowNanos());
     long leastAgeNanos = arrivedNanos - sent.orElse(arrivedNanos);
     // Its MME's later requests have come by another way, so a relay has held it up.
     boolean late = leastAgeNanos > context.timings.callNanos();

@@ -27,15 +27,38 @@ class SendingTimesTest {
   @Test
   void anIdWasSentBeforeTheFirstSampleAboveIt() {
     sample(100, 200, 300, 400, 500, 150);
-    assertThat(times.by(HOST, 150, nowNanos)).hasValue(2 * SECOND);
+    assertThat(times.by(HOST, 150, true, nowNanos)).hasValue(2 * SECOND);
     sample(600, 700);
-    assertThat(times.by(HOST, 550, nowNanos)).as("too few samples").isEmpty();
+    assertThat(times.by(HOST, 550, true, nowNanos)).as("too few samples").isEmpty();
   }
 
   @Test
   void aCounterThatStartsAgainIsNotTakenForOldIds() {
     sample(100, 200, 300, 400, 1);
-    assertThat(times.by(HOST, 2, nowNanos)).isEmpty();
+    assertThat(times.by(HOST, 2, true, nowNanos)).isEmpty();
+  }
+
+  @Test
+  void aQueueThatARelayHeldHidesNoHigherIdsThatKeepComing() {
+    sample(100, 200, 300);
+    sampleEvery(SECOND / 10, 400, 1, 500, 2, 3, 600, 4);
+    assertThat(times.by(HOST, 5, true, nowNanos)).hasValue(SECOND);
+    assertThat(times.by(HOST, 5, false, nowNanos)).as("with no relay").isEmpty();
+
+    sampleEvery(SECOND / 5, 5, 6, 7, 8, 9);
+    assertThat(times.by(HOST, 10, true, nowNanos)).as("they have stopped").isEmpty();
+  }
+
+  @Test
+  void aNewCountersIdsDoNotContinueTheOldOnes() {
+    sampleEvery(SECOND / 5, 100, 200, 300, 400, 1, 3, 4);
+    assertThat(times.by(HOST, 2, true, nowNanos)).isEmpty();
+  }
+
+  @Test
+  void twoCountersSideBySideDateNothing() {
+    sampleEvery(SECOND / 5, 100, 1, 200, 2, 300, 3, 400, 4, 500);
+    assertThat(times.by(HOST, 5, true, nowNanos)).isEmpty();
   }
 
   @Test
@@ -71,7 +94,7 @@ class SendingTimesTest {
     for (int i = 0; i < 100_000; i++) {
       sample(random.nextInt());
       assertThat(times.before(HOST, random.nextInt())).isEmpty();
-      assertThat(times.by(HOST, random.nextInt(), nowNanos)).isEmpty();
+      assertThat(times.by(HOST, random.nextInt(), true, nowNanos)).isEmpty();
     }
   }
 
@@ -87,8 +110,12 @@ class SendingTimesTest {
 
   /** One a second. */
   private void sample(int... ids) {
+    sampleEvery(SECOND, ids);
+  }
+
+  private void sampleEvery(long gapNanos, int... ids) {
     for (int id : ids) {
-      nowNanos += SECOND;
+      nowNanos += gapNanos;
       times.add(new ToNode.Sample(HOST, id, nowNanos), nowNanos);
     }
   }

@@ -14,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first MME has one id counter, so its later requests show that a ULR is old. */
 class OutrunUlrTest {
@@ -81,10 +80,6 @@ class OutrunUlrTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The first of a relay's held requests looks like a restart of the counter",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the second of the queue].*but was: .2001")
   void theSecondOfAHeldQueueDoesNotTakeThePhoneBack() {
     tell(s -> {
       Port relay = Unchecked.connectRelay(s.world, List.of(s.agent(A)));
