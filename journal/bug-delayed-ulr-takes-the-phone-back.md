@@ -15,14 +15,15 @@ and the nodes already had samples of those ids.
 | 1.5 s | It counts as a retransmission, and so yields to another MME's registration since about when it was sent. |
 | 66 s, which is longer than any failover | 3002, unless it is a known copy |
 
-It takes three higher samples, with no lower one after them, and the last must be under a second old. Otherwise an MME that restarts its counter a little lower would be refused for over a minute.
+It takes three higher samples, with no lower one among them, and the last must be under a second old. Otherwise an MME that restarts its counter a little lower would be refused for over a minute.
 
 **What failed.** An independent tester of notices found two faults in the first version.
 
 - It trusted samples of any age, and they expire only when another comes. Once the setting was taken out, an MME that restarted with lower ids got 3002 for every ULR. Hence the limit of a second.
-- Of ten held ULRs that a relay passed on in order, nine took their phones back. The first is sampled, and its low id looks like a restart. That is open.
+- Of ten held ULRs that a relay passed on in order, nine took their phones back. The first is sampled, and its low id looked like a restart.
+  Now a relayed ULR looks past lower samples, as long as higher ones have kept coming with no gap of a second. A counter that has restarted sends none. Samples by connection, the first idea, were not needed.
 
-**Cost.** After such a restart within a second, its ULRs can get 3002 until the first new id has been sampled, which takes up to a quarter of a second. Each ULR costs a look-up, which was not measured.
+**Cost.** After such a restart within a second, its ULRs can get 3002 until the first new id has been sampled, which takes up to a quarter of a second. Behind a relay it is until the old counter has been silent for a second. Each ULR costs a look-up, which was not measured.
 
 **Why the rest has no fix.** With no later request, or with ids that are no counter, a held ULR and a phone's true return are the same bytes at the same moment.
 One must succeed and the other must not. A retransmission whose original never arrived is the same: whether that was sent before or after another MME's
@@ -35,8 +36,7 @@ registration leaves no trace. The 70 s only [choose between the two errors](narr
 
 **Tests.** `OutrunUlrTest`, in which seven cases failed without the fix, and `SendingTimesTest`. On real processes, a busy MME's ULRs that a relay passed on after 5 s and 77 s
 got 3002 with the setting, and took their phones back without it. For the rest, `UnknowableOrderTest.aUlrThatARelayHeldDoesNotTakeThePhoneBack`,
-`aVeryLateRetransmissionDoesNotTakeThePhoneBack` and `aFailoverReplacesARegistrationThatCameBeforeItsOriginal` are expected to fail,
-and so is `OutrunUlrTest.theSecondOfAHeldQueueDoesNotTakeThePhoneBack`.
+`aVeryLateRetransmissionDoesNotTakeThePhoneBack` and `aFailoverReplacesARegistrationThatCameBeforeItsOriginal` are expected to fail.
+`OutrunUlrTest.theSecondOfAHeldQueueDoesNotTakeThePhoneBack` was too, and now passes. On real processes, all ten of the tester's held ULRs now get 3002.
 
-**State.** Partly fixed. A fix was tried. Where no id shows the age, none is possible. One is left to try for a held queue with `oneIdCounter`: keep samples by connection,
-and take a low id for a restart only once the connection that gave the higher ones has closed or gone low too.
+**State.** Partly fixed. Where no id shows the age, no fix is possible. That includes an MME that has been silent for the last second, which cannot be told from one that has restarted.

@@ -1,6 +1,6 @@
 # An import of a routed range forgot `hss subscriber cancel`
 
-**Found by** a reading of the code, by a model, and then shown by a test. It was not run on real processes.
+**Found by** a reading of the code, by a model, and then an independent tester of peers, on real processes.
 
 **How it showed.** A routed IMSI was cancelled, or had got new keys while it was ours. Any later write under the route, such as `hss import --update`, left the range's Reset with no CLR to send.
 

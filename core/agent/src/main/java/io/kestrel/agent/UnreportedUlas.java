@@ -16,10 +16,26 @@ final class UnreportedUlas {
   private static final int MAX_PHONES = 1 << 16;
   private static final int MAX_REPEATS_AT_ONCE = 64;
 
-  /** The last of each IMSI, oldest first. */
-  private final SequencedMap<Long, RegisteredElsewhere> open = new LinkedHashMap<>();
+  /** Two reports of the same phone and MME end apart. */
+  private static final class Report {
+    final long imsi;
+    final long hostKey;
+    long doneNanos;
 
-  private final ArrayDeque<RegisteredElsewhere> failed = new ArrayDeque<>();
+    Report(RegisteredElsewhere ulr) {
+      imsi = ulr.imsi();
+      hostKey = ulr.hostKey();
+    }
+  }
+
+  /** The last of each IMSI, oldest first. */
+  private final SequencedMap<Long, Report> open = new LinkedHashMap<>();
+
+  private final ArrayDeque<Report> failed = new ArrayDeque<>();
+
+  /** A replica that lags may still send a copy from before these, until that copy's deadline. */
+  private final ArrayDeque<Report> done = new ArrayDeque<>();
+
   private final Peers peers;
   private final NodeClient client;
   private int repeats;
@@ -30,45 +46,51 @@ final class UnreportedUlas {
   }
 
   void report(RegisteredElsewhere ulr) {
-    open.putLast(ulr.imsi(), ulr);
+    var report = new Report(ulr);
+    open.putLast(report.imsi, report);
     if (open.size() > MAX_PHONES) {
       open.pollFirstEntry();
     }
-    client.call(ulr, client.nowNanos(), answer -> onAnswer(ulr, answer));
+    client.call(ulr, client.nowNanos(), answer -> onAnswer(report, answer));
   }
 
   boolean has(long imsi, long hostKey) {
-    RegisteredElsewhere ulr = open.isEmpty() ? null : open.get(imsi);
-    return ulr != null && ulr.hostKey() == hostKey;
+    Report report = open.isEmpty() ? null : open.get(imsi);
+    return report != null && report.hostKey == hostKey;
   }
 
   void poll() {
+    while (!done.isEmpty()
+        && client.nowNanos() - done.getFirst().doneNanos > client.timings().answerNanos()) {
+      close(done.remove());
+    }
     while (repeats < MAX_REPEATS_AT_ONCE && !failed.isEmpty() && client.reachesAnOwner()) {
-      RegisteredElsewhere ulr = failed.remove();
-      if (!peers.settings().routesAway(ulr.imsi())) {
-        open.remove(ulr.imsi(), ulr); // Its phone may since have registered here, and moved on.
-      } else if (has(ulr.imsi(), ulr.hostKey())) {
+      Report report = failed.remove();
+      if (!peers.settings().routesAway(report.imsi)) {
+        close(report); // Its phone may since have registered here, and moved on.
+      } else if (report.equals(open.get(report.imsi))) {
         repeats++;
         client.call(
-            new RegisteredElsewhere(ulr.imsi(), ulr.hostKey(), true),
+            new RegisteredElsewhere(report.imsi, report.hostKey, true),
             client.nowNanos(),
             answer -> {
               repeats--;
-              onAnswer(ulr, answer);
+              onAnswer(report, answer);
             });
       }
     }
   }
 
-  private void onAnswer(RegisteredElsewhere ulr, Answer answer) {
-    if (answer instanceof Answer.Done) {
-      open.remove(ulr.imsi(), ulr);
-      return;
+  private void onAnswer(Report report, Answer answer) {
+    report.doneNanos = client.nowNanos();
+    ArrayDeque<Report> queue = answer instanceof Answer.Done ? done : failed;
+    queue.add(report);
+    if (queue.size() > MAX_PHONES) {
+      close(queue.remove());
     }
-    failed.add(ulr);
-    if (failed.size() > MAX_PHONES) {
-      RegisteredElsewhere oldest = failed.remove();
-      open.remove(oldest.imsi(), oldest);
-    }
+  }
+
+  private void close(Report report) {
+    open.remove(report.imsi, report);
   }
 }

@@ -64,6 +64,22 @@ class MigrationTest {
   }
 
   @Test
+  void norDoesItGetACopyThatALaggingReplicaSendsAfterThat() {
+    mme.write(mme.ulr(IMSI));
+    old.write(old.answer(old.read(), Result.SUCCESS));
+    mme.read();
+    rig.reply(Answer.DONE);
+    rig.reply(new Answer.Mmes(List.of()));
+    rig.advance(100 * MS);
+    rig.deliver(1, mme, 400 * MS, new Notice.Cancel(false));
+    assertThat(mme.inbox).isEmpty();
+
+    rig.advance(2500 * MS);
+    rig.deliver(2, mme, 400 * MS, new Notice.Cancel(false));
+    assertThat(mme.read().command()).isEqualTo(Command.CANCEL_LOCATION);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "the report was in memory: journal/bug-parked-cancel-hits-a-phone-of-the-old-hss.md",
       withExceptions = AssertionError.class)

@@ -149,7 +149,8 @@ public final class Deliveries implements OwedNotices.Listener {
     NoticeTable table = table();
     int failures = table.failures(row);
     if (!last.endsDebt()) {
-      table.setFailures(row, Math.min(failures + 1, Short.MAX_VALUE));
+      // One silence uses a route up, unless the next copy is to take the way of a waiting ULR.
+      table.addFailure(row, last == CopyOutcome.UNANSWERED && !awaited ? ATTEMPTS_PER_ROUTE : 1);
     }
     if (last == CopyOutcome.REFUSED || last == CopyOutcome.UNANSWERED) {
       backlog.onFailed(table.target(row).key(), table.kind(row));
@@ -237,7 +238,7 @@ public final class Deliveries implements OwedNotices.Listener {
   /** Behind its ULA a copy is final. Once that is quiet, a route that fails gives way to others. */
   private Agents.@Nullable Route routeFor(int row) {
     NoticeTable table = table();
-    int attempt = table.failures(row) / ATTEMPTS_PER_ROUTE;
+    int attempt = table.wear(row) / ATTEMPTS_PER_ROUTE;
     Agents.Route own = agents.route(Carrier.route(table.carrier(row)));
     return own != null
             && own.isUsable()

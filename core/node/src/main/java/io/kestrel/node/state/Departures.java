@@ -30,28 +30,27 @@ public final class Departures {
   /** The other HSS knows nothing of the MME that the phone has left, so we cancel that. */
   Answer onRegistered(long index, Horizons horizons, int site, Request.RegisteredElsewhere ulr) {
     int row = state.subscribers.index.find(ulr.imsi());
-    if (row == SubscriberTable.NO_ROW
-        || (!ulr.late() && state.subscribers.registeredIndex(row) > horizons.stragglerIndex())) {
+    if (row == SubscriberTable.NO_ROW) {
       return Answer.DONE;
     }
-    if (ulr.late()) {
-      for (Owed owed : state.notices.of(ulr.imsi())) {
-        if (owed.kind() == Owed.Kind.CANCEL && owed.target().key() == ulr.hostKey()) {
-          state.notices.remove(owed.imsi(), owed.id());
-        }
-      }
-      return Answer.DONE;
-    }
-    ServingNode mme = state.registrations.mme(row);
-    if (mme != null && mme.host().key() != ulr.hostKey()) {
-      state.registrations.cancel(row, horizons, Owed.Kind.CANCEL);
-    }
+    // Late word may be older than the registration here, so it only spares its own MME.
+    boolean late =
+        ulr.late()
+            || (state.registrations.hasRegistered(row)
+                && state.subscribers.registeredIndex(row) > horizons.stragglerIndex());
     for (Owed owed : state.notices.of(ulr.imsi())) {
-      if (owed.kind() != Owed.Kind.ALERT && owed.target().key() == ulr.hostKey()) {
+      boolean moot = late ? owed.kind() == Owed.Kind.CANCEL : owed.kind() != Owed.Kind.ALERT;
+      if (moot && owed.target().key() == ulr.hostKey()) {
         state.notices.remove(owed.imsi(), owed.id());
       }
     }
-    loseTrack(row, index, horizons, site);
+    if (!late) {
+      ServingNode mme = state.registrations.mme(row);
+      if (mme != null && mme.host().key() != ulr.hostKey()) {
+        state.registrations.cancel(row, horizons, Owed.Kind.CANCEL);
+      }
+      loseTrack(row, index, horizons, site);
+    }
     return Answer.DONE;
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  *  0 IMSI   8 id   16 carrier   24 answer index   32 SMS centre   40 next row   44 kind, debt
- * 46 failures
+ * 46 failures, wear
  * </pre>
  */
 public final class NoticeTable {
@@ -86,11 +86,16 @@ public final class NoticeTable {
 
   /** This replica's own count, for its back-off. */
   public int failures(int row) {
-    return rows.getShort(row, FAILURES);
+    return rows.getShort(row, FAILURES) & 0xff;
   }
 
-  public void setFailures(int row, int failures) {
-    rows.putShort(row, FAILURES, failures);
+  /** The same, weighted, for its choice of a route. It wraps. */
+  public int wear(int row) {
+    return rows.getShort(row, FAILURES) >> Byte.SIZE & 0xff;
+  }
+
+  public void addFailure(int row, int wear) {
+    rows.putShort(row, FAILURES, Math.min(failures(row) + 1, 0xff) | (wear(row) + wear & 0xff) << Byte.SIZE);
   }
 
   public Owed read(int row) {
@@ -196,7 +201,7 @@ public final class NoticeTable {
     setCarrier(row, carrier);
     rows.putLong(row, ANSWER_INDEX, answerIndex);
     rows.putShort(row, KIND, kind.ordinal() | OWED | (insistent ? INSISTENT : 0));
-    setFailures(row, 0);
+    rows.putShort(row, FAILURES, 0);
     if (kind == Owed.Kind.UPDATE) {
       withdrawn.put(row, gone);
     }

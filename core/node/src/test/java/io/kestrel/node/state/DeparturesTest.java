@@ -79,6 +79,27 @@ class DeparturesTest {
     assertThat(phones.targets(PHONE)).contains(SECOND);
   }
 
+  @Test
+  void aPhoneThatLeavesAndReturnsInAStallIsNotCancelled() {
+    phones.add(PHONE);
+    phones.register(PHONE, FIRST, 0);
+    phones.stall();
+    phones.call(new Request.RegisteredElsewhere(imsi(PHONE), SECOND.key()));
+    assertThat(phones.targets(PHONE)).containsExactly(FIRST);
+    phones.call(new Request.RegisteredElsewhere(imsi(PHONE), FIRST.key()));
+    assertThat(phones.owed(PHONE)).isEmpty();
+  }
+
+  @Test
+  void wordThatStalledEndsNoLaterRegistrationHere() {
+    phones.add(PHONE);
+    phones.stall();
+    phones.register(PHONE, FIRST, 0);
+    phones.call(new Request.RegisteredElsewhere(imsi(PHONE), SECOND.key()));
+    assertThat(phones.owed(PHONE)).isEmpty();
+    assertThat(phones.state().registrations.hasRegistered(0)).isTrue();
+  }
+
   private void leaveACentreWaiting() {
     phones.call(new Request.RouteSms(imsi(PHONE), Digits.NONE, List.of(CENTRE), false, true));
   }

@@ -28,6 +28,7 @@ final class Phones {
   private final PartitionMachine machine = PartitionMachineTest.newMachine();
   private long index;
   private long longAgo;
+  private long stalledIndex = Long.MAX_VALUE;
 
   static long imsi(int phone) {
     return Digits.pack("001010000000000") + phone;
@@ -111,6 +112,11 @@ final class Phones {
     apply(new Command.Settle(0, ends));
   }
 
+  /** All further requests have arrived by now, and are held up inside the HSS. */
+  void stall() {
+    stalledIndex = index;
+  }
+
   void sweep() {
     apply(new Command.Sweep());
   }
@@ -126,7 +132,7 @@ final class Phones {
 
   private Answer apply(Command command) {
     byte[] entry = Horizons.reserve(new Encoder(), 0, 0).put(command).toBytes();
-    new Horizons(index, false, longAgo, longAgo).writeInto(entry, 0);
+    new Horizons(Math.min(index, stalledIndex), stalledIndex <= index, longAgo, longAgo).writeInto(entry, 0);
     if (earlierRelease) {
       entry = HorizonsTest.earlierEntry(index, false, true, command);
     }

@@ -10,6 +10,8 @@ import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of subscription, over a longer time than a random run has. */
 class NoticeTrapsTest {
@@ -55,6 +57,21 @@ class NoticeTrapsTest {
           assertThat(IntStream.range(0, PHONES))
               .allMatch(each -> s.first.belief(each).holdsUplink(20));
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNoticeThatMeetsSilenceIsRepeatedByAnotherConnection(boolean cancel) {
+    tell(s -> {
+      s.succeed(s.first.register(Story.ALICE, A));
+      s.run(14_000);
+      s.first.port().sockets(A).forEach(socket -> socket.setStalled(true));
+      s.succeed(cancel ? s.second.register(Story.ALICE, B) : s.operator.setUplink(0, A, 7000));
+      s.run(11_000);
+      assertThat(s.cluster.isSettled()).isFalse();
+      s.run(4000);
+      assertThat(s.cluster.isSettled()).isTrue();
+    });
   }
 
   private static void attachAll(Story s) {

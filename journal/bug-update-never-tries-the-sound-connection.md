@@ -1,0 +1,13 @@
+# An update never tried its MME's sound connection
+
+**Found by** an independent tester of peers, on real processes.
+
+**How it showed.** An MME was connected to two sites, and one connection went silent while TCP still acknowledged. Its phones got another number. Every IDR took the silent connection, and the phones were then detached.
+
+**Cause.** A notice changed its route after four failures, and an update gives way to a cancel after three silences. A cancel likewise spent four copies of 12 s each on a silent connection.
+
+**Fix.** One silence uses a route up. Not so if a ULR has waited for that copy, since the next must take that ULR's way.
+
+**Cost.** None that we know of. An MME with three or more silent connections can still lose its phones to the cancel.
+
+**Test.** `NoticeTrapsTest.aNoticeThatMeetsSilenceIsRepeatedByAnotherConnection`.
