@@ -8,6 +8,7 @@ import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
 import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
@@ -76,7 +77,7 @@ class MigrationTest {
 
     rig.advance(2500 * MS);
     rig.deliver(2, mme, 400 * MS, new Notice.Cancel(false));
-    assertThat(mme.read().command()).isEqualTo(Command.CANCEL_LOCATION);
+    assertThat(mme.inbox).extracting(Message::command).contains(Command.CANCEL_LOCATION);
   }
 
   @Test

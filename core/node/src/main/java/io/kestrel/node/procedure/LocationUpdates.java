@@ -50,7 +50,10 @@ final class LocationUpdates {
     long hostKey = request.mme().host().key();
     OptionalLong sent =
         context.sendingTimes.by(
-            hostKey, Hashes.endToEndId(hostKey, request.requestKey()), (route & Carrier.RELAYED) != 0, context.nowNanos());
+            hostKey,
+            Hashes.endToEndId(hostKey, request.requestKey()),
+            (route & Carrier.RELAYED) != 0,
+            context.nowNanos());
     long leastAgeNanos = arrivedNanos - sent.orElse(arrivedNanos);
     // Its MME's later requests have come by another way, so a relay has held it up.
     boolean late = leastAgeNanos > context.timings.callNanos();

@@ -95,7 +95,8 @@ public final class NoticeTable {
   }
 
   public void addFailure(int row, int wear) {
-    rows.putShort(row, FAILURES, Math.min(failures(row) + 1, 0xff) | (wear(row) + wear & 0xff) << Byte.SIZE);
+    rows.putShort(
+        row, FAILURES, Math.min(failures(row) + 1, 0xff) | (wear(row) + wear & 0xff) << Byte.SIZE);
   }
 
   public Owed read(int row) {

@@ -132,7 +132,8 @@ final class Phones {
 
   private Answer apply(Command command) {
     byte[] entry = Horizons.reserve(new Encoder(), 0, 0).put(command).toBytes();
-    new Horizons(Math.min(index, stalledIndex), stalledIndex <= index, longAgo, longAgo).writeInto(entry, 0);
+    new Horizons(Math.min(index, stalledIndex), stalledIndex <= index, longAgo, longAgo)
+        .writeInto(entry, 0);
     if (earlierRelease) {
       entry = HorizonsTest.earlierEntry(index, false, true, command);
     }
