@@ -19,5 +19,6 @@ accept a short answer only if it is exactly one vector on IND 30.
 
 - On a site's IND, such a SEQ may have been issued already, to the IMSI's earlier card or in an answer that the card refused. Lanes keep no record of single SEQs, and must not repeat one.
 - That leaves IND 30 and 31, so two of the MMEs share one. Whichever uses its higher spare first spoils the other's.
+- Making each spare the next step does not help: the steps of two MMEs then interleave on one IND.
 
-So the full count means a repeated SQN or a refused vector. Before the fix it meant the refused vector. A short answer is the only one that breaks neither half of the first promise.
+So the full count means a repeated SQN or a refused vector. Before the fix it meant the refused vector, so the earlier promise itself gave a wrong answer: in the case above, the card refused two vectors that an MME had been given and used in order. A short answer is the only one that breaks neither half of the first promise.

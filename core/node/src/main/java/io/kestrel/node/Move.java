@@ -50,6 +50,10 @@ final class Move {
   private boolean leaving;
   private Stage stage = Stage.TAKING_PART;
   private long stageNanos;
+  private long tickNanos;
+
+  /** Whether the process was paused for long, and the log has not been current since. */
+  private boolean wasAway;
 
   Move(
       int partition,
@@ -69,6 +73,7 @@ final class Move {
 
   /** A replica that restarts in mid-move may have been released already, and must not serve. */
   void start() {
+    tickNanos = shard.context.nowNanos();
     stageNanos = shard.context.nowNanos() - shard.context.timings.electionNanos();
     leaving = mayHaveLeft(replica.isRecovering());
     mayBeReleased = leaving;
@@ -79,6 +84,11 @@ final class Move {
 
   boolean isLeaving() {
     return leaving;
+  }
+
+  /** One that was rebuilt while this node was down or paused has passed our SEQs, on our INDs. */
+  boolean mayHaveASuccessor() {
+    return (!log.wasEverCurrent() || isBackFromAPause()) && shard.placement.mayHaveMoved(partition);
   }
 
   void onWant(Neighbour sibling) {
@@ -121,6 +131,8 @@ final class Move {
   }
 
   void tick(boolean recovering) {
+    wasAway = isBackFromAPause() && log.stalenessNanos() >= longPauseNanos();
+    tickNanos = shard.context.nowNanos();
     int site = shard.context.site();
     int movingSite = log.state().movingSite();
     boolean placedHere = shard.placement.isHere(partition);
@@ -171,6 +183,15 @@ final class Move {
       case RELEASED -> placedHere && shard.placement.isOnNoSibling(partition);
       case RESTARTED -> shard.placement.isOnNoSibling(partition);
     };
+  }
+
+  private boolean isBackFromAPause() {
+    return wasAway || shard.context.nanosSince(tickNanos) >= longPauseNanos();
+  }
+
+  /** A rebuild waits for a suspension, whose silence may have begun before the pause. */
+  private long longPauseNanos() {
+    return shard.pace.suspendNanos() / 2;
   }
 
   private void enter(Stage next) {

@@ -114,7 +114,7 @@ final class Partition implements Checkpoints.Subject {
   void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
     if (phase != Phase.RUNNING || announced.readiness() == Readiness.GONE) {
       reply.accept(Refusal.NOT_HERE.answer());
-    } else if (request instanceof Request.Authenticate && mayHaveASuccessor()) {
+    } else if (request instanceof Request.Authenticate && move.mayHaveASuccessor()) {
       reply.accept(Refusal.NOT_HERE.answer());
     } else if (isApart() && isBetterServedElsewhere(request)) {
       reply.accept(Refusal.NOT_HERE.answer());
@@ -305,11 +305,6 @@ final class Partition implements Checkpoints.Subject {
   private boolean isCutOff() {
     return context.listenedNanos() - inTouchNanos
         > context.timings.electionNanos() - context.timings.suspectNanos();
-  }
-
-  /** One that was rebuilt while this node was down has passed our SEQs, on the same INDs. */
-  private boolean mayHaveASuccessor() {
-    return !log.wasEverCurrent() && shard.placement.mayHaveMoved(id);
   }
 
   /** Even an AIR is, since the keys may have changed. */

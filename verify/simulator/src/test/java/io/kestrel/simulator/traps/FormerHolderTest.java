@@ -12,7 +12,9 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A silent node's partition is rebuilt on another, and the node then starts with nobody to ask. */
+/**
+ * A silent node's partition is rebuilt on another, and the node then returns with nobody to ask.
+ */
 class FormerHolderTest {
   private record Outcome(Card card, List<Long> issued, List<Long> late) {}
 
@@ -24,6 +26,22 @@ class FormerHolderTest {
   @Test
   void itGivesNoVectorIfItsFileSaysThatThePartitionIsToMove() {
     afterItsReturn(true, o -> assertThat(o.late).isEmpty());
+  }
+
+  @Test
+  void norDoesOneThatWasOnlyPaused() {
+    afterItsReturn(true, NodeHost::pause, NodeHost::resume, o -> assertThat(o.late).isEmpty());
+  }
+
+  @Test
+  void aMoveThatIsDueStopsNoVectorBeforeTheSiteCanHaveBeenSuspended() {
+    tell(s -> {
+      Card card = new Card(s, 1).put(0);
+      isolateWithAMoveDue(s, card);
+      s.run(30_000);
+      assertThat(card.fetch(C, 3)).hasSize(3).allMatch(card::accepts);
+      card.delete();
+    });
   }
 
   @Test
@@ -46,14 +64,7 @@ class FormerHolderTest {
   void aNodeThatRestartsAloneWithAMoveDueAuthenticates() {
     tell(s -> {
       Card card = new Card(s, 1).put(0);
-      card.attach(C);
-      s.run(500);
-      s.network.isolate(C);
-      NodeHost holder = s.node(C);
-      s.cluster.markLeaving(holder);
-      s.cluster.addNode(C);
-      s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
-      holder.restart();
+      isolateWithAMoveDue(s, card).restart();
       s.run(3000);
       assertThat(card.fetch(C, 3))
           .as("the vectors after its restart")
@@ -63,7 +74,27 @@ class FormerHolderTest {
     });
   }
 
+  /** Returns the holder, whose partition is to move to a node that has not started. */
+  private static NodeHost isolateWithAMoveDue(Story s, Card card) {
+    card.attach(C);
+    s.run(500);
+    s.network.isolate(C);
+    NodeHost holder = s.node(C);
+    s.cluster.markLeaving(holder);
+    s.cluster.addNode(C);
+    s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+    return holder;
+  }
+
   private static void afterItsReturn(boolean hasNewFile, Consumer<Outcome> check) {
+    afterItsReturn(hasNewFile, NodeHost::kill, NodeHost::start, check);
+  }
+
+  private static void afterItsReturn(
+      boolean hasNewFile,
+      Consumer<NodeHost> leave,
+      Consumer<NodeHost> comeBack,
+      Consumer<Outcome> check) {
     tell(
         1,
         SickSiteTest.IMPATIENT,
@@ -72,7 +103,7 @@ class FormerHolderTest {
           List<Long> issued = new ArrayList<>(card.fetch(C, 3));
           s.run(500);
           NodeHost former = s.node(C);
-          former.kill();
+          leave.accept(former);
           s.cluster.markLeaving(former);
           NodeHost successor = s.cluster.addNode(C);
           successor.start();
@@ -88,7 +119,7 @@ class FormerHolderTest {
           assertThat(issued).as("the successor issues").allMatch(sqn -> Sqn.ind(sqn) / 10 == C);
           s.network.isolate(C);
           successor.kill();
-          former.start();
+          comeBack.accept(former);
           s.agent(C).restart();
           s.run(3000);
           for (long mme = 10; mme < 15; mme++) {
