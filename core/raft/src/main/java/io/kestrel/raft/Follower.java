@@ -24,6 +24,9 @@ final class Follower implements Standing {
   private long trimIndex;
   private boolean inStep;
 
+  /** The last append that found us in step and in touch. Any gap began with it. */
+  private long gapNanos;
+
   Follower(
       int ownerSite,
       Environment env,
@@ -41,11 +44,15 @@ final class Follower implements Standing {
     this.applier = applier;
     this.snapshotReceiver = snapshotReceiver;
     acceptedNanos = env.nowNanos();
+    gapNanos = acceptedNanos - pace.electionNanos();
   }
 
-  /** Whether we have all that the owner last called committed. */
+  /**
+   * Whether we have all that the owner last called committed, or soon will. Entries overtake each
+   * other when their way changes, and that gap closes sooner than another site could answer.
+   */
   boolean isInStep() {
-    return inStep;
+    return inStep || env.nowNanos() - gapNanos < 3 * pace.roundTripNanos();
   }
 
   long everywhereIndex() {
@@ -57,6 +64,9 @@ final class Follower implements Standing {
   }
 
   void onAppend(Message.AppendEntries append) {
+    if (inStep && ownerClock.heardWithin(pace.electionNanos(), env.nowNanos())) {
+      gapNanos = env.nowNanos();
+    }
     ownerClock.observe(append.ownerNanos(), env.nowNanos());
     everywhereIndex = append.everywhereIndex();
     unanimousIndex = append.unanimousIndex();
