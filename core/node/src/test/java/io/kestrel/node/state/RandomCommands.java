@@ -17,6 +17,7 @@ import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
+import io.kestrel.raft.Overlap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -58,10 +59,15 @@ final class RandomCommands {
       case 0 -> new Command.RaiseOffset(imsi(), random.nextLong(1L << 30));
       case 1 -> new Command.Walk(imsi(), 1, random.nextInt(3));
       case 2 -> new Command.ReportEpoch(site(), state.epochs.epoch() + 1, random.nextInt(3));
-      case 3 -> new Command.RecoverLane(site(), 0, random.nextInt(3), random.nextInt(1, 9));
+      case 3 ->
+          new Command.RecoverLane(site(), 0, random.nextInt(3), random.nextInt(1, 9), overlap());
       case 4 -> new Command.BeginMove(site());
       default -> new Command.EndMove(site());
     };
+  }
+
+  private Overlap overlap() {
+    return new Overlap(random.longs(3, 0, 4).boxed().toList(), random.nextBoolean());
   }
 
   private Request.Change change() {

@@ -7,6 +7,9 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -87,8 +90,10 @@ class ReplicaAgreementTest {
         notices,
         notices.stream().flatMap(each -> messageFor(state, each)).toList(),
         state.notices.savedCopies(),
-        state.epochs.surcharge(),
-        List.of(state.notices.lastId, state.epochs.epoch(), state.epochs.ceiling()),
+        state.messageWaiting.awaitedNumbers.all(),
+        state.profiles.closed(),
+        fieldsOf(state.epochs),
+        state.notices.lastId,
         List.of(state.provisioned(), state.drainedSites(), state.movingSite(), state.isSweeping()));
   }
 
@@ -97,6 +102,20 @@ class ReplicaAgreementTest {
     return state.notices.table.isOwed(state.notices.find(notice.imsi(), notice.id()))
         ? Stream.of(hex(state.records.notice(notice)))
         : Stream.empty();
+  }
+
+  /** Not by what a snapshot writes, which may leave a field out. */
+  private static List<String> fieldsOf(Object owner) {
+    List<String> values = new ArrayList<>();
+    for (Field field : owner.getClass().getDeclaredFields()) {
+      field.setAccessible(true);
+      try {
+        values.add(field.getName() + Arrays.deepToString(new Object[] {field.get(owner)}));
+      } catch (IllegalAccessException e) {
+        throw new LinkageError(e.getMessage(), e);
+      }
+    }
+    return values;
   }
 
   private static String hex(Encodable value) {
