@@ -1,14 +1,21 @@
-# A disk that filled while another site was cut off failed AIRs (open)
+# A disk that filled while another site was cut off failed AIRs
 
-**Found by.** The simulator, at seed 5085, in a search for a planted bug that went beyond the usual 4,000 seeds. It has not been shown on real processes.
+**Fixed.** Nothing was lost, and no answer was wrong.
 
-**How it showed.** Site b was cut off, and c's disk filled 0.44 s later. Four AIRs at c got 4181 over the next 0.35 s.
+**Found by** the simulator, at seed 5085. It has not been shown on real processes.
 
-**Cause.** Not traced to its end. c's replica answered NOT_HERE to each attempt, and in the part of the trace that was read its agent asked only that replica again. With b away and c full, no site can have an owner.
-So the replica seems to have taken site a for a serving one, while the agent did not.
+**How it showed.** Site b was cut off, and c's disk filled 0.44 s later. Four AIRs at c got 4181 over the next 0.35 s. A story with those two faults passed.
 
-**What failed.** A story with the same two faults and the same gap passed in all 12 tellings, so a third condition is missing.
+**Cause.** There was a third: the link from c's agent to a had stalled. c's replica heard a serve, and so left each AIR to it, since its own keys might be old. The agent could not get there.
+A replica that lags, or has no lease, sends AIRs on in the same way.
 
-**State.** No fix was tried, and one is left to find.
+**Fix.** An agent's heartbeats name the sites that it cannot fully reach. A shard that declines an AIR, while only such sites serve, passes it on by its own link and returns the answer.
 
-**Test.** `RandomRunTest.aDiskThatFillsWhileAnotherSiteIsCutOffFailsNoAir` is expected to fail. It replays that seed, so a change of the schedule can make it pass with the bug still there.
+**Designs that were dropped** before they were written.
+
+- Letting the agent insist. The replica would give vectors of replaced keys, though its site can reach the new ones.
+- Serving under the lease, and having a notice sooner that it can commit nothing. That covers this seed, but not the case in which a and b go on together.
+
+**Cost.** Two more kinds of message between shards, and a byte in an agent's heartbeat.
+
+**Tests.** `FullDiskTest.anAirReachesASiteThatOnlyTheFullNodeHears`, and the seed in `RandomRunTest`.

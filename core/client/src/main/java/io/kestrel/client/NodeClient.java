@@ -306,7 +306,21 @@ public final class NodeClient implements Core {
     };
   }
 
+  private int missedSites() {
+    int[] lacking = new int[Endpoint.SITES];
+    topology.nodes().forEach(node -> lacking[node.site()] += node.shards());
+    int missed = 0;
+    for (ShardLink shard : shards) {
+      lacking[shard.link.peer().site()] -= shard.isUsable() ? 1 : 0;
+    }
+    for (int other = 0; other < Endpoint.SITES; other++) {
+      missed |= lacking[other] > 0 ? 1 << other : 0;
+    }
+    return missed;
+  }
+
   private void sendHeartbeats() {
+    int missedSites = missedSites();
     for (ShardLink shard : shards) {
       List<ToNode.Sample> translated = new ArrayList<>();
       if (shard.isConnected()) {
@@ -315,7 +329,7 @@ public final class NodeClient implements Core {
           translated.add(new ToNode.Sample(one.hostKey(), one.endToEndId(), nanos));
         }
       }
-      shard.link.send(new ToNode.Heartbeat(nowNanos, translated));
+      shard.link.send(new ToNode.Heartbeat(nowNanos, translated, missedSites));
     }
     samples.clear();
   }

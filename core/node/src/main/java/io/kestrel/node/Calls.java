@@ -3,6 +3,8 @@ package io.kestrel.node;
 import io.kestrel.codec.Link;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
+import io.kestrel.node.link.Neighbour;
+import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -12,33 +14,45 @@ import io.kestrel.store.Lookahead;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Gathers the calls for partitions, and serves them in order once their rows are in the cache. */
 final class Calls {
   private static final int AT_ONCE = 32;
 
-  private record Pending(Link link, long id, long arrivedNanos, Request request, int partition)
+  private record Pending(
+      Services shard, Link link, long id, long arrivedNanos, Request request, int partition)
       implements Consumer<Answer> {
     @Override
     public void accept(Answer answer) {
+      if (Refusal.NOT_HERE.matches(answer) && request instanceof Request.Authenticate air) {
+        shard.detours.sendOn(
+            air, partition, shard.agents.missedSites(link), arrivedNanos, this::reply);
+      } else {
+        reply(answer);
+      }
+    }
+
+    private void reply(Answer answer) {
       link.send(new ToAgent.Reply(id, answer));
     }
   }
 
+  private final Services shard;
   private final Context context;
   private final Partitions partitions;
   private final Lookahead lookahead;
   private final List<Pending> pending = new ArrayList<>();
 
-  Calls(Context context, Partitions partitions, Lookahead lookahead) {
-    this.context = context;
+  Calls(Services shard, Partitions partitions) {
+    this.shard = shard;
+    context = shard.context;
     this.partitions = partitions;
-    this.lookahead = lookahead;
+    lookahead = shard.commons.lookahead;
   }
 
   void add(Link link, ToNode.Call call, int partition) {
-    pending.add(new Pending(link, call.id(), call.arrivedNanos(), call.request(), partition));
+    pending.add(
+        new Pending(shard, link, call.id(), call.arrivedNanos(), call.request(), partition));
     if (pending.size() == AT_ONCE) {
       serve();
     }
@@ -57,19 +71,30 @@ final class Calls {
     }
     lookahead.fetch();
     for (int i = 0; i < pending.size(); i++) {
-      serve(pending.get(i), partitions.get(pending.get(i).partition));
+      Pending call = pending.get(i);
+      serve(call.partition, call.request, call.arrivedNanos, call);
     }
     pending.clear();
   }
 
-  private void serve(Pending call, @Nullable Partition partition) {
+  void serve(Neighbour sender, ToShard.Detour detour) {
+    CallBounds.check(detour.air());
+    serve(
+        shard.settings.topology().partitionOf(detour.air().key()),
+        detour.air(),
+        context.nowNanos() - Math.clamp(detour.ageNanos(), 0, 2 * context.timings.callNanos()),
+        answer -> sender.send(new ToShard.Return(detour.id(), answer)));
+  }
+
+  private void serve(int id, Request request, long arrivedNanos, Consumer<Answer> reply) {
+    Partition partition = partitions.get(id);
     if (partition == null) {
-      call.accept(Refusal.NOT_HERE.answer());
-    } else if (context.nanosSince(call.arrivedNanos) > context.timings.callNanos()) {
+      reply.accept(Refusal.NOT_HERE.answer());
+    } else if (context.nanosSince(arrivedNanos) > context.timings.callNanos()) {
       context.count(Stat.CALLS_EXPIRED);
-      call.accept(Refusal.BUSY.answer());
+      reply.accept(Refusal.BUSY.answer());
     } else {
-      partition.serve(call.request, call.arrivedNanos, call);
+      partition.serve(request, arrivedNanos, reply);
     }
   }
 }

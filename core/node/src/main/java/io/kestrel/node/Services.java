@@ -4,6 +4,7 @@ import io.kestrel.node.context.Context;
 import io.kestrel.node.disk.Checkpoints;
 import io.kestrel.node.disk.GroupCommit;
 import io.kestrel.node.link.Agents;
+import io.kestrel.node.link.Detours;
 import io.kestrel.node.link.Neighbours;
 import io.kestrel.node.notice.Backlog;
 import io.kestrel.node.procedure.VectorMaker;
@@ -36,6 +37,7 @@ final class Services {
   final Transfers transfers;
   final Agents agents;
   final Neighbours neighbours;
+  final Detours detours;
   final Backlog backlog;
   final Placement placement;
   final List<Partition> hosted = new ArrayList<>();
@@ -65,6 +67,7 @@ final class Services {
     vectors = new VectorMaker(random);
     agents = new Agents(context);
     neighbours = new Neighbours(context, settings.topology().partitions());
+    detours = new Detours(context, neighbours);
     log = new GroupCommit(context, store, neighbours::otherSitesFlushQuickly);
     checkpoints =
         new Checkpoints(context, store, log, tuning.minLogBytes(), tuning.maxLogBytes(), hosted);

@@ -57,7 +57,7 @@ public final class Shard implements Core {
     services = new Services(settings, store, random, log);
     context = services.context;
     partitions = new Partitions(services, store);
-    calls = new Calls(context, partitions, services.commons.lookahead);
+    calls = new Calls(services, partitions);
     opened = store.open(partitions);
     opened.damage().forEach(log);
     if (store.hasAside()) {
@@ -212,6 +212,7 @@ public final class Shard implements Core {
       partitions.fetchMissing();
     }
     services.backlog.tick();
+    services.detours.tick();
     partitions.tick();
     Runnable stopped = onStopped;
     long stoppingNanos = context.nanosSince(stopNanos);
@@ -234,7 +235,7 @@ public final class Shard implements Core {
         }
       }
       case ToNode.Heartbeat heartbeat -> {
-        services.agents.onHeartbeat(link, heartbeat.nanos());
+        services.agents.onHeartbeat(link, heartbeat);
         heartbeat.samples().forEach(one -> context.sendingTimes.add(one, context.nowNanos()));
       }
       case ToNode.Reaches reaches -> {
@@ -289,6 +290,8 @@ public final class Shard implements Core {
           partition.move.onWant(sender);
         }
       }
+      case ToShard.Detour detour -> calls.serve(sender, detour);
+      case ToShard.Return back -> services.detours.onReturn(sender, back);
       case ToShard.Heartbeat _,
           ToShard.Hosting _,
           ToShard.Dropped _,

@@ -9,15 +9,19 @@ import java.util.List;
 /** What an agent sends on its link to a shard. */
 public sealed interface ToNode extends Encodable {
 
-  /** The sender's clock: first on a new link, then at every heartbeat interval. */
-  record Heartbeat(long nanos, List<Sample> samples) implements ToNode {
+  /**
+   * The sender's clock: first on a new link, then at every heartbeat interval.
+   *
+   * @param missedSites a bit for each site with a shard that the agent cannot use
+   */
+  record Heartbeat(long nanos, List<Sample> samples, int missedSites) implements ToNode {
     public Heartbeat(long nanos) {
-      this(nanos, List.of());
+      this(nanos, List.of(), 0);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(1).putLong(nanos).putAll(samples, out::put);
+      out.putByte(1).putLong(nanos).putAll(samples, out::put).putByte(missedSites);
     }
   }
 
@@ -118,7 +122,7 @@ public sealed interface ToNode extends Encodable {
   static ToNode decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
-      case 1 -> new Heartbeat(in.getLong(), in.getAll(Sample::decode));
+      case 1 -> new Heartbeat(in.getLong(), in.getAll(Sample::decode), in.getByte());
       case 2 -> new Call(in.getLong(), in.getLong(), Request.decode(in));
       case 3 -> new Reaches(in.getLong(), in.getLong());
       case 4 -> new Disconnected(in.getLong());

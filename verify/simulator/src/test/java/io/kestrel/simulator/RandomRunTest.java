@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class RandomRunTest {
@@ -39,9 +38,6 @@ class RandomRunTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-full-disk-in-a-split-fails-airs.md",
-      withExceptions = AssertionError.class)
   void aDiskThatFillsWhileAnotherSiteIsCutOffFailsNoAir() {
     assertThat(failuresOf(5085)).noneMatch(failure -> failure.contains("AUTHENTICATES_IN_SPLIT"));
   }

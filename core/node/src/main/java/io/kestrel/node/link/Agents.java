@@ -40,6 +40,7 @@ public final class Agents {
     final Contact contact = context.newContact();
     final long number = linksOpened++;
     long echoNanos = ToAgent.Heartbeat.NO_ECHO;
+    int missedSites;
 
     Agent(Link link) {
       this.link = link;
@@ -169,10 +170,11 @@ public final class Agents {
     }
   }
 
-  public void onHeartbeat(Link link, long peerNanos) {
+  public void onHeartbeat(Link link, ToNode.Heartbeat heartbeat) {
     Agent agent = agent(link);
-    agent.clock.observe(peerNanos, context.nowNanos());
-    agent.echoNanos = peerNanos;
+    agent.clock.observe(heartbeat.nanos(), context.nowNanos());
+    agent.echoNanos = heartbeat.nanos();
+    agent.missedSites = heartbeat.missedSites();
     agent.contact.onMessage(); // Calls do not count, which spares each a look-up.
   }
 
@@ -250,6 +252,12 @@ public final class Agents {
       agent.link.send(
           new ToAgent.Heartbeat(context.nowNanos(), agent.contact.isHeard(), agent.echoNanos));
     }
+  }
+
+  /** A bit for each site that an agent of our own site may not reach. */
+  public int missedSites(Link link) {
+    Agent agent = agents.get(link);
+    return agent != null && link.peer().site() == context.site() ? agent.missedSites : 0;
   }
 
   public long heardAtThisSite() {

@@ -94,7 +94,12 @@ public final class Neighbours {
         from.hosted[dropped.partition()] = null;
         chooseHost(site, dropped.partition());
       }
-      case ToShard.Replication _, ToShard.Want _, ToShard.Release _, ToShard.Bequeathed _ -> {}
+      case ToShard.Replication _,
+          ToShard.Want _,
+          ToShard.Release _,
+          ToShard.Bequeathed _,
+          ToShard.Detour _,
+          ToShard.Return _ -> {}
     }
     return message;
   }

@@ -4,7 +4,9 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.raft.Bequest;
 import io.kestrel.raft.Envelope;
@@ -124,6 +126,31 @@ public sealed interface ToShard extends Encodable {
     }
   }
 
+  /** An AIR that the sender's agent cannot bring here itself. See {@link Detours}. */
+  record Detour(long id, long ageNanos, Request.Authenticate air) implements ToShard {
+    private static Detour decode(Decoder in) {
+      long id = in.getLong();
+      long ageNanos = in.getLong();
+      if (!(Request.decode(in) instanceof Request.Authenticate air)) {
+        throw new MalformedException("only an AIR takes a detour");
+      }
+      return new Detour(id, ageNanos, air);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(10).putLong(id).putLong(ageNanos).put(air);
+    }
+  }
+
+  /** The answer to a {@link Detour}. */
+  record Return(long id, Answer answer) implements ToShard {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(11).putLong(id).put(answer);
+    }
+  }
+
   /** Tag 0 is {@link LastEnvelopes}' own. */
   static ToShard decode(int tag, Decoder in) {
     return switch (tag) {
@@ -149,6 +176,8 @@ public sealed interface ToShard extends Encodable {
       case 7 -> new Release(in.getShort(), in.getBytes());
       case 8 -> new Bequeathed(in.getShort(), Bequest.decode(in));
       case 9 -> new Roster(in.getAll(Decoder::getInt), in.getAll(Decoder::getInt));
+      case 10 -> Detour.decode(in);
+      case 11 -> new Return(in.getLong(), Answer.decode(in));
       default -> throw MalformedException.unknown("ToShard", tag);
     };
   }

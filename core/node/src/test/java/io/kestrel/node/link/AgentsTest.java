@@ -36,7 +36,7 @@ class AgentsTest implements Link {
   @BeforeEach
   void open() {
     agents.onOpen(this);
-    agents.onHeartbeat(this, 0);
+    agents.onHeartbeat(this, new ToNode.Heartbeat(0));
   }
 
   @Test

@@ -14,9 +14,31 @@ import io.kestrel.simulator.world.Disk;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that has only its reserve left. */
 class FullDiskTest {
+  /** Its node hears a site that serves, and its agent does not. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAirReachesASiteThatOnlyTheFullNodeHears(boolean othersCommit) {
+    tell(s -> {
+      s.stall(s.agent(C), s.node(A));
+      s.network.cut(B, C);
+      if (!othersCommit) {
+        s.network.isolate(B);
+      }
+      s.runUpTo(500);
+      s.node(C).setFull(true);
+      for (int round = 0; round < 30; round++) {
+        s.succeed(s.first.fetch(ALICE, C, 1));
+        s.run(20);
+      }
+      s.node(C).setFull(false);
+    });
+  }
+
   @Test
   void itTakesNoEntryAndEveryRequestSucceedsThroughTheOtherSites() {
     tell(s -> {
