@@ -20,4 +20,8 @@ The cluster has no earlier record, so that PUT cannot be told from one for a new
 
 That was tried, and undone. With 200 MMEs away, as they are while changes are repeated after a restore, each creation owes 200 notices, and the partition soon refuses new subscribers
 (`newSubscribersAreAddedWhileEveryMmeIsAway` failed). Any `hss reset` makes creations that costly too. Cancelling at the first ULR instead would detach each new SIM at its first attach, and miss an idle phone; that was not built.
-No fix is left to try.
+
+A second attempt cancelled creations only while a surcharge showed that subscribers may have been lost, and only while the partition had room, so that none is refused. It was undone too.
+Two tests of `RestoredRegistrationsTest` failed, as subscribers that are added after a restore were owed a CLR at every MME. That is the fix itself: a lost subscriber that is added again with its own keys,
+which is the usual case, is the same PUT, and its rightful phone would be detached. The cluster never stored the keys that tell the two apart, so no fix spares the one and cancels the other.
+A profile without roaming takes effect at the phone's next ULR, which the Reset calls for.

@@ -11,4 +11,11 @@
 **Test.** `MigrationTest.anMmeThatTheOldHssHasAcceptedGetsNoCancelWhileTheNodesCannotBeTold` and `UnlocatedTest.lateWordOfSuchAUlrOnlySparesItsMme`. `MigrationTest.norDoesItGetOneFromAnAgentThatHasRestarted` is expected to fail.
 
 **Still open.** The reports are in the agent's memory, at most 65,536 for each thread, and are dropped if the route is taken out again first. After a restart, or from another agent in the moment before the repeat, the CLR still goes.
-No fix was tried for that. One is possible and left to try: pass the old HSS's ULA on only once the nodes have the report. A lone site would then register no phone of a routed range.
+
+**Tried, and undone.** The agent passed the old HSS's ULA on only once the nodes had the report, and otherwise answered 3002. The expected failure then passed. But on real processes a lone site
+refused the first routed ULR, though the old HSS had accepted it. Nine agent tests failed too, since each expects a routed ULA without the nodes. A route is put back when this cluster is in trouble,
+so that would shut the whole range out just then, to spare a few phones one detach.
+
+**Why no fix keeps every promise.** An agent that reaches no node has nowhere to store that it passed a ULA on. After its restart, the cluster looks the same whether the phone has returned to that MME or not.
+One case must have the CLR and the other must not. So either routed requests depend on our nodes, or an owed cancel is not sent, or this stays.
+Keeping the reports at the lone site's nodes too would narrow it to a restart of both, or a lone agent. That was not built.
