@@ -9,10 +9,12 @@ A held-up ULR was dated by the peer's last answer. A held-up PUR counted as a re
 
 **Fix.** A held-up PUR is dated as the ULR is. No entry has a new field or effect, and no cost is known.
 
-**What is left.** A ULR or PUR still gets 3002 or 3004 if the registration that it would undo came after the peer's last answer, which is up to a second before the pause.
+A NOR that removes SMS, or an RDR for a failed text, cannot be dated in its entry, since an RDR's other rules read the same 70 s. It still yields as a retransmission. Its replica is then current, and
+[sends it again](bug-slow-report-is-refused.md) if it can undo nothing since the peer's last answer. That costs one more entry.
+
+**What is left.** An update still gets 3002 or 3004 if the registration that it would undo came after the peer's last answer, which is up to a second before the pause.
 It may have been sent before that registration, and [nothing shows whether it was](bug-delayed-ulr-takes-the-phone-back.md). Its retransmission then meets the rule of 70 s.
-A NOR that removes SMS, and an RDR for a failed text, still count as retransmissions.
 
-**Test.** `ShortAbsenceTest.aPauseOfAnAgentCostsNoPur`, which failed without the fix, and `aPurThatAPauseHeldUpYieldsToTheNextUlr`. `aPauseOfAnAgentCostsNoMove` is expected to fail.
+**Test.** `ShortAbsenceTest.aPauseOfAnAgentCostsNoPur`, `aPauseOfAnAgentCostsNoRemovalFromSms` and `aPauseOfAnAgentCostsNoReportOfAFailedText` failed without the fixes. Two more hold the refusals that must stay. `aPauseOfAnAgentCostsNoMove` is expected to fail.
 
-**State.** Partly fixed. For a request that overlaps a registration no fix is possible. Dating the NOR and the RDR is left to try: an RDR's other rules read the same 70 s.
+**State.** Fixed, but for a request that may overlap a registration. For that no fix is possible.

@@ -137,12 +137,8 @@ final class Transaction extends Call implements Handler.Caller {
     if (heldUpNanos >= 0 && request instanceof Request.UpdateLocation update) {
       return new Request.HeldUp(heldUpNanos, update);
     }
-    if (heldUpNanos >= 0 && request instanceof PeerReport.Purge pur) {
-      return new Request.Retransmitted(
-          new PeerReport.Purge(pur.imsi(), pur.hostKey(), 0, Math.max(1, heldUpNanos)));
-    }
     return retransmitted && request instanceof PeerReport report && report.mayUndoLaterNews()
-        ? new Request.Retransmitted(report)
+        ? new Request.Retransmitted(report, heldUpNanos < 0 ? 0 : Math.max(1, heldUpNanos))
         : request;
   }
 

@@ -82,7 +82,7 @@ final class Dispatcher {
       call.declinedSites = 0;
     }
     long ageNanos = Math.max(1, nowNanos - call.startedNanos);
-    call.request = new PeerReport.Purge(pur.imsi(), pur.hostKey(), ageNanos, 0);
+    call.request = new PeerReport.Purge(pur.imsi(), pur.hostKey(), ageNanos);
     return router.apply(call) != null;
   }
 

@@ -42,11 +42,11 @@ public final class CallBounds {
         within("an age", held.ageNanos(), 0, Long.MAX_VALUE / 2);
         check(held.update());
       }
-      case PeerReport.Purge pur -> {
-        within("an age", pur.ageNanos(), 0, Long.MAX_VALUE / 2);
-        within("an age", pur.heldUpNanos(), 0, Long.MAX_VALUE / 2);
+      case PeerReport.Purge pur -> within("an age", pur.ageNanos(), 0, Long.MAX_VALUE / 2);
+      case Request.Retransmitted copy -> {
+        within("an age", copy.heldUpNanos(), 0, Long.MAX_VALUE / 2);
+        check(copy.original());
       }
-      case Request.Retransmitted copy -> check(copy.original());
       case Request.RouteSms srr -> {
         within("a count of centres", srr.waitingCentre().size(), 0, 1);
         srr.waitingCentre().forEach(centre -> digits(centre.address()));

@@ -26,15 +26,12 @@ public sealed interface PeerReport extends Request.Keyed, Request.Change {
    * PUR. Answered with {@link Answer.Done}, or refused as not from the serving node.
    *
    * @param ageNanos once it has yielded at another site, how long its agent has had it; else 0
-   * @param heldUpNanos if it counts as retransmitted only for a delay, its greatest age at arrival;
-   *     else 0
    */
-  record Purge(long imsi, long hostKey, long ageNanos, long heldUpNanos) implements PeerReport {
+  record Purge(long imsi, long hostKey, long ageNanos) implements PeerReport {
     private static final int AGE = 1;
-    private static final int HELD_UP = 2;
 
     public Purge(long imsi, long hostKey) {
-      this(imsi, hostKey, 0, 0);
+      this(imsi, hostKey, 0);
     }
 
     @Override
@@ -44,11 +41,7 @@ public sealed interface PeerReport extends Request.Keyed, Request.Change {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(3)
-          .putLong(imsi)
-          .putLong(hostKey)
-          .putAdded(AGE, ageNanos, 0)
-          .putAdded(HELD_UP, heldUpNanos, 0);
+      out.putByte(3).putLong(imsi).putLong(hostKey).putAdded(AGE, ageNanos, 0);
     }
   }
 
@@ -122,9 +115,7 @@ public sealed interface PeerReport extends Request.Keyed, Request.Change {
 
   static PeerReport decode(int tag, Decoder in) {
     return switch (tag) {
-      case 3 ->
-          new Purge(
-              in.getLong(), in.getLong(), in.getAdded(Purge.AGE, 0), in.getAdded(Purge.HELD_UP, 0));
+      case 3 -> new Purge(in.getLong(), in.getLong(), in.getAdded(Purge.AGE, 0));
       case 4 ->
           new Notify(
               in.getLong(),

@@ -303,8 +303,19 @@ public sealed interface Request extends Encodable
     }
   }
 
-  /** A retransmitted or held-up PUR, NOR or RDR, which must not undo a later registration. */
-  record Retransmitted(PeerReport original) implements Keyed, Change {
+  /**
+   * A retransmitted or held-up PUR, NOR or RDR, which must not undo a later registration.
+   *
+   * @param heldUpNanos if it has no T flag, its greatest age at arrival; else 0. No log has it.
+   */
+  record Retransmitted(PeerReport original, long heldUpNanos) implements Keyed, Change {
+    /** No report has a field of this number. */
+    private static final int HELD_UP = 16;
+
+    public Retransmitted(PeerReport original) {
+      this(original, 0);
+    }
+
     @Override
     public long key() {
       return original.key();
@@ -312,7 +323,7 @@ public sealed interface Request extends Encodable
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(20).put(original);
+      out.putByte(20).put(original).putAdded(HELD_UP, heldUpNanos, 0);
     }
   }
 
@@ -339,7 +350,9 @@ public sealed interface Request extends Encodable
               in.getBoolean(),
               in.getBoolean());
       case 7 -> new FindNumber(in.getLong(), in.getBoolean());
-      case 20 -> new Retransmitted(PeerReport.decode(in.getByte(), in));
+      case 20 ->
+          new Retransmitted(
+              PeerReport.decode(in.getByte(), in), in.getAdded(Retransmitted.HELD_UP, 0));
       case 22 -> new EnforceBar(in.getLong(), in.getLong());
       case 46 -> new RegisteredElsewhere(in.getLong(), in.getLong(), in.getBoolean());
       case 23 -> {

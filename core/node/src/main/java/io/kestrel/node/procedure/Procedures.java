@@ -57,7 +57,10 @@ public final class Procedures {
       case Request.HeldUp(long ageNanos, Request.UpdateLocation ulr) ->
           register(ulr, log.indexAt(arrivedNanos - ageNanos), arrivedNanos, reply);
       case PeerReport.Purge pur -> log.purge(pur, arrivedNanos, reply);
-      case PeerReport report -> log.report(report, arrivedNanos, reply);
+      case PeerReport report -> log.report(report, 0, arrivedNanos, reply);
+      case Request.Retransmitted(PeerReport report, long heldUpNanos)
+          when heldUpNanos > 0 && !(report instanceof PeerReport.Purge) ->
+          log.report(report, heldUpNanos, arrivedNanos, reply);
       case Request.RouteSms srr -> routing.serve(srr, arrivedNanos, reply);
       case Request.FindNumber find ->
           read(find.fresh(), arrivedNanos, reply, () -> log.state().numbers.find(find.msisdn()));

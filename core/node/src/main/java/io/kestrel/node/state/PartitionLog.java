@@ -110,9 +110,11 @@ public final class PartitionLog {
    */
   public void submit(Command command, long bornNanos, Consumer<Answer> done) {
     long sentIndex =
-        command instanceof Command.Call(int _, Request.Retransmitted(PeerReport.Purge pur))
-                && pur.heldUpNanos() > 0
-            ? indexAt(bornNanos - pur.heldUpNanos())
+        command
+                    instanceof
+                    Command.Call(int _, Request.Retransmitted(PeerReport.Purge _, long ageNanos))
+                && ageNanos > 0
+            ? indexAt(bornNanos - ageNanos)
             : 0;
     submit(submission(command, bornNanos, done), 0, sentIndex);
   }
@@ -122,9 +124,10 @@ public final class PartitionLog {
     purges.serve(request, arrivedNanos, done);
   }
 
-  /** The same for a NOR or an RDR. */
-  public void report(PeerReport request, long arrivedNanos, Consumer<Answer> done) {
-    reports.serve(request, arrivedNanos, done);
+  /** The same for a NOR or an RDR, which may have been held up for so long before it arrived. */
+  public void report(
+      PeerReport request, long heldUpNanos, long arrivedNanos, Consumer<Answer> done) {
+    reports.serve(request, heldUpNanos, arrivedNanos, done);
   }
 
   /**

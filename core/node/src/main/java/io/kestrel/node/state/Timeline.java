@@ -54,7 +54,7 @@ final class Timeline {
         switch (command) {
           case Command.Register ulr -> ulr.retransmitted();
           case Command.Call(int _, Request.UpdateLocation ulr) -> ulr.retransmitted();
-          case Command.Call(int _, Request.Retransmitted(PeerReport.Purge _)) -> true;
+          case Command.Call(int _, Request.Retransmitted(PeerReport.Purge _, long _)) -> true;
           default -> false;
         };
     raise(dated ? 0 : horizons.retransmissionIndex(), horizons.quietIndex());

@@ -38,6 +38,10 @@ public final class Unchecked {
     return mme.begin(Command.PURGE_UE, subscriber);
   }
 
+  public static MessageWriter nor(Mme mme, int subscriber) {
+    return mme.begin(Command.NOTIFY, subscriber);
+  }
+
   public static MessageWriter srr(int subscriber) {
     return Messages.begin(Command.SEND_ROUTING_INFO_FOR_SM, SmsCentre.HOST, 77)
         .putText(Avp.USER_NAME, TestSubscribers.imsi(subscriber));

@@ -8,12 +8,17 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.Outcome;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.Reply;
+import io.kestrel.simulator.traffic.SmsCentre;
 import io.kestrel.simulator.traffic.Unchecked;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -68,6 +73,60 @@ class ShortAbsenceTest {
       s.agent(B).resume();
       s.succeed(purge);
     });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ABSENT", "MEMORY_FULL"})
+  void aPauseOfAnAgentCostsNoReportOfAFailedText(DeliveryCause cause) {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      s.run(3000);
+      s.agent(B).pause();
+      s.run(10);
+      SmsCentre centre = s.clients.centre();
+      Reply report = Unchecked.send(centre.port(), B, Unchecked.rdr(centre, ALICE, cause));
+      s.run(560);
+      s.agent(B).resume();
+      s.succeed(report);
+      s.assertRegisteredAt(s.first); // The text may still have failed before that ULR.
+    });
+  }
+
+  @Test
+  void aPauseOfAnAgentCostsNoRemovalFromSms() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      s.run(3000);
+      s.agent(B).pause();
+      s.run(10);
+      Reply removal = Unchecked.send(s.first.port(), B, removal(s));
+      s.run(560);
+      s.agent(B).resume();
+      s.succeed(removal);
+      s.succeed(s.first.register(ALICE, A));
+    });
+  }
+
+  @Test
+  void aRemovalThatAPauseHeldUpYieldsToTheNextUlr() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      s.run(3000);
+      s.first.port().sockets(B).forEach(socket -> socket.setStalled(true));
+      Reply removal = Unchecked.send(s.first.port(), B, removal(s));
+      s.run(10);
+      s.succeed(s.first.register(ALICE, A));
+      s.run(500);
+      s.agent(B).pause();
+      s.run(570);
+      s.heal();
+      s.assertFails(removal);
+      s.assertServedOnlyBy(s.first);
+    });
+  }
+
+  private static MessageWriter removal(Story s) {
+    return Unchecked.nor(s.first, ALICE).putInt32(Avp.NOR_FLAGS, 1 << 9);
   }
 
   @Test
