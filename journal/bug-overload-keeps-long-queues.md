@@ -25,11 +25,14 @@ Wrong guesses:
 - **The rate during a trial is the nodes'.** It is the cut's, and foretold an overload that was none.
 - **2.5 s of work, the longest wait.** A backlog just under that was shed two seconds after its cause.
 
+**On real processes**, on a machine with a load of 60 to 120, no gain was shown. A node pinned to one shared core, with 95,000 requests a second offered, had the fix on and off for 5 s in turn. It served 38,000 AIRs a second with it and 38,400 without,
+and the places were seldom cut. In one earlier pair of runs at 57,000, only the build with the fix was overloaded; the share of the core was not controlled. With one node interpreted, neither build failed an AIR. With all three, [both collapsed](bug-crawling-nodes-collapse.md).
+
 **Cost.** A delay that load does not cause holds requests up once, for about twice its length and 0.1 s. A burst of over 2 s of a slow node's work is shed after 1 s, though the node might have sped up, as a new process does.
 While the places are cut, ULRs that wait for a slow disk have fewer too.
 
 **Tests.** `OverloadTest.WithTheUsualPlaces` has the former tests with the default places, and eight of them failed without the fix. New ones there hold stalls, bursts, a crawling node and fixed delays to no refusal.
 Still expected to fail: `ulrsThatCrossManyQueuesLeaveTheNodesQueueShort` and `aBacklogInOurOwnSocketsShedsAirsFirst`.
 
-**State.** Fixed for slow nodes. The first of those two wants a queue of under 15 ms at one instant, and ours is cut only above 18. A lower bound would be within one turn of a busy node.
+**State.** Fixed for the model's slow node. The first of those two wants a queue of under 15 ms at one instant, and ours is cut only above 18. A lower bound would be within one turn of a busy node.
 For the sockets we see no fix that keeps the promise about stalls. A load of ULRs with no AIRs is not timed, and was not tried.

@@ -15,6 +15,7 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToAgent;
@@ -619,6 +620,20 @@ class OverloadTest {
       capacityPerMs = CAPACITY_PER_MS;
       carryOn(3000, OverloadTest.this::halfLoad);
       assertNoFailure(5 * 4100);
+    }
+
+    @Test
+    @ExpectedToFail(
+        value =
+            "The places are whole unless this site serves: journal/bug-crawling-nodes-collapse.md",
+        withExceptions = AssertionError.class)
+    void aSlowNodeThatHasLostItsOwnerServesWhatItCan() {
+      rig.tell(new ToAgent.Hosting(0, 1, Readiness.ISOLATED));
+      capacityPerMs = 2;
+      Runnable load = () -> repeat(6, () -> mme(0).write(mme(0).air(imsi())));
+      run(4000, load);
+      run(1000, load);
+      assertThat(total("AIR 2001")).isGreaterThan(1000);
     }
 
     /** The node has room for all, and each answer takes this long whatever the load. */
