@@ -190,6 +190,7 @@ final class Provisioner {
   private boolean cutOff(int row, long index, Horizons horizons, boolean routedAway) {
     if (routedAway && state.registrations.mme(row) == null) {
       state.unlocated.defer(row, horizons); // Agents would hold back each of its cancels.
+      state.unlocated.onCopied(row, false);
     } else if (state.unlocated.hasRoomToCancel(row, horizons)) {
       state.registrations.cutOff(row, index, horizons);
     } else {

@@ -52,7 +52,7 @@ final class Unlocated {
    */
   private BitSet revoked = new BitSet();
 
-  /** The rows that another HSS has had, until their suspicion ends. */
+  /** The rows that another HSS has had, until the Reset of their range. */
   private BitSet routed = new BitSet();
 
   /** Before format 6, later rows counted as added after the loss. */
@@ -122,8 +122,7 @@ final class Unlocated {
   /** A range is ours before its Reset, while its phones are still attached by the old HSS. */
   private Answer cancelUnheard(Horizons horizons, Maintenance.Suspect reset) {
     for (int row = unheard.nextSetBit(0); row >= 0; row = unheard.nextSetBit(row + 1)) {
-      long imsi = state.subscribers.imsi(row);
-      if (ImsiRange.anyHas(reset.ranges(), imsi) && !ImsiRange.anyHas(reset.routed(), imsi)) {
+      if (takesOver(reset, row)) {
         if (state.registrations.hasRegistered(row) || !(revoked.get(row) || isOutOfService(row))) {
           revoked.clear(row);
           unheard.clear(row);
@@ -132,7 +131,15 @@ final class Unlocated {
         }
       }
     }
+    for (int row = routed.nextSetBit(0); row >= 0; row = routed.nextSetBit(row + 1)) {
+      routed.set(row, !takesOver(reset, row));
+    }
     return Answer.DONE;
+  }
+
+  private boolean takesOver(Maintenance.Suspect reset, int row) {
+    long imsi = state.subscribers.imsi(row);
+    return ImsiRange.anyHas(reset.ranges(), imsi) && !ImsiRange.anyHas(reset.routed(), imsi);
   }
 
   private boolean cancelEverywhere(int row, Horizons horizons) {
@@ -193,9 +200,6 @@ final class Unlocated {
   }
 
   Answer end() {
-    for (int row = routed.nextSetBit(0); row >= 0; row = routed.nextSetBit(row + 1)) {
-      routed.set(row, !everyone && !ImsiRange.anyHas(ranges, state.subscribers.imsi(row)));
-    }
     mmes.clear();
     endScope();
     return Answer.DONE;

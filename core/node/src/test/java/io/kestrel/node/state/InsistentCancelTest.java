@@ -9,6 +9,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
@@ -23,6 +24,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revoked SIM's ULR is held back until its MME has accepted the cancel. */
 class InsistentCancelTest {
+  private static final List<ImsiRange> RANGE = List.of(ImsiRange.of("00101", "00101"));
+
   private final Phones phones = new Phones();
 
   @Test
@@ -36,12 +39,30 @@ class InsistentCancelTest {
 
   @Test
   void whenTheSimWasJustSwappedByADeletionBeforeItsRangesReset() {
-    byte[] keys = new byte[Subscriber.KEYS_BYTES];
-    var copy = new Subscriber(imsi(1), Digits.NONE, keys, 0, 0, "default", false, List.of());
-    phones.call(new Provision.Put(copy, 0, true));
+    importUnderRoute();
     phones.delete(1);
     phones.add(1);
     assertHeldBackUntilAnswered();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whenAResetThatCoveredItsRangeWasFinishedWhileThatWasRouted(boolean withPrefix) {
+    importUnderRoute();
+    List<ImsiRange> named = withPrefix ? RANGE : List.of();
+    phones.call(new Maintenance.Suspect(0, List.of(FIRST), named, named));
+    phones.call(new Maintenance.EndSuspicion(0));
+    writeNewKeys();
+    assertHeldBackUntilAnswered();
+  }
+
+  @Test
+  void butNotOnceItsOwnResetIsFinished() {
+    importUnderRoute();
+    phones.call(new Maintenance.Suspect(0, List.of(FIRST), RANGE));
+    phones.call(new Maintenance.EndSuspicion(0));
+    writeNewKeys();
+    assertThat(ulr(FIRST)).isEqualTo(Answer.DONE);
   }
 
   @ParameterizedTest
@@ -91,6 +112,12 @@ class InsistentCancelTest {
     writeNewKeys();
     phones.answer(1, CopyOutcome.UNWRITTEN);
     assertThat(ulr(SECOND)).isNotEqualTo(Answer.DONE);
+  }
+
+  private void importUnderRoute() {
+    byte[] keys = new byte[Subscriber.KEYS_BYTES];
+    var copy = new Subscriber(imsi(1), Digits.NONE, keys, 0, 0, "default", false, List.of());
+    phones.call(new Provision.Put(copy, 0, true));
   }
 
   private void writeNewKeys() {
