@@ -7,12 +7,15 @@ the tail of a card. Its cards were stored with ciphertext as keys, or with OP as
 
 **Cause.** A line with card data was never taken for a header or a sign.
 
-**Fix.** `Seams` looks at what follows a line's last IMSI or key, in CSV, vendor and srsRAN files. A header there stops the import. So does a sign of encryption
-that begins with a comment's mark, or grows out of a cell's digits.
+**Fix.** A line that ends in a header stops the import. When a second header shows that files were joined, the last cell of the card above it is read as a title.
+A vendor file already stops at its second batch.
+
+**What failed.** The first fix looked for a sign of encryption behind the keys of every card. An independent tester of it showed within minutes that it stopped sound files:
+a column with `3DES_CBC`, the customer TK Maxx, and an address in Ottawa's K4A. It also missed a header behind a last comment or total.
 
 **An option that lost.** Splitting the line would give the same result as a clean file. But nothing shows where `12345678` ends and a title that begins with a digit starts, and
-a wrong cut would store a wrong cell. Looking for signs in every cell would refuse a profile that is named `tk`.
+a wrong cut would store a wrong cell.
 
-**What is left.** A title with no mark that is joined to a cell of letters is not seen. Its header on the next line is.
+**What is left.** srsRAN's files have no header, so a comment that is joined onto one's last card only gets that card refused.
 
-**Test.** `MisreadFilesTest.aFileThatWasJoinedOntoTheLastCardsLineStopsTheImport`, seen to fail first, and `aRemarkBehindACardIsNoOtherFile`.
+**Test.** `MisreadFilesTest.aFileThatWasJoinedOntoTheLastCardsLineStopsTheImport`, seen to fail first, `aWarningThatWasJoinedOntoTheLastCardsLineCounts` and `aRemarkBehindACardIsNoOtherFile`.

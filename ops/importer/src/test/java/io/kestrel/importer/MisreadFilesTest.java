@@ -183,16 +183,43 @@ class MisreadFilesTest extends Reading {
         "IMSI;Ki;OP",
         "iccid,imsi,ki,op",
         "IMSI KI OP PUK",
-        "# Keys are encrypted with AES",
-        "Transport key index 7"
+        "\n# end of batchimsi,ki,op,puk",
+        "\nTotal: 1imsi,ki,op,puk"
       })
   void aFileThatWasJoinedOntoTheLastCardsLineStopsTheImport(String top) {
     String file = "imsi,ki,opc,puk\n$IMSI,$K,$OPC,12345678" + top + "\n001010000000002,$K,$OPC,1";
+    assertThatThrownBy(() -> read(Format.CSV, file)).hasMessageContaining("runs into");
+  }
+
+  @Test
+  void soDoesOneWhoseColumnsHaveBlanksBetweenThem() {
+    String file = "n imsi ki opc puk\n1 $IMSI $K $OPC 12345678n imsi eki eopc puk\n";
     assertThatThrownBy(() -> read(Format.CSV, file)).hasMessageContaining("line 2 runs into");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"order #1042", "new IMSI and key", "3 spare cards", "not encrypted"})
+  @ValueSource(
+      strings = {
+        "# Keys are encrypted with AES. Made 20270107120000",
+        "Transport key index 7",
+        "Encryption=AES",
+        "# Algorithm: TUAK"
+      })
+  void aWarningThatWasJoinedOntoTheLastCardsLineCounts(String top) {
+    String batch = "imsi,ki,opc,puk\n$IMSI,$K,$OPC,12345678";
+    assertThatThrownBy(() -> read(Format.CSV, batch + top + "\n" + batch))
+        .hasMessageMatching("line 2 (speaks of encrypted keys|names an algorithm).*");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "order #1042",
+        "new IMSI and key",
+        "#1042 TK Maxx",
+        "21st Avenue K4A 0A1",
+        "3DES_CBC"
+      })
   void aRemarkBehindACardIsNoOtherFile(String remark) throws IOException {
     assertThat(write(read(Format.CSV, "imsi,ki,opc,note\n$IMSI,$K,$OPC," + remark)).imsi())
         .isEqualTo(IMSI);

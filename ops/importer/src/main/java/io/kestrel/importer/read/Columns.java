@@ -117,6 +117,15 @@ final class Columns {
     return namesEncryptedKeys && operatorKeyNames.equals(proven.operatorKeyNames);
   }
 
+  /** What may be another file's title: the row's last cell without its digits, and any beyond. */
+  String tailOf(List<String> cells) {
+    int last = Math.min(width, cells.size()) - 1;
+    boolean judged = signColumns.containsKey(last) || algorithmColumns.containsKey(last);
+    return last < 0 || judged
+        ? ""
+        : String.join(" ", cells.subList(last, cells.size())).replaceFirst("^[0-9]+", "");
+  }
+
   static int indexOfImsi(List<String> header) {
     return header.stream().map(Columns::plain).toList().indexOf("imsi");
   }

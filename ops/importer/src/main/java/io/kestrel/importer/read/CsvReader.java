@@ -14,6 +14,7 @@ final class CsvReader implements RowReader {
   private final BiConsumer<Long, String> notes;
   private Header header;
   private Columns columns;
+  private Text.@Nullable Line lastCard;
 
   CsvReader(Text text, KeySigns signs, ReadOptions options, BiConsumer<Long, String> notes)
       throws IOException {
@@ -29,12 +30,17 @@ final class CsvReader implements RowReader {
   public @Nullable Row next() throws IOException {
     for (Text.Line line; (line = text.read()) != null; ) {
       Row row = line.isComment() ? readMarked(line) : read(line);
-      if (row instanceof Row.Good) {
-        return signs.onRow(row, line.text());
-      } else if (Header.readings(line).findAny().isPresent()) {
+      boolean sound = row instanceof Row.Good;
+      if (!sound && Header.readings(line).findAny().isPresent()) {
+        heedLastCardsTail();
         text.unread(List.of(line));
         change(Header.find(text, header));
+      } else if (Seams.hidesHeader(line.text(), sound)) {
+        throw new IOException(
+            "line %d runs into the top of another file: put a line break before that"
+                .formatted(line.number()));
       } else if (row != null) {
+        lastCard = sound || KeySigns.isCard(line.text()) ? line : lastCard;
         return signs.onRow(row, line.text());
       } else if (isOtherHeaderInAComment(line)) {
         throw new IOException(
@@ -45,6 +51,15 @@ final class CsvReader implements RowReader {
       }
     }
     return null;
+  }
+
+  /** A second header shows that files were joined, so its title may be on the card above it. */
+  private void heedLastCardsTail() throws IOException {
+    if (lastCard != null) {
+      signs.onHeading(
+          lastCard.number(), columns.tailOf(Text.cells(lastCard.text(), header.separator())));
+      lastCard = null;
+    }
   }
 
   private boolean isOtherHeaderInAComment(Text.Line line) {

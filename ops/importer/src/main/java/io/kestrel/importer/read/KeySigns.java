@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -105,15 +104,6 @@ final class KeySigns {
     return CARD_DATA.matcher(line).find();
   }
 
-  /** What follows the line's last IMSI or key, or nothing if it has none. */
-  static String behindCardData(String line) {
-    int end = line.length();
-    for (Matcher data = CARD_DATA.matcher(line); data.find(); ) {
-      end = data.end();
-    }
-    return line.substring(end);
-  }
-
   /** Whether the line has a key and more, as no title does. */
   static boolean isCard(String line) {
     return CARD_DATA.matcher(line).results().count() > 1 && KEY.matcher(line).find();
@@ -144,11 +134,6 @@ final class KeySigns {
 
   /** Takes each row. One that is refused may be the heading of a file that was joined on. */
   Row onRow(Row row, String line) throws IOException {
-    if (Seams.isIn(line)) {
-      throw new IOException(
-          "line %d runs into the top of another file: put a line break behind its card"
-              .formatted(row.line()));
-    }
     if (row instanceof Row.Good) {
       cardsBegan = true;
     } else if (!isCard(line)) {
