@@ -11,7 +11,7 @@ that it was isolated. Its agent then gave up calls that were about to end, and a
 
 **Cost.** A follower that really falls behind keeps its site's calls for 0.18 s longer.
 
-**Not changed.** In 9 of those tellings, before and after, the term changes. Eight are [false takeovers](takeover.md#false-takeovers) early in the loss, before its links count as lossy. The ninth was not traced.
+**Not changed.** In 9 of those tellings, before and after, the term changes. All are [false takeovers](takeover.md#false-takeovers) in the first 3.8 s of the run, when the loss has just begun. A link gets its extra round trip only once it has come back from a silence.
 A longer wait would delay every takeover from a dead site. So a change of the schedule has about one chance in 15 of failing this test.
 
 **Test.** `ReplicaTest.aFollowerIsBehindOnlyIfAGapInItsEntriesStaysOpen`.

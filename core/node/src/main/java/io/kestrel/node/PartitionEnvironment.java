@@ -185,11 +185,16 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
+  public long seenGeneration(int site) {
+    return shard.neighbours.latestHosts.generation(site, partition.id());
+  }
+
+  @Override
   public void onStaleSource(int site) {
     shard.sayOnce(
         "not recovering from the node at site number "
             + (site + 1)
-            + " of the cluster file: it lacks changes that this machine has acknowledged, so it was"
+            + " of the cluster file: it is older than one that this site has known, so it was"
             + " replaced or waived, or has an old disk; bring back the one that served last");
   }
 

@@ -143,6 +143,10 @@ public final class Shard implements Core {
       services.neighbours.onOpen(link);
       services.placement.sendRoster(services.neighbours.at(link));
       partitions.all().forEach(partition -> link.send(partition.announced()));
+      Endpoint self = services.settings.self();
+      if (link.peer().site() == self.site() && link.peer().process() != self.process()) {
+        services.neighbours.latestHosts.tell(services.neighbours.at(link));
+      }
       link.send(new ToShard.Listed());
     }
   }
@@ -296,6 +300,7 @@ public final class Shard implements Core {
           ToShard.Hosting _,
           ToShard.Dropped _,
           ToShard.Listed _,
+          ToShard.Seen _,
           ToShard.Roster _ -> {}
     }
   }

@@ -76,7 +76,10 @@ public interface Environment {
   /** What was last given to {@link #witness} on this machine, or zeros. */
   Position witnessed();
 
-  /** A site's replica claims to hold every change, and lacks one that was witnessed here. */
+  /** The highest generation of a site's replica that any node of our site remembers, or 0. */
+  long seenGeneration(int site);
+
+  /** A site's replica claims to hold every change, and is known to have had a successor. */
   void onStaleSource(int site);
 
   /** Another site knows that this one has stored entries which its disk now lacks. */

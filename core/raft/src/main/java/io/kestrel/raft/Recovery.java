@@ -30,6 +30,9 @@ final class Recovery {
   private final Message.@Nullable Report[] reports = new Message.Report[SITES];
   private final long[] replacedGenerations = new long[SITES];
 
+  /** Where each peer's log ended when it was found to be outlived. A reboot keeps that. */
+  private final @Nullable Position[] outlived = new Position[SITES];
+
   /** The worst that each peer has reported. */
   private final Doubt[] doubts = {Doubt.NONE, Doubt.NONE, Doubt.NONE};
 
@@ -166,7 +169,7 @@ final class Recovery {
     if (showsOldDisk(report)) {
       env.onOldDisk();
     }
-    if (isStale(site, report)) {
+    if (isStale(site, report) || isOutlived(envelope, report)) {
       env.onStaleSource(site);
       return;
     }
@@ -253,6 +256,22 @@ final class Recovery {
         && !report.last().reaches(witnessed)
         && !hardState.log.last().reaches(witnessed)
         && (other == null || !other.last().reaches(witnessed));
+  }
+
+  /** The same for a new machine, whose siblings may remember the successor's generation. */
+  private boolean isOutlived(Envelope envelope, Message.Report report) {
+    int site = envelope.from();
+    long seen = env.seenGeneration(site);
+    Message.Report other = reports[peers.third(site)];
+    if (report.excusedSite() != peers.third(site)
+        || hardState.log.lastIndex() > 0
+        || (other != null && other.generations().get(site) >= seen)) {
+      return false;
+    }
+    if (envelope.fromGeneration() < seen) {
+      outlived[site] = report.last();
+    }
+    return report.last().equals(outlived[site]);
   }
 
   /** A reboot takes the witness, but not what the other sites saw this one store. */

@@ -411,6 +411,11 @@ final class Trio {
     }
 
     @Override
+    public long seenGeneration(int other) {
+      return 0;
+    }
+
+    @Override
     public void onStaleSource(int source) {}
 
     @Override

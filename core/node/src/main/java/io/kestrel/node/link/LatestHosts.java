@@ -2,6 +2,7 @@ package io.kestrel.node.link;
 
 import static io.kestrel.codec.Endpoint.SITES;
 
+import io.kestrel.codec.MalformedException;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -15,12 +16,16 @@ public final class LatestHosts {
   private final long[] generations;
   private final int[] nodes;
 
+  /** What the other nodes of our site have seen. It is not passed on, so that restarts end it. */
+  private final long[] toldGenerations;
+
   private boolean changed;
 
   LatestHosts(int partitions) {
     this.partitions = partitions;
     generations = new long[SITES * partitions];
     nodes = new int[SITES * partitions];
+    toldGenerations = new long[SITES * partitions];
   }
 
   void onHosting(Neighbour from, ToShard.Hosting hosting) {
@@ -30,6 +35,29 @@ public final class LatestHosts {
       generations[at] = hosting.generation();
       nodes[at] = from.endpoint().process();
     }
+  }
+
+  void onSeen(ToShard.Seen seen) {
+    if (seen.site() >= SITES || seen.partition() >= partitions) {
+      throw MalformedException.unknown("replica in partition", seen.partition());
+    }
+    int at = seen.site() * partitions + seen.partition();
+    toldGenerations[at] = Math.max(toldGenerations[at], seen.generation());
+  }
+
+  /** Tells another node of our site, which may have lost its memory with its disk. */
+  public void tell(Neighbour sibling) {
+    for (int at = 0; at < generations.length; at++) {
+      if (generations[at] > 0 && at / partitions != sibling.endpoint().site()) {
+        sibling.send(new ToShard.Seen(at / partitions, at % partitions, generations[at]));
+      }
+    }
+  }
+
+  /** The highest generation of another site's replica that a node of ours has seen. */
+  public long generation(int site, int partition) {
+    int at = site * partitions + partition;
+    return Math.max(generations[at], toldGenerations[at]);
   }
 
   /** Whether a replica has come to another node since the last call. */

@@ -80,6 +80,7 @@ public final class Neighbours {
         from.flushesQuickly = heartbeat.flushesQuickly();
         from.canWrite = heartbeat.canWrite();
       }
+      case ToShard.Seen seen -> latestHosts.onSeen(seen);
       case ToShard.Listed _ -> from.listed = true;
       case ToShard.Roster roster -> {
         from.roster = roster;

@@ -151,6 +151,14 @@ public sealed interface ToShard extends Encodable {
     }
   }
 
+  /** The highest generation that the sender has seen a replica announce. It precedes Listed. */
+  record Seen(int site, int partition, long generation) implements ToShard {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(12).putByte(site).putShort(partition).putLong(generation);
+    }
+  }
+
   /** Tag 0 is {@link LastEnvelopes}' own. */
   static ToShard decode(int tag, Decoder in) {
     return switch (tag) {
@@ -178,6 +186,7 @@ public sealed interface ToShard extends Encodable {
       case 9 -> new Roster(in.getAll(Decoder::getInt), in.getAll(Decoder::getInt));
       case 10 -> Detour.decode(in);
       case 11 -> new Return(in.getLong(), Answer.decode(in));
+      case 12 -> new Seen(in.getByte(), in.getShort(), in.getLong());
       default -> throw MalformedException.unknown("ToShard", tag);
     };
   }

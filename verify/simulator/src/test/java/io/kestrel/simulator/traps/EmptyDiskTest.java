@@ -43,6 +43,35 @@ class EmptyDiskTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsANewMachineWhoseSiblingHasSeenTheSuccessor(boolean oldHostReboots) {
+    tell(
+        2,
+        IMPATIENT,
+        s -> {
+          s.cluster.nodes(C).forEach(NodeHost::kill);
+          s.run(4500);
+          NodeHost old = s.node(A);
+          old.kill();
+          if (oldHostReboots) {
+            old.losePower();
+          }
+          NodeHost successor = s.cluster.replace(old);
+          successor.start();
+          s.run(4000);
+          s.succeed(s.first.register(ALICE, B));
+          successor.kill();
+          s.node(B).losePower();
+          s.wipe(B);
+          old.start();
+          s.run(4000);
+          assertThat(s.replica(B).appliedIndex()).isZero();
+          old.kill();
+          s.assertRegisteredAt(s.first);
+        });
+  }
+
   /** This is what has a waiver of site c refused. The witness is gone, and so is b's memory. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
