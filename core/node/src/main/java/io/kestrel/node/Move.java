@@ -11,6 +11,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.raft.Bequest;
 import io.kestrel.raft.Replica;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives one replica up to another shard of its site. The new one starts with only the lane's table
@@ -46,6 +47,7 @@ final class Move {
   /** A successor may start at any moment, so the lane issues nothing until the move has ended. */
   private boolean mayBeReleased;
 
+  private @Nullable Neighbour offeredTo;
   private boolean wasAlone;
   private boolean leaving;
   private Stage stage = Stage.TAKING_PART;
@@ -147,6 +149,9 @@ final class Move {
     mayBeReleased &= mayHaveLeft(recovering);
 
     leaving = mayHaveLeft(recovering) && (wanted || takenOver || mayBeReleased);
+    if (takenOver && stage != Stage.RELEASED) {
+      offerTable();
+    }
     confirmOnceAlone();
     if (mayTakePartAgain(asked, placedHere)) {
       enter(Stage.TAKING_PART);
@@ -159,6 +164,18 @@ final class Move {
         && !replica.isConfirmingGeneration()
         && shard.placement.isOnNoSibling(partition)) {
       chore.submit(new Command.EndMove(site));
+    }
+  }
+
+  /** A successor that began while this node was down, or could not write, had no release. */
+  private void offerTable() {
+    Neighbour successor = shard.placement.siblingWith(partition);
+    if (successor != null
+        && !successor.equals(offeredTo)
+        && successor.isWritable()
+        && !lane.isDamaged()) {
+      offeredTo = successor;
+      successor.send(new ToShard.Offer(partition, lane.restarts(), lane.handOver()));
     }
   }
 

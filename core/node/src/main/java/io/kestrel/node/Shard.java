@@ -288,6 +288,12 @@ public final class Shard implements Core {
           partition.replica.inherit(bequest);
         }
       }
+      case ToShard.Offer(int id, int restarts, byte[] records) -> {
+        Partition partition = partitions.get(id);
+        if (partition != null) {
+          partition.lane.offer(records, restarts);
+        }
+      }
       case ToShard.Want want -> {
         Partition partition = partitions.get(want.partition());
         if (partition != null) {

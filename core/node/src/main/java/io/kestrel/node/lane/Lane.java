@@ -70,6 +70,11 @@ public final class Lane {
 
   private boolean damaged;
 
+  /** What a predecessor has offered, and its count of restarts. */
+  private byte[] offered = {};
+
+  private int offeredRestarts;
+
   /** Names this run's recovery, so that the log can tell its copies. */
   private long recoveryId;
 
@@ -163,6 +168,11 @@ public final class Lane {
   /** Opens a lane that {@link #isRecovered}. */
   public void openRecovered(Epochs epochs) {
     setDamaged(false);
+    // With another count, some lane has issued since that table, or the log has missed a restart.
+    if (isNew() && offeredRestarts == formerRestarts) {
+      takeOver(offered);
+    }
+    offered = new byte[0];
     floorSeq = epochs.epoch() * epochs.windowSeqs();
     int restarts = epochs.restarts(context.site());
     // A recovery of an earlier run, applied late, would bring back the half that the crash cut
@@ -194,6 +204,18 @@ public final class Lane {
       LaneRecord record = LaneRecord.decode(in);
       replay(record);
       disk.keep(record);
+    }
+  }
+
+  public int restarts() {
+    return written.restarts();
+  }
+
+  /** Keeps the {@link #handOver} of a predecessor that could not release the partition. */
+  public void offer(byte[] records, int restarts) {
+    if (isNew() && restarts > offeredRestarts) {
+      offered = records;
+      offeredRestarts = restarts;
     }
   }
 

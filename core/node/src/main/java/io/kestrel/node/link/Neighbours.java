@@ -99,6 +99,7 @@ public final class Neighbours {
           ToShard.Want _,
           ToShard.Release _,
           ToShard.Bequeathed _,
+          ToShard.Offer _,
           ToShard.Detour _,
           ToShard.Return _ -> {}
     }

@@ -159,6 +159,14 @@ public sealed interface ToShard extends Encodable {
     }
   }
 
+  /** Who holds which IND, from a replica that the receiver is rebuilding without its release. */
+  record Offer(int partition, int restarts, byte[] laneRecords) implements ToShard {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(13).putShort(partition).putInt(restarts).putBytes(laneRecords);
+    }
+  }
+
   /** Tag 0 is {@link LastEnvelopes}' own. */
   static ToShard decode(int tag, Decoder in) {
     return switch (tag) {
@@ -187,6 +195,7 @@ public sealed interface ToShard extends Encodable {
       case 10 -> Detour.decode(in);
       case 11 -> new Return(in.getLong(), Answer.decode(in));
       case 12 -> new Seen(in.getByte(), in.getShort(), in.getLong());
+      case 13 -> new Offer(in.getShort(), in.getInt(), in.getBytes());
       default -> throw MalformedException.unknown("ToShard", tag);
     };
   }

@@ -1,5 +1,6 @@
 package io.kestrel.simulator.traps;
 
+import static io.kestrel.simulator.traps.SickSiteTest.IMPATIENT;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.tell;
@@ -13,6 +14,7 @@ import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.Mme;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two restarts bring a lane back to the half of its INDs in which an MME holds a vector. */
 class HeldVectorTrapsTest {
@@ -37,6 +39,43 @@ class HeldVectorTrapsTest {
       move(s);
       assertSurvivesTheOtherMmes(s, held);
     });
+  }
+
+  @Test
+  void soDoesARebuildBesideANodeWhoseDiskIsFull() {
+    tell(
+        1,
+        IMPATIENT,
+        s -> {
+          long held = holdTheTopSlot(s);
+          restartAndServe(s);
+          NodeHost old = s.node(A);
+          old.setFull(true);
+          beginMove(s);
+          s.run(7000);
+          old.setFull(false);
+          assertSurvivesTheOtherMmes(s, held);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the dead node has the table: journal/bug-rebuild-loses-the-table-of-inds.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("HELD_VECTOR")
+  void andOneBesideANodeThatIsDown() {
+    tell(
+        1,
+        IMPATIENT,
+        s -> {
+          long held = holdTheTopSlot(s);
+          restartAndServe(s);
+          s.node(A).kill();
+          beginMove(s);
+          s.run(7000);
+          s.heal();
+          assertSurvivesTheOtherMmes(s, held);
+        });
   }
 
   @Test
@@ -87,11 +126,15 @@ class HeldVectorTrapsTest {
     s.run(500);
   }
 
-  private static void move(Story s) {
-    NodeHost old = s.node(A);
-    s.cluster.markLeaving(old);
+  private static void beginMove(Story s) {
+    s.cluster.markLeaving(s.node(A));
     s.cluster.addNode(A).start();
     s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+  }
+
+  private static void move(Story s) {
+    NodeHost old = s.node(A);
+    beginMove(s);
     s.world.poll(() -> old.status().getFirst().replicas().isEmpty(), 20 * SECOND);
     s.heal();
     s.run(500);
