@@ -1,6 +1,6 @@
 # An ETag could recur after a waiver
 
-**Fixed, but for a write that is ordered just after the waiver.**
+**Fixed.**
 
 **Found by** a model, while it [fixed the same for a restore](bug-old-etag-matches-after-a-restore.md). Shown in the simulator.
 
@@ -12,14 +12,19 @@
 
 Lifting a version only at its next write would have kept old ETags valid. But a write can be ordered just before the covering entry, and its version would then have stood for good.
 
-**Still open.** Such a write takes a lost version, which stands until that entry. A conditional write that reads it and is ordered in between matches the lost change's ETag. No fix was tried.
+**Before the covering entry.** Such a write still took a lost version, which stood until that entry. A conditional write that read it and was ordered in between matched the lost change's ETag.
 
 I had argued that two writes take too long for that. With no further fault they did, in all 12 tellings of a story: the second read already saw the lifted version. But only the recovering replica submits the entry.
 If it restarts just as the other site begins to own, the old ETag matched in 11 of 12. A restart 72 ms later or more never did it. In that story the first write had read its version before the faults.
-It was not run on real processes. An owner could refuse writes until its log covers the waiver in force.
+It was not run on real processes.
+
+I first had the serving replica submit a covering entry of its own before any write. That passed the story. But two old disks lose changes too, and only the recovering replicas know of it:
+with both restarted 50 or 100 ms after the third site began to own, the old ETag still matched. So that entry was dropped for the rule that walks already follow.
+A replica takes a put or a deletion only while it reaches another site that has finished its recovery, and reaches no waived node before the cover. Then either nothing was lost, or the covering entry is committed.
+A read of the surcharge waits for the same, since [a resumed import](bug-resume-skips-lost-rows.md) tells a waiver by it.
 
 As with restores, 200,000 writes to one subscriber between two waivers reach the next versions.
 
-**Cost.** After a waiver every earlier ETag of its partitions gets 412. The entry writes each row once.
+**Cost.** After a waiver every earlier ETag of its partitions gets 412. The entry writes each row once. While the only other site that a replica reaches is recovering, those three calls are refused as busy. The API tries four times, 250 ms apart.
 
-**Test.** `LostVersionTest.aVersionThatAWaiverLostIsNotGivenToAnotherChange`. It failed without the fix. Its `norToAWriteThatIsOrderedBeforeTheWaiverIsCovered` is expected to fail.
+**Test.** `LostVersionTest.aVersionThatAWaiverLostIsNotGivenToAnotherChange`. It failed without the fix. Its three other tests failed without the rule. None has a waived node that runs again just then.

@@ -18,6 +18,8 @@ import io.kestrel.node.state.PartitionLog;
 import io.kestrel.node.state.PartitionMachine;
 import io.kestrel.node.state.PartitionState;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ReplicaStatus;
@@ -28,6 +30,7 @@ import io.kestrel.raft.Replica;
 import io.kestrel.raft.StateMachine;
 import io.kestrel.store.Lookahead;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** This site's replica of one partition: its log, state, lane and procedures, and its readiness. */
 final class Partition implements Checkpoints.Subject {
@@ -119,6 +122,8 @@ final class Partition implements Checkpoints.Subject {
     } else if (isApart() && isBetterServedElsewhere(request)) {
       reply.accept(Refusal.NOT_HERE.answer());
     } else if (isApart() && request instanceof Request.Change) {
+      reply.accept(Refusal.BUSY.answer());
+    } else if (restsOnVersions(request) && mayLackACover()) {
       reply.accept(Refusal.BUSY.answer());
     } else {
       procedures.serve(request, arrivedNanos, reply);
@@ -305,6 +310,26 @@ final class Partition implements Checkpoints.Subject {
   private boolean isCutOff() {
     return context.listenedNanos() - inTouchNanos
         > context.timings.electionNanos() - context.timings.suspectNanos();
+  }
+
+  /** The surcharge is how callers learn that history was lost. */
+  private static boolean restsOnVersions(Request request) {
+    return request instanceof Provision.Put
+        || request instanceof Provision.Delete
+        || request instanceof Maintenance.GetSurcharge;
+  }
+
+  /**
+   * A waiver or two lost disks may have set versions back. The first recovery to end lifts them,
+   * and until then no other site runs but a waived one.
+   */
+  private boolean mayLackACover() {
+    return !shard.neighbours.anotherSiteRuns(id)
+        || (log.state().epochs.isNew(replica.waiver())
+            && IntStream.range(0, Endpoint.SITES)
+                .anyMatch(site ->
+                    (replica.waivedSites() & 1 << site) != 0
+                        && shard.neighbours.reaches(site, id)));
   }
 
   /** Even an AIR is, since the keys may have changed. */

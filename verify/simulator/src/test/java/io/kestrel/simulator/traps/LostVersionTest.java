@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -18,7 +19,8 @@ import io.kestrel.protocol.Subscriber;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A subscriber's version is its ETag, so it must never name two records. */
 class LostVersionTest {
@@ -44,34 +46,84 @@ class LostVersionTest {
 
   /** The recovering node restarts before it submits the entry that covers the waiver. */
   @Test
-  @ExpectedToFail(
-      value = "versions are lifted too late: journal/bug-etag-recurs-after-a-waiver.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("the lost change's ETag matched")
   void norToAWriteThatIsOrderedBeforeTheWaiverIsCovered() {
     tell(s -> {
       Card card = new Card(s, 1).put(5000);
       int kept = card.version();
       int lost = loseAChangeAndWaive(s);
       restartAOnceBOwns(s);
-      // Its agent read the version before the faults.
-      Answer held;
-      int attempts = 0;
-      do {
-        held = callAtB(s, put(3, kept));
-        s.run(1);
-      } while (!(held instanceof Answer.Stored)
-          && !Refusal.CONFLICT.matches(held)
-          && ++attempts < 5000);
-      boolean matched =
-          callAtB(s, new Provision.Get(IMSI, true)) instanceof Answer.Found found
-              && found.state().version() == lost
-              && callAtB(s, put(4, lost)) instanceof Answer.Stored;
+      boolean matched = writesOnTheLostVersion(s, kept, lost);
       s.run(5000);
       s.wipe(C);
       card.delete();
       assertThat(matched).as("the lost change's ETag matched").isFalse();
     });
+  }
+
+  /** By the surcharge, a resumed import tells that its rows may be lost. */
+  @Test
+  void theSurchargeShowsTheWaiverFromTheFirstAnswerOn() {
+    tell(s -> {
+      Card card = new Card(s, 1).put(5000);
+      loseAChangeAndWaive(s);
+      restartAOnceBOwns(s);
+      Answer answer;
+      int attempts = 0;
+      do {
+        answer = callAtB(s, new Maintenance.GetSurcharge(0));
+        s.run(1);
+      } while (answer instanceof Answer.Refused && ++attempts < 5000);
+      s.run(5000);
+      s.wipe(C);
+      card.delete();
+      assertThat(((Answer.Surcharged) answer).surcharge().totalSeqs()).isPositive();
+    });
+  }
+
+  /** Two old disks lose a change as a waiver does, and both nodes restart before they cover it. */
+  @ParameterizedTest
+  @ValueSource(ints = {50, 100})
+  void norAfterTwoOldDisks(int restartMillis) {
+    tell(s -> {
+      Card card = new Card(s, 1).put(5000);
+      int kept = card.version();
+      s.run(500);
+      var oldA = s.node(A).copyDisks();
+      var oldC = s.node(C).copyDisks();
+      s.network.isolate(B);
+      s.run(1000);
+      int lost = new Card(s, 2).put(5000).version();
+      s.restore(A, oldA);
+      s.restore(C, oldC);
+      s.network.heal();
+      s.world.runUntil(() -> s.replica(B).owner() != B, 10 * SECOND);
+      s.world.runUntil(() -> s.replica(B).owner() == B, 10 * SECOND);
+      s.world.after(
+          restartMillis * MS,
+          () -> {
+            s.node(A).restart();
+            s.node(C).restart();
+          });
+      boolean matched = writesOnTheLostVersion(s, kept, lost);
+      s.run(5000);
+      card.delete();
+      assertThat(matched).as("the lost change's ETag matched").isFalse();
+    });
+  }
+
+  private static boolean writesOnTheLostVersion(Story s, int kept, int lost) {
+    // Its agent read the version before the faults.
+    Answer held;
+    int attempts = 0;
+    do {
+      held = callAtB(s, put(3, kept));
+      s.run(1);
+    } while (!(held instanceof Answer.Stored)
+        && !Refusal.CONFLICT.matches(held)
+        && ++attempts < 5000);
+    return callAtB(s, new Provision.Get(IMSI, true)) instanceof Answer.Found found
+        && found.state().version() == lost
+        && callAtB(s, put(4, lost)) instanceof Answer.Stored;
   }
 
   /** Returns the version of the change. */
