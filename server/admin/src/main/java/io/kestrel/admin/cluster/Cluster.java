@@ -237,13 +237,13 @@ public final class Cluster {
 
   /**
    * As {@link #runAll}, for what may happen twice: it repeats those that fail for a moment. One
-   * that may have taken effect is never then called busy.
+   * that may have taken effect is never then called busy. A link takes only so many bytes at once,
+   * so an attempt in which some get through does not count.
    */
   public List<Answer> repeatAll(List<Operation> calls) {
     List<Answer> answers = new ArrayList<>(runAll(calls));
     for (int attempt = 1;
-        attempt < ATTEMPTS && !closed && answers.stream().anyMatch(Refusals::isTransient);
-        attempt++) {
+        attempt < ATTEMPTS && !closed && answers.stream().anyMatch(Refusals::isTransient); ) {
       LockSupport.parkNanos(RETRY_PAUSE_NANOS);
       List<Integer> open =
           IntStream.range(0, calls.size())
@@ -256,6 +256,9 @@ public final class Cluster {
         if (!Refusals.isBusy(next)) {
           answers.set(i, next);
         }
+      }
+      if (open.stream().map(answers::get).allMatch(Refusals::isTransient)) {
+        attempt++;
       }
     }
     return answers;

@@ -62,12 +62,7 @@ final class ProfileCopies {
       if (found.agree()) {
         return first;
       }
-      write(
-          lease,
-          first.orElseThrow(),
-          found
-              .partitions()
-              .filter(at -> !found.copies.get(at).equals(first) || found.isClosed(at)));
+      write(lease, first.orElseThrow(), found.lacking(first.orElseThrow()));
     }
     throw new ApiException(
         ApiException.UNAVAILABLE, "other agents keep changing this profile: send it again");
@@ -89,7 +84,12 @@ final class ProfileCopies {
     if (!answers.stream().distinct().allMatch(all -> hasRoom(all.profiles(), profile))) {
       throw noRoom();
     }
-    write(lease, profile, partitions());
+    write(lease, profile, lacking(profile));
+  }
+
+  /** A repeat leaves out the others, so that it gets further than the attempt before it. */
+  private IntStream lacking(Profile profile) {
+    return partitions().filter(at -> !copies.get(at).equals(Optional.of(profile)) || isClosed(at));
   }
 
   private boolean hasRoom(List<Profile> held, Profile wanted) {

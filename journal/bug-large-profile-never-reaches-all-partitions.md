@@ -1,0 +1,15 @@
+# A large profile never reached all of a shard's partitions
+
+**Fixed.**
+
+**Found by** an independent tester of the operator's tools, on real processes.
+
+**How it showed.** A profile of 4.5 KB got 503 with 1,024 partitions on one shard: "the change holds in 932", however often it was sent. So its backup could not be restored there.
+
+**Cause.** All partitions' calls start at once, and a link takes 1 MiB, which is 233 of them. The rest are busy, and there were four attempts. A repeat wrote the same partitions again.
+
+**Fix.** An attempt in which some calls get through no longer counts. The lease's term still ends a change after about 12 s, so a repeat writes only the copies that differ.
+
+**Cost.** A call to many partitions may take longer to give its 503, while some of them keep answering.
+
+**Test.** `LargeProfileTest` has a case for each half. Both failed without the fix.

@@ -1,0 +1,89 @@
+package io.kestrel.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
+import io.kestrel.client.NodeClient;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A link takes only so many copies of a profile at once, and the others are busy. */
+@Timeout(60)
+class LargeProfileTest {
+  private static final int PARTITIONS = 6;
+  private static final Profile WANTED =
+      new Profile("default", 1, 1, 0, false, true, 0, Profile.DEFAULT.apns());
+
+  private final NodeClient client = PlayedAgent.clientOf(PARTITIONS);
+  private final Map<Integer, Profile> copies = new ConcurrentHashMap<>();
+  private final Map<Integer, Integer> busyReads = new ConcurrentHashMap<>();
+  private final AtomicInteger room = new AtomicInteger();
+  private final PlayedNode node =
+      new PlayedNode(client) {
+        @Override
+        Answer serve(Request request) {
+          return switch (request) {
+            case Provision.GetProfiles(int partition)
+                when busyReads.merge(partition, -1, Integer::sum) >= 0 ->
+                Refusal.BUSY.answer();
+            case Provision.GetProfiles(int partition) ->
+                new Answer.Profiles(List.of(copies.getOrDefault(partition, Profile.DEFAULT)));
+            case Provision.PutProfile _ when room.getAndUpdate(n -> Math.max(0, n - 1)) == 0 ->
+                Refusal.BUSY.answer();
+            case Provision.PutProfile(int partition, Profile copy) -> {
+              copies.put(partition, copy);
+              yield Answer.DONE;
+            }
+            default -> super.serve(request);
+          };
+        }
+      };
+  private PlayedAgent agent;
+  private AdminClient api;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    agent = new PlayedAgent(client, node, folder);
+    api = new AdminClient(URI.create("http://127.0.0.1:" + agent.port), PlayedAgent.TOKEN);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    api.close();
+    agent.close();
+  }
+
+  /** Each partition is busy once more than the one before. */
+  @Test
+  void callsAreRepeatedForAsLongAsSomeGetThrough() {
+    IntStream.range(0, PARTITIONS).forEach(partition -> busyReads.put(partition, partition));
+    assertThat(api.profiles().incomplete()).isEmpty();
+  }
+
+  @Test
+  void aRepeatWritesOnlyTheCopiesThatAreMissing() {
+    room.set(PARTITIONS / 2);
+    assertThatThrownBy(() -> api.putProfile(WANTED)).isInstanceOf(ApiException.class);
+    room.set(PARTITIONS / 2);
+    api.putProfile(WANTED);
+    assertThat(copies).hasSize(PARTITIONS);
+  }
+}
