@@ -20,6 +20,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.ParameterizedType;
@@ -134,6 +135,12 @@ public final class YamlFile {
         array.add(readNode(parser));
       }
       return array;
+    }
+    if (((YAMLParser) parser).isCurrentAlias()) {
+      // Jackson gives the alias's name in place of its value.
+      throw error(
+          parser.getParsingContext().pathAsPointer().toString(),
+          "write the value out, since aliases are not read, or put one that begins with * in quotes");
     }
     boolean empty = parser.hasToken(JsonToken.VALUE_NULL) || parser.getText().isBlank();
     return empty ? NullNode.instance : TextNode.valueOf(parser.getText());

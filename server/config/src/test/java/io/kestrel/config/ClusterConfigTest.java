@@ -52,6 +52,7 @@ class ClusterConfigTest {
           name: b         | name: a         | f:12: sites[1].name: give each site its own name
           name: b         | name: [b]       | f:12: sites[1].name: use a single value
           "id: 1, host: 192.0.2.21" | id: 1 | f:14: sites[1].nodes[0]: add the setting 'host'
+          name: b         | name: *a        | f:12: sites[1].name: write the value out
           192.0.2.31      | 192.0.2.21      | f:19: sites[2].nodes[0].port: b-node1 also uses
           shards: 4       | leaving: true   | f:8: sites[0].nodes: keep at least one node
           [mme]           | [sgsn]          | f:28: diameter.peers[1].roles[0]: use one of [mme, sms-
