@@ -63,6 +63,15 @@ class DisturbedImportTest {
   }
 
   @Test
+  void andAfterItsOpHasBeenCorrected() throws IOException {
+    Path op = Files.writeString(work.resolve("op.hex"), KEY);
+    Path file = interruptedImport("--op-file=" + op);
+    Files.writeString(op, "4".repeat(32));
+    assertThat(run(file, "--resume", "--op-file=" + op)).isOne();
+    assertThat(printed.toString()).contains("the options have changed");
+  }
+
+  @Test
   void aResumeSkipsNoRowThatASecondWaiverLostInAnotherPartition() throws IOException {
     cluster.waive(0);
     Path file = interruptedImport();
@@ -208,7 +217,7 @@ class DisturbedImportTest {
   }
 
   /** Stores half of a file, and leaves the note that an import has at that point. */
-  private Path interruptedImport() throws IOException {
+  private Path interruptedImport(String... options) throws IOException {
     String rows =
         IntStream.range(0, CARDS)
             .mapToObj(i -> "0010172%08d,%s,%s\n".formatted(i, "1".repeat(32), "2".repeat(32)))
@@ -222,7 +231,7 @@ class DisturbedImportTest {
             var _ = note.toFile().renameTo(first.toFile());
           }
         };
-    run(file);
+    run(file, options);
     cluster.afterAnswer = _ -> {};
     cluster.subscribers.keySet().removeIf(imsi -> imsi >= Digits.pack("001017200000010"));
     Files.writeString(note, Files.readString(first).replace("\"created\":0", "\"created\":10"));

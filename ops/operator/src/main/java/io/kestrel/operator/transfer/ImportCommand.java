@@ -157,7 +157,7 @@ public final class ImportCommand extends ApiCommand {
     Checkpoint.Counts counts;
     try (TerminalProgress progress = TerminalProgress.ofBytes("Check", Files.size(file));
         InputStream in = Files.newInputStream(file);
-        Notes rows = open(progress.watch(in), api)) {
+        Notes rows = open(progress.watch(in), options(), api)) {
       counts = new DryRun(api, rows, existing(), taken, this::refuse).run();
     }
     requireRows(counts.rows());
@@ -175,9 +175,10 @@ public final class ImportCommand extends ApiCommand {
             .formatted(counts.rows() - counts.failed(), counts.failed()));
   }
 
-  private Notes open(InputStream in, @Nullable AdminClient api) throws IOException {
+  private Notes open(InputStream in, ReadOptions options, @Nullable AdminClient api)
+      throws IOException {
     RowReader rows =
-        RowReader.open(format, in, options(), (line, note) -> warnAt(line, "note: " + note));
+        RowReader.open(format, in, options, (line, note) -> warnAt(line, "note: " + note));
     if (update && api != null && (format == Format.SRSRAN || format == Format.OPEN5GS)) {
       rows = new KeptService(rows, api, format, profile == null);
     }
@@ -186,16 +187,17 @@ public final class ImportCommand extends ApiCommand {
 
   private void upload(AdminClient api) throws IOException {
     long began = System.nanoTime();
+    ReadOptions options = options();
     var checkpoint =
         new Checkpoint(
             file,
             requireNonNullElse(progressFile, Path.of(file + ".progress")),
-            meaning(),
+            meaning(options),
             lifeOf(api));
     Checkpoint.Counts counts;
     try (TerminalProgress progress = TerminalProgress.ofBytes("Import", Files.size(file));
         InputStream in = Files.newInputStream(file);
-        Notes rows = open(progress.watch(in), api)) {
+        Notes rows = open(progress.watch(in), options, api)) {
       counts =
           new Upload(api, rows, existing(), rowsPerSecond(api), this::refuse)
               .run(checkpoint, resume);
@@ -225,13 +227,13 @@ public final class ImportCommand extends ApiCommand {
   }
 
   /** The options that decide what becomes of a row. */
-  private String meaning() {
+  private String meaning(ReadOptions options) {
     return Arrays.asList(
             format,
             existing(),
             sqnBase,
             homePrefixes,
-            opFile,
+            options.op().map(op -> TransportKey.checkValue(Fields.key("op", op))),
             transport.keyFile,
             transport.mode,
             transport.iv,
