@@ -8,8 +8,10 @@
 
 **Fix.** Such a ULR gets 3004 if another MME has the IMSI. Otherwise it counts as a retransmission, and so yields to whatever registers while it waits. Being overtaken no longer ends its MME's debt.
 
+**What failed.** The refusal first left no trace. An independent tester's relay passed the same ULR on to the next site, where it came after the CLA and succeeded, for 8 of 10 SIMs. Its copies now get 3002 for 12 s.
+
 **Not chosen.** Refusing every such ULR is simpler, but fails a new SIM's first attach with no fault.
 
 **Cost.** A new SIM that moves to an MME which has yet to accept the cancel is refused once.
 
-**Test.** `RevokedSimTest.itsUlrDoesNotDisplaceTheNewSim` and `norDoesOneThatWasWaitingWhenThatRegistered`.
+**Test.** `RevokedSimTest.itsUlrDoesNotDisplaceTheNewSim`, `theFailoverOfItsRefusedUlrDoesNotDisplaceTheNewSim` and `norDoesOneThatWasWaitingWhenThatRegistered`.

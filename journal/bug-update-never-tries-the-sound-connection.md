@@ -8,6 +8,8 @@
 
 **Fix.** One silence uses a route up. Not so if a ULR has waited for that copy, since the next must take that ULR's way.
 
-**Cost.** None that we know of. An MME with three or more silent connections can still lose its phones to the cancel.
+**What failed.** At first that way was ignored after an earlier silence, and an independent tester's phones were refused twice. A copy that was awaited now clears the count.
 
-**Test.** `NoticeTrapsTest.aNoticeThatMeetsSilenceIsRepeatedByAnotherConnection`.
+**Cost.** A phone that returns by its usual connection can get 3004 while a repeat is open on another. An MME with three or more silent connections can still lose its phones to the cancel.
+
+**Test.** `NoticeTrapsTest.aNoticeThatMeetsSilenceIsRepeatedByAnotherConnection` and `afterSilencesACancelStillTakesTheWayOfAUlrThatWaited`.

@@ -149,8 +149,9 @@ public final class Deliveries implements OwedNotices.Listener {
     NoticeTable table = table();
     int failures = table.failures(row);
     if (!last.endsDebt()) {
-      // One silence uses a route up, unless the next copy is to take the way of a waiting ULR.
-      table.addFailure(row, last == CopyOutcome.UNANSWERED && !awaited ? ATTEMPTS_PER_ROUTE : 1);
+      // One silence uses a route up. But the next copy is to take the way of a ULR that waited.
+      int wear = table.wear(row) + (last == CopyOutcome.UNANSWERED ? ATTEMPTS_PER_ROUTE : 1);
+      table.addFailure(row, awaited ? 0 : wear);
     }
     if (last == CopyOutcome.REFUSED || last == CopyOutcome.UNANSWERED) {
       backlog.onFailed(table.target(row).key(), table.kind(row));

@@ -12,7 +12,6 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscription;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * when another ULR has overtaken it.
  */
 final class LocationUpdates {
+  /** How often a waiting ULR has a cancel repeated that its MME must accept first. */
+  private static final long REPEAT_NANOS = 100_000_000;
+
   private final Context context;
   private final PartitionLog log;
   private final List<Update> blocked = new ArrayList<>();
@@ -79,6 +81,8 @@ final class LocationUpdates {
         update.submit();
       } else if (context.nanosSince(update.arrivedNanos) > context.timings.blockedNanos()) {
         update.refuse(Refusal.NOTICE_IN_FLIGHT);
+      } else if (update.callsForCopy()) {
+        update.submit();
       } else {
         blocked.add(update);
       }
@@ -106,6 +110,7 @@ final class LocationUpdates {
 
     private Overtakings.@Nullable Watch overtaking;
     private boolean gaveWay;
+    private long submittedNanos;
 
     /** Whether it was sent before its MME took a revocation, and so may be the old SIM's. */
     private boolean suspect;
@@ -134,6 +139,7 @@ final class LocationUpdates {
 
     private void submit(boolean withNames) {
       named = withNames;
+      submittedNanos = context.nowNanos();
       log.submit(this, blockedIndex > 0 ? blockedIndex : log.indexAt(arrivedNanos), sentIndex());
     }
 
@@ -161,6 +167,11 @@ final class LocationUpdates {
 
     boolean isOvertaken() {
       return overtaking != null && overtaking.hasFired();
+    }
+
+    boolean callsForCopy() {
+      return context.nanosSince(submittedNanos) >= REPEAT_NANOS
+          && log.state().notices.needsCopy(request.imsi(), request.mme().host().key());
     }
 
     boolean isBlocked() {
@@ -208,7 +219,7 @@ final class LocationUpdates {
     private void block() {
       PartitionState state = log.state();
       suspect |= state.notices.insists(request.imsi(), request.mme().host().key());
-      if (suspect && isServedElsewhere(state)) {
+      if (state.registrations.mayDisplaceNewSim(request)) {
         refuse(Refusal.NOTICE_IN_FLIGHT); // The old SIM must not take the new one's place.
         return;
       }
@@ -222,11 +233,6 @@ final class LocationUpdates {
         overtaking = log.state().registrations.overtakings.watch(request);
       }
       blocked.add(this);
-    }
-
-    private boolean isServedElsewhere(PartitionState state) {
-      ServingNode mme = state.registrations.mme(state.subscribers.find(request.imsi()));
-      return mme != null && mme.host().key() != request.mme().host().key();
     }
 
     private void stopWatching() {

@@ -8,7 +8,8 @@ import java.util.Map;
 
 /**
  * The ULRs that were denied service while their agent had another attempt under way. That must not
- * register the phone, even if the subscription has changed by the time that it comes.
+ * register the phone, even if the subscription has changed by the time that it comes. So are those
+ * that may be of a replaced SIM.
  */
 final class DeniedRequests {
   private static final int CAPACITY = 4096;

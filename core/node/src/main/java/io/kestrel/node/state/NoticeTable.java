@@ -94,9 +94,9 @@ public final class NoticeTable {
     return rows.getShort(row, FAILURES) >> Byte.SIZE & 0xff;
   }
 
+  /** Counts one, and sets the wear. */
   public void addFailure(int row, int wear) {
-    rows.putShort(
-        row, FAILURES, Math.min(failures(row) + 1, 0xff) | (wear(row) + wear & 0xff) << Byte.SIZE);
+    rows.putShort(row, FAILURES, Math.min(failures(row) + 1, 0xff) | (wear & 0xff) << Byte.SIZE);
   }
 
   public Owed read(int row) {

@@ -180,6 +180,11 @@ public final class OwedNotices {
     table.setInsistent(table.findForMme(imsi, hostKey), true);
   }
 
+  /** Whether only a further copy can end the wait of the MME's ULRs, and none is under way. */
+  public boolean needsCopy(long imsi, long hostKey) {
+    return insists(imsi, hostKey) && !isLive(table.findForMme(imsi, hostKey));
+  }
+
   /** Whether the MME may still serve a SIM that was revoked, whose ULR looks like a new SIM's. */
   public boolean insists(long imsi, long hostKey) {
     int row = table.findForMme(imsi, hostKey);
@@ -198,6 +203,7 @@ public final class OwedNotices {
     }
     if (!isLive(row)) {
       onDebt(row);
+      listener.onAwaited(table.carrier(row));
       return;
     }
     long id = table.id(row);
@@ -459,14 +465,9 @@ public final class OwedNotices {
     if (table.isInsistent(row) && outcome == CopyOutcome.ACCEPTED && !outdated) {
       table.setInsistent(row, false);
     }
-    // A ULR that has waited goes first, unless it must wait for the next copy too.
-    boolean sendsAtOnce =
-        awaited
-            ? table.isInsistent(row) && (outdated || outcome == CopyOutcome.UNWRITTEN)
-            : outdated;
     if (!table.isOwed(row) || (outcome.endsDebt() && (flags & LiveCopies.FINAL) != 0)) {
       table.remove(row);
-    } else if (sendsAtOnce) {
+    } else if (outdated && !awaited) {
       due.addInt(row);
     } else {
       // An answer to an outdated copy says nothing of the new debt, which was never written.

@@ -73,6 +73,9 @@ public final class Registrations {
     }
     Answer answer =
         refusal != null ? refusal.answer() : accept(row, index, horizons, site, request, false);
+    if (mayDisplaceNewSim(request)) {
+      denied.add(name, index); // Its failover may come after the CLA.
+    }
     if (request.isRepeated()
         && answer instanceof Answer.Refused(Refusal reason)
         && reason.deniesService()
@@ -80,6 +83,15 @@ public final class Registrations {
       return Refusal.OLD_COPY.answer();
     }
     return answer;
+  }
+
+  /** Whether its MME may still serve a revoked SIM, while another has registered the IMSI. */
+  public boolean mayDisplaceNewSim(Request.UpdateLocation request) {
+    if (!state.notices.insists(request.imsi(), request.mme().host().key())) {
+      return false;
+    }
+    int row = state.subscribers.find(request.imsi());
+    return row != SubscriberTable.NO_ROW && mme(row) != null;
   }
 
   private Answer accept(

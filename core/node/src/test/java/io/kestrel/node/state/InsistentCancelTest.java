@@ -98,7 +98,7 @@ class InsistentCancelTest {
     writeNewKeys();
     assertThat(ulr(FIRST)).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
     phones.answer(1, CopyOutcome.ACCEPTED);
-    assertThat(phones.state().notices.hasCopyUpTo(Long.MAX_VALUE)).as("sent at once").isTrue();
+    assertThat(phones.state().notices.needsCopy(imsi(1), FIRST.key())).isTrue();
     assertHeldBackUntilAnswered();
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
+import io.kestrel.simulator.traffic.Unchecked;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +72,21 @@ class NoticeTrapsTest {
       assertThat(s.cluster.isSettled()).isFalse();
       s.run(4000);
       assertThat(s.cluster.isSettled()).isTrue();
+    });
+  }
+
+  @Test
+  void afterSilencesACancelStillTakesTheWayOfAUlrThatWaited() {
+    tell(s -> {
+      s.succeed(s.first.register(Story.ALICE, A));
+      s.run(14_000);
+      Unchecked.answerWithin(s.first, Long.MAX_VALUE / 4);
+      s.succeed(s.second.register(Story.ALICE, B));
+      s.run(14_000);
+      s.assertFails(s.first.register(Story.ALICE, A));
+      s.run(24_000);
+      s.succeed(s.first.register(Story.ALICE, A));
+      Unchecked.answerWithin(s.first, 0);
     });
   }
 

@@ -32,6 +32,30 @@ class RevokedSimTest {
   }
 
   @Test
+  void aUlrOutlastsAFewRefusals() {
+    swap((s, _) -> {
+      s.run(20_000); // The cancel now rests for long.
+      Reply ulr = register(s.first);
+      s.run(300);
+      Unchecked.answerFor(s.first, Card.INDEX, Result.SUCCESS);
+      s.succeed(ulr);
+    });
+  }
+
+  @Test
+  void theFailoverOfItsRefusedUlrDoesNotDisplaceTheNewSim() {
+    swap((s, card) -> {
+      s.succeed(register(s.second));
+      Unchecked.answerFor(s.first, Card.INDEX, Result.SUCCESS);
+      MessageWriter ulr = Unchecked.ulr(s.first, Card.INDEX);
+      s.assertFails(Unchecked.send(s.first.port(), A, ulr));
+      s.run(500);
+      s.await(Unchecked.send(s.first.port(), Story.B, ulr));
+      assertRoutedTo(s.second, card);
+    });
+  }
+
+  @Test
   void itsUlrDoesNotDisplaceTheNewSim() {
     swap((s, card) -> {
       s.succeed(register(s.second));
