@@ -10,7 +10,7 @@ All 96 violations were read in the records. No log of a process was kept, so a c
 | 4181 at the one site left in a waiver | 39 | 32 | It did not hold the subscriber | The check was wrong, and is replaced |
 | SRRs got 3004 as a split moved | 16 | 0 | [A site that had been alone](bug-returning-site-refuses-for-a-moment.md) | Open |
 | AIRs got 3004 after a waiver | 0 | 3 | [A burst was taken for a flood](bug-burst-in-a-stall-is-taken-for-a-flood.md) | Fixed |
-| A PUR got 3004 with no fault, or in a resize | 2 | 1 | [It overlapped its MME's ULR at another site](bug-pur-yields-with-no-fault.md) | Rarer |
+| A PUR got 3004 with no fault, or in a resize | 2 | 1 | [It overlapped its MME's ULR at another site](bug-pur-yields-with-no-fault.md) | Open |
 | An RDR got 3004 as a link was cut | 1 | 0 | [It yielded to a ULR or a purge](bug-slow-report-is-refused.md) | Fixed |
 | A ULR got 3002 on lossy links | 1 | 0 | [It yielded to an earlier ULR](bug-later-ulr-yields-to-an-earlier-one.md) | Open |
 | A held vector was refused | 1 | 0 | [A fifth other MME](bug-fifth-mme-spoils-a-held-vector.md) | No fix is possible |
@@ -24,4 +24,5 @@ A planted bug made a node ask the owner before it served an often changed subscr
 **The vector.** The record shows only four other MMEs that site b served while it was held. A fifth had asked site c as a split healed, and got 4181 after 0.76 s. The INDs that b gave later fit its having served that AIR too.
 The audit counts an unseen AIR only if it got no answer or 3002. Counting a 4181 that took over 0.2 s as well, on the same evidence, explains this refusal. That would widen an excuse, and was not done.
 
-**State.** A whole campaign was not run again. It can still exit 1 for each row that is not fixed.
+**State.** A whole campaign was not run again. One short run of `cut`, `lossy_links` and `waiver`, on a machine with a load of 100, had no violation in the waiver. Two ULRs of
+contended subscribers got 3004 after 0.54 s in the cut, which fits the rule of half a second. A campaign can still exit 1 for each row that is not fixed.

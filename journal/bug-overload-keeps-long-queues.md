@@ -26,7 +26,7 @@ Wrong guesses:
 - **2.5 s of work, the longest wait.** A backlog just under that was shed two seconds after its cause.
 
 **On real processes**, on a machine with a load of 60 to 120, no gain was shown. A node pinned to one shared core, with 95,000 requests a second offered, had the fix on and off for 5 s in turn. It served 38,000 AIRs a second with it and 38,400 without,
-and the places were seldom cut. In one earlier pair of runs at 57,000, only the build with the fix was overloaded; the share of the core was not controlled. With one node interpreted, neither build failed an AIR. With all three, [both collapsed](bug-crawling-nodes-collapse.md).
+and the places were seldom cut. In one earlier pair of runs at 57,000, only the build with the fix was overloaded; the share of the core was not controlled. A later run at that rate, on and off in turn, refused nothing. With one node interpreted, neither build failed an AIR. With all three, [both collapsed](bug-crawling-nodes-collapse.md).
 
 **Cost.** A delay that load does not cause holds requests up once, for about twice its length and 0.1 s. A burst of over 2 s of a slow node's work is shed after 1 s, though the node might have sped up, as a new process does.
 While the places are cut, ULRs that wait for a slow disk have fewer too.

@@ -32,8 +32,10 @@ its MME's registration for SMS, would have ended otherwise after a purge, so a P
 **A second round.** An independent tester of notices then found a case with no fault: a ULR at one site, and just after it a PUR and another ULR at a second. About 40% of those PURs got 3004.
 The second site cannot place the first ULR, and by the time that the first site is asked, the second ULR hides it. So a PUR that no site could place now goes round them once more.
 
-That also bears on the full audit's three refusals. Each PUR left 46 to 102 ms after its MME's ULR, through another site, and 21 to 37 ms before the ULA. By reading, the ULR's site bounds the arrival by one heartbeat and one call,
-and their delays on a busy machine make the span longer than the ULR. The second round takes both bounds anew. It cannot help if the agent itself was late to read the PUR.
+On real processes, that tester's script had 231 of 609 such PURs refused before, and none of 613 after.
+
+The full audit's three refusals are of another kind. Each PUR left 46 to 102 ms after its MME's ULR, through another site, and 21 to 37 ms before the ULA. By reading, the ULR's site bounds the arrival by one heartbeat and one call,
+and their delays on a busy machine make the span longer than the ULR. We guessed that the second round, which takes both bounds anew, would help. It did not show: 3 of 3,000 were refused in the run of the table above.
 
 **Cost.** A PUR beside a report takes one more entry. One that is refused takes six entries where it took three, and twice as long. Each replica remembers up to 256 registrations and reports, where it remembered 128.
 

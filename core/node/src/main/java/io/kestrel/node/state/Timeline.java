@@ -54,6 +54,7 @@ final class Timeline {
         switch (command) {
           case Command.Register ulr -> ulr.retransmitted();
           case Command.Call(int _, Request.UpdateLocation ulr) -> ulr.retransmitted();
+          case Command.Overtaken _ -> true; // It may be dated by its wait for a revocation.
           case Command.Call(int _, Request.Retransmitted(PeerReport.Purge _, long _)) -> true;
           default -> false;
         };
