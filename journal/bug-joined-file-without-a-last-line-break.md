@@ -12,10 +12,12 @@ A vendor file already stops at its second batch.
 
 **What failed.** The first fix looked for a sign of encryption behind the keys of every card. An independent tester of it showed within minutes that it stopped sound files:
 a column with `3DES_CBC`, the customer TK Maxx, and an address in Ottawa's K4A. It also missed a header behind a last comment or total.
+The second fix still took a product named Dual IMSI for a header. The tester saw the rule that holds: a joined header gives a card more cells than the table has.
 
 **An option that lost.** Splitting the line would give the same result as a clean file. But nothing shows where `12345678` ends and a title that begins with a digit starts, and
 a wrong cut would store a wrong cell.
 
-**What is left.** srsRAN's files have no header, so a comment that is joined onto one's last card only gets that card refused.
+**What is left.** A warning that is joined onto a card, with no header below it, cannot be told from a remark. That test is expected to fail.
+The other way round, a remark such as Transport for London stops the import if a second header follows it. srsRAN's files have no header, so a comment that is joined onto one's last card only gets that card refused.
 
 **Test.** `MisreadFilesTest.aFileThatWasJoinedOntoTheLastCardsLineStopsTheImport`, seen to fail first, `aWarningThatWasJoinedOntoTheLastCardsLineCounts` and `aRemarkBehindACardIsNoOtherFile`.

@@ -180,10 +180,10 @@ class MisreadFilesTest extends Reading {
   @ValueSource(
       strings = {
         "imsi,eki,eopc,puk",
-        "IMSI;Ki;OP",
         "iccid,imsi,ki,op",
-        "IMSI KI OP PUK",
         "\n# end of batchimsi,ki,op,puk",
+        "\n# End of batch.imsi,ki,op,puk",
+        "\n(1 row)imsi,ki,op,puk",
         "\nTotal: 1imsi,ki,op,puk"
       })
   void aFileThatWasJoinedOntoTheLastCardsLineStopsTheImport(String top) {
@@ -191,8 +191,33 @@ class MisreadFilesTest extends Reading {
     assertThatThrownBy(() -> read(Format.CSV, file)).hasMessageContaining("runs into");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {";", " "})
+  void oneWithAnotherSeparatorHasItsCardsRefused(String between) throws IOException {
+    String second = "IMSI,KI,OP\n001010000000002,$K,$OPC".replace(",", between);
+    assertThat(read(Format.CSV, "imsi,ki,opc,puk\n$IMSI,$K,$OPC,12345678" + second))
+        .hasExactlyElementsOfTypes(Row.Good.class, Row.Bad.class);
+  }
+
   @Test
-  void soDoesOneWhoseColumnsHaveBlanksBetweenThem() {
+  void aWarningThatWasJoinedOntoAnAlgorithmCounts() {
+    String batch = "imsi,ki,opc,algo\n$IMSI,$K,$OPC,milenage";
+    assertThatThrownBy(() -> read(Format.CSV, batch + "# Keys are encrypted\n" + batch))
+        .hasMessageContaining("line 2 speaks of encrypted keys");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-joined-file-without-a-last-line-break.md",
+      withExceptions = AssertionError.class)
+  void aJoinedWarningCountsWithNoHeaderBelowIt() {
+    String card = "$IMSI,$K,$OPC,12345678";
+    String file = "imsi,ki,opc,puk\n" + card + "# Keys are encrypted\n" + card;
+    assertThatThrownBy(() -> read(Format.CSV, file)).hasMessageContaining("encrypted");
+  }
+
+  @Test
+  void aJoinedHeaderIsSeenBetweenBlanksToo() {
     String file = "n imsi ki opc puk\n1 $IMSI $K $OPC 12345678n imsi eki eopc puk\n";
     assertThatThrownBy(() -> read(Format.CSV, file)).hasMessageContaining("line 2 runs into");
   }
@@ -218,7 +243,8 @@ class MisreadFilesTest extends Reading {
         "new IMSI and key",
         "#1042 TK Maxx",
         "21st Avenue K4A 0A1",
-        "3DES_CBC"
+        "3DES_CBC",
+        "MultiIMSI profile"
       })
   void aRemarkBehindACardIsNoOtherFile(String remark) throws IOException {
     assertThat(write(read(Format.CSV, "imsi,ki,opc,note\n$IMSI,$K,$OPC," + remark)).imsi())

@@ -118,10 +118,10 @@ final class Columns {
   }
 
   /** What may be another file's title: the row's last cell without its digits, and any beyond. */
-  String tailOf(List<String> cells) {
+  String tailOf(List<String> cells, boolean sound) {
     int last = Math.min(width, cells.size()) - 1;
     boolean judged = signColumns.containsKey(last) || algorithmColumns.containsKey(last);
-    return last < 0 || judged
+    return last < 0 || (judged && sound)
         ? ""
         : String.join(" ", cells.subList(last, cells.size())).replaceFirst("^[0-9]+", "");
   }

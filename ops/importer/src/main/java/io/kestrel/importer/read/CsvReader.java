@@ -15,6 +15,7 @@ final class CsvReader implements RowReader {
   private Header header;
   private Columns columns;
   private Text.@Nullable Line lastCard;
+  private boolean lastWasSound;
 
   CsvReader(Text text, KeySigns signs, ReadOptions options, BiConsumer<Long, String> notes)
       throws IOException {
@@ -35,12 +36,15 @@ final class CsvReader implements RowReader {
         heedLastCardsTail();
         text.unread(List.of(line));
         change(Header.find(text, header));
-      } else if (Seams.hidesHeader(line.text(), sound)) {
+      } else if (!sound && Seams.hidesHeader(line.text(), header)) {
         throw new IOException(
             "line %d runs into the top of another file: put a line break before that"
                 .formatted(line.number()));
       } else if (row != null) {
-        lastCard = sound || KeySigns.isCard(line.text()) ? line : lastCard;
+        if (sound || KeySigns.isCard(line.text())) {
+          lastCard = line;
+          lastWasSound = sound;
+        }
         return signs.onRow(row, line.text());
       } else if (isOtherHeaderInAComment(line)) {
         throw new IOException(
@@ -57,7 +61,8 @@ final class CsvReader implements RowReader {
   private void heedLastCardsTail() throws IOException {
     if (lastCard != null) {
       signs.onHeading(
-          lastCard.number(), columns.tailOf(Text.cells(lastCard.text(), header.separator())));
+          lastCard.number(),
+          columns.tailOf(Text.cells(lastCard.text(), header.separator()), lastWasSound));
       lastCard = null;
     }
   }

@@ -1,6 +1,5 @@
 package io.kestrel.importer.read;
 
-import java.util.List;
 import java.util.regex.Pattern;
 
 /**
@@ -9,21 +8,19 @@ import java.util.regex.Pattern;
  */
 final class Seams {
   private static final Pattern IMSI = Pattern.compile("(?i)imsi");
-  private static final Pattern GLUED_IMSI = Pattern.compile("(?i)(?<=\\p{Alnum})imsi");
+  private static final Pattern GLUED_IMSI = Pattern.compile("(?i)[^\\s#_,;|\"]imsi");
 
   private Seams() {}
 
-  /** Whether a line that is no header ends in one. */
-  static boolean hidesHeader(String line, boolean isSoundCard) {
-    if (!IMSI.matcher(line).find()) {
-      return false;
-    }
-    boolean glued = GLUED_IMSI.matcher(line).find();
-    if (!glued && !KeySigns.isCard(line)) {
-      return false;
-    }
-    // A sound card's remark can name the IMSI and a key too, with blanks between.
-    String between = glued || !isSoundCard ? "[,;|\\s]" : "[,;|\\t]";
-    return Columns.isHeader(List.of(IMSI.matcher(line).replaceAll(",imsi").split(between, -1)));
+  /** Whether a line that is neither a sound card nor a header ends in another header. */
+  static boolean hidesHeader(String line, Header standing) {
+    boolean joined =
+        KeySigns.isCard(line)
+            ? Text.cells(line, standing.separator()).size() > standing.cells().size()
+            : GLUED_IMSI.matcher(line).find();
+    String apart = IMSI.matcher(line).replaceAll(standing.separator() + "imsi");
+    return joined
+        && !line.endsWith(standing.line().text())
+        && Columns.isHeader(Text.cells(apart, standing.separator()));
   }
 }
