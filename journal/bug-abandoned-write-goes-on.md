@@ -24,6 +24,8 @@ Holding a chunked load back too would turn a paced import into bursts.
 **Our own commands** send chunked loads, so an interrupted `hss import` left its close behind its rows. Their loads now go over a socket with `SO_LINGER` 0, whose close is a reset that overtakes them, also after a kill.
 The JDK's HTTP clients cannot set that, so `ResettingPost` speaks this one request itself. Sending parts of 16 MiB with a length lost on paper: each part would drain the pipeline, and a paced import would come in bursts.
 On real processes, an import that was killed before a paused agent had left 3.9 MB unsent in its socket, and now leaves no such socket. Over loopback neither lifted a bar: only the test, whose agent has filled its read-ahead, shows that.
+My first version read nothing until its last row, so an independent tester of data got "Broken pipe" in place of a stopping agent's 503. It now reads while it sends.
+`AdminClientTest.anAnswerInTheMiddleOfALoadIsReadAtOnce` failed without that.
 
 **What remains.** An agent that gets no close cannot tell a caller that has given up from one that waits, and must serve the second. That is so behind a proxy that keeps its connection, or a cut network.
 It is also so while another client's plain close waits behind the rows of a chunked or larger load. Three ways were weighed, and none was built.

@@ -9,6 +9,7 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -20,6 +21,8 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
@@ -84,12 +87,37 @@ final class ResettingPost implements Closeable {
         "");
     out.flush();
     Head head = readHead(in);
-    if (head.status == CONTINUE) {
+    if (head.status != CONTINUE) {
+      return readAnswer(in, head);
+    }
+    // A stopping agent answers without reading on, and TLS reads nothing after a failed write.
+    var answer =
+        new FutureTask<>(() -> {
+          try (raw) {
+            return readAnswer(in, head);
+          }
+        });
+    Thread.startVirtualThread(answer);
+    try {
       while (chunks.hasNext()) {
         writeChunk(out, chunks.next());
       }
       writeChunk(out, new byte[0]);
+    } catch (IOException _) {
+      // The connection has ended, so the reader has the answer or the cause.
     }
+    try {
+      return answer.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted");
+    }
+  }
+
+  private static Response readAnswer(InputStream in, Head first) throws IOException {
+    Head head = first;
     while (head.status < FIRST_FINAL_STATUS) {
       head = readHead(in);
     }

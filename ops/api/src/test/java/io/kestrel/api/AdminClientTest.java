@@ -1,5 +1,6 @@
 package io.kestrel.api;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,10 +9,15 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Making a client opens no connection. */
 class AdminClientTest {
@@ -29,6 +35,29 @@ class AdminClientTest {
 
   private static void open(String url) {
     new AdminClient(URI.create(url + ":8080"), "token").close();
+  }
+
+  /**
+   * A stopping agent answers without reading on. This one keeps the connection, so nothing races.
+   */
+  @Test
+  @Timeout(30)
+  void anAnswerInTheMiddleOfALoadIsReadAtOnce() throws Exception {
+    var row = SubscriberWrite.of("001010000000001", "", "", "", "8000", 0);
+    try (var agent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var api =
+            new AdminClient(URI.create("http://127.0.0.1:" + agent.getLocalPort()), "token")) {
+      var load = new FutureTask<>(() -> api.bulk(Stream.generate(() -> row).iterator()));
+      Thread.startVirtualThread(load);
+      try (Socket caller = agent.accept()) {
+        String body = "{\"error\": \"stopped at line 7\"}";
+        String answers =
+            "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 503 Busy\r\nContent-Length: %d\r\n\r\n%s"
+                .formatted(body.length(), body);
+        caller.getOutputStream().write(answers.getBytes(US_ASCII));
+        assertThatThrownBy(load::get).hasMessageContaining("stopped at line 7");
+      }
+    }
   }
 
   @Test
