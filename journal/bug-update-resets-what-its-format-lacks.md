@@ -17,7 +17,7 @@ Laying the row's fields over the stored profile would refuse nothing. It would m
 
 | Fault | Cause | Now |
 |---|---|---|
-| 20 of 20 profile changes that were made during an import were undone. | A row that kept its profile wrote back the name that had been read, so that the last of two rows for an IMSI would win. | It leaves the field out, unless one of the last 520,000 rows that replaced something had its IMSI. |
+| 20 of 20 profile changes that were made during an import were undone. | A row that kept its profile wrote back the name that had been read, so that the last of two rows for an IMSI would win. | It leaves the field out, unless one of the last 70,000 rows that replaced something had its IMSI. |
 | An outage of 6 s ended the import. | The question was asked once. | It is repeated for 25 s. |
 | Rows that named the subscriber's own profile were refused, once that had been edited. | Only the name that an export would get counted as the same. | The stored name counts too. |
 
@@ -31,6 +31,9 @@ Two other ways lost on paper. The version as the condition fails for a row whose
 Judging in the agent would put the formats into the API, and a row's profile must be made before the row is sent.
 
 A profile that is itself edited after a batch's read is not looked at again. A row may then move a subscriber off it, as it would have just before the edit.
+
+The condition made each remembered row larger, and an independent tester of data found that 600,000 rows no longer fitted a heap of 128 MB. Sharing equal values would not help rows with addresses.
+Such an update now sends 50,000 rows a request, and so remembers 70,000. `DisturbedImportTest.aLongUpdateFitsASmallHeap` failed without that.
 
 **Cost.** One more read of each row, and one of the profiles for each 10,000, for an update in these two formats. Such a subscriber's service must be changed by `csv` or `--profile`. A row that meets a change is refused, and the import exits 1.
 The tester's script wanted the deleted subscriber back with the row's profile. It now stops at the 404, since the deletion stands.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.api.RowStanding;
+import io.kestrel.config.setup.PrivateFiles;
 import io.kestrel.operator.transfer.ImportCommand;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
@@ -175,6 +176,48 @@ class DisturbedImportTest {
     assertThat(update(row(IMSI, 9) + others + row(IMSI, 7) + row(IMSI, 9)))
         .as(printed::toString)
         .isEqualTo("default");
+  }
+
+  /** What it remembers of earlier rows is bounded, even if each has its own address. */
+  @Test
+  @Timeout(300)
+  void aLongUpdateFitsASmallHeap() throws Exception {
+    Path file = work.resolve("user_db.csv");
+    Files.write(
+        file,
+        IntStream.range(0, 300_000)
+            .mapToObj(i ->
+                row("0010172%08d".formatted(i), 9)
+                    .replace("dynamic\n", "10.%d.%d.%d".formatted(i >> 16, i >> 8 & 255, i & 255)))
+            .toList());
+    Path token = work.resolve("token");
+    PrivateFiles.write(token, PlayedCluster.TOKEN);
+    Path output = work.resolve("output");
+    Process command =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx96m",
+                "-XX:+ExitOnOutOfMemoryError",
+                "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                "io.kestrel.cli.Hss",
+                "import",
+                "--update",
+                "--format=srsran",
+                "--rate=0",
+                "--admin=" + cluster.admin(),
+                "--token-file=" + token,
+                file.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
+    try {
+      command.waitFor();
+    } finally {
+      command.destroyForcibly();
+    }
+    assertThat(output).content().contains("300,000 added");
   }
 
   @Test

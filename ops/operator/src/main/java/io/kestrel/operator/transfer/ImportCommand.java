@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.aka.Sqn;
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.BulkResult;
 import io.kestrel.api.Existing;
 import io.kestrel.api.Fields;
 import io.kestrel.api.Json;
@@ -179,10 +180,14 @@ public final class ImportCommand extends ApiCommand {
       throws IOException {
     RowReader rows =
         RowReader.open(format, in, options, (line, note) -> warnAt(line, "note: " + note));
-    if (update && api != null && (format == Format.SRSRAN || format == Format.OPEN5GS)) {
+    if (api != null && keepsService()) {
       rows = new KeptService(rows, api, format, profile == null);
     }
     return new Notes(rows, show, this::warnAt);
+  }
+
+  private boolean keepsService() {
+    return update && (format == Format.SRSRAN || format == Format.OPEN5GS);
   }
 
   private void upload(AdminClient api) throws IOException {
@@ -199,7 +204,13 @@ public final class ImportCommand extends ApiCommand {
         InputStream in = Files.newInputStream(file);
         Notes rows = open(progress.watch(in), options, api)) {
       counts =
-          new Upload(api, rows, existing(), rowsPerSecond(api), this::refuse)
+          new Upload(
+                  api,
+                  rows,
+                  existing(),
+                  keepsService() ? KeptService.MAX_REQUEST_ROWS : BulkResult.MAX_ERRORS,
+                  rowsPerSecond(api),
+                  this::refuse)
               .run(checkpoint, resume);
     }
     requireRows(counts.rows());

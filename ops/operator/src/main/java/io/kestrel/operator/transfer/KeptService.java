@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
-import io.kestrel.api.BulkResult;
 import io.kestrel.api.IfStored;
 import io.kestrel.api.ProfileSpec;
 import io.kestrel.api.RowStanding;
@@ -41,8 +40,11 @@ final class KeptService implements RowReader {
   /** As long as a bulk load waits for a busy cluster, less the last question's own time. */
   private static final Duration PATIENCE = Duration.ofSeconds(25);
 
+  /** Each row of a request is remembered until its end, so requests are kept this short. */
+  static final int MAX_REQUEST_ROWS = 50_000;
+
   /** A row is stored by the time that this many later ones have been judged. */
-  private static final int MAX_UNDER_WAY = BulkResult.MAX_ERRORS + 2 * RowStanding.MAX_ROWS;
+  private static final int MAX_UNDER_WAY = MAX_REQUEST_ROWS + 2 * RowStanding.MAX_ROWS;
 
   /** A row fails its condition if about as many before it, for one IMSI, were all refused. */
   private static final int MAX_VALUES = 8;

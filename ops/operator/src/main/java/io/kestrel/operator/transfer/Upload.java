@@ -32,6 +32,7 @@ final class Upload {
   private final AdminClient api;
   private final RowReader rows;
   private final Existing existing;
+  private final int requestRows;
   private final LongSupplier rate;
   private final BiConsumer<Long, String> refusals;
   private final Set<String> profiles = new HashSet<>();
@@ -45,11 +46,13 @@ final class Upload {
       AdminClient api,
       RowReader rows,
       Existing existing,
+      int requestRows,
       LongSupplier rate,
       BiConsumer<Long, String> refusals) {
     this.api = api;
     this.rows = rows;
     this.existing = existing;
+    this.requestRows = requestRows;
     this.rate = rate;
     this.refusals = refusals;
   }
@@ -142,7 +145,7 @@ final class Upload {
       return next instanceof Row.Good good
           && !needsProfile(good)
           && elapsedNanos < REQUEST_NANOS
-          && sent < BulkResult.MAX_ERRORS;
+          && sent < requestRows;
     }
 
     @Override
