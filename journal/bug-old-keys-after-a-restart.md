@@ -11,8 +11,11 @@ A refused change never waited out the lease, though a caller takes this refusal 
 **Fix.** A replica tells the agents when it hears no other site. An agent then prefers any site that serves, and uses its own only if there is none. A replica that has never been current also sends an AIR on
 to any serving site that it hears, and not only to the owner. A deletion that finds nobody waits like any other, unless its IMSI was never written.
 
+**Fix for a partition with no owner.** Another tester killed a second node before the first came back, and got old keys for up to 0.6 s. No site was serving then, and both halves of the fix looked only for one that was.
+Replicas now [announce their last change of keys](bug-suspended-site-uses-old-keys.md), also to agents. Where none serves, an agent asks the one with the latest.
+
 **What failed.** On paper, preferring another site to every replica that is isolated. One with a slow disk would then get no AIR, and have no epoch on disk when a split begins.
 
 **Cost.** Such AIRs take a trip to another site. While a site is away, that 404 takes 0.64 s longer.
 
-**Tests.** `SimSwapTrapsTest.aNodeWhoseLinksComeUpLateLeavesTheAirToThoseThatItsAgentReaches`, `soDoesOneThatLosesThem` and `aRepeatedDeletionThatFindsNobodyWaitsAsTheFirstDoes`.
+**Tests.** `SimSwapTrapsTest.aNodeWhoseLinksComeUpLateLeavesTheAirToThoseThatItsAgentReaches`, `soDoesOneThatLosesThem`, `soDoesALateOneWithoutWhichThereIsNoOwner` and `aRepeatedDeletionThatFindsNobodyWaitsAsTheFirstDoes`.

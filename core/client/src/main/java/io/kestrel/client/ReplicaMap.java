@@ -15,6 +15,7 @@ final class ReplicaMap {
     long generation = Long.MIN_VALUE;
     Readiness readiness = Readiness.GONE;
     boolean cutOff;
+    long keysIndex;
     @Nullable ShardLink shard;
   }
 
@@ -45,6 +46,7 @@ final class ReplicaMap {
       replica.generation = hosting.generation();
       replica.readiness = hosting.readiness();
       replica.cutOff = hosting.cutOff();
+      replica.keysIndex = hosting.keysIndex();
       replica.shard = from;
     }
     return higher ? previous : null;
@@ -56,6 +58,10 @@ final class ReplicaMap {
    * @param excludedSites a bit for each site
    */
   @Nullable ShardLink choose(int partition, boolean needsOwner, int excludedSites) {
+    if (!needsOwner && nearest(partition, Readiness.SERVING, excludedSites) == null) {
+      ShardLink latest = withLatestKeys(partition, excludedSites);
+      return latest != null ? latest : lastResort(partition, excludedSites);
+    }
     Readiness enoughAtHome = needsOwner ? Readiness.SERVING : Readiness.ISOLATED;
     ShardLink home = offer(partition, homeSite, enoughAtHome, excludedSites);
     // A node cannot tell its own late links from a split, in which it serves old keys. We can.
@@ -63,9 +69,20 @@ final class ReplicaMap {
       return home;
     }
     ShardLink serving = nearest(partition, Readiness.SERVING, excludedSites);
-    ShardLink any =
-        serving != null ? serving : nearest(partition, Readiness.ISOLATED, excludedSites);
-    return any != null || needsOwner ? any : lastResort(partition, excludedSites);
+    return serving != null ? serving : nearest(partition, Readiness.ISOLATED, excludedSites);
+  }
+
+  /** The nearest isolated replica, unless another has a change of keys that it lacks. */
+  private @Nullable ShardLink withLatestKeys(int partition, int excludedSites) {
+    ShardLink best = nearest(partition, Readiness.ISOLATED, excludedSites);
+    for (int site = 0; site < SITES && best != null; site++) {
+      ShardLink other = offer(partition, site, Readiness.ISOLATED, excludedSites);
+      if (other != null
+          && at(partition, site).keysIndex > at(partition, best.link.peer().site()).keysIndex) {
+        best = other;
+      }
+    }
+    return best;
   }
 
   /** In a split, a short stall of the site's own network must delay AIRs and not fail them. */

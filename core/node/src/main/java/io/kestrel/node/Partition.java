@@ -86,7 +86,7 @@ final class Partition implements Checkpoints.Subject {
     move =
         new Move(
             id, shard, replica, log, lane, () -> procedures.isIdle() && deliveries.isSettled());
-    announced = new ToShard.Hosting(id, 0, Readiness.RECOVERING, 0, 0);
+    announced = new ToShard.Hosting(id, 0, Readiness.RECOVERING, 0, 0, 0);
   }
 
   void start(boolean vouched) {
@@ -296,7 +296,9 @@ final class Partition implements Checkpoints.Subject {
     boolean ownerServes = owned && !log.isOwner() && shard.neighbours.servesAt(replica.owner(), id);
     keys.tick(
         inTouch && !isApart(),
-        ownerServes || (!log.wasEverCurrent() && shard.neighbours.anotherSiteServes(id)));
+        ownerServes
+            || (!log.wasEverCurrent() && shard.neighbours.anotherSiteServes(id))
+            || shard.neighbours.anotherSiteHasKeysAfter(id, log.state().keysIndex()));
   }
 
   /** A change of owner takes several flushes in a row, which a slow disk makes too long. */
@@ -389,7 +391,12 @@ final class Partition implements Checkpoints.Subject {
 
   private ToShard.Hosting hosting() {
     return new ToShard.Hosting(
-        id, replica.generation(), readiness(), replica.suspendedSites(), replica.waiver());
+        id,
+        replica.generation(),
+        readiness(),
+        replica.suspendedSites(),
+        replica.waiver(),
+        keys.shownIndex());
   }
 
   private void announce(ToShard.Hosting hosting) {

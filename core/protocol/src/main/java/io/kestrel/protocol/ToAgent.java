@@ -29,16 +29,23 @@ public sealed interface ToAgent extends Encodable {
    * one site, only that with the highest generation ever seen may be used.
    *
    * @param cutOff it hears no other site, so its keys may have been replaced
+   * @param keysIndex the last change of keys that it has applied
    */
-  record Hosting(int partition, long generation, Readiness readiness, boolean cutOff)
+  record Hosting(
+      int partition, long generation, Readiness readiness, boolean cutOff, long keysIndex)
       implements ToAgent {
     public Hosting(int partition, long generation, Readiness readiness) {
-      this(partition, generation, readiness, false);
+      this(partition, generation, readiness, false, 0);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(2).putShort(partition).putLong(generation).putEnum(readiness).putBoolean(cutOff);
+      out.putByte(2)
+          .putShort(partition)
+          .putLong(generation)
+          .putEnum(readiness)
+          .putBoolean(cutOff)
+          .putVarLong(keysIndex);
     }
   }
 
@@ -100,7 +107,12 @@ public sealed interface ToAgent extends Encodable {
     return switch (tag) {
       case 1 -> new Heartbeat(in.getLong(), in.getBoolean(), in.getLong());
       case 2 ->
-          new Hosting(in.getShort(), in.getLong(), in.getEnum(Readiness.values()), in.getBoolean());
+          new Hosting(
+              in.getShort(),
+              in.getLong(),
+              in.getEnum(Readiness.values()),
+              in.getBoolean(),
+              in.getVarLong());
       case 3 -> new Reply(in.getLong(), Answer.decode(in));
       case 4 ->
           new Deliver(

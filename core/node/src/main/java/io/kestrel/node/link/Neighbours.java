@@ -240,6 +240,12 @@ public final class Neighbours {
     return runsAt(otherSite(1), partition) || runsAt(otherSite(2), partition);
   }
 
+  /** Whether a site that {@link #anotherSiteRuns runs} has applied a later change of keys. */
+  public boolean anotherSiteHasKeysAfter(int partition, long index) {
+    return keysIndexAt(otherSite(1), partition) > index
+        || keysIndexAt(otherSite(2), partition) > index;
+  }
+
   /** The shard that hosts a partition at a site, which for our own site is never this one. */
   public @Nullable Neighbour host(int site, int partition) {
     return hosts[site * partitions + partition];
@@ -329,6 +335,12 @@ public final class Neighbours {
     return hosting != null
         && hosting.readiness().compareTo(Readiness.ISOLATED) >= 0
         && isGood(host);
+  }
+
+  private long keysIndexAt(int site, int partition) {
+    Neighbour host = host(site, partition);
+    ToShard.Hosting hosting = host == null ? null : host.hosted[partition];
+    return hosting != null && runsAt(site, partition) ? hosting.keysIndex() : 0;
   }
 
   private boolean hasSuspendedUs(int site, int partition) {

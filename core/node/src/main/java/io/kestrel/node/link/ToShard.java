@@ -51,12 +51,18 @@ public sealed interface ToShard extends Encodable {
    *
    * @param suspendedSites a bit for the site that the replica knows to be suspended
    * @param waiver rises with each waiver that it knows of
+   * @param keysIndex the last change of keys that it has applied
    */
   record Hosting(
-      int partition, long generation, Readiness readiness, int suspendedSites, long waiver)
+      int partition,
+      long generation,
+      Readiness readiness,
+      int suspendedSites,
+      long waiver,
+      long keysIndex)
       implements ToShard {
     public ToAgent forAgents(boolean cutOff) {
-      return new ToAgent.Hosting(partition, generation, readiness, cutOff);
+      return new ToAgent.Hosting(partition, generation, readiness, cutOff, keysIndex);
     }
 
     @Override
@@ -66,7 +72,8 @@ public sealed interface ToShard extends Encodable {
           .putLong(generation)
           .putEnum(readiness)
           .putByte(suspendedSites)
-          .putVarLong(waiver);
+          .putVarLong(waiver)
+          .putVarLong(keysIndex);
     }
   }
 
@@ -185,6 +192,7 @@ public sealed interface ToShard extends Encodable {
               in.getLong(),
               in.getEnum(Readiness.values()),
               in.getByte(),
+              in.getVarLong(),
               in.getVarLong());
       case 4 -> new Dropped(in.getShort());
       case 5 -> new Listed();

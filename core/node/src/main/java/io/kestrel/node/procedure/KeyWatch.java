@@ -28,6 +28,8 @@ public final class KeyWatch {
 
   private boolean inTouch;
   private boolean betterSiteServes;
+  private long shownIndex;
+  private long shownNanos;
 
   public KeyWatch(Context context, PartitionLog log) {
     this.context = context;
@@ -39,7 +41,7 @@ public final class KeyWatch {
    * Keeps the lease.
    *
    * @param nowInTouch whether another site is heard
-   * @param knowsBetterSite whether another site is heard and serves, and surely has later keys
+   * @param knowsBetterSite whether another site is heard, authenticates, and surely has later keys
    */
   public void tick(boolean nowInTouch, boolean knowsBetterSite) {
     if (wasPaused()) {
@@ -48,11 +50,24 @@ public final class KeyWatch {
     if (!inTouch) {
       inTouchSinceNanos = context.nowNanos();
     }
+    long keysIndex = log.state().keysIndex();
+    if (!ticked || (keysIndex != shownIndex && context.nanosSince(shownNanos) >= leaseNanos / 3)) {
+      shownIndex = keysIndex;
+      shownNanos = context.nowNanos();
+    }
     ticked = true;
     tickNanos = context.nowNanos();
     inTouch = nowInTouch;
     betterSiteServes = knowsBetterSite;
     log.keepCurrent(leaseNanos / 3);
+  }
+
+  /**
+   * The last change of keys to announce. It moves seldom, which bounds the messages of a bulk
+   * change, but well within the lease that such a change waits for a site that lacks it.
+   */
+  public long shownIndex() {
+    return shownIndex;
   }
 
   /** A site that has asked in vain must still authenticate, unless it knows of a better one. */

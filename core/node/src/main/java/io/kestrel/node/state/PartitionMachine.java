@@ -69,6 +69,11 @@ public final class PartitionMachine implements StateMachine<Answer> {
     timeline.learn(horizons, command);
     Answer result = execute(index, horizons, command);
     state.notices.endEntry(index, horizons);
+    if (command instanceof Command.Call call
+        && horizons.format6()
+        && mayEndKeys(call.request(), result)) {
+      state.keysIndex = index;
+    }
     return result;
   }
 
@@ -140,6 +145,14 @@ public final class PartitionMachine implements StateMachine<Answer> {
         fresh.close();
       }
     };
+  }
+
+  private static boolean mayEndKeys(Request.Change request, Answer result) {
+    return request instanceof Provision.Put put
+        ? put.subscriber().keys().length > 0
+            && result instanceof Answer.Stored stored
+            && !stored.created()
+        : request instanceof Provision.Delete && result instanceof Answer.Done;
   }
 
   /** A link survives a malformed message. A replica must not go on past an entry it cannot read. */

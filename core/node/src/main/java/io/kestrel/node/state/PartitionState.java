@@ -42,6 +42,7 @@ public final class PartitionState {
   int provisioned;
   int drainedSites;
   int movingSite = NO_SITE;
+  long keysIndex;
 
   PartitionState(Commons commons, OwedNotices.Listener listener) {
     subscribers = new SubscriberTable(commons.memory);
@@ -64,6 +65,11 @@ public final class PartitionState {
   /** The site that may move its replica to another node, or {@link #NO_SITE}. */
   public int movingSite() {
     return movingSite;
+  }
+
+  /** The last entry that deleted a subscriber or wrote keys over a stored one's, or 0. */
+  public long keysIndex() {
+    return keysIndex;
   }
 
   public boolean isSweeping() {

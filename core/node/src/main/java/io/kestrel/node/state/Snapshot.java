@@ -35,7 +35,8 @@ final class Snapshot implements StateMachine.Source {
     UNLOCATED_SCOPE,
     FORMER_HSSES,
     AWAITED_NUMBERS,
-    CLOSED_PROFILES
+    CLOSED_PROFILES,
+    KEYS_INDEX
   }
 
   private final ArrayDeque<Encodable> others = new ArrayDeque<>();
@@ -67,6 +68,7 @@ final class Snapshot implements StateMachine.Source {
     others.add(out -> out.putRaw(recoveries.array(), 0, recoveries.size()));
     long forgottenIndex = state.notices.forgottenIndex;
     others.add(out -> out.putEnum(Kind.FORGOTTEN).putLong(forgottenIndex));
+    addNow(Kind.KEYS_INDEX, out -> out.putLong(state.keysIndex));
     addNow(Kind.UNLOCATED, state.unlocated::save);
     Encodable requests = state.registrations.applied.earlier.saved();
     Encodable denied = state.registrations.denied.saved();
@@ -109,6 +111,7 @@ final class Snapshot implements StateMachine.Source {
       }
       case UNLOCATED_SCOPE -> state.unlocated.loadScope(in);
       case CLOSED_PROFILES -> state.profiles.loadClosed(in);
+      case KEYS_INDEX -> state.keysIndex = in.getLong();
       case SWEEP_ENDS -> state.profiles.loadEnds(in);
       case FORMER_HSSES -> state.formerHsses.load(in);
       case AWAITED_NUMBERS ->

@@ -106,7 +106,7 @@ class NeighboursTest {
           public void close() {}
         };
     neighbours.onOpen(link);
-    var hosting = new ToShard.Hosting(0, generation, Readiness.RECOVERING, 0, 0);
+    var hosting = new ToShard.Hosting(0, generation, Readiness.RECOVERING, 0, 0, 0);
     neighbours.read(neighbours.at(link), new Decoder(Encoder.bytesOf(hosting)));
     return peer;
   }

@@ -10,7 +10,8 @@ import io.kestrel.check.Sims;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Once new keys are acknowledged, a site that can reach the others never uses the old ones. */
 class SimSwapTrapsTest {
@@ -60,6 +61,21 @@ class SimSwapTrapsTest {
   }
 
   @Test
+  void soDoesALateOneWithoutWhichThereIsNoOwner() {
+    swap(
+        s -> s.node(C).kill(),
+        s -> {
+          s.node(B).kill();
+          s.run(3000);
+          s.node(C).start();
+          for (int milli = 0; milli < 1000; milli++) {
+            stallNodeLinks(s);
+            s.run(1);
+          }
+        });
+  }
+
+  @Test
   void aSiteWhoseDiskLagsSendsTheAirOn() {
     swap(s -> s.node(C).setSlow(1_000_000_000), _ -> {});
   }
@@ -80,10 +96,6 @@ class SimSwapTrapsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "neither of the two serves: journal/bug-suspended-site-uses-old-keys.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("the deleted SIM's vectors")
   void aSuspendedSiteLeavesTheAirToTheOneSurvivor() {
     tell(
         1,
@@ -100,6 +112,39 @@ class SimSwapTrapsTest {
           s.run(4000);
           assertThat(card.fetch(C, 1)).as("the deleted SIM's vectors").isEmpty();
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesAFullDiskWhetherOrNotTheSurvivorRestarts(boolean restarts) {
+    swapBesideAFullDisk(s -> {
+      s.node(B).kill();
+      if (restarts) {
+        s.node(A).restart();
+        s.run(1000);
+      }
+    });
+  }
+
+  @Test
+  void andOneWhoseOnlyLinkLeadsToAnotherFullDisk() {
+    swapBesideAFullDisk(s -> {
+      s.node(A).setFull(true);
+      s.network.cut(B, C);
+      s.run(2000); // Until then A leaves AIRs to B, and they fail.
+    });
+  }
+
+  @Test
+  void twoSitesWithNoOwnerAndTheSameKeysEachAuthenticate() {
+    tell(s -> {
+      s.node(C).setFull(true);
+      s.succeed(s.first.register(Story.ALICE, A));
+      s.node(B).kill();
+      s.run(3000);
+      List.of(A, C).forEach(s::seqFrom);
+      s.node(C).setFull(false);
+    });
   }
 
   @Test
@@ -133,6 +178,23 @@ class SimSwapTrapsTest {
       Card card = new Card(s, 2).put(0);
       assertThat(s.world.nowNanos() - before).isLessThan(400_000_000);
       assertThat(card.fetch(B, 1)).isNotEmpty().doesNotContain(Sims.FORGED);
+      card.delete();
+    });
+  }
+
+  /** C misses the swap, and a fault then leaves the partition with no owner. */
+  private static void swapBesideAFullDisk(Consumer<Story> fault) {
+    tell(s -> {
+      new Card(s, 1).put(0).attach(C);
+      s.node(C).setFull(true);
+      s.run(500);
+      Card card = new Card(s, 2).put(0);
+      fault.accept(s);
+      for (int air = 0; air < 30; air++) {
+        assertThat(card.fetch(C, 1)).as("AIR %d", air).isNotEmpty().doesNotContain(Sims.FORGED);
+        s.run(50);
+      }
+      s.cluster.nodes().forEach(node -> node.setFull(false));
       card.delete();
     });
   }
