@@ -184,7 +184,11 @@ final class Move {
    * that would be taken for a second process.
    */
   private void confirmOnceAlone() {
-    boolean alone = mayBeReleased && shard.placement.isOnNoSibling(partition);
+    // Not while the move is on: a release that is on its way names the present generation.
+    boolean alone =
+        mayBeReleased
+            && shard.placement.isHere(partition)
+            && shard.placement.isOnNoSibling(partition);
     if (alone && !wasAlone) {
       replica.confirmGeneration();
     }

@@ -207,6 +207,23 @@ class SickTargetTest {
         });
   }
 
+  @Test
+  void aReleaseThatIsSlowToArriveStillHolds() {
+    tell(
+        2,
+        Tuning.DEFAULT,
+        s -> {
+          NodeHost old = s.node(C);
+          NodeHost target = siblingOf(s, old);
+          beginRemoval(s, old);
+          s.world.runUntil(() -> readiness(old).equals(List.of(Readiness.GONE)), 5000 * MS);
+          s.stall(old, target);
+          s.run(1000);
+          s.heal();
+          assertThat(s.cluster.total("replicas_dropped_total")).isEqualTo(1);
+        });
+  }
+
   private static void failAfterRelease(Story s, NodeHost old, NodeHost target, Failure failure) {
     s.succeed(s.first.register(ALICE, C));
     beginRemoval(s, old);
