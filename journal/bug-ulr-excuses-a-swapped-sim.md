@@ -11,7 +11,8 @@ Its mark shared a field with the index of the last ULA, so a cancel that followe
 `hss subscriber cancel` of a registered phone does not set it, since the same SIM may attach again.
 
 **What failed.** A waiting ULR had the CLR sent once. At seed 1762 an MME that throttles a tenth of our requests refused that, and the new SIM got 3004. Now the ULR has it repeated, at most every 0.1 s, for as long as it waits.
+Those repeats then ran the back-off up, and on real processes a CLR had not come 30 s after its MME had recovered. So such a cancel rests for 8 s at most.
 
 **Cost.** The new SIM's ULR waits for the CLA also on the CLR's own connection. At an MME that accepts no CLR it gets 3004, until `hss forget`.
 
-**Test.** `InsistentCancelTest.whenTheSimWasRegisteredThere`, `whenThatMmeHadYetToHearThatTheSimHadLeft` and `theAnswerToAnEarlierUpdateIsNoAnswerToIt`; `RevokedSimTest.aUlrOutlastsAFewRefusals`.
+**Test.** `InsistentCancelTest.whenTheSimWasRegisteredThere`, `whenThatMmeHadYetToHearThatTheSimHadLeft` and `theAnswerToAnEarlierUpdateIsNoAnswerToIt`; `RevokedSimTest.aUlrOutlastsAFewRefusals` and `theRefusalsThatItsUlrsCauseDoNotPutTheCancelOff`.

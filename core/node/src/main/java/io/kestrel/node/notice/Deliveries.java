@@ -38,6 +38,9 @@ public final class Deliveries implements OwedNotices.Listener {
   /** The bit of a notice's name which says that it has had that rest. */
   private static final long DEFERRED = 1;
 
+  /** Waiting ULRs run a revocation's failures up, so only so many count: a rest of 8 s. */
+  private static final int INSISTENT_FAILURES = 7;
+
   private static final int ATTEMPTS_PER_ROUTE = 4;
   private static final long REFRESH_NANOS = 500_000_000;
 
@@ -147,7 +150,9 @@ public final class Deliveries implements OwedNotices.Listener {
       return;
     }
     NoticeTable table = table();
-    int failures = table.failures(row);
+    int failures =
+        Math.min(
+            table.failures(row), table.isInsistent(row) ? INSISTENT_FAILURES : Integer.MAX_VALUE);
     if (!last.endsDebt()) {
       // One silence uses a route up. But the next copy is to take the way of a ULR that waited.
       int wear = table.wear(row) + (last == CopyOutcome.UNANSWERED ? ATTEMPTS_PER_ROUTE : 1);

@@ -185,7 +185,7 @@ public final class NoticeTable {
     rows.putLong(row, CARRIER, carrier);
   }
 
-  boolean isInsistent(int row) {
+  public boolean isInsistent(int row) {
     return (rows.getShort(row, KIND) & INSISTENT) != 0;
   }
 

@@ -25,6 +25,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No phone is left absent that can be reached, and no centre is left waiting for it. */
 class MessageWaitingTest {
@@ -172,6 +173,18 @@ class MessageWaitingTest {
     phone.acceptNotices();
     phone.register(FIRST);
     assertThat(alerted()).containsExactly(CENTRE.host());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-forgotten-centre-still-waits.md",
+      withExceptions = AssertionError.class)
+  void aCentreThatIsForgottenWaitsNoLonger() {
+    phone.report(CENTRE, ABSENT);
+    phone.report(TWIN, ABSENT);
+    phone.call(new Maintenance.Forget(0, CENTRE.host().key()));
+    phone.register(FIRST);
+    assertThat(alerted()).containsExactly(TWIN.host());
   }
 
   @Test

@@ -32,6 +32,18 @@ class RevokedSimTest {
   }
 
   @Test
+  void theRefusalsThatItsUlrsCauseDoNotPutTheCancelOff() {
+    swap((s, _) -> {
+      for (int i = 0; i < 5; i++) {
+        s.assertFails(register(s.first));
+      }
+      Unchecked.answerFor(s.first, Card.INDEX, Result.SUCCESS);
+      s.run(10_000);
+      assertThat(s.cluster.isSettled()).isTrue();
+    });
+  }
+
+  @Test
   void aUlrOutlastsAFewRefusals() {
     swap((s, _) -> {
       s.run(20_000); // The cancel now rests for long.
