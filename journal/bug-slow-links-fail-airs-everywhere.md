@@ -18,6 +18,11 @@ if the other two have one. A link over 1.26 s leaves a call no time, and counts 
 
 **What failed.** At first the agent's limit was a whole call. An AIR then failed at a round trip just below that.
 
+An independent tester then slowed all three links together, and every ULR failed. A site told the others that its link was quick until it counted as late, so for a moment each owner took itself for the slow one and
+handed over. No new term lasts above a round trip of 0.4 s. A link is now called quick only while its last round trip was under 0.28 s.
+
+**What is left.** If an owner is lost while every link is that slow, no other lasts until one is quicker. That is older than this fix, and has no test.
+
 **Cost.** About 13 bytes in each heartbeat between shards, and 8 in each to an agent.
 
 **Test.** `SlowLinkTest`.

@@ -46,7 +46,7 @@ public final class Contact {
       lateSinceNanos = clock.nanos();
     }
     roundTripNanos = stampNanos() - stampNanos;
-    if (roundTripNanos < timings.lateNanos() - 2 * timings.roundTripNanos()) {
+    if (wasEchoQuick()) {
       late = false;
     } else if (clock.nanos() - lateSinceNanos >= timings.lateNanos()) {
       late = true;
@@ -71,6 +71,15 @@ public final class Contact {
   /** Whether messages come, but for some time have taken far too long. */
   public boolean isLate() {
     return late && isHeard();
+  }
+
+  /** Whether it is good, and far from late. This ends at once, before any link counts as late. */
+  public boolean isQuick() {
+    return isGood() && wasEchoQuick();
+  }
+
+  private boolean wasEchoQuick() {
+    return roundTripNanos < timings.lateNanos() - 2 * timings.roundTripNanos();
   }
 
   private long silenceNanos() {

@@ -118,7 +118,7 @@ public final class Neighbours {
     }
     int nearSites = 0;
     for (Neighbour neighbour : neighbours.values()) {
-      nearSites |= isNear(neighbour) ? 1 << neighbour.endpoint().site() : 0;
+      nearSites |= neighbour.contact.isQuick() ? 1 << neighbour.endpoint().site() : 0;
     }
     for (Neighbour neighbour : neighbours.values()) {
       if (neighbour.partner

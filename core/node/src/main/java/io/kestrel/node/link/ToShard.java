@@ -18,7 +18,7 @@ public sealed interface ToShard extends Encodable {
   /**
    * The pulse of a link.
    *
-   * @param nearSites a bit for each site to which the sender has a good link that is not late
+   * @param nearSites a bit for each site to which the sender has a quick link
    * @param echoNanos the last stamp that the sender got on this link, or 0
    */
   record Heartbeat(

@@ -44,6 +44,25 @@ class SlowLinkTest {
     });
   }
 
+  /** No new term would last, since its owner would hear no follower in time. */
+  @ParameterizedTest
+  @ValueSource(ints = {190, 220, 270, 450})
+  void linksThatAllTurnSlowMoveNothing(int millis) {
+    for (int steps : List.of(10, 20, 80)) {
+      tell(s -> {
+        long term = s.replica(B).term();
+        for (int step = 1; step <= steps; step++) {
+          setEveryDelay(s, millis * step / steps);
+          s.run(100);
+        }
+        s.run(3000);
+        s.succeed(s.first.register(ALICE, B));
+        assertThat(s.replica(B).term()).isEqualTo(term);
+        setEveryDelay(s, 0);
+      });
+    }
+  }
+
   @Test
   void theOnlyLinkIsStillUsed() {
     tell(s -> {
@@ -73,6 +92,12 @@ class SlowLinkTest {
       s.run(50);
     }
     s.run(3000);
+  }
+
+  private static void setEveryDelay(Story s, int millis) {
+    setDelay(s, List.of(B, C), millis);
+    s.network.setQueue(B, C, millis * MS);
+    s.network.setQueue(C, B, millis * MS);
   }
 
   private static void setDelay(Story s, List<Integer> towards, int millis) {
