@@ -61,13 +61,16 @@ public final class ResetCommand extends EveryAgentCommand {
                 .map(prefix -> "&prefix=" + URLEncoder.encode(prefix, UTF_8))
                 .collect(Collectors.joining());
     List<ResetScope> scopes = ask("GET", path, ResetScope.class);
+    if (scopes.isEmpty()) {
+      return;
+    }
     requireSameRoutes(scopes);
     Set<String> unasked = new TreeSet<>();
     scopes.forEach(scope -> unasked.addAll(scope.agents()));
     scopes.forEach(scope -> unasked.remove(scope.agent()));
     // An agent that was not asked may have taken the route out, and be registering phones here.
-    boolean agreed = unasked.isEmpty() && !scopes.isEmpty();
-    report(ask("POST", path + "&release=" + agreed, ResetResult.class));
+
+    report(ask("POST", path + "&release=" + unasked.isEmpty(), ResetResult.class));
     if (!unasked.isEmpty()) {
       warn(
           "The Reset is not complete without the agents in "

@@ -47,8 +47,7 @@ public final class AgentRoutes {
         new ResetScope(
             roster.self(),
             roster.agents(),
-            routedRanges().stream()
-                .filter(range -> named.stream().anyMatch(range::overlaps))
+            routedAmong(named).stream()
                 .map(range -> Digits.unpack(range.first()) + " to " + Digits.unpack(range.last()))
                 .sorted()
                 .toList()));
@@ -74,7 +73,7 @@ public final class AgentRoutes {
             named,
             routedRanges());
         if (release) {
-          cancels.release(named, routedRanges());
+          cancels.release(named, routedAmong(named));
         }
       } catch (ApiException e) {
         throw new ApiException(e.status(), "the RSRs were sent, but " + e.reason());
@@ -95,6 +94,13 @@ public final class AgentRoutes {
 
   private static List<ImsiRange> rangesOf(List<String> prefixes) {
     return prefixes.stream().map(each -> ImsiRange.of(each, each)).toList();
+  }
+
+  /** The routes on which the agents of a Reset must agree. */
+  private List<ImsiRange> routedAmong(List<ImsiRange> named) {
+    return routedRanges().stream()
+        .filter(range -> named.stream().anyMatch(range::overlaps))
+        .toList();
   }
 
   private List<ImsiRange> routedRanges() {

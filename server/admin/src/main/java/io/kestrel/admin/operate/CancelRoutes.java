@@ -62,7 +62,7 @@ public final class CancelRoutes {
 
   /** Each partition reads all its rows for this, so they take turns. */
   void release(List<ImsiRange> named, List<ImsiRange> routed) {
-    if (named.stream().noneMatch(one -> routed.stream().anyMatch(one::overlaps))) {
+    if (routed.isEmpty()) {
       return;
     }
     for (int partition = 0; partition < cluster.topology().partitions(); partition++) {
