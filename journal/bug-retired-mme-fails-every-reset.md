@@ -11,4 +11,8 @@
 **Left.** The list is each agent's own, so the command is needed at each that the MME used. It is not kept by range, so a Reset also names an
 absent MME that had phones only of another routed range. That errs towards exit 1.
 
+**The nodes' list had the same fault,** as an independent tester of Diameter peers then showed. They listed every MME that a row names, and a phone that never attaches again names its last
+for good. So each Reset failed, and listed the MME again for cancels. Each partition now remembers a forgotten MME until that registers a phone in it (`RetiredMmes`). Leaving out purged rows
+would not have been enough, since an MME that dies purges nothing. `RetiredMmesTest` failed before that.
+
 **Test.** `MigrationTest.aResetNeedNotReachAnMmeThatIsForgotten`, which uses a new call and so cannot run on the old code.

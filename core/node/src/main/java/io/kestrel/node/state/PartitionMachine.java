@@ -178,6 +178,9 @@ public final class PartitionMachine implements StateMachine<Answer> {
           apply(index, horizons.ofRetransmission(), site, copy.original());
       case Maintenance.Forget forget -> {
         state.unlocated.forget(forget.hostKey());
+        if (horizons.format6()) {
+          state.retiredMmes.add(forget.hostKey(), state.records.namedMmes());
+        }
         yield new Answer.Forgotten(state.notices.forget(forget.hostKey(), horizons));
       }
       case Maintenance.Cancel cancel -> state.provisioner.cancel(index, horizons, cancel);

@@ -28,6 +28,7 @@ public final class PartitionState {
   final Stamps stamps = new Stamps();
   final Provisioner provisioner = new Provisioner(this);
   final FormerHsses formerHsses = new FormerHsses();
+  final RetiredMmes retiredMmes = new RetiredMmes();
   final Unlocated unlocated = new Unlocated(this);
   final SmsRegistrations smsRegistrations = new SmsRegistrations(this);
   final Profiles profiles;

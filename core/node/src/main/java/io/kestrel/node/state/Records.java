@@ -110,10 +110,13 @@ public final class Records {
   }
 
   public Answer.Mmes mmes() {
+    Stream<Host> serving = namedMmes().filter(mme -> !state.retiredMmes.has(mme));
     return new Answer.Mmes(
-        Stream.concat(state.mmes.held().map(ServingNode::host), state.unlocated.mmes().stream())
-            .distinct()
-            .toList());
+        Stream.concat(serving, state.unlocated.mmes().stream()).distinct().toList());
+  }
+
+  Stream<Host> namedMmes() {
+    return state.mmes.held().map(ServingNode::host);
   }
 
   int version(long imsi) {

@@ -156,6 +156,7 @@ public final class Registrations {
     if (horizons.format6()) {
       table.setTraits(row, request.ignoresBars());
       state.notices.onRenewed(request.imsi(), host.key());
+      state.retiredMmes.onRegistration(host);
     }
     if (!smsDenied && offered) {
       state.messageWaiting.onReturned(row, horizons, false);

@@ -36,7 +36,8 @@ final class Snapshot implements StateMachine.Source {
     FORMER_HSSES,
     AWAITED_NUMBERS,
     CLOSED_PROFILES,
-    KEYS_INDEX
+    KEYS_INDEX,
+    RETIRED_MMES
   }
 
   private final ArrayDeque<Encodable> others = new ArrayDeque<>();
@@ -75,6 +76,7 @@ final class Snapshot implements StateMachine.Source {
     others.add(out -> out.putEnum(Kind.REQUESTS).put(requests).put(denied));
     addNow(Kind.UNLOCATED_SCOPE, state.unlocated::saveScope);
     addNow(Kind.FORMER_HSSES, state.formerHsses::save);
+    addNow(Kind.RETIRED_MMES, state.retiredMmes::save);
     addNow(Kind.CLOSED_PROFILES, state.profiles::saveClosed);
     addNow(Kind.SWEEP_ENDS, state.profiles::saveEnds);
     addInChunks(Kind.AWAITED_NUMBERS, state.messageWaiting.awaitedNumbers.all());
@@ -110,6 +112,7 @@ final class Snapshot implements StateMachine.Source {
         state.registrations.denied.load(in);
       }
       case UNLOCATED_SCOPE -> state.unlocated.loadScope(in);
+      case RETIRED_MMES -> state.retiredMmes.load(in);
       case CLOSED_PROFILES -> state.profiles.loadClosed(in);
       case KEYS_INDEX -> state.keysIndex = in.getLong();
       case SWEEP_ENDS -> state.profiles.loadEnds(in);
