@@ -21,8 +21,11 @@ if the other two have one. A link over 1.26 s leaves a call no time, and counts 
 An independent tester then slowed all three links together, and every ULR failed. A site told the others that its link was quick until it counted as late, so for a moment each owner took itself for the slow one and
 handed over. No new term lasts above a round trip of 0.4 s. A link is now called quick only while its last round trip was under 0.28 s.
 
+The same tester rebuilt a site over one link of 3 MB/s, and that never ended. The transfer's own queue made the link late, its next chunks overtook through the third site, and it began again.
+Chunks now stay on the direct link for as long as messages pass on it.
+
 **What is left.** If an owner is lost while every link is that slow, no other lasts until one is quicker. That is older than this fix, and has no test.
 
 **Cost.** About 13 bytes in each heartbeat between shards, and 8 in each to an agent.
 
-**Test.** `SlowLinkTest`.
+**Tests.** `SlowLinkTest`, and `NeighboursTest.aTransferStaysOnALinkThatItHasMadeSlow`.

@@ -63,9 +63,14 @@ public final class Contact {
     return silenceNanos() < timings.suspectNanos();
   }
 
-  /** Whether messages pass both ways, in time for a call. */
+  /** Whether messages pass both ways, however slowly. */
+  public boolean isOpen() {
+    return hearsUs && isHeard();
+  }
+
+  /** Whether they do so in time for a call. */
   public boolean isGood() {
-    return hearsUs && isHeard() && roundTripNanos < timings.uselessNanos();
+    return isOpen() && roundTripNanos < timings.uselessNanos();
   }
 
   /** Whether messages come, but for some time have taken far too long. */

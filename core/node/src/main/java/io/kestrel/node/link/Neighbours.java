@@ -143,7 +143,10 @@ public final class Neighbours {
 
   public void send(int partition, Envelope envelope) {
     var message = new ToShard.Replication(partition, envelope);
-    Neighbour way = wayTo(envelope.to(), partition);
+    Neighbour way =
+        envelope.message() instanceof Message.Chunk
+            ? wayForChunks(envelope.to(), partition)
+            : wayTo(envelope.to(), partition);
     if (envelope.isAsk()) {
       targetsOf(message).forEach(target -> target.send(message));
     }
@@ -163,8 +166,7 @@ public final class Neighbours {
   }
 
   public boolean canStreamTo(int site, int partition) {
-    Neighbour way = wayTo(site, partition);
-    return way != null && way.link.isWritable();
+    return hasRoom(wayTo(site, partition)) && hasRoom(wayForChunks(site, partition));
   }
 
   /** Whether messages pass both ways between us and another site's replica. */
@@ -314,6 +316,16 @@ public final class Neighbours {
         .filter(one -> one.endpoint().site() == site)
         .filter(one -> one.generation(partition) == newest || one.generation(partition) == asker)
         .toList();
+  }
+
+  /** A transfer's own queue can make a link late, and it cannot survive a change of way. */
+  private @Nullable Neighbour wayForChunks(int site, int partition) {
+    Neighbour direct = host(site, partition);
+    return direct != null && direct.contact.isOpen() ? direct : wayTo(site, partition);
+  }
+
+  private static boolean hasRoom(@Nullable Neighbour way) {
+    return way != null && way.link.isWritable();
   }
 
   /** The direct link, or the third site while only that way works or is quick. */

@@ -13,6 +13,7 @@ import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Timings;
 import io.kestrel.raft.Envelope;
 import io.kestrel.raft.Message;
+import io.kestrel.raft.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -81,6 +82,24 @@ class NeighboursTest {
     }
     assertThat(asked).filteredOn(partner::equals).hasSize(30);
     assertThat(asked).filteredOn(other::equals).hasSize(10);
+  }
+
+  @Test
+  void aTransferStaysOnALinkThatItHasMadeSlow() {
+    Endpoint direct = host(1, 1, 7);
+    Endpoint third = host(2, 1, 7);
+    for (int pulse = 0; pulse < 100; pulse++) {
+      context.setTime(pulse * Timings.DEFAULT.pulseNanos());
+      for (Neighbour one : neighbours.all()) {
+        long echoNanos = one.endpoint().equals(direct) ? 0 : one.contact.stampNanos();
+        var beat = new ToShard.Heartbeat(true, true, true, 0b111, 0, echoNanos);
+        neighbours.read(one, new Decoder(Encoder.bytesOf(beat)));
+      }
+    }
+    var chunk = new Message.Chunk(1, 0, true, new Position(1, 1), -1, new Decoder(new byte[0]));
+    neighbours.send(0, new Envelope(0, 1, 1, 7, 1, chunk));
+    neighbours.send(0, new Envelope(0, 1, 1, 7, 1, new Message.Outdated()));
+    assertThat(asked).containsExactly(direct, third);
   }
 
   private Endpoint host(int site, int node, long generation) {
