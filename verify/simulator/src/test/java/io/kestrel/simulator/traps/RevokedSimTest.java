@@ -5,6 +5,7 @@ import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.tell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.check.Outcome;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
@@ -17,6 +18,7 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unlocated SIM is replaced. The first MME has it, and has refused its cancel so far. */
 class RevokedSimTest {
@@ -78,6 +80,22 @@ class RevokedSimTest {
       s.run(500);
       s.succeed(register(s.first)); // This can only be the new SIM, which has moved.
       assertRoutedTo(s.first, card);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-held-ulr-displaces-the-new-sim.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the new SIM's ULR].*but was: REFUSED")
+  void theNewSimMovesThereAtItsFirstAttempt() {
+    swap((s, card) -> {
+      s.succeed(register(s.second));
+      Unchecked.answerFor(s.first, Card.INDEX, Result.SUCCESS);
+      assertThat(card.fetchAs(host(s.first).key(), A, 1)).isNotEmpty();
+      assertThat(s.await(register(s.first)).outcome())
+          .as("the new SIM's ULR")
+          .isEqualTo(Outcome.SUCCESS);
     });
   }
 
