@@ -24,7 +24,8 @@ handed over. No new term lasts above a round trip of 0.4 s. A link is now called
 The same tester rebuilt a site over one link of 3 MB/s, and that never ended. The transfer's own queue made the link late, its next chunks overtook through the third site, and it began again.
 Chunks now stay on the direct link for as long as messages pass on it.
 
-**What is left.** If an owner is lost while every link is that slow, no other lasts until one is quicker. That is older than this fix, and has no test.
+**What is left.** If an owner is lost while every link is that slow, no other lasts until one is quicker. That is older than this fix, and no fix was tried. One is left to try: more time for a new owner's first answer.
+`SlowLinkTest.anOwnerIsReplacedWhileAllLinksAreSlow` is expected to fail.
 
 **Cost.** About 13 bytes in each heartbeat between shards, and 8 in each to an agent.
 

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The owner's links turn slow, too gradually ever to be silent. Delays are for each way. */
 class SlowLinkTest {
@@ -61,6 +62,26 @@ class SlowLinkTest {
         setEveryDelay(s, 0);
       });
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no new term lasts: journal/bug-slow-links-fail-airs-everywhere.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("a ULR after the owner's death")
+  void anOwnerIsReplacedWhileAllLinksAreSlow() {
+    tell(s -> {
+      for (int millis = 10; millis <= 270; millis += 10) {
+        setEveryDelay(s, millis);
+        s.run(100);
+      }
+      s.node(A).kill();
+      s.run(10_000);
+      assertThat(s.await(s.first.register(ALICE, B)).succeeded())
+          .as("a ULR after the owner's death")
+          .isTrue();
+      setEveryDelay(s, 0);
+    });
   }
 
   @Test
