@@ -12,7 +12,8 @@
 
 **Not chosen.** Refusing every such ULR is simpler, but fails a new SIM's first attach with no fault.
 
-**Cost.** A new SIM that moves to an MME which has yet to accept the cancel is refused once. A tester saw that in 12 of 273 such moves with no fault, and one simulated run in 4,000 failed its check of progress for it.
+**Cost.** A new SIM that moves to an MME which has yet to accept the cancel is refused once. A tester saw that in 12 of 273 such moves with no fault. Three of 8,000 simulated runs failed their check of progress for it,
+each after an operator had forgotten the live MME. That check now allows this one refusal, and demands that the next ULR succeeds.
 An AIR from that MME since the swap would hint at the new SIM. But the old SIM's AIR looks the same, and AIRs are not in the log, so that was not built. `theNewSimMovesThereAtItsFirstAttempt` is expected to fail.
 
 **Test.** `RevokedSimTest.itsUlrDoesNotDisplaceTheNewSim`, `theFailoverOfItsRefusedUlrDoesNotDisplaceTheNewSim` and `norDoesOneThatWasWaitingWhenThatRegistered`.

@@ -3,6 +3,7 @@ package io.kestrel.simulator;
 import static io.kestrel.codec.Endpoint.SITES;
 import static io.kestrel.simulator.world.World.MS;
 
+import io.kestrel.check.Outcome;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.SubscriberState;
@@ -140,13 +141,37 @@ final class Ending {
   /** Each customer can take texts again, which makes every alert due. */
   private void attachCustomers() {
     simulation.restoreCustomers(customers.restoreProfiles());
-    for (Step step : List.of(new Step.Register(0, Visit.USUAL), new Step.Ready(0, true))) {
-      List<Reply> replies =
-          customers.followed().stream()
-              .map(each -> customers.send(each, step, List.of(each % SITES), Mme.PATIENT_NANOS))
-              .toList();
-      replies.forEach(reply -> simulation.requireSuccess(step.toString(), reply));
+    Step attach = new Step.Register(0, Visit.USUAL);
+    List<Integer> all = customers.followed().stream().toList();
+    List<Reply> attaches = all.stream().map(each -> send(each, attach)).toList();
+    attaches.forEach(simulation::await);
+    for (int i = 0; i < all.size(); i++) {
+      Reply reply = attaches.get(i);
+      if (reply.outcome() == Outcome.REFUSED && hasOnlyNowHeardOfASwap(all.get(i))) {
+        cluster.tally().add("a new SIM is refused once", 1);
+        simulation.world().run(LINGER_NANOS);
+        reply = send(all.get(i), attach);
+      }
+      simulation.requireSuccess(attach.toString(), reply);
     }
+    Step ready = new Step.Ready(0, true);
+    all.stream()
+        .map(each -> send(each, ready))
+        .toList()
+        .forEach(reply -> simulation.requireSuccess(ready.toString(), reply));
+  }
+
+  private Reply send(int customer, Step step) {
+    return customers.send(customer, step, List.of(customer % SITES), Mme.PATIENT_NANOS);
+  }
+
+  /**
+   * An MME that the operator has forgotten, or never listed, is told of a swap when it next asks.
+   * Its ULR may be the old SIM's, so it must not take the place of another MME's.
+   */
+  private boolean hasOnlyNowHeardOfASwap(int customer) {
+    return clients.mmes().getFirst().belief(customer).wasCancelledSinceAsking()
+        && clients.mmes().stream().skip(1).anyMatch(mme -> mme.belief(customer).lastHeardSuccess());
   }
 
   /** A deletion drops the list of waiting centres. */

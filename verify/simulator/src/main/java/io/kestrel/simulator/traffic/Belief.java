@@ -62,6 +62,10 @@ public final class Belief {
     this.outwaited = outwaited;
   }
 
+  public boolean wasCancelledSinceAsking() {
+    return cancelledSinceAsking;
+  }
+
   public boolean mayBeOutOfOrder() {
     return anyOrder;
   }
@@ -160,7 +164,7 @@ public final class Belief {
   }
 
   /** Whether it would be due a cancel, were it not the registered MME. */
-  boolean lastHeardSuccess() {
+  public boolean lastHeardSuccess() {
     return uncancelled || lateSuccess;
   }
 
