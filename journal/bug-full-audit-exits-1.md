@@ -18,7 +18,7 @@ All 96 violations were read in the records. No log of a process was kept, so a c
 **The 4181s.** Seventy were for ten subscribers that the audit keeps deleting. Each had a deletion under way or done when the second site crashed, and the first answer after the waiver showed it gone.
 One was for a subscriber whose creation was acknowledged 26 ms before that crash, too late for the last site to hear of the commit. That site has no keys to use. Its only other answer, 5001, would be a guess, and makes a new SIM give up.
 
-The check now excuses just those: a 4181, after two sites have crashed, for a subscriber that may have been deleted before, or whose creation at another site was acknowledged in the last 0.1 s. Twelve doctored records hold its edges, and nine of them must fail.
+The check now excuses just those: a 4181, after two sites have crashed, for a subscriber that may have been deleted before, or whose creation at another site was acknowledged in the last 0.1 s. It ends 1 s after the waiver, or once the subscriber has been written again. Fifteen doctored records hold its edges, and eleven of them must fail.
 A planted bug made a node ask the owner before it served an often changed subscriber. In a lab's `waiver`, the check reported 21 refusals, and excused 69 others.
 
 **The vector.** The record shows only four other MMEs that site b served while it was held. A fifth had asked site c as a split healed, and got 4181 after 0.76 s. The INDs that b gave later fit its having served that AIR too.

@@ -490,6 +490,9 @@ class ChecksTest(unittest.TestCase):
             "loaded": (("crash",), "ab", d.NO_VECTOR, False),
             "its deletion was refused": ((*old, ("DELETE", 503, 0), "crash"), "ab", d.NO_VECTOR, False),
             "its deletion came too late": ((*old, "crash", ("DELETE", 0, 2)), "ab", d.NO_VECTOR, False),
+            "created after the crash": ((("DELETE", 200, 0), "crash", ("PUT", 201, 2)), "ab", d.NO_VECTOR, False),
+            "as the waiver ends": ((("DELETE", 200, 0), "crash", "waive"), "ab", d.NO_VECTOR, True),
+            "after the waiver": ((("DELETE", 200, 0), "crash", "waive", "wait", "wait"), "ab", d.NO_VECTOR, False),
             "two sites are left": ((*old, ("DELETE", 200, 0), "crash"), "a", d.NO_VECTOR, False),
             "another refusal": ((*old, ("DELETE", 200, 0), "crash"), "ab", d.BUSY, False),
         }
@@ -502,6 +505,8 @@ class ChecksTest(unittest.TestCase):
                             story.http(method, NEW, status, site)
                         case "wait":
                             story.time += 1
+                        case "waive":
+                            story.note("command", "c", "site waive a --confirm a", "works", 0, "")
                         case _:
                             now, crashes = story.time, dict.fromkeys(stopped, story.time)
                             story.note("fault", asdict(Fault("waiver", now, now + 9, stopped=stopped, crashes=crashes)))

@@ -157,7 +157,13 @@ def _may_be_unknown_at_the_last_site(history: History, call: Call | Http, fault:
     if len(set(fault.stopped)) != 2 or not fault.crashes or call.answered < max(fault.crashes.values()):
         return False
     left_alone = max(fault.crashes.values())
-    writes = [c for c in history.http if c.subscriber == call.index and c.sent < left_alone]
+    waivers = (c.time for c in history.commands if c.words.startswith("site waive") and c.status == 0)
+    if any(left_alone < time < call.sent - RESUME_SECONDS for time in waivers):
+        return False
+    own = [c for c in history.http if c.subscriber == call.index]
+    if any(c.method == "PUT" and c.status // 100 == 2 and left_alone < c.sent and c.answered < call.sent for c in own):
+        return False
+    writes = [c for c in own if c.sent < left_alone]
     stored = max((c for c in writes if c.method == "PUT" and c.status // 100 == 2), key=lambda c: c.sent, default=None)
     deletions = (c for c in writes if c.method == "DELETE" and (c.status // 100 == 2 or c.in_doubt))
     if any(stored is None or stored.sent < c.answered for c in deletions):
