@@ -77,7 +77,10 @@ class MigrationTest {
 
     rig.advance(2500 * MS);
     rig.deliver(2, mme, 400 * MS, new Notice.Cancel(false));
-    assertThat(mme.inbox).extracting(Message::command).contains(Command.CANCEL_LOCATION);
+    assertThat(mme.inbox)
+        .extracting(Message::command)
+        .filteredOn(command -> command != Command.DEVICE_WATCHDOG)
+        .containsExactly(Command.CANCEL_LOCATION);
   }
 
   @Test

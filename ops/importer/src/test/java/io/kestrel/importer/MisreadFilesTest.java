@@ -188,7 +188,8 @@ class MisreadFilesTest extends Reading {
       })
   void aFileThatWasJoinedOntoTheLastCardsLineStopsTheImport(String top) {
     String file = "imsi,ki,opc,puk\n$IMSI,$K,$OPC,12345678" + top + "\n001010000000002,$K,$OPC,1";
-    assertThatThrownBy(() -> read(Format.CSV, file)).hasMessageContaining("runs into");
+    assertThatThrownBy(() -> read(Format.CSV, file))
+        .hasMessageContaining("line %d runs into", top.startsWith("\n") ? 3 : 2);
   }
 
   @ParameterizedTest
@@ -241,6 +242,8 @@ class MisreadFilesTest extends Reading {
       strings = {
         "order #1042",
         "new IMSI and key",
+        "3 spare cards",
+        "not encrypted",
         "#1042 TK Maxx",
         "21st Avenue K4A 0A1",
         "3DES_CBC",

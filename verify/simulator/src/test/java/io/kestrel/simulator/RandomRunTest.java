@@ -39,12 +39,12 @@ class RandomRunTest {
 
   @Test
   void aDiskThatFillsWhileAnotherSiteIsCutOffFailsNoAir() {
-    assertThat(failuresOf(5085)).noneMatch(failure -> failure.contains("AUTHENTICATES_IN_SPLIT"));
+    assertThat(failuresOf(5085)).isEmpty();
   }
 
   @Test
   void aRejectedUpdateEndsNoLaterRegistration() {
-    assertThat(failuresOf(8506)).noneMatch(failure -> failure.contains("got e5550"));
+    assertThat(failuresOf(8506)).isEmpty();
   }
 
   @Test

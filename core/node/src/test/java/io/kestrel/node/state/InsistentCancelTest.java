@@ -99,6 +99,8 @@ class InsistentCancelTest {
     assertThat(ulr(FIRST)).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
     phones.answer(1, CopyOutcome.ACCEPTED);
     assertThat(phones.state().notices.needsCopy(imsi(1), FIRST.key())).isTrue();
+    assertThat(ulr(FIRST)).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
+    assertThat(phones.state().notices.hasCopyUpTo(Long.MAX_VALUE)).as("sent at once").isTrue();
     assertHeldBackUntilAnswered();
   }
 
