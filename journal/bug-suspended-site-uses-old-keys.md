@@ -18,7 +18,7 @@ Two replicas never defer to each other, since neither announces more than it has
 
 In code, the first version read the clock while the disk was replayed, before the shard had one. After half of the restarts it announced nothing, which the test with a restart caught.
 
-**Cost.** Until there is an owner, all that partition's AIRs go to the other site, and fail if it cannot answer them. With two full disks and the link to the third site down, it cannot for the first 1.5 s.
+**Cost.** Until there is an owner, all that partition's AIRs go to the other site, and fail if it cannot answer them. With two full disks and the link to the third site down, it cannot for the first 1.5 s: `andThatFromTheMomentOfTheCut` is expected to fail.
 During a bulk change of keys, a replica announces itself up to five times a second.
 
 **Tests.** `SimSwapTrapsTest.aSuspendedSiteLeavesTheAirToTheOneSurvivor` and the two after it failed before. `twoSitesWithNoOwnerAndTheSameKeysEachAuthenticate` is their control.

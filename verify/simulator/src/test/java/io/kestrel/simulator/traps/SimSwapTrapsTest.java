@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once new keys are acknowledged, a site that can reach the others never uses the old ones. */
 class SimSwapTrapsTest {
@@ -132,6 +133,18 @@ class SimSwapTrapsTest {
       s.node(A).setFull(true);
       s.network.cut(B, C);
       s.run(2000); // Until then A leaves AIRs to B, and they fail.
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-suspended-site-uses-old-keys.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[AIR \\d+].*not to be empty")
+  void andThatFromTheMomentOfTheCut() {
+    swapBesideAFullDisk(s -> {
+      s.node(A).setFull(true);
+      s.network.cut(B, C);
     });
   }
 
