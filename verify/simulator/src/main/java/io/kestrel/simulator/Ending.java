@@ -170,7 +170,8 @@ final class Ending {
    * Its ULR may be the old SIM's, so it must not take the place of another MME's.
    */
   private boolean hasOnlyNowHeardOfASwap(int customer) {
-    return clients.mmes().getFirst().belief(customer).wasCancelledSinceAsking()
+    return customers.mayHaveBeenRevoked(customer)
+        && clients.mmes().getFirst().belief(customer).wasCancelledSinceAsking()
         && clients.mmes().stream().skip(1).anyMatch(mme -> mme.belief(customer).lastHeardSuccess());
   }
 

@@ -15,10 +15,12 @@ import io.kestrel.simulator.model.Line;
 import io.kestrel.simulator.model.Step;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ public final class Customers {
   private final Cluster cluster;
   private final Clients clients;
   private final Map<Integer, Explanations> explanations = new LinkedHashMap<>();
+  private final Set<Integer> revoked = new HashSet<>();
 
   public Customers(World world, Cluster cluster, Clients clients) {
     this.world = world;
@@ -91,6 +94,11 @@ public final class Customers {
 
   public boolean isIdle() {
     return explanations.values().stream().allMatch(Explanations::isIdle);
+  }
+
+  /** Whether a deletion or a cancel by the operator can have taken effect. */
+  public boolean mayHaveBeenRevoked(int customer) {
+    return revoked.contains(customer);
   }
 
   public List<Reply> restoreProfiles() {
@@ -221,6 +229,10 @@ public final class Customers {
     reply.then(_ -> {
       world.trace(() ->
           "@%d subscriber=%d %s %s".formatted(call, customer, reply.outcome(), reply.summary()));
+      if ((step instanceof Step.Delete || step instanceof Step.Cancel)
+          && reply.outcome() != Outcome.REFUSED) {
+        revoked.add(customer);
+      }
       if (!explains(of(customer), call, step, reply)) {
         throw violation("SERVICE", customer, "got " + reply.summary() + " for " + step);
       }
