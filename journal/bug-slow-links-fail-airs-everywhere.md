@@ -27,6 +27,8 @@ Chunks now stay on the direct link for as long as messages pass on it.
 **What is left.** If an owner is lost while every link is that slow, no other lasts until one is quicker. That is older than this fix, and no fix was tried. One is left to try: more time for a new owner's first answer.
 `SlowLinkTest.anOwnerIsReplacedWhileAllLinksAreSlow` is expected to fail.
 
-**Cost.** About 13 bytes in each heartbeat between shards, and 8 in each to an agent.
+**Cost.** About 13 bytes in each heartbeat between shards, and 8 in each to an agent. Two cases are worse than before, as that tester found and a later run confirmed.
+A site whose round trips are 1.34 s counts as cut off, and fails the ULRs that it used to serve slowly. And if one link takes 0.46 s and the third site is then cut off, all ULRs fail, where a third did.
+The fix stays, since the old fault failed AIRs at two healthy sites.
 
 **Tests.** `SlowLinkTest`, and `NeighboursTest.aTransferStaysOnALinkThatItHasMadeSlow`.
