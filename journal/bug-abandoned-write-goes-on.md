@@ -37,3 +37,6 @@ It is also so while another client's plain close waits behind the rows of a chun
 **Cost.** One system call for each request, each bulk row and each write that reads. Up to 16 MiB of heap for each load. A caller that half-closes its connection after the request gets 503. The commands' loads take one more round trip, and ignore Java's proxy settings.
 
 **Test.** `AbandonedWritesTest`, whose cases failed without the fix, as did `ourOwnLoadThatIsClosedWithRowsUnsentLiftsNoLaterBar` without the reset. `CommandConnectionTest` has loads over TLS. Its `aWriteThatAProxyKeepsOpenLiftsNoLaterBar` and `aChunkedLoadThatIsClosedWithRowsUnsentLiftsNoLaterBar` are expected to fail.
+
+**The client that resets** is our own, where a library that can set `SO_LINGER` would be better. An independent tester found that it held a load's whole answer, which ran a heap of 128 MB out
+at 500,000 refused rows. It now reads the answer as that arrives (`AdminClientTest.aLoadsAnswerIsReadAsItArrives`).

@@ -8,8 +8,11 @@
 
 **Cause.** All partitions' calls start at once, and a link takes 1 MiB, which is 233 of them. The rest are busy, and there were four attempts. A repeat wrote the same partitions again.
 
-**Fix.** An attempt in which some calls get through no longer counts. The lease's term still ends a change after about 12 s, so a repeat writes only the copies that differ.
+**Fix.** An attempt in which some calls get through no longer counts. The lease's term still ends a change after about 12 s.
+
+**What was undone.** A repeat at first wrote only the copies that differed. A tester who read that saw that a copy which matches may have an earlier change in doubt behind it, which the skipped write
+would no longer supersede. That was not reproduced, but every copy is written again.
 
 **Cost.** A call to many partitions may take longer to give its 503, while some of them keep answering.
 
-**Test.** `LargeProfileTest` has a case for each half. Both failed without the fix.
+**Test.** `LargeProfileTest` has a case for each. The first failed without the fix.

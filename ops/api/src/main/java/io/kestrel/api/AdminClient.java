@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -173,9 +172,8 @@ public final class AdminClient implements AutoCloseable {
       throws IOException {
     post.connect(http.sslContext(), CONNECT_TIMEOUT);
     try {
-      ResettingPost.Response response = post.send(token, chunksOf(rows));
-      return read(
-          bodyOf(response.status(), new ByteArrayInputStream(response.body())), BulkResult.class);
+      return post.send(
+          token, chunksOf(rows), (status, body) -> read(bodyOf(status, body), BulkResult.class));
     } catch (IOException e) {
       throw unanswered(request, e);
     }

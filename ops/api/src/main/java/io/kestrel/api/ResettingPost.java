@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
-import java.io.ByteArrayOutputStream;
+import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -23,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.BiFunction;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
@@ -37,8 +38,6 @@ final class ResettingPost implements Closeable {
   private static final int FIRST_FINAL_STATUS = 200;
   private static final int MAX_LINE_BYTES = 8192;
   private static final int BUFFER_BYTES = 128 * 1024;
-
-  record Response(int status, byte[] body) {}
 
   private record Head(int status, Map<String, String> fields) {}
 
@@ -71,8 +70,9 @@ final class ResettingPost implements Closeable {
     }
   }
 
-  /** No chunk may be empty. */
-  Response send(String token, Iterator<byte[]> chunks) throws IOException {
+  /** No chunk may be empty. The reader gets the answer's status, and its body as that arrives. */
+  <T> T send(String token, Iterator<byte[]> chunks, BiFunction<Integer, InputStream, T> reader)
+      throws IOException {
     var in = new BufferedInputStream(socket.getInputStream());
     var out = new BufferedOutputStream(socket.getOutputStream(), BUFFER_BYTES);
     // A refusal could be lost once rows are on their way, so they wait (RFC 9110 10.1.1).
@@ -88,13 +88,13 @@ final class ResettingPost implements Closeable {
     out.flush();
     Head head = readHead(in);
     if (head.status != CONTINUE) {
-      return readAnswer(in, head);
+      return readAnswer(in, head, reader);
     }
     // A stopping agent answers without reading on, and TLS reads nothing after a failed write.
     var answer =
         new FutureTask<>(() -> {
           try (raw) {
-            return readAnswer(in, head);
+            return readAnswer(in, head, reader);
           }
         });
     Thread.startVirtualThread(answer);
@@ -109,6 +109,9 @@ final class ResettingPost implements Closeable {
     try {
       return answer.get();
     } catch (ExecutionException e) {
+      if (e.getCause() instanceof ApiException refusal) {
+        throw refusal;
+      }
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -116,12 +119,13 @@ final class ResettingPost implements Closeable {
     }
   }
 
-  private static Response readAnswer(InputStream in, Head first) throws IOException {
+  private static <T> T readAnswer(
+      InputStream in, Head first, BiFunction<Integer, InputStream, T> reader) throws IOException {
     Head head = first;
     while (head.status < FIRST_FINAL_STATUS) {
       head = readHead(in);
     }
-    return new Response(head.status, readBody(in, head.fields));
+    return reader.apply(head.status, bodyOf(in, head.fields));
   }
 
   /** Any thread may call this. */
@@ -153,17 +157,43 @@ final class ResettingPost implements Closeable {
     return new Head(status, fields);
   }
 
-  /** RFC 9112 6.3. */
-  private static byte[] readBody(InputStream in, Map<String, String> fields) throws IOException {
-    if (!fields.containsKey("transfer-encoding")) {
-      String length = fields.get("content-length");
-      return length == null ? in.readAllBytes() : in.readNBytes(number(length, 10));
+  /** RFC 9112 6.3. The agent gives a length only for a short body. */
+  private static InputStream bodyOf(InputStream in, Map<String, String> fields) throws IOException {
+    if (fields.containsKey("transfer-encoding")) {
+      return new Chunks(in);
     }
-    var body = new ByteArrayOutputStream();
-    for (int size; (size = number(readLine(in).split(";", 2)[0], 16)) > 0; readLine(in)) {
-      body.writeBytes(in.readNBytes(size));
+    String length = fields.get("content-length");
+    return length == null ? in : new ByteArrayInputStream(in.readNBytes(number(length, 10)));
+  }
+
+  private static final class Chunks extends InputStream {
+    private final InputStream in;
+    private int left = -1;
+    private boolean ended;
+
+    Chunks(InputStream in) {
+      this.in = in;
     }
-    return body.toByteArray();
+
+    @Override
+    public int read() throws IOException {
+      byte[] one = new byte[1];
+      return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+    }
+
+    @Override
+    public int read(byte[] bytes, int offset, int length) throws IOException {
+      if (left <= 0 && !ended) {
+        if (left == 0) {
+          readLine(in);
+        }
+        left = number(readLine(in).split(";", 2)[0], 16);
+        ended = left == 0;
+      }
+      int count = ended ? -1 : in.read(bytes, offset, Math.min(length, left));
+      left -= Math.max(count, 0);
+      return count;
+    }
   }
 
   private static String readLine(InputStream in) throws IOException {

@@ -60,6 +60,23 @@ class AdminClientTest {
     }
   }
 
+  /** An answer can name half a million rows, so it is not held whole. */
+  @Test
+  void aLoadsAnswerIsReadAsItArrives() throws Exception {
+    try (var agent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var api =
+            new AdminClient(URI.create("http://127.0.0.1:" + agent.getLocalPort()), "token")) {
+      var load = new FutureTask<>(() -> api.bulk(Collections.emptyIterator()));
+      Thread.startVirtualThread(load);
+      try (Socket caller = agent.accept()) {
+        String unfinished =
+            "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n  \r\n6\r\n<html>\r\n";
+        caller.getOutputStream().write(unfinished.getBytes(US_ASCII));
+        assertThatThrownBy(load::get).hasMessageContaining("does not answer as an admin API does");
+      }
+    }
+  }
+
   @Test
   void aChangeThatGetsNoAnswerIsNotCalledAFailure() throws IOException {
     var agent = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

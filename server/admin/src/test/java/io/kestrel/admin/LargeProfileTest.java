@@ -1,10 +1,8 @@
 package io.kestrel.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.api.AdminClient;
-import io.kestrel.api.ApiException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Profile;
@@ -29,8 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class LargeProfileTest {
   private static final int PARTITIONS = 6;
-  private static final Profile WANTED =
-      new Profile("default", 1, 1, 0, false, true, 0, Profile.DEFAULT.apns());
 
   private final NodeClient client = PlayedAgent.clientOf(PARTITIONS);
   private final Map<Integer, Profile> copies = new ConcurrentHashMap<>();
@@ -78,12 +74,11 @@ class LargeProfileTest {
     assertThat(api.profiles().incomplete()).isEmpty();
   }
 
+  /** An earlier change may be in a log, and not yet in what was read. */
   @Test
-  void aRepeatWritesOnlyTheCopiesThatAreMissing() {
-    room.set(PARTITIONS / 2);
-    assertThatThrownBy(() -> api.putProfile(WANTED)).isInstanceOf(ApiException.class);
-    room.set(PARTITIONS / 2);
-    api.putProfile(WANTED);
+  void aCopyThatAlreadyMatchesIsWrittenToo() {
+    room.set(PARTITIONS);
+    api.putProfile(Profile.DEFAULT);
     assertThat(copies).hasSize(PARTITIONS);
   }
 }

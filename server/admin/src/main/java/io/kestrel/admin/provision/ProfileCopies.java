@@ -84,10 +84,9 @@ final class ProfileCopies {
     if (!answers.stream().distinct().allMatch(all -> hasRoom(all.profiles(), profile))) {
       throw noRoom();
     }
-    write(lease, profile, lacking(profile));
+    write(lease, profile, partitions());
   }
 
-  /** A repeat leaves out the others, so that it gets further than the attempt before it. */
   private IntStream lacking(Profile profile) {
     return partitions().filter(at -> !copies.get(at).equals(Optional.of(profile)) || isClosed(at));
   }
