@@ -15,5 +15,6 @@ Taking it earlier would hide that the successor began empty, on which the jump a
 
 **What is left.** Only the dead node has the table, so the rebuild counts as [an empty disk](../docs/corner-cases.md#held-vectors-and-restarts). Waiting for that node would bring back the outage that the rebuild ended.
 The simulator's checker takes every move to keep the table, so a rare seed can report this.
+One did, until the schedule changed. A second reading of its trace had the old node return during the rebuild, so the fix may have a gap. That was not settled.
 
 **Tests.** `HeldVectorTrapsTest.soDoesARebuildBesideANodeWhoseDiskIsFull`. `andOneBesideANodeThatIsDown` is expected to fail.

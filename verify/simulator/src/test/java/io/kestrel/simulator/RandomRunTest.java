@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class RandomRunTest {
@@ -45,6 +46,14 @@ class RandomRunTest {
   @Test
   void aRejectedUpdateEndsNoLaterRegistration() {
     assertThat(failuresOf(8506)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-clock-jump-hurries-the-last-alert.md",
+      withExceptions = AssertionError.class)
+  void aClocksJumpLeavesNoCentreWaiting() {
+    assertThat(failuresOf(7422)).noneMatch(failure -> failure.contains("ALERT"));
   }
 
   @Test
