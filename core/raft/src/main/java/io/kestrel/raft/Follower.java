@@ -24,9 +24,6 @@ final class Follower implements Standing {
   private long trimIndex;
   private boolean inStep;
 
-  /** The last append that found us in step and in touch. Any gap began with it. */
-  private long gapNanos;
-
   Follower(
       int ownerSite,
       Environment env,
@@ -44,15 +41,11 @@ final class Follower implements Standing {
     this.applier = applier;
     this.snapshotReceiver = snapshotReceiver;
     acceptedNanos = env.nowNanos();
-    gapNanos = acceptedNanos - pace.electionNanos();
   }
 
-  /**
-   * Whether we have all that the owner last called committed, or soon will. Entries overtake each
-   * other when their way changes, and that gap closes sooner than another site could answer.
-   */
+  /** Whether we have all that the owner last called committed. */
   boolean isInStep() {
-    return inStep || env.nowNanos() - gapNanos < 3 * pace.roundTripNanos();
+    return inStep;
   }
 
   long everywhereIndex() {
@@ -64,9 +57,6 @@ final class Follower implements Standing {
   }
 
   void onAppend(Message.AppendEntries append) {
-    if (inStep && ownerClock.heardWithin(pace.electionNanos(), env.nowNanos())) {
-      gapNanos = env.nowNanos();
-    }
     ownerClock.observe(append.ownerNanos(), env.nowNanos());
     everywhereIndex = append.everywhereIndex();
     unanimousIndex = append.unanimousIndex();

@@ -40,21 +40,6 @@ class ReplicaTest {
   }
 
   @Test
-  void aFollowerIsBehindOnlyIfAGapInItsEntriesStaysOpen() {
-    Trio trio = new Trio(1);
-    Replica<Long> follower = trio.sites[1].replica;
-    trio.lost = envelope -> envelope.to() == 1;
-    trio.propose(0);
-    trio.run(10 * MS);
-    trio.lost = envelope -> envelope.message() instanceof Message.Rejected;
-    trio.run(150 * MS);
-    assertThat(follower.lastIndex()).isLessThan(trio.sites[0].replica.lastIndex());
-    assertThat(follower.isBehind()).isFalse();
-    trio.run(150 * MS);
-    assertThat(follower.isBehind()).isTrue();
-  }
-
-  @Test
   void aForwardThatALinkLostIsSentAgain() {
     Trio trio = new Trio(1);
     trio.cutOff[1] = true;
