@@ -73,10 +73,14 @@ public final class ResetCommand extends EveryAgentCommand {
     report(ask("POST", path + "&release=" + unasked.isEmpty(), ResetResult.class));
     if (!unasked.isEmpty()) {
       warn(
-          "The Reset is not complete without the agents in "
+          "MMEs may be left out without the agents in "
               + String.join(", ", unasked)
               + ". Run it again with every agent's address in --also.");
-      fail();
+      // The cluster knows the MMEs of its own subscribers, but not those of a range that has just
+      // moved.
+      if (!prefixes.isEmpty()) {
+        fail();
+      }
     }
   }
 

@@ -30,6 +30,7 @@ class ResetAgentsTest {
   private final List<HttpServer> agents = new ArrayList<>();
   private final List<String> resets = new CopyOnWriteArrayList<>();
   private final StringWriter output = new StringWriter();
+  private List<String> scope = List.of("--prefix", "00101");
   @TempDir Path work;
 
   @AfterEach
@@ -57,11 +58,19 @@ class ResetAgentsTest {
     assertThat(output.toString()).contains("without the agents in b");
   }
 
+  @Test
+  void withNoPrefixOneAgentMayReachEveryMmeThatTheClusterKnows() throws IOException {
+    scope = List.of();
+    assertThat(reset(agent("a"))).isZero();
+    assertThat(output.toString()).contains("without the agents in b");
+  }
+
   private int reset(String admin, String... more) throws IOException {
     Path token = Files.writeString(work.resolve("token"), "t".repeat(32));
     Files.setPosixFilePermissions(token, PosixFilePermissions.fromString("rw-------"));
     List<String> words = new ArrayList<>(List.of(more));
-    words.addAll(List.of("--prefix", "00101", "--admin", admin, "--token-file", token.toString()));
+    words.addAll(scope);
+    words.addAll(List.of("--admin", admin, "--token-file", token.toString()));
     var out = new PrintWriter(output);
     return new CommandLine(new ResetCommand())
         .setOut(out)
