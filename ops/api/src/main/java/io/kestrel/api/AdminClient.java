@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class AdminClient implements AutoCloseable {
   public static final String NOT_A_URL = "an admin API is a URL such as https://host:8080";
 
+  private static final String DOUBT = ". The change may or may not have been made";
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
   private static final int CHUNK_BYTES = 64 * 1024;
@@ -172,10 +173,19 @@ public final class AdminClient implements AutoCloseable {
       throws IOException {
     post.connect(http.sslContext(), CONNECT_TIMEOUT);
     try {
-      return post.send(
-          token, chunksOf(rows), (status, body) -> read(bodyOf(status, body), BulkResult.class));
+      return post.send(token, chunksOf(rows), this::resultOf);
     } catch (IOException e) {
       throw unanswered(request, e);
+    }
+  }
+
+  /** An answer that breaks off does not say what became of the rows. */
+  private BulkResult resultOf(int status, InputStream body) {
+    InputStream result = bodyOf(status, body);
+    try {
+      return read(result, BulkResult.class);
+    } catch (ApiException unread) {
+      throw new ApiException(unread.status(), unread.reason() + DOUBT);
     }
   }
 
@@ -301,8 +311,7 @@ public final class AdminClient implements AutoCloseable {
 
   /** The request may have arrived. */
   private ApiException unanswered(HttpRequest request, Exception cause) {
-    String doubt =
-        request.method().equals("GET") ? "" : ". The change may or may not have been made";
+    String doubt = request.method().equals("GET") ? "" : DOUBT;
     return new ApiException(ApiException.UNAVAILABLE, unreachable(cause).reason() + doubt);
   }
 

@@ -72,7 +72,8 @@ class AdminClientTest {
         String unfinished =
             "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n  \r\n6\r\n<html>\r\n";
         caller.getOutputStream().write(unfinished.getBytes(US_ASCII));
-        assertThatThrownBy(load::get).hasMessageContaining("does not answer as an admin API does");
+        assertThatThrownBy(load::get)
+            .hasMessageContainingAll("does not answer as an admin API does", "may or may not");
       }
     }
   }
