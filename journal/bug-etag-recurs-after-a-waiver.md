@@ -28,3 +28,7 @@ As with restores, 200,000 writes to one subscriber between two waivers reach the
 **Cost.** After a waiver every earlier ETag of its partitions gets 412. The entry writes each row once. While the only other site that a replica reaches is recovering, those three calls are refused as busy. The API tries four times, 250 ms apart.
 
 **Test.** `LostVersionTest.aVersionThatAWaiverLostIsNotGivenToAnotherChange`. It failed without the fix. Its three other tests failed without the rule. None has a waived node that runs again just then.
+
+**A new fault of this fix** was found by an independent tester, on real processes. With the link between two sites down and the third rebuilding, those two serve ULRs but refuse writes of subscribers.
+Each asks only the sites that it reaches directly whether one has recovered. Counting a site that is heard through the third is left to try.
+The fix stays, since the old fault lost data. `LostVersionTest.twoSitesThatTalkThroughARebuildingOneTakeWrites` is expected to fail.

@@ -1,8 +1,10 @@
 package io.kestrel.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Profile;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A link takes only so many copies of a profile at once, and the others are busy. */
 @Timeout(60)
@@ -72,6 +75,19 @@ class LargeProfileTest {
   void callsAreRepeatedForAsLongAsSomeGetThrough() {
     IntStream.range(0, PARTITIONS).forEach(partition -> busyReads.put(partition, partition));
     assertThat(api.profiles().incomplete()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-large-profile-never-reaches-all-partitions.md",
+      withExceptions = ApiException.class)
+  void aRepeatGetsFurtherThanTheAttemptBeforeIt() {
+    var wanted = new Profile("default", 1, 1, 0, false, true, 0, Profile.DEFAULT.apns());
+    room.set(PARTITIONS / 2);
+    assertThatThrownBy(() -> api.putProfile(wanted)).isInstanceOf(ApiException.class);
+    room.set(PARTITIONS / 2);
+    api.putProfile(wanted);
+    assertThat(copies).hasSize(PARTITIONS);
   }
 
   /** An earlier change may be in a log, and not yet in what was read. */

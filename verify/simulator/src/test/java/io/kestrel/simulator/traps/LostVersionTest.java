@@ -21,6 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A subscriber's version is its ETag, so it must never name two records. */
 class LostVersionTest {
@@ -108,6 +109,27 @@ class LostVersionTest {
       s.run(5000);
       card.delete();
       assertThat(matched).as("the lost change's ETag matched").isFalse();
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-etag-recurs-after-a-waiver.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the write].*")
+  void twoSitesThatTalkThroughARebuildingOneTakeWrites() {
+    tell(s -> {
+      Card card = new Card(s, 1).put(5000);
+      int version = card.version();
+      s.network.cut(A, B);
+      s.run(1000);
+      s.node(C).setSlow(100 * MS);
+      s.wipe(C);
+      s.run(600);
+      Answer written = callAtB(s, put(2, version));
+      s.node(C).setSlow(0);
+      card.delete();
+      assertThat(written).as("the write").isInstanceOf(Answer.Stored.class);
     });
   }
 
