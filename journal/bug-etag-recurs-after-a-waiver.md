@@ -29,6 +29,6 @@ As with restores, 200,000 writes to one subscriber between two waivers reach the
 
 **Test.** `LostVersionTest.aVersionThatAWaiverLostIsNotGivenToAnotherChange`. It failed without the fix. Its three other tests failed without the rule. None has a waived node that runs again just then.
 
-**A new fault of this fix** was found by an independent tester, on real processes. With the link between two sites down and the third rebuilding, those two serve ULRs but refuse writes of subscribers.
+**A new fault of this fix** was read in the code by an independent tester, whose probe on real processes settled nothing. With the link between two sites down and the third rebuilding, the simulator refuses a write of a subscriber.
 Each asks only the sites that it reaches directly whether one has recovered. Counting a site that is heard through the third is left to try.
 The fix stays, since the old fault lost data. `LostVersionTest.twoSitesThatTalkThroughARebuildingOneTakeWrites` is expected to fail.

@@ -24,5 +24,17 @@ A planted bug made a node ask the owner before it served an often changed subscr
 **The vector.** The record shows only four other MMEs that site b served while it was held. A fifth had asked site c as a split healed, and got 4181 after 0.76 s. The INDs that b gave later fit its having served that AIR too.
 The audit counts an unseen AIR only if it got no answer or 3002. Counting a 4181 that took over 0.2 s as well, on the same evidence, explains this refusal. That would widen an excuse, and was not done.
 
-**State.** A whole campaign was not run again. One short run of `cut`, `lossy_links` and `waiver`, on a machine with a load of 100, had no violation in the waiver. Two ULRs of
+**State.** One short run of `cut`, `lossy_links` and `waiver`, on a machine with a load of 100, had no violation in the waiver. Two ULRs of
 contended subscribers got 3004 after 0.54 s in the cut, which fits the rule of half a second. A campaign can still exit 1 for each row that is not fixed.
+
+**The next run.** Seed 1 was run again on 4c8c7243, with agents inside the nodes, on 10 cores of a machine whose other cores and disk ran many labs. It exits 1. The 23 checks that held include all those of SQNs, data and routes.
+
+| Failed first transmissions | When | Cause |
+|---|---|---|
+| 53 ULRs and SRRs | With no fault, 15 to 23 s after the start | Untraced. Five other labs were starting then. |
+| 10 SRRs | As a split moved | It looks like the site that had been alone, above |
+| 4 ULRs, and 2 more requests | A kill on lossy links, and one in a stall | Untraced |
+| 1 ULR | A cut link | Probably [a change that was then undone](bug-overtaken-entries-isolate-a-follower.md) |
+| 1 ULR | A rolling restart | Untraced |
+
+Both shapes are still to be run on a quiet machine.

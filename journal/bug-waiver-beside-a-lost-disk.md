@@ -24,3 +24,5 @@ and `SecondFaultTest.anImageFromBeforeTheThirdSiteLeftIsFoundOut`. `SecondFaultT
 
 **What is left.** An image that holds all that b saw a store, such as one taken while b was away. Take two histories: a and c stored a change and a was put back to just before it; or there was no change, and a rebooted.
 a's and b's disks and memories are the same in both, and only c knows the difference. So the waiver must be refused in both or accepted in both, and the second is the case that waivers exist for. The runbook lists it. The waived node keeps its folder.
+
+**An earlier script changed with it.** The one that showed repeated SQNs after a waiver waives beside such an image, and is now refused. With `--accept-loss` it goes on, and no SQN repeats.
