@@ -19,7 +19,7 @@ None but the last was built.
 
 There is one for all profiles: an agent already made its own changes one at a time. It costs two more round trips for each change.
 
-It is never renewed. `ClaimNumber` also succeeds on a free claim, so a renewal could not tell that a rival had come and gone.
+`ClaimNumber` also succeeds on a free claim, so a renewal cannot tell that a rival has come and gone. It [counts only within the term](bug-large-profile-never-reaches-all-partitions.md).
 The holder starts no write after 8 call times, and a node refuses a call that is older than one. A rival takes over after it has
 seen one version stand for 10. So a paused agent writes nothing late, and only the rates of clocks matter.
 

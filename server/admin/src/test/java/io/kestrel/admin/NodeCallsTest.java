@@ -12,7 +12,6 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -37,12 +36,11 @@ class NodeCallsTest {
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
     agent = new PlayedAgent(client, node, folder);
-    api = new AdminClient(URI.create("http://127.0.0.1:" + agent.port), PlayedAgent.TOKEN);
+    api = agent.api;
   }
 
   @AfterEach
   void stop() throws IOException {
-    api.close();
     agent.close();
   }
 

@@ -1,12 +1,14 @@
 package io.kestrel.admin;
 
 import io.kestrel.admin.access.Token;
+import io.kestrel.api.AdminClient;
 import io.kestrel.client.NodeClient;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +24,7 @@ final class PlayedAgent implements AutoCloseable {
   final ScheduledExecutorService reactor = Executors.newSingleThreadScheduledExecutor();
   final AdminServer server;
   final int port;
+  final AdminClient api;
   final Path auditLog;
 
   /** Calls go out, but the node answers none and the client's time stands still. */
@@ -51,6 +54,7 @@ final class PlayedAgent implements AutoCloseable {
             Optional.empty());
     server = new AdminServer(settings, reactor, client, List.of());
     port = server.port();
+    api = new AdminClient(URI.create("http://127.0.0.1:" + port), TOKEN);
   }
 
   static NodeClient clientOf(int partitions) {
@@ -66,6 +70,7 @@ final class PlayedAgent implements AutoCloseable {
   @Override
   public void close() throws IOException {
     paused = false;
+    api.close();
     server.close();
     reactor.close();
   }

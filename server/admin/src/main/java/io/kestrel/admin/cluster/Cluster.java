@@ -6,7 +6,6 @@ import io.kestrel.client.Provisioning;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Profile;
-import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
@@ -225,8 +224,8 @@ public final class Cluster {
 
   /** Every partition's copy of every profile. */
   public List<Profile> profileCopies() {
-    return askEveryPartition(Provision.GetProfiles::new).stream()
-        .flatMap(answer -> Refusals.expect(answer, Answer.Profiles.class).profiles().stream())
+    return ProfileCalls.read(this::askAll, IntStream.range(0, topology.partitions())).stream()
+        .flatMap(answer -> answer.profiles().stream())
         .toList();
   }
 

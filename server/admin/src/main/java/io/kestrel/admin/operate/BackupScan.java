@@ -1,5 +1,6 @@
 package io.kestrel.admin.operate;
 
+import io.kestrel.admin.cluster.ProfileCalls;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
 import io.kestrel.backup.BackupWriter;
@@ -93,8 +94,8 @@ final class BackupScan {
   /** Of copies that differ, the API shows the first, and a restore takes the last written. */
   private void copyProfiles(IntStream from) throws IOException {
     List<Profile> profiles =
-        ask.apply(from.mapToObj(Provision.GetProfiles::new).toList()).stream()
-            .flatMap(answer -> Refusals.expect(answer, Answer.Profiles.class).profiles().stream())
+        ProfileCalls.read(ask, from).stream()
+            .flatMap(answer -> answer.profiles().stream())
             .distinct()
             .toList();
     backup.writeProfiles(profiles.reversed());

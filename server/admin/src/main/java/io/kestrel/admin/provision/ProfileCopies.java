@@ -1,6 +1,7 @@
 package io.kestrel.admin.provision;
 
 import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.ProfileCalls;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
 import io.kestrel.codec.Encoder;
@@ -37,9 +38,11 @@ final class ProfileCopies {
   static ProfileCopies read(Cluster cluster, String name) {
     return new ProfileCopies(
         name,
-        cluster.askEveryPartition(Provision.GetProfiles::new).stream()
-            .map(answer -> Refusals.expect(answer, Answer.Profiles.class))
-            .toList());
+        ProfileCalls.read(cluster::askAll, IntStream.range(0, cluster.topology().partitions())));
+  }
+
+  static ProfileCopies read(ProfileLease lease, String name) {
+    return new ProfileCopies(name, lease.read());
   }
 
   /**
@@ -50,14 +53,14 @@ final class ProfileCopies {
     ProfileCopies found = read(cluster, name);
     return (found.agree()
             ? found.first()
-            : ProfileLease.hold(cluster, lease -> converge(cluster, lease, name)))
+            : ProfileLease.hold(cluster, lease -> converge(lease, name)))
         .isPresent();
   }
 
   /** Spreads the first copy until all agree and none is closed, and returns it. */
-  static Optional<Profile> converge(Cluster cluster, ProfileLease lease, String name) {
+  static Optional<Profile> converge(ProfileLease lease, String name) {
     for (int round = 0; round < MAX_ROUNDS; round++) {
-      ProfileCopies found = read(cluster, name);
+      ProfileCopies found = read(lease, name);
       Optional<Profile> first = found.first();
       if (found.agree()) {
         return first;
@@ -121,7 +124,7 @@ final class ProfileCopies {
 
   private List<Answer> delete(ProfileLease lease, boolean onlyCloses) {
     return lease.write(
-        partitions().mapToObj(at -> new Provision.DeleteProfile(at, name, onlyCloses)).toList());
+        partitions().mapToObj(at -> new Provision.DeleteProfile(at, name, onlyCloses)));
   }
 
   private IntStream partitions() {
@@ -130,7 +133,7 @@ final class ProfileCopies {
 
   private static void write(ProfileLease lease, Profile profile, IntStream partitions) {
     List<Answer> answers =
-        lease.write(partitions.mapToObj(at -> new Provision.PutProfile(at, profile)).toList());
+        lease.write(partitions.mapToObj(at -> new Provision.PutProfile(at, profile)));
     if (answers.stream().anyMatch(Refusal.CONFLICT::matches)) {
       throw noRoom();
     }

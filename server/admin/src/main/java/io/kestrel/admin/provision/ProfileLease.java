@@ -1,6 +1,7 @@
 package io.kestrel.admin.provision;
 
 import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.ProfileCalls;
 import io.kestrel.api.ApiException;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
@@ -10,13 +11,16 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The right to change profiles, which one request in the cluster has at a time, so that nothing
  * comes between what it reads and what it writes.
  *
  * <p>It is a claim in the number directory. A holder starts no write after its term, and a rival
- * takes the claim over only after seeing it stand for longer than that and a last call.
+ * takes the claim over only after seeing it stand for longer than that and a last call. So a
+ * renewal that is answered within the term shows that no rival has come between.
  */
 final class ProfileLease implements AutoCloseable {
   /** No digits pack to it, and the SQN mark has 1. */
@@ -31,11 +35,13 @@ final class ProfileLease implements AutoCloseable {
   private static final int PATIENCE_CALLS = 2 * TAKEOVER_CALLS;
 
   private final Cluster cluster;
-  private final int version;
-  private final long endNanos;
+  private final long self;
+  private int version;
+  private long endNanos;
 
-  private ProfileLease(Cluster cluster, int version, long endNanos) {
+  private ProfileLease(Cluster cluster, long self, int version, long endNanos) {
     this.cluster = cluster;
+    this.self = self;
     this.version = version;
     this.endNanos = endNanos;
   }
@@ -63,7 +69,7 @@ final class ProfileLease implements AutoCloseable {
       Answer.Claim claim =
           cluster.ask(new Provision.ClaimNumber(KEY, self, takeOver), Answer.Claim.class);
       if (claim.imsi() == self) {
-        return new ProfileLease(cluster, claim.version(), nowNanos + TERM_CALLS * callNanos);
+        return new ProfileLease(cluster, self, claim.version(), nowNanos + TERM_CALLS * callNanos);
       }
       if (claim.version() != seenVersion) {
         seenVersion = claim.version();
@@ -75,10 +81,42 @@ final class ProfileLease implements AutoCloseable {
         ApiException.UNAVAILABLE, "other agents keep changing profiles: send it again");
   }
 
-  /** As {@link Cluster#askAll}. Once the term is over, the answers are BUSY. */
-  List<Answer> write(List<? extends Request> requests) {
-    return cluster.repeatAll(
-        requests.stream().map(request -> cluster.callBefore(endNanos, request)).toList());
+  /** Every partition's profiles. */
+  List<Answer.Profiles> read() {
+    return ProfileCalls.read(
+        batch -> {
+          renewIfDue();
+          return cluster.askAll(batch);
+        },
+        IntStream.range(0, cluster.topology().partitions()));
+  }
+
+  /** Once the term is over, the answers are BUSY. */
+  List<Answer> write(Stream<? extends Request> requests) {
+    return ProfileCalls.write(
+        batch -> {
+          renewIfDue();
+          return cluster.repeatAll(
+              batch.stream().map(request -> cluster.callBefore(endNanos, request)).toList());
+        },
+        requests);
+  }
+
+  private void renewIfDue() {
+    long termNanos = TERM_CALLS * cluster.timings().callNanos();
+    long askedNanos = cluster.nowNanos();
+    if (endNanos - askedNanos > termNanos / 2) {
+      return;
+    }
+    Answer answer =
+        cluster.run(
+            cluster.callBefore(endNanos, new Provision.ClaimNumber(KEY, self, NO_TAKEOVER)));
+    if (answer instanceof Answer.Claim claim && claim.imsi() == self) {
+      version = claim.version();
+      if (cluster.nowNanos() - endNanos < 0) {
+        endNanos = askedNanos + termNanos;
+      }
+    }
   }
 
   /** If this fails, the next writer waits for the takeover. */

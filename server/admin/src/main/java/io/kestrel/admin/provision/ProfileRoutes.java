@@ -110,11 +110,11 @@ public final class ProfileRoutes {
     return ProfileLease.hold(
         cluster,
         lease -> {
-          ProfileCopies copies = ProfileCopies.read(cluster, name);
+          ProfileCopies copies = ProfileCopies.read(lease, name);
           if (!condition.holdsFor(copies.first().map(Fields::fingerprint).orElse(null))) {
             // This may repeat a change that broke off, and its caller takes 412 for "done".
             if (!copies.agree()) {
-              ProfileCopies.converge(cluster, lease, name);
+              ProfileCopies.converge(lease, name);
             }
             throw new ApiException(
                 ApiException.PRECONDITION_FAILED,
@@ -165,9 +165,9 @@ public final class ProfileRoutes {
   }
 
   /** What all partitions have. The change has been written, so a failure is not called busy. */
-  private Optional<Profile> afterChange(ProfileLease lease, Profile profile) {
+  private static Optional<Profile> afterChange(ProfileLease lease, Profile profile) {
     try {
-      return ProfileCopies.converge(cluster, lease, profile.name());
+      return ProfileCopies.converge(lease, profile.name());
     } catch (ApiException e) {
       throw e.status() == ApiException.UNAVAILABLE
           ? Refusals.explain(Refusal.FATE_UNKNOWN.answer())
