@@ -55,15 +55,13 @@ class TailTest {
 
   @Test
   void soIsAFlippedBitBeforeABatchOfManyFrames() throws IOException {
-    rig.append(1);
-    appendLarge();
-    assertThat(reboot(rig.copy(), log -> log[Header.BYTES + 50] ^= 1).damage()).isNotEmpty();
+    appendSmallAndLarge();
+    assertThat(rebootWithAFlipInTheFirstBatch().damage()).isNotEmpty();
   }
 
   @Test
   void aLastBatchWithGapsAnywhereIsNoDamage() throws IOException {
-    rig.append(1);
-    appendLarge();
+    appendSmallAndLarge();
     Map<String, byte[]> files = rig.copy();
     var random = new SplittableRandom(1);
     int start = Header.BYTES + SMALL;
@@ -79,13 +77,18 @@ class TailTest {
   @Test
   void damageIsReportedAgainUntilTheDiskIsVouchedFor() throws IOException {
     rig.append(2);
-    reboot(rig.copy(), log -> log[Header.BYTES + 50] ^= 1);
+    rebootWithAFlipInTheFirstBatch();
     assertThat(rig.open().damage()).containsExactly("the last start found damage");
     rig.store.vouch(() -> {});
     assertThat(rig.open().damage()).isEmpty();
   }
 
-  private void appendLarge() {
+  private Opened rebootWithAFlipInTheFirstBatch() throws IOException {
+    return reboot(rig.copy(), log -> log[Header.BYTES + 50] ^= 1);
+  }
+
+  private void appendSmallAndLarge() {
+    rig.append(1);
     rig.store.append(Rig.bytes(7, LARGE), LARGE, () -> {});
   }
 

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Counter;
 import io.kestrel.simulator.cluster.NodeHost;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,48 +22,33 @@ class EmptyDiskTest {
 
   @Test
   void itIsNotFilledFromAHostThatWasReplaced() {
-    tell(
-        1,
-        IMPATIENT,
-        s -> {
-          s.node(C).kill();
-          s.run(4500);
-          NodeHost old = s.node(A);
-          old.kill();
-          NodeHost successor = s.cluster.replace(old);
-          successor.start();
-          s.run(4000);
-          s.succeed(s.first.register(ALICE, B));
-          successor.kill();
-          s.wipe(B);
-          old.start();
-          s.run(4000);
-          assertThat(s.replica(B).appliedIndex()).isZero();
-          old.kill();
-          s.assertRegisteredAt(s.first);
-        });
+    emptyBesideAReplacedHost(1, _ -> {}, _ -> {});
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void norIsANewMachineWhoseSiblingHasSeenTheSuccessor(boolean oldHostReboots) {
+    emptyBesideAReplacedHost(
+        2, oldHostReboots ? NodeHost::losePower : _ -> {}, NodeHost::losePower);
+  }
+
+  private static void emptyBesideAReplacedHost(
+      int nodesPerSite, Consumer<NodeHost> toTheReplaced, Consumer<NodeHost> toTheEmptied) {
     tell(
-        2,
+        nodesPerSite,
         IMPATIENT,
         s -> {
           s.cluster.nodes(C).forEach(NodeHost::kill);
           s.run(4500);
           NodeHost old = s.node(A);
           old.kill();
-          if (oldHostReboots) {
-            old.losePower();
-          }
+          toTheReplaced.accept(old);
           NodeHost successor = s.cluster.replace(old);
           successor.start();
           s.run(4000);
           s.succeed(s.first.register(ALICE, B));
           successor.kill();
-          s.node(B).losePower();
+          toTheEmptied.accept(s.node(B));
           s.wipe(B);
           old.start();
           s.run(4000);

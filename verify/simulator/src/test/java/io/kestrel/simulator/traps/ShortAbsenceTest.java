@@ -16,6 +16,7 @@ import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.SmsCentre;
 import io.kestrel.simulator.traffic.Unchecked;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -63,31 +64,17 @@ class ShortAbsenceTest {
 
   @Test
   void aPauseOfAnAgentCostsNoPur() {
-    tell(s -> {
-      s.succeed(s.first.register(ALICE, A));
-      s.run(3000);
-      s.agent(B).pause();
-      s.run(10);
-      Reply purge = s.first.purge(ALICE, B);
-      s.run(560);
-      s.agent(B).resume();
-      s.succeed(purge);
-    });
+    tell(s -> s.succeed(sendInAPause(s, () -> s.first.purge(ALICE, B))));
   }
 
   @ParameterizedTest
   @EnumSource(names = {"ABSENT", "MEMORY_FULL"})
   void aPauseOfAnAgentCostsNoReportOfAFailedText(DeliveryCause cause) {
     tell(s -> {
-      s.succeed(s.first.register(ALICE, A));
-      s.run(3000);
-      s.agent(B).pause();
-      s.run(10);
       SmsCentre centre = s.clients.centre();
-      Reply report = Unchecked.send(centre.port(), B, Unchecked.rdr(centre, ALICE, cause));
-      s.run(560);
-      s.agent(B).resume();
-      s.succeed(report);
+      s.succeed(
+          sendInAPause(
+              s, () -> Unchecked.send(centre.port(), B, Unchecked.rdr(centre, ALICE, cause))));
       s.assertRegisteredAt(s.first); // The text may still have failed before that ULR.
     });
   }
@@ -95,56 +82,49 @@ class ShortAbsenceTest {
   @Test
   void aPauseOfAnAgentCostsNoRemovalFromSms() {
     tell(s -> {
-      s.succeed(s.first.register(ALICE, A));
-      s.run(3000);
-      s.agent(B).pause();
-      s.run(10);
-      Reply removal = Unchecked.send(s.first.port(), B, removal(s));
-      s.run(560);
-      s.agent(B).resume();
-      s.succeed(removal);
+      s.succeed(sendInAPause(s, () -> Unchecked.send(s.first.port(), B, removal(s))));
       s.succeed(s.first.register(ALICE, A));
     });
   }
 
   @Test
   void aRemovalThatAPauseHeldUpYieldsToTheNextUlr() {
-    tell(s -> {
-      s.succeed(s.first.register(ALICE, A));
-      s.run(3000);
-      s.first.port().sockets(B).forEach(socket -> socket.setStalled(true));
-      Reply removal = Unchecked.send(s.first.port(), B, removal(s));
-      s.run(10);
-      s.succeed(s.first.register(ALICE, A));
-      s.run(500);
-      s.agent(B).pause();
-      s.run(570);
-      s.heal();
-      s.assertFails(removal);
-      s.assertServedOnlyBy(s.first);
-    });
-  }
-
-  private static MessageWriter removal(Story s) {
-    return Unchecked.nor(s.first, ALICE).putInt32(Avp.NOR_FLAGS, 1 << 9);
+    tell(s -> assertYieldsToTheNextUlr(s, () -> removal(s)));
   }
 
   @Test
   void aPurThatAPauseHeldUpYieldsToTheNextUlr() {
-    tell(s -> {
-      s.succeed(s.first.register(ALICE, A));
-      s.run(3000);
-      s.first.port().sockets(B).forEach(socket -> socket.setStalled(true));
-      Reply purge = Unchecked.send(s.first.port(), B, Unchecked.pur(s.first, ALICE));
-      s.run(10);
-      s.succeed(s.first.register(ALICE, A));
-      s.run(500);
-      s.agent(B).pause();
-      s.run(570);
-      s.heal();
-      s.assertFails(purge);
-      s.assertServedOnlyBy(s.first);
-    });
+    tell(s -> assertYieldsToTheNextUlr(s, () -> Unchecked.pur(s.first, ALICE)));
+  }
+
+  private static Reply sendInAPause(Story s, Supplier<Reply> request) {
+    s.succeed(s.first.register(ALICE, A));
+    s.run(3000);
+    s.agent(B).pause();
+    s.run(10);
+    Reply reply = request.get();
+    s.run(560);
+    s.agent(B).resume();
+    return reply;
+  }
+
+  private static void assertYieldsToTheNextUlr(Story s, Supplier<MessageWriter> request) {
+    s.succeed(s.first.register(ALICE, A));
+    s.run(3000);
+    s.first.port().sockets(B).forEach(socket -> socket.setStalled(true));
+    Reply held = Unchecked.send(s.first.port(), B, request.get());
+    s.run(10);
+    s.succeed(s.first.register(ALICE, A));
+    s.run(500);
+    s.agent(B).pause();
+    s.run(570);
+    s.heal();
+    s.assertFails(held);
+    s.assertServedOnlyBy(s.first);
+  }
+
+  private static MessageWriter removal(Story s) {
+    return Unchecked.nor(s.first, ALICE).putInt32(Avp.NOR_FLAGS, 1 << 9);
   }
 
   @Test

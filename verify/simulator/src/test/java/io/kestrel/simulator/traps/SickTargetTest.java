@@ -30,14 +30,16 @@ class SickTargetTest {
     PAUSES
   }
 
+  /** The old node has site c's replica, and the target is its sibling. */
+  private interface Plot {
+    void play(Story s, NodeHost old, NodeHost target);
+  }
+
   @Test
   void aMoveWaitsUntilItsTargetHasRoom() {
-    tell(
-        2,
+    tellMove(
         IMPATIENT,
-        s -> {
-          NodeHost old = s.node(C);
-          NodeHost target = siblingOf(s, old);
+        (s, old, target) -> {
           target.setFull(true);
           s.run(500);
           beginRemoval(s, old);
@@ -53,38 +55,33 @@ class SickTargetTest {
 
   @Test
   void aMoveToADiskThatHungWhileIdleCanBeCalledOff() {
-    tell(
-        2,
+    tellMove(
         IMPATIENT,
-        s -> {
-          NodeHost old = s.node(C);
-          NodeHost target = siblingOf(s, old);
+        (s, old, target) -> {
           Topology before = s.cluster.topology();
           target.setSlow(30_000 * MS);
           beginRemoval(s, old);
           s.run(3000);
-          s.cluster.hosts().forEach(host -> host.reconfigure(before));
+          reconfigureAll(s, before);
           s.run(15_000);
           assertThat(readiness(old)).as("the released replica").containsExactly(Readiness.SERVING);
           target.setSlow(0);
           s.run(30_000); // The flush that hangs must end first.
-          s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+          reconfigureAll(s, s.cluster.topology());
         });
   }
 
   @Test
   void nothingIsReleasedToADiskThatHungWhileIdle() {
-    tell(
-        2,
+    tellMove(
         IMPATIENT,
-        s -> {
-          NodeHost old = s.node(C);
-          siblingOf(s, old).setSlow(8000 * MS);
+        (s, old, target) -> {
+          target.setSlow(8000 * MS);
           s.run(2000);
           beginRemoval(s, old);
           s.run(3000);
           assertThat(readiness(old)).containsExactly(Readiness.SERVING);
-          siblingOf(s, old).setSlow(0);
+          target.setSlow(0);
           s.run(8000);
         });
   }
@@ -93,12 +90,9 @@ class SickTargetTest {
   @ParameterizedTest
   @EnumSource
   void aMoveWhoseTargetFailsAfterTheReleaseCanBeCalledOff(Failure failure) {
-    tell(
-        2,
+    tellMove(
         IMPATIENT,
-        s -> {
-          NodeHost old = s.node(C);
-          NodeHost target = siblingOf(s, old);
+        (s, old, target) -> {
           Topology before = s.cluster.topology();
           failAfterRelease(s, old, target, failure);
           s.cluster.hosts().stream()
@@ -112,19 +106,16 @@ class SickTargetTest {
           mend(target);
           s.world.runUntil(() -> !readiness(old).equals(List.of(Readiness.SERVING)), 15_000 * MS);
           assertThat(readiness(old)).as("it is not fenced").containsExactly(Readiness.SERVING);
-          s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+          reconfigureAll(s, s.cluster.topology());
         });
   }
 
   @ParameterizedTest
   @EnumSource
   void orItEndsWhenTheTargetReturnsAndHoldsUpNoRebootMeanwhile(Failure failure) {
-    tell(
-        2,
+    tellMove(
         IMPATIENT,
-        s -> {
-          NodeHost old = s.node(C);
-          NodeHost target = siblingOf(s, old);
+        (s, old, target) -> {
           failAfterRelease(s, old, target, failure);
           s.reboot(A);
           s.run(2500);
@@ -140,19 +131,16 @@ class SickTargetTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aGenerationThatOneSiteGaveToACalledOffMoveStopsNoNode(boolean thatSiteIsAway) {
-    tell(
-        2,
+    tellMove(
         Tuning.DEFAULT,
-        s -> {
-          NodeHost old = s.node(C);
-          NodeHost target = siblingOf(s, old);
+        (s, old, target) -> {
           Topology before = s.cluster.topology();
           beginRemoval(s, old);
           s.world.runUntil(() -> !readiness(target).isEmpty(), 5000 * MS);
           s.node(A).pause();
           old.kill();
           s.run(300);
-          s.cluster.hosts().forEach(host -> host.reconfigure(before));
+          reconfigureAll(s, before);
           s.node(A).resume();
           s.run(1000);
           if (thatSiteIsAway) {
@@ -167,18 +155,15 @@ class SickTargetTest {
           s.node(A).resume();
           s.run(3000);
           assertThat(readiness(old)).containsExactly(Readiness.SERVING);
-          s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+          reconfigureAll(s, s.cluster.topology());
         });
   }
 
   @Test
   void norDoesARequestOfItsTargetThatArrivesAfterTheMoveHasEnded() {
-    tell(
-        2,
+    tellMove(
         Tuning.DEFAULT,
-        s -> {
-          NodeHost old = s.node(C);
-          NodeHost target = siblingOf(s, old);
+        (s, old, target) -> {
           Topology before = s.cluster.topology();
           beginRemoval(s, old);
           s.world.runUntil(() -> !readiness(target).isEmpty(), 5000 * MS);
@@ -209,18 +194,31 @@ class SickTargetTest {
 
   @Test
   void aReleaseThatIsSlowToArriveStillHolds() {
-    tell(
-        2,
+    tellMove(
         Tuning.DEFAULT,
-        s -> {
-          NodeHost old = s.node(C);
-          NodeHost target = siblingOf(s, old);
+        (s, old, target) -> {
           beginRemoval(s, old);
           s.world.runUntil(() -> readiness(old).equals(List.of(Readiness.GONE)), 5000 * MS);
           s.stall(old, target);
           s.run(1000);
           s.heal();
           assertThat(s.cluster.total("replicas_dropped_total")).isEqualTo(1);
+        });
+  }
+
+  private static void tellMove(Tuning tuning, Plot plot) {
+    tell(
+        2,
+        tuning,
+        s -> {
+          NodeHost old = s.node(C);
+          plot.play(
+              s,
+              old,
+              s.cluster.nodes(C).stream()
+                  .filter(one -> !one.equals(old))
+                  .findFirst()
+                  .orElseThrow());
         });
   }
 
@@ -248,11 +246,11 @@ class SickTargetTest {
 
   private static void beginRemoval(Story s, NodeHost node) {
     s.cluster.markLeaving(node);
-    s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+    reconfigureAll(s, s.cluster.topology());
   }
 
-  private static NodeHost siblingOf(Story s, NodeHost node) {
-    return s.cluster.nodes(C).stream().filter(one -> !one.equals(node)).findFirst().orElseThrow();
+  private static void reconfigureAll(Story s, Topology topology) {
+    s.cluster.hosts().forEach(host -> host.reconfigure(topology));
   }
 
   private static List<Readiness> readiness(NodeHost node) {
