@@ -15,4 +15,4 @@ The original script for cut links showed it, and passes without the change. A sl
 **Not changed.** In 9 of those tellings, before and after, the term changes. All are [false takeovers](takeover.md#false-takeovers) in the first 3.8 s of the run, when the loss has just begun. A link gets its extra round trip only once it has come back from a silence.
 A longer wait would delay every takeover from a dead site. So a change of the schedule has about one chance in 15 of failing this test.
 
-**Test.** None of its own. Nor does a test catch the undone change: two stories of ULRs that race at a cut passed with it, and were dropped.
+**Test.** `ReplicaTest.butNotWhileOvertakenEntriesMayStillCloseIt` shows the cause, and is expected to fail. Nor does a test catch the undone change: two stories of ULRs that race at a cut passed with it, and were dropped.

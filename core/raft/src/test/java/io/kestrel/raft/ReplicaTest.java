@@ -13,6 +13,7 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaTest {
   @Test
@@ -37,6 +38,33 @@ class ReplicaTest {
     Trio.Fate fate = trio.propose(2);
     trio.run(1000 * MS);
     assertThat(fate.tookNanos).isBetween(400 * MS, 700 * MS);
+  }
+
+  @Test
+  void aFollowerIsBehindIfAGapInItsEntriesStaysOpen() {
+    assertThat(isBehindAfterAGapOf(300 * MS)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-overtaken-entries-isolate-a-follower.md",
+      withExceptions = AssertionError.class)
+  void butNotWhileOvertakenEntriesMayStillCloseIt() {
+    assertThat(isBehindAfterAGapOf(150 * MS)).isFalse();
+  }
+
+  private static boolean isBehindAfterAGapOf(long nanos) {
+    Trio trio = new Trio(1);
+    Replica<Long> follower = trio.sites[1].replica;
+    trio.lost = envelope -> envelope.to() == 1;
+    trio.propose(0);
+    trio.run(10 * MS);
+    trio.lost = envelope -> envelope.message() instanceof Message.Rejected;
+    trio.run(nanos);
+    if (follower.lastIndex() >= trio.sites[0].replica.lastIndex()) {
+      throw new IllegalStateException("there is no gap");
+    }
+    return follower.isBehind();
   }
 
   @Test

@@ -116,7 +116,7 @@ class LostVersionTest {
   @ExpectedToFail(
       value = "journal/bug-etag-recurs-after-a-waiver.md",
       withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the write].*")
+  @FailsOnlyWith("\\[the write].*reason=BUSY")
   void twoSitesThatTalkThroughARebuildingOneTakeWrites() {
     tell(s -> {
       Card card = new Card(s, 1).put(5000);
