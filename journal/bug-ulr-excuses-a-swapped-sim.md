@@ -16,3 +16,4 @@ Those repeats then ran the back-off up, and on real processes a CLR had not come
 **Cost.** The new SIM's ULR waits for the CLA also on the CLR's own connection. At an MME that accepts no CLR it gets 3004, until `hss forget`.
 
 **Test.** `InsistentCancelTest.whenTheSimWasRegisteredThere`, `whenThatMmeHadYetToHearThatTheSimHadLeft` and `theAnswerToAnEarlierUpdateIsNoAnswerToIt`; `RevokedSimTest.aUlrOutlastsAFewRefusals` and `theRefusalsThatItsUlrsCauseDoNotPutTheCancelOff`.
+Random runs check the rule for deletions, and catch the planted bug `old-sim-ends-its-cancel`.

@@ -23,6 +23,7 @@ public final class Belief {
   /** Null unless it believes that it serves the subscriber. */
   private @Nullable View view;
 
+  private int stay;
   private boolean cancelled;
   private boolean doubted;
 
@@ -151,11 +152,13 @@ public final class Belief {
 
   /** The attach has failed, or the phone is purged. */
   void forget() {
+    stay++;
     view = null;
     cancelled = false;
   }
 
   void onCancelled() {
+    stay++;
     cancelled |= view != null;
     cancelledSinceAsking = true;
     lateSuccess = false;
@@ -166,6 +169,11 @@ public final class Belief {
   /** Whether it would be due a cancel, were it not the registered MME. */
   public boolean lastHeardSuccess() {
     return uncancelled || lateSuccess;
+  }
+
+  /** Changes whenever it gives the phone up. */
+  int stay() {
+    return stay;
   }
 
   long registeredNanos() {

@@ -36,6 +36,7 @@ public final class Customers {
   private static final int MAX_UNDECIDED = 4;
   private static final int SECOND_NUMBER = 100;
 
+  final DeletedSims deletedSims;
   private final World world;
   private final Cluster cluster;
   private final Clients clients;
@@ -46,6 +47,7 @@ public final class Customers {
     this.world = world;
     this.cluster = cluster;
     this.clients = clients;
+    deletedSims = new DeletedSims(world, clients.mmes());
     clients.centre().onCustomerAlert(this::onAlert);
     clients.mmes().forEach(mme -> mme.onRejection(customer -> onRejection(customer, mme)));
   }
@@ -141,6 +143,11 @@ public final class Customers {
               Step.Age _ ->
               throw new IllegalArgumentException(step + " is no one customer's request");
         };
+    if (step instanceof Step.Delete) {
+      deletedSims.onDeletionSent(customer, reply);
+    } else if (step instanceof Step.Register ulr) {
+      deletedSims.onUlrSent(customer, mme(ulr.mme()), reply);
+    }
     follow(customer, step, reply);
     return reply;
   }

@@ -70,8 +70,10 @@ public final class MistakenOperator extends Mix {
   }
 
   private void forgetMme(int site) {
-    String host = Mme.host(mme().number());
-    partitions().forEach(partition -> forget(host, partition, site));
+    Mme mme = mme();
+    partitions()
+        .mapToObj(partition -> forget(Mme.host(mme.number()), partition, site))
+        .forEach(reply -> customers.deletedSims.onForgetSent(mme, reply));
   }
 
   private void forgetCentre(int site) {

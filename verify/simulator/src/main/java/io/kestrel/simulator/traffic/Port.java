@@ -13,6 +13,7 @@ import io.kestrel.simulator.world.World;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -145,7 +146,7 @@ public final class Port {
 
   private void onRequest(Leg leg, Message request) {
     String destination = request.avps().require(Avp.DESTINATION_HOST).identity();
-    Function<Message, Result> handler = handlers.get(destination);
+    Function<Message, Result> handler = handlers.get(destination.toLowerCase(Locale.ROOT));
     if (handler != null) {
       leg.answer(
           request, answersAs == null ? destination : answersAs, handler.apply(request), manner);
