@@ -8,4 +8,4 @@
 
 **State.** Not tried. The promises assume that monotonic clocks keep one rate, and every wait for a message of unknown fate rests on that.
 
-**Test.** `RandomRunTest.aClocksJumpLeavesNoCentreWaiting` replays the seed, and is expected to fail. A change to the simulator's schedule can make it pass with the bug still there.
+**Test.** `MessageWaitingTrapsTest.alsoIfTheOwnersClockJumps` is expected to fail, and the story before it is its control. It replaced a replay of the seed, which any change to the schedule could make pass with the bug still there.

@@ -10,4 +10,4 @@
 
 **Cost.** A failover's ULR that is in truth the newer one gets 3002 too, if it changes that within 70 s. `oneIdCounter` narrows this as it does for moves.
 
-**Test.** `LateUlrTest`.
+**Test.** `LateUlrTest`, and a story in `MessageWaitingTrapsTest` with the planted bug `late-ulr-ends-sms`.

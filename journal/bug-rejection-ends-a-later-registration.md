@@ -13,4 +13,5 @@ The third unanswered copy of an update had the same fault.
 
 **Cost.** One more IDR, and DSR. An MME that rejects those too still gets the cancel.
 
-**Test.** `UpdatesTest.aCopyCountsOnlyAgainstTheRegistrationThatItWasSentTo`. `RandomRunTest.aRejectedUpdateEndsNoLaterRegistration` replays the seed; it was expected to fail, and now passes.
+**Test.** `UpdatesTest.aCopyCountsOnlyAgainstTheRegistrationThatItWasSentTo`. `NoticeTrapsTest.aRejectedUpdateEndsNoLaterRegistration`, with the planted bug `rejection-ends-later-registration`.
+That story replaced a replay of the seed, which after a change of the schedule passed without the fix too.

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class RandomRunTest {
@@ -41,19 +40,6 @@ class RandomRunTest {
   @Test
   void aDiskThatFillsWhileAnotherSiteIsCutOffFailsNoAir() {
     assertThat(failuresOf(5085)).isEmpty();
-  }
-
-  @Test
-  void aRejectedUpdateEndsNoLaterRegistration() {
-    assertThat(failuresOf(8506)).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-clock-jump-hurries-the-last-alert.md",
-      withExceptions = AssertionError.class)
-  void aClocksJumpLeavesNoCentreWaiting() {
-    assertThat(failuresOf(7422)).noneMatch(failure -> failure.contains("ALERT"));
   }
 
   @Test

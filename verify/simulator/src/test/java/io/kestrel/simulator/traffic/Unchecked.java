@@ -13,6 +13,7 @@ import io.kestrel.simulator.cluster.AgentHost;
 import io.kestrel.simulator.model.Step;
 import io.kestrel.simulator.world.World;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 
 /**
@@ -27,11 +28,22 @@ public final class Unchecked {
   }
 
   public static MessageWriter ulr(Mme mme, int subscriber) {
-    return mme.begin(Command.UPDATE_LOCATION, subscriber)
-        .putInt32(Avp.RAT_TYPE, 1004)
-        .putInt32(Avp.ULR_FLAGS, 0x22)
-        .putInt24(Avp.VISITED_PLMN_ID, TestSubscribers.PLMN)
+    return attach(mme.begin(Command.UPDATE_LOCATION, subscriber))
         .putTbcd(Avp.MME_NUMBER_FOR_MT_SMS, "99800" + mme.number());
+  }
+
+  /** A ULR that says nothing of SMS, and spells its MME's name in capitals. */
+  public static MessageWriter ulrInCapitals(Mme mme, int subscriber) {
+    String name = Mme.host(mme.number()).toUpperCase(Locale.ROOT);
+    return attach(
+        Messages.begin(Command.UPDATE_LOCATION, name, 77)
+            .putText(Avp.USER_NAME, TestSubscribers.imsi(subscriber)));
+  }
+
+  private static MessageWriter attach(MessageWriter ulr) {
+    return ulr.putInt32(Avp.RAT_TYPE, 1004)
+        .putInt32(Avp.ULR_FLAGS, 0x22)
+        .putInt24(Avp.VISITED_PLMN_ID, TestSubscribers.PLMN);
   }
 
   public static MessageWriter pur(Mme mme, int subscriber) {
@@ -134,7 +146,15 @@ public final class Unchecked {
 
   /** Connects a relay that has nobody behind it. */
   public static Port connectRelay(World world, List<AgentHost> agents) {
-    return new Port(
-        world, "relay." + Mme.host(0).split("\\.", 2)[1], Port.RELAY_APPLICATION, agents);
+    return connectRelay(world, "relay", agents);
+  }
+
+  public static Port connectRelay(World world, String name, List<AgentHost> agents) {
+    return new Port(world, name + "." + AgentHost.REALM, Port.RELAY_APPLICATION, agents);
+  }
+
+  /** Connects a relay that offers S6a, and not the relay application. */
+  public static Port connectProxy(World world, List<AgentHost> agents) {
+    return new Port(world, "proxy." + AgentHost.REALM, Application.S6A.id(), agents);
   }
 }

@@ -6,19 +6,27 @@ import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.PeerReport.DeliveryCause;
+import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.SmsCentre;
 import io.kestrel.simulator.traffic.Unchecked;
+import io.kestrel.simulator.world.Socket;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ways to forget an SMS centre that waits for a phone, or to keep it waiting for nothing. */
 class MessageWaitingTrapsTest {
+  /** SMS-Register-Request (TS 29.272 7.3.162). */
+  private static final int SMS_NOT_PREFERRED = 1;
+
   @Test
   void aWaitingCentreOutlastsEveryDiskAndIsAlertedWhenItReturns() {
     tell(s -> {
@@ -83,6 +91,58 @@ class MessageWaitingTrapsTest {
       assertThat(send(s, Unchecked.srr(ALICE))).startsWith("e5550").endsWith(" registered");
       s.succeed(s.first.notifyReadyForSm(ALICE, A, false));
     });
+  }
+
+  @Test
+  void aLateUlrOfTheRegisteredMmeDoesNotEndItsRegistrationForSms() {
+    tell(s -> {
+      MessageWriter lost =
+          Unchecked.ulr(s.first, ALICE).putInt32(Avp.SMS_REGISTER_REQUEST, SMS_NOT_PREFERRED);
+      s.succeed(s.first.register(ALICE, A));
+      s.run(1000);
+      s.await(Unchecked.send(s.first.port(), C, lost.markRetransmitted()));
+      assertThat(send(s, Unchecked.srr(ALICE))).isEqualTo("2001 at 1");
+    });
+  }
+
+  @Test
+  void norDoesOneThatSpellsItsNameInAnotherCase() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      s.succeed(Unchecked.send(s.first.port(), A, Unchecked.ulrInCapitals(s.first, ALICE)));
+      assertThat(send(s, Unchecked.srr(ALICE))).isEqualTo("2001 at 1");
+    });
+  }
+
+  @Test
+  void anAlertThatOvertakesTheAnswerToAnSrrIsRepeated() {
+    tell(s -> attachBeforeASlowAnswer(s, () -> {}));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-clock-jump-hurries-the-last-alert.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the numbers that still wait]")
+  void alsoIfTheOwnersClockJumps() {
+    tell(s -> attachBeforeASlowAnswer(s, () -> s.node(A).jumpClock(27 * SECOND)));
+  }
+
+  private static void attachBeforeASlowAnswer(Story s, Runnable fault) {
+    SmsCentre centre = s.clients.centre();
+    List<Socket> toCentre = centre.port().sockets(B).stream().map(Socket::peer).toList();
+    toCentre.forEach(socket -> socket.setStalled(true));
+    Reply srr = centre.queryAndWait(ALICE, B);
+    s.run(300);
+    s.succeed(s.first.register(ALICE, A));
+    s.run(300);
+    fault.run();
+    s.run(1500);
+    toCentre.forEach(socket -> socket.setStalled(false));
+    s.succeed(srr);
+    assertThat(centre.awaited()).as("the numbers that were promised an alert").hasSize(1);
+    s.run(15_000);
+    assertThat(centre.awaited()).as("the numbers that still wait").isEmpty();
   }
 
   /** So long ago that the registration refuses no retransmission. */

@@ -3,8 +3,10 @@ package io.kestrel.simulator.traps;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.diameter.Result;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
@@ -87,6 +89,22 @@ class NoticeTrapsTest {
       s.run(24_000);
       s.succeed(s.first.register(Story.ALICE, A));
       Unchecked.answerWithin(s.first, 0);
+    });
+  }
+
+  @Test
+  void aRejectedUpdateEndsNoLaterRegistration() {
+    tell(s -> {
+      s.succeed(s.first.register(Story.ALICE, A));
+      s.run(14_000);
+      Unchecked.refuseFirst(s.first, 1, Result.COMMAND_UNSUPPORTED);
+      Unchecked.answerWithin(s.first, 2 * SECOND);
+      s.succeed(s.operator.setUplink(0, A, 7000));
+      s.run(300);
+      s.succeed(s.first.register(Story.ALICE, A));
+      Unchecked.answerWithin(s.first, 0);
+      s.run(3000);
+      s.assertServedOnlyBy(s.first);
     });
   }
 

@@ -135,6 +135,46 @@ class PeerTrapsTest {
   }
 
   @Test
+  void aCancelFollowsAProxyThatHasReconnected() {
+    tell(s -> {
+      Port proxy = Unchecked.connectProxy(s.world, List.of(s.agent(A)));
+      Unchecked.deliver(proxy, s.first);
+      registerThrough(s, proxy);
+      proxy.setAway(true);
+      s.run(100);
+      proxy.setAway(false);
+      assertCancelledWithin(s, 2000);
+    });
+  }
+
+  @Test
+  void aCancelLeavesARelayThatHasLostItsMme() {
+    tell(s -> {
+      Port lost = Unchecked.connectRelay(s.world, "lost", List.of(s.agent(A)));
+      Port sound = Unchecked.connectRelay(s.world, "sound", List.of(s.agent(A)));
+      Unchecked.deliver(sound, s.first);
+      registerThrough(s, lost);
+      assertCancelledWithin(s, 15_000);
+    });
+  }
+
+  /** The first MME has no other way afterwards. */
+  private static void registerThrough(Story s, Port relay) {
+    s.succeed(s.first.register(ALICE, C));
+    s.run(1000);
+    s.succeed(Unchecked.send(relay, A, Unchecked.ulr(s.first, ALICE)));
+    s.first.port().setAway(true);
+    s.run(14_000);
+  }
+
+  private static void assertCancelledWithin(Story s, long millis) {
+    s.succeed(s.second.register(ALICE, B));
+    s.run(millis);
+    assertThat(s.first.belief(ALICE).serves()).as("the first MME serves").isFalse();
+    s.first.port().setAway(false);
+  }
+
+  @Test
   void anSmsProxyDrawsNoneOfAnAbsentMmesCancels() {
     tell(1, Tuning.DEFAULT, PHONES, s -> assertThat(claimsBesideAnSmsProxy(s)).isZero());
   }
