@@ -54,6 +54,19 @@ public final class Provisioning {
     new Put(subscriber, OptionalInt.of(ABSENT), done).writeOn(0, false);
   }
 
+  /**
+   * Claims a stored subscriber's number as a {@link #put} does, and leaves the record alone. The
+   * answer is {@link Answer.Done} in place of {@link Answer.Stored}.
+   */
+  public void claimNumber(Subscriber stored, Consumer<Answer> done) {
+    new Put(stored, OptionalInt.empty(), done) {
+      @Override
+      void onClaimed(int version) {
+        done.accept(Answer.DONE);
+      }
+    }.writeOn(0, true);
+  }
+
   /** The answer is {@link Answer.Done} or a refusal: USER_UNKNOWN, CONFLICT or a transient one. */
   public void delete(long imsi, OptionalInt ifVersion, Consumer<Answer> done) {
     delete(imsi, ifVersion, Provision.Delete.NO_SEQ, done);
@@ -141,7 +154,7 @@ public final class Provisioning {
     }
   }
 
-  private final class Put extends Write {
+  private class Put extends Write {
     private final Subscriber subscriber;
 
     Put(Subscriber subscriber, OptionalInt ifVersion, Consumer<Answer> done) {
@@ -152,14 +165,14 @@ public final class Provisioning {
     @Override
     void writeOn(int version, boolean exists) {
       if (subscriber.msisdn() == Digits.NONE) {
-        commit(putOn(version));
+        onClaimed(version);
       } else {
         claim(UNCLAIMED, version);
       }
     }
 
-    private Provision.Put putOn(int version) {
-      return new Provision.Put(subscriber, version, client.isRoutedAway(subscriber.imsi()));
+    void onClaimed(int version) {
+      commit(new Provision.Put(subscriber, version, client.isRoutedAway(subscriber.imsi())));
     }
 
     private void claim(int takeOverVersion, int version) {
@@ -169,7 +182,7 @@ public final class Provisioning {
             if (!(answer instanceof Answer.Claim claim)) {
               giveUp(answer);
             } else if (claim.imsi() == subscriber.imsi()) {
-              commit(putOn(version));
+              onClaimed(version);
             } else {
               afterRace(() -> takeOver(claim, version));
             }

@@ -100,6 +100,11 @@ public final class SiteCommand {
       say(
           "%d partitions go on without site %s. Move the data folders of its silent nodes aside before you start them again."
               .formatted(partitions, site));
+      if (acceptsLoss) {
+        say(
+            "Numbers may have been lost with it, and are mended now. If that breaks off, run 'hss subscriber mend-numbers'.");
+        NumberMending.run(this, api);
+      }
     }
   }
 }

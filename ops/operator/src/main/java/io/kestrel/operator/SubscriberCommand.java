@@ -38,10 +38,21 @@ import picocli.CommandLine.Parameters;
       SubscriberCommand.Add.class,
       SubscriberCommand.Change.class,
       SubscriberCommand.Cancel.class,
-      SubscriberCommand.Delete.class
+      SubscriberCommand.Delete.class,
+      SubscriberCommand.MendNumbers.class
     })
 public final class SubscriberCommand {
   private SubscriberCommand() {}
+
+  @Command(
+      name = "mend-numbers",
+      description = "Has each number lead to its subscriber again, after changes were lost.")
+  static final class MendNumbers extends ApiCommand {
+    @Override
+    protected void run(AdminClient api) {
+      NumberMending.run(this, api);
+    }
+  }
 
   @Command(name = "show", description = "Shows a subscriber at all three sites.")
   static final class Show extends ApiCommand {

@@ -47,6 +47,10 @@ final class OperatedLab implements AutoCloseable {
     return new OperatedLab(dir, subscribers, SHAPE);
   }
 
+  static OperatedLab ofTwoNodesASite(Path dir, int subscribers) {
+    return new OperatedLab(dir, subscribers, SHAPE + " --nodes-per-site 2");
+  }
+
   /** Writes a lab's configuration, so that a test can give it data before it first starts. */
   static Lab layOut(Path dir) throws Exception {
     var lab = new Lab(dir);

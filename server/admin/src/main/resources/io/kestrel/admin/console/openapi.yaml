@@ -204,9 +204,17 @@ paths:
       description: Both other sites must agree. 409 means that nothing was done, and 503 that the outcome is partly unknown.
       parameters:
         - {name: confirm, in: query, required: true, description: The site's name, schema: {type: string}}
-        - {name: acceptLoss, in: query, description: Go on although another site has lost a disk, schema: {type: boolean}}
+        - {name: acceptLoss, in: query, description: Go on although another site has lost a disk. Then POST each partition's claims., schema: {type: boolean}}
       responses:
         "200": {description: Done}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/partitions/{partition}/claims:
+    parameters: [{$ref: "#/components/parameters/partition"}]
+    post:
+      summary: Have the numbers of a partition's subscribers lead to them again, after changes were lost
+      description: The answer counts those `checked` and `restored`. `shared` lists each `msisdn` that both its `holder` and an `other` IMSI have.
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/peers/{host}/notices:
     parameters:

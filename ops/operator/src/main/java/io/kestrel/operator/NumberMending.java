@@ -1,0 +1,65 @@
+package io.kestrel.operator;
+
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.NumberClaims;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/** Has every stored number lead to its subscriber again, after changes were lost. */
+final class NumberMending {
+  private static final int PARTITIONS_AT_ONCE = 8;
+
+  /** A waived partition answers once its second site has been rebuilt. */
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+
+  private NumberMending() {}
+
+  /** Fails the command if two subscribers have one number. */
+  static void run(ApiCommand command, AdminClient api) {
+    int partitions = api.status().owners().size();
+    List<NumberClaims> results;
+    try (TerminalProgress progress = TerminalProgress.ofSteps("Numbers", partitions)) {
+      results =
+          IntStream.range(0, partitions)
+              .boxed()
+              .gather(
+                  Gatherers.mapConcurrent(PARTITIONS_AT_ONCE, partition -> mend(api, partition)))
+              .peek(_ -> progress.step(1))
+              .toList();
+    }
+    for (NumberClaims.Shared each :
+        results.stream().flatMap(result -> result.shared().stream()).toList()) {
+      command.warn(
+          "+%s belongs to both %s, which gets its texts, and %s. Change one's number, and run 'hss subscriber mend-numbers'."
+              .formatted(each.msisdn(), each.holder(), each.other()));
+      command.fail();
+    }
+    command.say(
+        "Checked %,d numbers: %,d had lost their subscriber, and lead to it again."
+            .formatted(
+                results.stream().mapToLong(NumberClaims::checked).sum(),
+                results.stream().mapToLong(NumberClaims::restored).sum()));
+  }
+
+  private static NumberClaims mend(AdminClient api, int partition) {
+    for (Instant deadline = Instant.now().plus(PATIENCE); ; ) {
+      try {
+        return api.await("POST", "/v1/partitions/" + partition + "/claims", NumberClaims.class);
+      } catch (ApiException e) {
+        if (e.status() != ApiException.UNAVAILABLE
+            || Instant.now().isAfter(deadline)
+            || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+        LockSupport.parkNanos(PAUSE.toNanos());
+      }
+    }
+  }
+}
