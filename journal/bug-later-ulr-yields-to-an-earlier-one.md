@@ -1,15 +1,27 @@
-# On a lossy link, a ULR yields to an earlier one (open)
+# On a lossy link, a slow ULR yields to one beside it (partly fixed)
 
-**Found by.** The full audit, once in `lossy_links`.
+**Found by.** The full audit, in `lossy_links`.
 
 **How it showed.** Two MMEs sent ULRs for one phone to one site, 79 ms apart. The first took 0.96 s. The second got 3002 after 0.62 s, and had taken effect.
+In another run a ULR got 3002 after 0.81 s, in which three later ones had succeeded at another site.
 
 **Cause.** A ULR that is half a second old yields to every registration that was committed since it arrived. That includes an older ULR that the same stall held up.
-By inference, the agent had given up on its own node, and it was the repeat that yielded. The first attempt, which was waiting for a cancel's answer, then went through. In the simulator, a stall of 0.55 s refuses the second ULR in 7 tellings of 12.
+The 3002 shows, by inference, that the agent had given up on its own node, and that it was the repeat that yielded.
 
-**Not tried.** The log does not say when a registration's ULR arrived, and clocks bound that only to a round trip. Yielding only to what came after the half second would serve both, but would let an older ULR
-replace a newer one in cases that are now refused. A replica that proposed both could tell their order, as it does for a PUR. That would not help a repeat at another site, which was the audit's case.
+**Fix.** A replica whose ULR has yielded looks at what it yielded to. If it had itself proposed all of that before the ULR reached its agent, it sends the ULR again, dated after those. A PUR is placed in the same way.
+No entry has a new field or effect. The cost is one more entry, for a ULR that was refused before.
 
-**Test.** `StalledUlrsTest.theLaterOneIsServed`, expected to fail.
+**What is left.** The replica knows the times only of its own proposals.
 
-**State.** Open. The refusal protects a right answer, and the phone's next ULR succeeds.
+| The slow ULR yields to | It could | But |
+|---|---|---|
+| An earlier ULR that another replica proposed, as after a repeat | Take effect | The log does not say when that one arrived. |
+| A later ULR | Succeed and be cancelled, as one that waits for a CLA does | That is right only if the two overlapped. The log dates a ULR's arrival from below alone, so the other may have been answered before it was sent. |
+
+Both need a latest time of arrival in the entry and in an agent's repeat, which changes the formats of the log and the links. That was not tried.
+Yielding only to what came after the half second would serve the first row, but would let an older ULR replace a newer one in cases that are now refused.
+
+**Tests.** In `StalledUlrsTest`, `theLaterOneIsServed` failed in 7 tellings of 12 without the fix. `theEarlierOneStillYieldsToALaterOneOfTheSameReplica` fails if the fix does not compare the times.
+`theLaterOneIsServedIfTheEarlierCameThroughAnotherSite` and `theEarlierOneIsServedAndThenCancelled` are expected to fail.
+
+**State.** Open for those two rows, and the audit's own cases are among them. The refusal protects a right answer, and the phone's next ULR succeeds.

@@ -37,9 +37,16 @@ On real processes, that tester's script had 231 of 609 such PURs refused before,
 The full audit's three refusals are of another kind. Each PUR left 46 to 102 ms after its MME's ULR, through another site, and 21 to 37 ms before the ULA. By reading, the ULR's site bounds the arrival by one heartbeat and one call,
 and their delays on a busy machine make the span longer than the ULR. We guessed that the second round, which takes both bounds anew, would help. It did not show: 3 of 3,000 were refused in the run of the table above.
 
+**With no fault, no sound fix is possible.** The ULR's site knows the PUR's arrival to within the round trip between the two sites. If that is longer than the ULR took, one and the same set of messages fits a PUR
+that came before the ULR, which must change nothing, and one that followed the ULA, which must purge. Only synchronised clocks, or a longer wait before every ULA, would tell them apart.
+In the simulator, with the ULR's sites 50 ms apart and the PUR's 58 ms from both, a PUR that leaves 22 to 24 ms after the ULR is refused in all 12 tellings.
+
+We tried taking the middle of that span, if it is under two round trips. That served all those PURs. But on a link that is 50 ms slower one way, a PUR then undid a ULR that was sent after it, in all 12 tellings. It was undone.
+
 **Cost.** A PUR beside a report takes one more entry. One that is refused takes six entries where it took three, and twice as long. Each replica remembers up to 256 registrations and reports, where it remembered 128.
 
-**Test.** `YieldingPurTest`. Its `aPurBetweenTwoUlrsIsServed` failed without the second round, and `aPurBesideAUlrAcrossACutLinkIsServed` is expected to fail.
+**Test.** `YieldingPurTest`. Its `aPurBetweenTwoUlrsIsServed` failed without the second round, and `aPurUndoesNoLaterUlrAcrossALinkThatIsSlowOneWay` failed with the middle of the span.
+`aPurBesideAUlrAcrossACutLinkIsServed` and `aPurBesideAUlrBetweenTwoNearerSitesIsServed` are expected to fail.
 
 **State.** Fixed, but for the cases above. A fix for a cut link is possible and was not tried: the PUR would have to reach the ULR's site through the third.
 That is a new path for calls, and a longer one, so it would place fewer PURs.

@@ -1,14 +1,18 @@
-# A site that was alone refuses for a moment after its links return (open)
+# A site that was alone refused SRRs for a moment after its links returned
 
 **Found by.** The full audit, in `moving_split`.
 
 **How it showed.** Site c refused 16 SRRs in the first 0.15 s of the mark in which its links were back. It served all later ones.
 
-**Cause.** A replica that reaches no owner refuses at once, and needs a few round trips to find that it reaches one again. The promise allows a second. The audit gives that second after a repair, but not where one split follows another with none.
+**Cause.** A replica that reaches no owner refuses at once, and needs a few round trips to find that it reaches one again.
 
-**Not tried.** A lone site could hold each request for 0.2 s in case its links return. That would delay every refusal, and so every MME's move to another site, for all of a split.
-Giving the second in the audit would widen an excuse, and was not done.
+**Fix.** An agent whose only replica is cut off keeps an SRR until it is 0.4 s old, and asks as soon as that replica or another is in touch. So it does with a current look-up of a number, which an SRR may need first.
 
-**Test.** `ReturningSiteTest.itServesAnSrrAtOnce`, expected to fail. `itServesAnSrrWithinASecond` holds the promise.
+**Cost.** A lone site refuses SRRs after 0.4 s, where it took a millisecond. They hold their places at the SRRs' own gate meanwhile, so no AIR waits for them.
 
-**State.** Open. We see no fix that is worth its cost.
+**What lost.** Holding every request. That would delay each MME's move to another site for all of a split, so ULRs and the other changes are still refused at once. They have the promise's second.
+So has an SRR if the links need over 0.4 s, as TCP's back-off can.
+
+**Test.** `ReturningSiteTest.itServesAnSrrAtOnce` failed in all 12 tellings without the fix. `whileItIsAloneOnlyAnSrrWaitsForItsRefusal` holds the cost.
+
+**State.** Fixed.

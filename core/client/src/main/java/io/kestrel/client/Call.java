@@ -129,6 +129,15 @@ public abstract class Call {
     };
   }
 
+  /**
+   * Whether it waits a moment for the links of a site that is cut off. An MME's request does not,
+   * since its phone needs another site soon.
+   */
+  boolean awaitsLinks() {
+    return request instanceof Request.RouteSms
+        || (request instanceof Request.FindNumber find && find.fresh());
+  }
+
   /** Whether it is asked again as soon as another replica is better placed to finish it. */
   boolean followsBestReplica() {
     return registers() || request instanceof Request.RouteSms;

@@ -23,6 +23,7 @@ final class Dispatcher {
 
   private final Timings timings;
   private final Function<Call, @Nullable ShardLink> router;
+  private final ReplicaMap replicas;
   private final CallRing calls = new CallRing();
   private final ArrayDeque<Call> waiting = new ArrayDeque<>();
 
@@ -36,9 +37,10 @@ final class Dispatcher {
   private long lastRetryNanos;
   private boolean closed;
 
-  Dispatcher(Timings timings, Function<Call, @Nullable ShardLink> router) {
+  Dispatcher(Timings timings, Function<Call, @Nullable ShardLink> router, ReplicaMap replicas) {
     this.timings = timings;
     this.router = router;
+    this.replicas = replicas;
   }
 
   void start(Call call, long nowNanos) {
@@ -143,22 +145,33 @@ final class Dispatcher {
   private void attempt(Call call, long nowNanos) {
     ShardLink shard = router.apply(call);
     boolean stale = nowNanos - call.arrivedNanos >= timings.callNanos();
-    if (shard != null && !stale && !shard.link.isFull()) {
+    if (!stale && waits(call, shard, nowNanos)) {
+      if (waiting.isEmpty()) {
+        lastRetryNanos = nowNanos;
+      }
+      enqueue(waiting, call);
+    } else if (shard != null && !stale && !shard.link.isFull()) {
       call.shard = shard;
       call.attempts++;
       shard.attempts++;
 
       long arrivedNanos = shard.clock.toPeer(call.arrivedNanos);
       shard.link.send(new ToNode.Call(call.attemptId(), arrivedNanos, call.request));
-    } else if (shard == null && !stale && call.waitedNanos < timings.suspectNanos()) {
-      if (waiting.isEmpty()) {
-        lastRetryNanos = nowNanos;
-      }
-      enqueue(waiting, call);
     } else {
       // A full link is overload. Spilling it to another site would only spread that.
       enqueue(refused, call);
     }
+  }
+
+  private boolean waits(Call call, @Nullable ShardLink shard, long nowNanos) {
+    if (shard == null) {
+      return call.waitedNanos < timings.suspectNanos();
+    }
+    // A replica that is cut off refuses at once, and learns only later that its links are back.
+    return call.awaitsLinks()
+        && call.target == null
+        && nowNanos - call.arrivedNanos < timings.electionNanos()
+        && replicas.isCutOff(call.partition, shard.link.peer().site());
   }
 
   private static void enqueue(ArrayDeque<Call> queue, Call call) {

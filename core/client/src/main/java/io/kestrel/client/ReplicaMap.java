@@ -91,6 +91,10 @@ final class ReplicaMap {
     return home != null && home.isConnected() ? home : null;
   }
 
+  boolean isCutOff(int partition, int site) {
+    return at(partition, site).cutOff;
+  }
+
   boolean isServingAtHome() {
     for (int partition = 0; partition < partitions; partition++) {
       if (offer(partition, homeSite, Readiness.SERVING, 0) == null) {

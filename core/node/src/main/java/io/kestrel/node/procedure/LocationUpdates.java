@@ -7,6 +7,7 @@ import io.kestrel.node.state.Command;
 import io.kestrel.node.state.Overtakings;
 import io.kestrel.node.state.PartitionLog;
 import io.kestrel.node.state.PartitionState;
+import io.kestrel.node.state.Registrations;
 import io.kestrel.node.state.Submission;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Hashes;
@@ -108,6 +109,11 @@ final class LocationUpdates {
     /** The entry at which it was first blocked, or 0. It was in order until then. */
     private long blockedIndex;
 
+    /**
+     * A registration that it once yielded to, but that proved to be of an earlier request; or 0.
+     */
+    private long earlierIndex;
+
     private Overtakings.@Nullable Watch overtaking;
     private boolean gaveWay;
     private long submittedNanos;
@@ -140,7 +146,11 @@ final class LocationUpdates {
     private void submit(boolean withNames) {
       named = withNames;
       submittedNanos = context.nowNanos();
-      log.submit(this, blockedIndex > 0 ? blockedIndex : log.indexAt(arrivedNanos), sentIndex());
+      log.submit(this, arrivalIndex(), sentIndex());
+    }
+
+    private long arrivalIndex() {
+      return Math.max(earlierIndex, blockedIndex > 0 ? blockedIndex : log.indexAt(arrivedNanos));
     }
 
     @Override
@@ -192,12 +202,26 @@ final class LocationUpdates {
         block();
       } else if (reason == Refusal.STRAGGLER && !gaveWay && isOvertaken()) {
         submit();
+      } else if (reason == Refusal.STRAGGLER && !gaveWay && datesItselfLater()) {
+        submit();
       } else if (reason == Refusal.OLD_COPY && !gaveWay && succeededEarlier()) {
         gaveWay = true;
         submit(true);
       } else {
         refuse(reason);
       }
+    }
+
+    /** It need not yield to requests that were here before it arrived, and shared its delay. */
+    private boolean datesItselfLater() {
+      Registrations registrations = log.state().registrations;
+      if (request.retransmitted() || suspect || registrations.mayDisplaceNewSim(request)) {
+        return false;
+      }
+      long knownIndex = arrivalIndex();
+      long index = registrations.indexIfProposedBy(request.imsi(), knownIndex, arrivedNanos);
+      earlierIndex = Math.max(earlierIndex, index);
+      return index > knownIndex;
     }
 
     /** Whether an attempt that its agent gave up took effect, and was then superseded. */

@@ -96,15 +96,12 @@ final class Purges {
      * report is none: a purge outlasts it in either order.
      */
     private long obstacle() {
-      long index = registeredIndex();
-      while (index > knownIndex) {
-        Stamps.Stamp stamp = log.state().stamps.at(index);
-        if (stamp == null || (!stamp.report && stamp.askedNanos - earliestNanos > 0)) {
-          return index;
-        }
-        index = stamp.replacedIndex;
-      }
-      return 0;
+      return log.state()
+          .stamps
+          .obstacle(
+              registeredIndex(),
+              knownIndex,
+              stamp -> stamp.report || stamp.askedNanos - earliestNanos <= 0);
     }
 
     private long registeredIndex() {

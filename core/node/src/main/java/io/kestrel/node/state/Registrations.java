@@ -42,6 +42,19 @@ public final class Registrations {
     return state.mmes.held(mme.fingerprint()) != null;
   }
 
+  /**
+   * The subscriber's registered index, if this replica had proposed by the given time each entry
+   * after {@code knownIndex} that moved it. Otherwise 0.
+   */
+  public long indexIfProposedBy(long imsi, long knownIndex, long nanos) {
+    int row = state.subscribers.find(imsi);
+    long index = row == SubscriberTable.NO_ROW ? 0 : state.subscribers.registeredIndex(row);
+    long obstacle =
+        state.stamps.obstacle(
+            index, knownIndex, stamp -> !stamp.report && stamp.askedNanos - nanos < 0);
+    return obstacle == 0 ? index : 0;
+  }
+
   /** The data for the ULA of a ULR that has just been applied as {@link Command.Overtaken}. */
   public Subscription subscriptionOfOvertaken(Request.UpdateLocation request) {
     int row = state.subscribers.find(request.imsi());

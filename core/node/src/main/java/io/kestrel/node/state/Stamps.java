@@ -2,13 +2,14 @@ package io.kestrel.node.state;
 
 import io.kestrel.protocol.ServingNode;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What this replica knows of the last entries that moved a subscriber's registered index: which
  * were mere reports, and when it asked for and answered its own. {@link Purges} places a PUR by
- * them, and {@link LateReports} an RDR. No entry's effect depends on them, and no snapshot has
- * them.
+ * them, {@link LateReports} an RDR, and {@link Registrations} a ULR. No entry's effect depends on
+ * them, and no snapshot has them.
  */
 final class Stamps {
   private static final int COUNT = 256;
@@ -83,6 +84,22 @@ final class Stamps {
       }
     }
     return null;
+  }
+
+  /**
+   * Goes back from a subscriber's registered index to the first that is not known to be harmless.
+   * Returns 0 if there is none after {@code knownIndex}.
+   */
+  long obstacle(long registeredIndex, long knownIndex, Predicate<Stamp> harmless) {
+    long index = registeredIndex;
+    while (index > knownIndex) {
+      Stamp stamp = at(index);
+      if (stamp == null || !harmless.test(stamp)) {
+        return index;
+      }
+      index = stamp.replacedIndex;
+    }
+    return 0;
   }
 
   boolean mayHaveReport(long imsi, long afterIndex) {

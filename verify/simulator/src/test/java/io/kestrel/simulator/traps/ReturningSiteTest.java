@@ -7,16 +7,12 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.Outcome;
+import io.kestrel.simulator.traffic.Reply;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site that was alone has its links back. */
 class ReturningSiteTest {
   @Test
-  @ExpectedToFail(
-      value = "It refuses until it has heard the others",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the SRR].*but was: REFUSED")
   void itServesAnSrrAtOnce() {
     queryAfter(0);
   }
@@ -24,6 +20,21 @@ class ReturningSiteTest {
   @Test
   void itServesAnSrrWithinASecond() {
     queryAfter(900);
+  }
+
+  @Test
+  void whileItIsAloneOnlyAnSrrWaitsForItsRefusal() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      s.network.isolate(C);
+      s.run(3000);
+      Reply srr = s.query(C);
+      Reply ulr = s.first.register(ALICE, C);
+      s.run(20);
+      assertThat(ulr.outcome()).as("the ULR").isEqualTo(Outcome.REFUSED);
+      s.run(410);
+      assertThat(srr.outcome()).as("the SRR").isEqualTo(Outcome.REFUSED);
+    });
   }
 
   private static void queryAfter(int millis) {

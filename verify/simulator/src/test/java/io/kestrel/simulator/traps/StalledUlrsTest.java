@@ -5,6 +5,7 @@ import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.Outcome;
@@ -15,10 +16,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Two ULRs of one phone wait together while TCP mends a loss. */
 class StalledUlrsTest {
   @Test
-  @ExpectedToFail(
-      value = "A ULR that is half a second old yields even to an older one",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the later ULR].*but was: (IN_DOUBT|REFUSED)")
   void theLaterOneIsServed() {
     tell(s -> {
       s.succeed(s.first.register(ALICE, C));
@@ -30,6 +27,71 @@ class StalledUlrsTest {
       s.run(470);
       s.heal();
       assertThat(s.await(later).outcome()).as("the later ULR").isEqualTo(Outcome.SUCCESS);
+      s.assertServedOnlyBy(s.first);
     });
+  }
+
+  /** The earlier one waits on its agent's link, and reaches the replica after the later one. */
+  @Test
+  void theEarlierOneStillYieldsToALaterOneOfTheSameReplica() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, C));
+      s.node(C).pause();
+      s.run(1000);
+      s.stall(s.agent(C), s.node(A));
+      s.stall(s.agent(C), s.node(B));
+      s.assertFails(s.second.register(ALICE, C));
+      s.succeed(s.first.register(ALICE, A));
+      s.assertRegisteredAt(s.first);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-later-ulr-yields-to-an-earlier-one.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the later ULR].*but was: (IN_DOUBT|REFUSED)")
+  void theLaterOneIsServedIfTheEarlierCameThroughAnotherSite() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, C));
+      holdUp(s);
+      s.second.register(ALICE, C);
+      s.run(20);
+      Reply later = s.first.register(ALICE, B);
+      release(s, 530);
+      assertThat(s.await(later).outcome()).as("the later ULR").isEqualTo(Outcome.SUCCESS);
+    });
+  }
+
+  /** It could count as having come just before the later one, as a ULR that waits for a CLA does. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-later-ulr-yields-to-an-earlier-one.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the earlier ULR].*but was: (IN_DOUBT|REFUSED)")
+  void theEarlierOneIsServedAndThenCancelled() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, C));
+      holdUp(s);
+      Reply earlier = s.second.register(ALICE, B);
+      s.run(100);
+      s.first.register(ALICE, C);
+      release(s, 430);
+      assertThat(s.await(earlier).outcome()).as("the earlier ULR").isEqualTo(Outcome.SUCCESS);
+      s.assertServedOnlyBy(s.first);
+    });
+  }
+
+  /** Site b is not heard by the owner, and the way round is slow. */
+  private static void holdUp(Story s) {
+    s.runUpTo(40);
+    s.stall(s.node(B), s.node(A));
+    s.network.setQueue(B, C, 150 * MS);
+  }
+
+  private static void release(Story s, int afterMillis) {
+    s.run(afterMillis);
+    s.network.setQueue(B, C, 0);
+    s.heal();
   }
 }

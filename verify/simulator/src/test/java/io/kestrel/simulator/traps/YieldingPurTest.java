@@ -5,6 +5,7 @@ import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.PeerReport.DeliveryCause;
@@ -121,6 +122,47 @@ class YieldingPurTest {
       s.run(3);
       s.succeed(s.first.register(ALICE, A));
       assertThat(Unchecked.summary(s.await(purge))).as("the PUR's result").isEqualTo("2001");
+    });
+  }
+
+  /** The ULR takes a round trip of 50 ms, and its site dates the PUR to within one of 58. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-pur-yields-with-no-fault.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("the PUR's result.*but was: .3004")
+  void aPurBesideAUlrBetweenTwoNearerSitesIsServed() {
+    tell(s -> {
+      s.network.setQueue(A, B, -4 * MS);
+      s.network.setQueue(B, A, -4 * MS);
+      for (int lag = 0; lag <= 60; lag++) {
+        s.succeed(s.first.register(ALICE, B));
+        s.run(600);
+        Reply ulr = s.first.register(ALICE, B);
+        s.run(lag);
+        Reply purge = Unchecked.send(s.first.port(), C, Unchecked.pur(s.first, ALICE));
+        s.succeed(ulr);
+        assertThat(Unchecked.summary(s.await(purge)))
+            .as("the PUR's result, %d ms behind", lag)
+            .isEqualTo("2001");
+      }
+      s.succeed(s.first.register(ALICE, A));
+    });
+  }
+
+  /** The middle of the span in which the ULR's site knows the PUR to have arrived is too late. */
+  @Test
+  void aPurUndoesNoLaterUlrAcrossALinkThatIsSlowOneWay() {
+    tell(s -> {
+      s.network.setQueue(C, A, 50 * MS);
+      s.succeed(s.first.register(ALICE, A));
+      s.run(600);
+      Reply purge = Unchecked.send(s.first.port(), C, Unchecked.pur(s.first, ALICE));
+      s.run(10);
+      s.succeed(s.first.register(ALICE, A));
+      s.await(purge);
+      assertThat(isAbsent(s)).as("purged").isFalse();
+      s.succeed(s.first.register(ALICE, A));
     });
   }
 
