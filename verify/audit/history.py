@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 from . import diameter as d
 from . import sim
+from .clients import TIMEOUT_SECONDS
 from .record import FORMAT, Event, Fault, Outcome, Plan
 
 # An agent notices a longer delay on the way to it.
@@ -44,6 +45,10 @@ class Call:
     unnoticed_delay: float = 0
     """How long the audit's own path held it, if that was too short for an agent to notice."""
 
+    @property
+    def ended(self) -> float:
+        return min(self.answered, self.sent + TIMEOUT_SECONDS)
+
     def __str__(self) -> str:
         name = d.NAMES[self.command] + "+T" * self.copy
         found = short(self.serving) if self.serving else self.sqns or ""
@@ -65,6 +70,10 @@ class Http(NamedTuple):
     action: str
     shown: tuple[object, ...] | None
     """From a GET: barred, MME, registered for SMS, purged, and whether a centre waits."""
+
+    @property
+    def ended(self) -> float:
+        return min(self.answered, self.sent + TIMEOUT_SECONDS)
 
     @property
     def in_doubt(self) -> bool:

@@ -351,6 +351,8 @@ FLAWS = {
 
 # The IND that each kind is served on, and its wait. "slow" is just over the limit, and "quick" just under.
 AIRS_TO_B = {"slow": (24, 0.2), "quick": (24, 0.18), "spare": (30, 0.3), "local": (14, 0.3)}
+# The site that each kind of AIR gets 4181 from, and its wait.
+REFUSED_AIRS = {"4181": (1, 0.2), "4181-quick": (1, 0.18), "4181-here": (0, 0.3)}
 
 
 def scripted(script: str, run: int = 0) -> Story:
@@ -382,7 +384,7 @@ def scripted(script: str, run: int = 0) -> Story:
             story.note("fault", asdict(faults[word]) | marks | {"start": start, "sure": sure, "until": until})
             seq += 2**14
         elif word == "split":
-            story.note("fault", asdict(Fault("isolate", story.time, story.time + 60, story.time, alone="a")))
+            story.note("fault", asdict(Fault("isolate", story.time, story.time + 60, story.time, True, alone="a")))
         elif word == "spoil":
             while others:
                 story.use(*others.pop(0))
@@ -395,11 +397,16 @@ def scripted(script: str, run: int = 0) -> Story:
                 story.use(host, vector)
         else:
             host, site = f"{word[0].lower()}.example", int(how in AIRS_TO_B or how == "3002")
+            site, wait = REFUSED_AIRS.get(how, (site, 0))
             if (host, site) not in story.connections:
                 story.connections[host, site] = len(story.connections)
                 story.note("open", story.connections[host, site], host, site)
             if how == "3002":
                 story.call(host, site, d.AIR, d.air(sim.imsi_of(PHONE), 1), 3002)
+                continue
+            if how in REFUSED_AIRS:
+                story.call(host, site, d.AIR, d.air(sim.imsi_of(PHONE), 1), d.NO_VECTOR)
+                story.events[-1][1] = story.time = story.time + wait
                 continue
             if site:
                 ind, wait = AIRS_TO_B[how]

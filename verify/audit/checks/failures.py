@@ -2,18 +2,16 @@
 
 import math
 from bisect import bisect_left
-from collections import Counter, defaultdict
+from collections import Counter
 from itertools import pairwise
 
 from .. import diameter as d
-from ..clients import TIMEOUT_SECONDS
 from ..history import Call, History, Http
-from ..record import BLOCK_SECONDS, HUNG_UP, SITES, Fault
+from ..record import HUNG_UP, SITES, Fault
+from .known import known_refusals
 from .service import RESUME_SECONDS
 from .verdicts import Verdicts
 
-# A ULR that waits for the answer to a notice is refused after a second.
-NOTICE_WAIT = 0.9
 # The third site hears of a commit within this time.
 COMMIT_NEWS = 0.1
 
@@ -30,18 +28,18 @@ def check(history: History, verdicts: Verdicts) -> None:
     starts = [fault.start for fault in faults]
     # The audit closes its own connections after the last reading back.
     end = max(history.sweeps, default=math.inf)
-    issues = _known_issues(history)
+    issues = known_refusals(history)
     sent = [call.sent for call in calls]
 
     def hold(promise: str, call: Call | Http, *evidence: object) -> None:
         if id(call) in issues:
-            verdicts.known[issues[id(call)]] += 1
+            verdicts.expect(*issues[id(call)])
         else:
             verdicts.hold(promise, not _failed(call), *evidence, call)
 
     def between(start: float, until: float) -> list[Call | Http]:
         """By when they ended, since the next fault may strike a request that is under way."""
-        diameter = (c for c in calls[bisect_left(sent, start) : bisect_left(sent, until)] if _ended(c) <= until)
+        diameter = (c for c in calls[bisect_left(sent, start) : bisect_left(sent, until)] if c.ended <= until)
         return [*diameter, *(c for c in history.http if start <= c.sent and c.answered <= until)]
 
     calms = [(0.0, starts[0])]
@@ -77,10 +75,6 @@ def _needs_no_other_site(call: Call) -> bool:
     return call.command == d.AIR and not call.resynchronises
 
 
-def _ended(call: Call | Http) -> float:
-    return min(call.answered, call.sent + TIMEOUT_SECONDS)
-
-
 def _counts(failed: list[Call]) -> dict[str, int]:
     return dict(Counter(f"{d.NAMES[c.command]} {abs(c.result) or 'unanswered'}" for c in failed).most_common())
 
@@ -90,64 +84,6 @@ def _first_transmissions(history: History) -> list[Call]:
     copied = {(c.host, c.end_to_end): c.sent for c in reversed(history.calls) if c.copy}
     calls = (c for c in history.calls if not c.copy)
     return [c for c in calls if copied.get((c.host, c.end_to_end), math.inf) > c.sent + 0.01]
-
-
-def _known_issues(history: History) -> dict[int, str]:
-    """The refusals that the README lists as bugs, by the id of each call. Only the record decides."""
-    issues = {}
-    writes = defaultdict(list)
-    for write in (c for c in history.http if c.method != "GET"):
-        writes[write.subscriber].append(write)
-    for index, calls in history.by_subscriber(d.ULR, d.PUR).items():
-        updates = [c for c in calls if c.command == d.ULR]
-        for call in (c for c in calls if c.result == d.BUSY and not c.copy):
-            if call.command == d.PUR and _meets_a_ulr_in_a_split(history, call, updates):
-                issues[id(call)] = "in a split, a PUR got 3004 beside a ULR at another site"
-            waited = call.command == d.ULR and call.answered - call.sent > NOTICE_WAIT
-            if waited and _may_have_lost_a_notice(history, call, _changes_since_it_served(call, updates, writes[index])):
-                issues[id(call)] = "a phone got 3004 at an earlier MME, to which a notice may have been lost"
-    return issues
-
-
-def _meets_a_ulr_in_a_split(history: History, call: Call, updates: list[Call]) -> bool:
-    """A ULR that was refused has changed nothing, so a PUR cannot yield to it."""
-    splits = [f for f in history.faults if f.split and f.start < call.answered and call.sent < f.until + RESUME_SECONDS]
-    beside = (c for c in updates if c.result != d.BUSY and c.sent < call.answered and call.sent < _ended(c))
-    return any(_may_part(split, call.site, c.site) for c in beside for split in splits)
-
-
-def _may_part(split: Fault, site: int, other: int) -> bool:
-    """One that names no site may have struck any link."""
-    struck = split.alone + split.impaired or SITES
-    return site != other and (SITES[site] in struck or SITES[other] in struck)
-
-
-def _may_have_lost_a_notice(history: History, call: Call, changes: list[Call | Http]) -> bool:
-    """Whether a fault, or its repair, struck while a notice of one of these changes can have been on its way."""
-    began = max((f.start for f in history.faults if f.start < call.answered and not f.harmless), default=None)
-    if began is None:
-        return False
-    repaired = min((t for t in history.repairs if t > began), default=math.inf)
-    changes = [c for c in changes if c.sent < repaired + RESUME_SECONDS]
-    if not changes or call.sent >= repaired + BLOCK_SECONDS:
-        return False
-    heard = [*history.heard[call.index], *history.bars[call.index]]
-    told = max((each.time for each in heard if each.host == call.host and each.time < call.sent), default=-math.inf)
-    # A notice may be repeated once, so it is settled only when that time has passed too.
-    settled = all(c.sent < told and max(told, _ended(c)) + BLOCK_SECONDS < began for c in changes)
-    return not settled
-
-
-def _changes_since_it_served(call: Call, updates: list[Call], writes: list[Http]) -> list[Call | Http]:
-    """Those of another MME or the operator, since this MME had the phone or just before it came back."""
-    updates = [c for c in updates if c.sent < call.answered and c.result != d.BUSY]
-    own = [c for c in updates if c.host == call.host and c.sent < call.sent]
-    if not own:
-        return []
-    returned = max((c.sent for c in own if c.result == d.SUCCESS and c.answered < call.sent), default=-math.inf)
-    since = max(own[0].sent, returned - BLOCK_SECONDS)
-    moves = (c for c in updates if c.host != call.host and since < _ended(c))
-    return [*moves, *(c for c in writes if c.sent < call.answered and since < c.answered)]
 
 
 def _may_be_unknown_at_the_last_site(history: History, call: Call | Http, fault: Fault) -> bool:

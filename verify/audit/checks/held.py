@@ -1,10 +1,11 @@
 """Whether a stated limit of promise 1 covers a held vector that the card refused."""
 
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import pairwise
 from math import inf
 
+from .. import diameter as d
 from .. import sim
 from ..history import Call, History
 from ..record import SITES, Fault
@@ -192,6 +193,17 @@ def _unheard(faults: list[Fault], letter: str, restart: Fault, loss: Fault) -> b
     return apart_since <= restart.until + NEWS
 
 
+def _too_many_mmes(history: History, fetches: list[Call], held: Call, refused: float) -> str:
+    if Stretch.since(fetches, held, refused).mmes(held.host) > OTHER_MMES:
+        return "a held vector refused after over 4 other MMEs had fetched from its site"
+    site = issuer(held.sqns[0])
+    letter, faults = SITES[site], _struck(history, fetches, site)
+    next_loss = min((f.start for f in faults if letter in f.rebuilt and _stopped_by(f, letter) > held.sent), default=inf)
+    if held.sent < next_loss and Stretch.since(fetches, held, next_loss).inds_show_unseen_fetches(refused):
+        return "a held vector refused after over 4 other MMEs had fetched from its site, as the later INDs show"
+    return ""
+
+
 class HeldVectors:
     def __init__(self) -> None:
         self._disks: dict[tuple[int, int], Disk] = {}
@@ -208,17 +220,12 @@ class HeldVectors:
         site = issuer(held.sqns[0])
         if site == 3:
             return ""
-        if Stretch.since(fetches, held, refused).mmes(held.host) > OTHER_MMES:
-            return "a held vector refused after over 4 other MMEs had fetched from its site"
+        if row := _too_many_mmes(history, fetches, held, refused):
+            return row
         letter, faults = SITES[site], _struck(history, fetches, site)
         restarts = [f for f in faults if letter in f.restarted + f.rebuilt]
         before = [f for f in restarts if _stopped_by(f, letter) <= held.sent]
-        after = [f for f in restarts if f not in before]
-        during = [f for f in after if f.crashes.get(letter, f.start) < refused]
-        next_loss = min((f.start for f in after if letter in f.rebuilt), default=inf)
-        if held.sent < next_loss and Stretch.since(fetches, held, next_loss).inds_show_unseen_fetches(refused):
-            return "a held vector refused after over 4 other MMEs had fetched from its site, as the later INDs show"
-
+        during = [f for f in restarts if f not in before and f.crashes.get(letter, f.start) < refused]
         losses = [f for f in during if letter in f.rebuilt]
         counted = during
         if before and losses and losses[0] is during[0] and _unheard(faults, letter, before[-1], losses[0]):
@@ -239,6 +246,23 @@ class HeldVectors:
             if old + new > OTHER_MMES:
                 return "a held vector refused after a restart and an empty disk, with over 4 other MMEs in all"
         return ""
+
+
+def fifth_mmes(history: History, fetches: list[Call], held: Call, refused: float) -> list[Call]:
+    """AIRs that got 4181 late, at another site in a split, if the issuer's SEQs or INDs show that it served one."""
+    site = issuer(held.sqns[0])
+    splits = [(f.start, min((t for t in history.repairs if t > f.start), default=f.until)) for f in history.faults if f.split]
+    lost = [
+        c
+        for c in fetches
+        if c.result == d.NO_VECTOR and c.site != site and c.answered - c.sent > SILENCE
+        if held.sent <= c.answered and c.sent <= refused
+        if any(start < c.answered and c.sent < repaired for start, repaired in splits)
+    ]
+    if site == 3 or not lost:
+        return []
+    unanswered = [replace(c, result=0) if c in lost else c for c in fetches]
+    return lost if _too_many_mmes(history, unanswered, held, refused) else []
 
 
 def doubts(fetches: list[Call], held: Call, refused: float) -> list[str]:

@@ -6,6 +6,7 @@ from collections import Counter
 from .. import diameter as d
 from ..history import Call, History
 from ..record import SITES, Fault
+from .issues import Issue
 from .verdicts import Verdicts
 
 RESUME_SECONDS = 1.0
@@ -60,7 +61,8 @@ def _check_split(history: History, verdicts: Verdicts, fault: Fault) -> None:
                 served = {c.index for c in fetches if c.result == d.SUCCESS}
                 verdicts.hold("split", bool(served), fault, "the node that did not reboot gave no vector either")
                 refused = {id(c) for c in fetches if c.result == d.NO_VECTOR and c.index not in served}
-                verdicts.known["a node that rebooted at a lone site gave no vector"] += len(refused)
+                if refused:
+                    verdicts.expect(Issue.LONE_REBOOT, fault, f"{len(refused)} AIRs got 4181")
                 verdicts.hold("split", bool(refused), fault, "a known issue has gone: take its excuse out")
                 fetches = [c for c in fetches if id(c) not in refused]
             for call in fetches:

@@ -6,7 +6,8 @@ from itertools import pairwise
 from .. import diameter as d
 from .. import sim
 from ..history import Call, History
-from .held import HeldVectors, doubts
+from .held import HeldVectors, doubts, fifth_mmes
+from .issues import Issue
 from .verdicts import Verdicts
 
 WALK_STEP = sim.DELTA // 2 * sim.SLOTS
@@ -45,6 +46,10 @@ class Vectors:
                         self._verdicts.hold("resynchronisation", not refusal, *evidence)
                     elif refusal and (excuse := self._excuse(history, fetches[fetch.index], fetch, sqn, time, refusal)):
                         self._verdicts.excused[excuse] += 1
+                    elif refusal == "slot" and (
+                        fifth := fifth_mmes(history, fetches[fetch.index], fetch, self._went_stale(imsi, sqn, time))
+                    ):
+                        self._verdicts.expect(Issue.FIFTH_MME, *evidence, *fifth)
                     else:
                         undecided = doubts(fetches[fetch.index], fetch, time) if refusal == "slot" else []
                         self._verdicts.hold("fresh", not refusal, *evidence, *undecided)
@@ -73,6 +78,9 @@ class Vectors:
         moved = min(WALK_STEP, (1 + 3 * len(history.faults)) * RECOVERY_STEP) if history.faults else WALK_STEP
         if refusal == "delta" and behind > WALK_STEP and sqn - imported < moved:
             return "a vector refused by a card that the audit had left over delta behind"
-        # It went stale when the card took a higher one. What happened from then until its use excuses nothing.
-        stale = min((taken for higher, taken in self._taken[fetch.imsi, sqn % sim.SLOTS] if higher > sqn), default=time)
+        stale = self._went_stale(fetch.imsi, sqn, time)
         return self._held.excuse(history, fetches, fetch, stale) if refusal == "slot" else ""
+
+    def _went_stale(self, imsi: str, sqn: int, used: float) -> float:
+        """When the card took a higher one. What happened from then until its use excuses nothing."""
+        return min((taken for higher, taken in self._taken[imsi, sqn % sim.SLOTS] if higher > sqn), default=used)

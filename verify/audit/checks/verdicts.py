@@ -2,6 +2,8 @@
 
 from collections import Counter, defaultdict
 
+from .issues import Issue
+
 PROMISES = {
     "unique_sqn": "no SQN is issued twice",
     "right_answer": "vectors verify, and answers match their requests",
@@ -37,19 +39,28 @@ class Verdicts:
         self.checked: Counter[str] = Counter()
         self.broken: defaultdict[str, list[str]] = defaultdict(list)
         self.excused: Counter[str] = Counter()
-        self.known: Counter[str] = Counter()
+        self.known: defaultdict[Issue, list[str]] = defaultdict(list)
         self.notes: list[str] = []
         self.run = ""
 
     def hold(self, promise: str, kept: bool, *evidence: object) -> None:
         self.checked[promise] += 1
         if not kept:
-            self.broken[promise].append("\n      ".join([self.run, *map(str, evidence)]))
+            self.broken[promise].append(self._case(evidence))
+
+    def expect(self, issue: Issue, *evidence: object) -> None:
+        """A violation that an open bug accounts for. It does not fail the run."""
+        self.known[issue].append(self._case(evidence))
+
+    def _case(self, evidence: tuple[object, ...]) -> str:
+        return "\n      ".join([self.run, *map(str, evidence)])
 
     def report(self) -> str:
         lines = list(self.notes)
         lines += [f"excused {count}: {reason}" for reason, count in self.excused.items()]
-        lines += [f"KNOWN ISSUE, {count} times: {issue}" for issue, count in self.known.items()]
+        for issue, cases in self.known.items():
+            lines.append(f"KNOWN ISSUE, expected to fail: {issue.words} (journal/{issue.journal}): {len(cases)} cases")
+            lines += [f"    {case}" for case in cases]
         for name, promise in PROMISES.items():
             cases = self.broken.get(name, [])
             word = "BROKEN" if cases else "held" if self.checked[name] else "untested"
