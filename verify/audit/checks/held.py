@@ -198,7 +198,8 @@ def _too_many_mmes(history: History, fetches: list[Call], held: Call, refused: f
         return "a held vector refused after over 4 other MMEs had fetched from its site"
     site = issuer(held.sqns[0])
     letter, faults = SITES[site], _struck(history, fetches, site)
-    next_loss = min((f.start for f in faults if letter in f.rebuilt and _stopped_by(f, letter) > held.sent), default=inf)
+    losses = (f.start for f in faults if letter in f.rebuilt and _stopped_by(f, letter) > held.sent)
+    next_loss = min(losses, default=inf)
     if held.sent < next_loss and Stretch.since(fetches, held, next_loss).inds_show_unseen_fetches(refused):
         return "a held vector refused after over 4 other MMEs had fetched from its site, as the later INDs show"
     return ""
@@ -251,7 +252,8 @@ class HeldVectors:
 def fifth_mmes(history: History, fetches: list[Call], held: Call, refused: float) -> list[Call]:
     """AIRs that got 4181 late, at another site in a split, if the issuer's SEQs or INDs show that it served one."""
     site = issuer(held.sqns[0])
-    splits = [(f.start, min((t for t in history.repairs if t > f.start), default=f.until)) for f in history.faults if f.split]
+    marks = (f for f in history.faults if f.split)
+    splits = [(f.start, min((t for t in history.repairs if t > f.start), default=f.until)) for f in marks]
     lost = [
         c
         for c in fetches

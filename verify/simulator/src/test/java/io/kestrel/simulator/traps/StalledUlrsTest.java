@@ -63,7 +63,9 @@ class StalledUlrsTest {
     });
   }
 
-  /** It could count as having come just before the later one, as a ULR that waits for a CLA does. */
+  /**
+   * It could count as having come just before the later one, as a ULR that waits for a CLA does.
+   */
   @Test
   @ExpectedToFail(
       value = "journal/bug-later-ulr-yields-to-an-earlier-one.md",
