@@ -22,7 +22,7 @@ So a load with a stated length of up to 16 MiB now begins only once it is all th
 Holding a chunked load back too would turn a paced import into bursts.
 
 **Our own commands** send chunked loads, so an interrupted `hss import` left its close behind its rows. Their loads now go over a socket with `SO_LINGER` 0, whose close is a reset that overtakes them, also after a kill.
-The JDK's HTTP clients cannot set that, so `ResettingPost` speaks this one request itself. Sending parts of 16 MiB with a length lost on paper: each part would drain the pipeline, and a paced import would come in bursts.
+The JDK's HTTP clients cannot set that, so the commands use Apache HttpClient ([how that came about](bug-loads-ignore-the-proxy.md)). Sending parts of 16 MiB with a length lost on paper: each part would drain the pipeline, and a paced import would come in bursts.
 On real processes, an import that was killed before a paused agent had left 3.9 MB unsent in its socket, and now leaves no such socket. Over loopback neither lifted a bar: only the test, whose agent has filled its read-ahead, shows that.
 My first version read nothing until its last row, so an independent tester of data got "Broken pipe" in place of a stopping agent's 503. It now reads while it sends.
 `AdminClientTest.anAnswerInTheMiddleOfALoadIsReadAtOnce` failed without that.
@@ -34,9 +34,9 @@ It is also so while another client's plain close waits behind the rows of a chun
 - An interim answer would draw a reset, but one is needed between each read and its write, and Python's `http.client` takes a 102 for the final answer.
 - Reading further ahead only narrows the case: on a slow link, rows still arrive after the close.
 
-**Cost.** One system call for each request, each bulk row and each write that reads. Up to 16 MiB of heap for each load. A caller that half-closes its connection after the request gets 503. The commands' loads take one more round trip, and ignore Java's proxy settings.
+**Cost.** One system call for each request, each bulk row and each write that reads. Up to 16 MiB of heap for each load. A caller that half-closes its connection after the request gets 503. The commands' loads take one more round trip.
 
 **Test.** `AbandonedWritesTest`, whose cases failed without the fix, as did `ourOwnLoadThatIsClosedWithRowsUnsentLiftsNoLaterBar` without the reset. `CommandConnectionTest` has loads over TLS. Its `aWriteThatAProxyKeepsOpenLiftsNoLaterBar` and `aChunkedLoadThatIsClosedWithRowsUnsentLiftsNoLaterBar` are expected to fail.
 
-**The client that resets** is our own, where a library that can set `SO_LINGER` would be better. An independent tester found that it held a load's whole answer, which ran a heap of 128 MB out
+**The client that resets** was at first our own. An independent tester found that it held a load's whole answer, which ran a heap of 128 MB out
 at 500,000 refused rows. It now reads the answer as that arrives (`AdminClientTest.aLoadsAnswerIsReadAsItArrives`).

@@ -5,31 +5,28 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.api.http.Chunks;
+import io.kestrel.api.http.Connections;
+import io.kestrel.api.http.Exchange;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.net.ConnectException;
+import java.io.InterruptedIOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
-import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublisher;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking, thread-safe client of one agent's admin API. Failures throw {@link ApiException}. */
@@ -39,13 +36,12 @@ public final class AdminClient implements AutoCloseable {
   private static final String DOUBT = ". The change may or may not have been made";
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration NO_TIMEOUT = ChronoUnit.FOREVER.getDuration();
   private static final int CHUNK_BYTES = 64 * 1024;
   private static final long CHUNK_NANOS = 10_000_000;
 
   private final URI base;
-  private final String token;
-  private final HttpClient http;
-  private final Set<ResettingPost> loads = ConcurrentHashMap.newKeySet();
+  private final Connections http;
 
   public AdminClient(URI base, String token) {
     this(base, token, Optional.empty());
@@ -53,13 +49,7 @@ public final class AdminClient implements AutoCloseable {
 
   public AdminClient(URI base, String token, Optional<SSLContext> tls) {
     this.base = checked(base);
-    this.token = token;
-    HttpClient.Builder builder =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(CONNECT_TIMEOUT);
-    tls.ifPresent(builder::sslContext);
-    http = builder.build();
+    http = new Connections(tls, Map.of("Authorization", "Bearer " + token));
   }
 
   /**
@@ -137,10 +127,10 @@ public final class AdminClient implements AutoCloseable {
 
   /** What each of up to {@link RowStanding#MAX_ROWS} rows would meet. Nothing changes. */
   public List<RowStanding> check(List<SubscriberWrite> rows) {
-    return read(
-            open(request("POST", RowStanding.PATH, asLines(rows.iterator()))),
-            RowStanding.OfRows.class)
-        .rows();
+    var lines = new ByteArrayOutputStream();
+    chunksOf(rows.iterator()).forEachRemaining(lines::writeBytes);
+    InputStream answer = open("POST", RowStanding.PATH, lines.toByteArray(), NO_TIMEOUT);
+    return read(answer, RowStanding.OfRows.class).rows();
   }
 
   /** Streams the rows as PUTs, in constant memory. A load that is given up writes no more. */
@@ -153,29 +143,24 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private BulkResult bulk(Iterator<SubscriberWrite> rows, String query) {
-    // The builder refuses a token that a header cannot hold.
-    HttpRequest request =
-        request("POST", "/v1/subscribers:bulk?existing=" + query, BodyPublishers.noBody()).build();
-    try (var post = new ResettingPost(request.uri())) {
-      loads.add(post);
-      try {
-        return load(post, request, rows);
-      } finally {
-        loads.remove(post);
-      }
-    } catch (IOException e) {
-      throw unreachable(e);
-    }
-  }
-
-  /** Throws an IOException only while nothing has been sent. */
-  private BulkResult load(ResettingPost post, HttpRequest request, Iterator<SubscriberWrite> rows)
-      throws IOException {
-    post.connect(http.sslContext(), CONNECT_TIMEOUT);
-    try {
-      return post.send(token, chunksOf(rows), this::resultOf);
-    } catch (IOException e) {
-      throw unanswered(request, e);
+    var body = new Chunks();
+    try (Exchange load =
+        http.stream(base.resolve("/v1/subscribers:bulk?existing=" + query), body)) {
+      // A stopping agent answers without reading on.
+      var result =
+          new FutureTask<>(() -> {
+            try (load) {
+              return resultOf(statusOf(load, "POST", NO_TIMEOUT), load);
+            }
+          });
+      Thread.startVirtualThread(result);
+      body.sendAll(chunksOf(rows));
+      return result.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof ApiException refusal ? refusal : unanswered("POST", e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw unanswered("POST", new InterruptedIOException("interrupted"));
     }
   }
 
@@ -187,10 +172,6 @@ public final class AdminClient implements AutoCloseable {
     } catch (ApiException unread) {
       throw new ApiException(unread.status(), unread.reason() + DOUBT);
     }
-  }
-
-  private static BodyPublisher asLines(Iterator<SubscriberWrite> rows) {
-    return BodyPublishers.ofByteArrays(() -> chunksOf(rows));
   }
 
   private static Iterator<byte[]> chunksOf(Iterator<SubscriberWrite> rows) {
@@ -217,8 +198,7 @@ public final class AdminClient implements AutoCloseable {
   /** Any call whose body, if it has one, and answer are JSON. Headers come as name, value. */
   public <T> T call(
       String method, String path, @Nullable Object body, Class<T> answer, String... headers) {
-    HttpRequest.Builder request = request(method, path, jsonOrNothing(body)).timeout(CALL_TIMEOUT);
-    return read(open(headers.length == 0 ? request : request.headers(headers)), answer);
+    return read(open(method, path, jsonOrNothing(body), CALL_TIMEOUT, headers), answer);
   }
 
   /** A call with no body, whose JSON answer may take any time. */
@@ -228,7 +208,7 @@ public final class AdminClient implements AutoCloseable {
 
   /** Any call whose answer is a stream, which the caller closes. */
   public InputStream download(String method, String path, @Nullable Object body) {
-    return open(request(method, path, jsonOrNothing(body)));
+    return open(method, path, jsonOrNothing(body), NO_TIMEOUT);
   }
 
   public static String subscriberPath(String imsi) {
@@ -237,14 +217,7 @@ public final class AdminClient implements AutoCloseable {
 
   @Override
   public void close() {
-    http.shutdownNow();
-    for (ResettingPost load : loads) {
-      try {
-        load.close();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
+    http.close();
   }
 
   /** Judged without a look-up, whose answer could change. */
@@ -261,29 +234,23 @@ public final class AdminClient implements AutoCloseable {
     return call("GET", path + "?limit=" + limit + from, null, SubscriberPage.class);
   }
 
-  private static BodyPublisher jsonOrNothing(@Nullable Object body) {
-    return body == null ? BodyPublishers.noBody() : BodyPublishers.ofByteArray(Json.bytes(body));
+  private static byte @Nullable [] jsonOrNothing(@Nullable Object body) {
+    return body == null ? null : Json.bytes(body);
   }
 
-  private HttpRequest.Builder request(String method, String path, BodyPublisher body) {
-    return HttpRequest.newBuilder(base.resolve(path))
-        .header("Authorization", "Bearer " + token)
-        .method(method, body);
+  private InputStream open(
+      String method, String path, byte @Nullable [] body, Duration timeout, String... headers) {
+    Exchange exchange = http.send(method, base.resolve(path), body, headers);
+    return bodyOf(statusOf(exchange, method, timeout), exchange);
   }
 
-  private InputStream open(HttpRequest.Builder builder) {
-    HttpRequest request = builder.build();
+  private int statusOf(Exchange exchange, String method, Duration timeout) {
     try {
-      HttpResponse<InputStream> response =
-          http.send(request, HttpResponse.BodyHandlers.ofInputStream());
-      return bodyOf(response.statusCode(), response.body());
-    } catch (ConnectException | HttpConnectTimeoutException | SSLHandshakeException e) {
-      throw unreachable(e);
+      exchange.awaitConnection(CONNECT_TIMEOUT);
+      return exchange.awaitStatus(timeout);
     } catch (IOException e) {
-      throw unanswered(request, e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw unanswered(request, e);
+      exchange.close();
+      throw exchange.mayHaveBeenSent() ? unanswered(method, e) : unreachable(e);
     }
   }
 
@@ -310,8 +277,8 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /** The request may have arrived. */
-  private ApiException unanswered(HttpRequest request, Exception cause) {
-    String doubt = request.method().equals("GET") ? "" : DOUBT;
+  private ApiException unanswered(String method, Exception cause) {
+    String doubt = method.equals("GET") ? "" : DOUBT;
     return new ApiException(ApiException.UNAVAILABLE, unreachable(cause).reason() + doubt);
   }
 

@@ -1,11 +1,13 @@
 package io.kestrel.api;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -15,9 +17,13 @@ import java.net.URI;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.RestoreSystemProperties;
 
 /** Making a client opens no connection. */
 class AdminClientTest {
@@ -54,8 +60,32 @@ class AdminClientTest {
         String answers =
             "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 503 Busy\r\nContent-Length: %d\r\n\r\n%s"
                 .formatted(body.length(), body);
-        caller.getOutputStream().write(answers.getBytes(US_ASCII));
+        headOf(caller);
+        send(caller, answers);
         assertThatThrownBy(load::get).hasMessageContaining("stopped at line 7");
+      }
+    }
+  }
+
+  /** The agent's close resets the connection, which can fail a write before the answer is read. */
+  @Test
+  @Timeout(120)
+  void anAnswerThatAResetFollowsIsNotLost() throws Exception {
+    var row = SubscriberWrite.of("001010000000001", "", "", "", "8000", 0);
+    try (var agent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var api =
+            new AdminClient(URI.create("http://127.0.0.1:" + agent.getLocalPort()), "token")) {
+      for (int i = 1; i <= 300; i++) {
+        var load = new FutureTask<>(() -> api.bulk(Stream.generate(() -> row).iterator()));
+        Thread.startVirtualThread(load);
+        try (Socket caller = agent.accept()) {
+          caller.setTcpNoDelay(true);
+          headOf(caller);
+          send(caller, "HTTP/1.1 100 Continue\r\n\r\n");
+          caller.getInputStream().skipNBytes(1000L * i);
+          send(caller, "HTTP/1.1 503 Busy\r\nContent-Length: 19\r\n\r\n{\"error\":\"stopped\"}");
+        }
+        assertThatThrownBy(load::get).hasRootCauseMessage("stopped");
       }
     }
   }
@@ -71,10 +101,77 @@ class AdminClientTest {
       try (Socket caller = agent.accept()) {
         String unfinished =
             "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n  \r\n6\r\n<html>\r\n";
-        caller.getOutputStream().write(unfinished.getBytes(US_ASCII));
+        headOf(caller);
+        send(caller, unfinished);
         assertThatThrownBy(load::get)
             .hasMessageContainingAll("does not answer as an admin API does", "may or may not");
       }
+    }
+  }
+
+  @Test
+  @Timeout(30)
+  @RestoreSystemProperties
+  void aLoadGoesThroughTheJvmsProxy() throws Exception {
+    var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    System.setProperty("https.proxyHost", "127.0.0.1");
+    System.setProperty("https.proxyPort", String.valueOf(proxy.getLocalPort()));
+    System.setProperty("http.nonProxyHosts", "");
+    try (proxy;
+        var api = new AdminClient(URI.create("https://127.0.0.1:" + closedPort()), "token")) {
+      var load = new FutureTask<>(() -> api.bulk(Collections.emptyIterator()));
+      Thread.startVirtualThread(load);
+      proxy.setSoTimeout(10_000);
+      try (Socket caller = proxy.accept()) {
+        assertThat(headOf(caller)).startsWith("CONNECT 127.0.0.1:").doesNotContain("token");
+        send(caller, "HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n");
+        assertThatThrownBy(load::get)
+            .hasMessageContaining("the proxy answered 403")
+            .hasMessageNotContaining("may or may not");
+      }
+    }
+  }
+
+  private static int closedPort() throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+
+  private static String headOf(Socket caller) throws IOException {
+    var head = new StringBuilder();
+    while (head.indexOf("\r\n\r\n") < 0) {
+      head.append((char) new DataInputStream(caller.getInputStream()).readByte());
+    }
+    return head.toString();
+  }
+
+  private static void send(Socket caller, String text) throws IOException {
+    caller.getOutputStream().write(text.getBytes(US_ASCII));
+  }
+
+  /** The library would repeat a 503, and follow a 307, unless it were told not to. */
+  @ParameterizedTest
+  @ValueSource(ints = {307, 503})
+  void noRequestIsRepeatedOrRedirected(int status) throws IOException {
+    var requests = new AtomicInteger();
+    var agent = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    agent.createContext(
+        "/",
+        exchange -> {
+          requests.incrementAndGet();
+          exchange.getResponseHeaders().add("Location", "/elsewhere");
+          exchange.sendResponseHeaders(status, 0);
+          exchange.getResponseBody().write("{\"error\": \"not here\"}".getBytes(US_ASCII));
+          exchange.close();
+        });
+    agent.start();
+    try (var api =
+        new AdminClient(URI.create("http://127.0.0.1:" + agent.getAddress().getPort()), "token")) {
+      assertThatThrownBy(() -> api.delete("001010000000001")).hasMessage("not here");
+      assertThat(requests).hasValue(1);
+    } finally {
+      agent.stop(0);
     }
   }
 
