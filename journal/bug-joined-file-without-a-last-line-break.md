@@ -14,10 +14,16 @@ A vendor file already stops at its second batch.
 a column with `3DES_CBC`, the customer TK Maxx, and an address in Ottawa's K4A. It also missed a header behind a last comment or total.
 The second fix still took a product named Dual IMSI for a header. The tester saw the rule that holds: a joined header gives a card more cells than the table has.
 
+A later independent tester of data joined two files that quote every cell, and all of the second's cards were stored with wrong keys. The line was cut before `imsi`, which was inside the quotes.
+Trying the same mistake elsewhere showed three more: a quoted file before an unquoted one, a header that begins with its key (`eki,opc,imsi` passed for the standing `ki,opc,imsi`), and a last card
+so short that the table had room for the header. Names are now looked for at the ends of cells. Where the table has room, it takes the IMSI and both keys, so that remarks do not count.
+The cost: a card that runs into a copy of the standing header now stops the import too, where only that card was refused.
+
 **An option that lost.** Splitting the line would give the same result as a clean file. But nothing shows where `12345678` ends and a title that begins with a digit starts, and
 a wrong cut would store a wrong cell.
 
 **What is left.** A warning that is joined onto a card, with no header below it, cannot be told from a remark. That test is expected to fail.
-The other way round, a remark such as Transport for London stops the import if a second header follows it. srsRAN's files have no header, so a comment that is joined onto one's last card only gets that card refused.
+The other way round, a remark such as Transport for London stops the import if a second header follows it. No fix is possible: an empty remark with a title joined to it gives the same bytes,
+and to let that pass would store ciphertext as keys. `aRemarkAboveASecondHeaderIsNoWarning` is expected to fail. srsRAN's files have no header, so a comment that is joined onto one's last card only gets that card refused.
 
-**Test.** `MisreadFilesTest.aFileThatWasJoinedOntoTheLastCardsLineStopsTheImport`, seen to fail first, `aWarningThatWasJoinedOntoTheLastCardsLineCounts` and `aRemarkBehindACardIsNoOtherFile`.
+**Test.** `MisreadFilesTest.aFileThatWasJoinedOntoTheLastCardsLineStopsTheImport`, seen to fail first, as were 8 of the 9 cases of `soDoesOneWithQuotesOrAShortRowOrItsKeysFirst`; `aWarningThatWasJoinedOntoTheLastCardsLineCounts` and `aRemarkBehindACardIsNoOtherFile`.

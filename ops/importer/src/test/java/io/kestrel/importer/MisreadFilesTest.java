@@ -193,6 +193,24 @@ class MisreadFilesTest extends Reading {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'imsi','ki','opc'\n'$IMSI','$K','$OPC''imsi','eki','eopc'",
+        "'imsi','ki','opc'\n'$IMSI','$K','$OPC'imsi,ki,op",
+        "imsi,ki,opc\n$IMSI,$K,$OPC'imsi','opc','ki'",
+        "'imsi';'ki';'opc'\n'$IMSI';'$K';'$OPC''imsi';'ki';'op'",
+        "'imsi','ki','opc'\n'Total''imsi','ki','op'",
+        "ki,opc,imsi\n$K,$OPC,$IMSIeki,opc,imsi",
+        "ki,imsi\n$K,$IMSIeki,imsi",
+        "imsi,ki,opc,a,b,c\n$IMSI,$K,$OPC,1imsi,ki,op",
+        "ki,opc,imsi,a,b,c\n$K,$OPC,$IMSI,1eki,eopc,imsi"
+      })
+  void soDoesOneWithQuotesOrAShortRowOrItsKeysFirst(String file) {
+    assertThatThrownBy(() -> read(Format.CSV, file.replace('\'', '"') + "\n$IMSI,$K,$OPC\n"))
+        .hasMessageContaining("line 2 runs into");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {";", " "})
   void oneWithAnotherSeparatorHasItsCardsRefused(String between) throws IOException {
     String second = "IMSI,KI,OP\n001010000000002,$K,$OPC".replace(",", between);
@@ -215,6 +233,21 @@ class MisreadFilesTest extends Reading {
     String card = "$IMSI,$K,$OPC,12345678";
     String file = "imsi,ki,opc,puk\n" + card + "# Keys are encrypted\n" + card;
     assertThatThrownBy(() -> read(Format.CSV, file)).hasMessageContaining("encrypted");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-joined-file-without-a-last-line-break.md",
+      withExceptions = IOException.class)
+  void aRemarkAboveASecondHeaderIsNoWarning() throws IOException {
+    String batch = "imsi,ki,opc,customer\n$IMSI,$K,$OPC,Transport for London\n";
+    assertThat(read(Format.CSV, batch + batch)).hasOnlyElementsOfType(Row.Good.class);
+  }
+
+  @Test
+  void remarksThatEndInTheNamesOfColumnsAreNoHeader() throws IOException {
+    String file = "imsi,ki,opc,a,b,c,d,e\n$IMSI,$K,$OPC,Dual IMSI,opc,Nagasaki,barred,profile";
+    assertThat(write(read(Format.CSV, file)).imsi()).isEqualTo(IMSI);
   }
 
   @Test

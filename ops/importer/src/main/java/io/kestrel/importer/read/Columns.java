@@ -1,5 +1,7 @@
 package io.kestrel.importer.read;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Json;
 import java.util.ArrayList;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
@@ -64,10 +67,7 @@ final class Columns {
     List<String> ignored = new ArrayList<>();
     for (int i = 0; i < width; i++) {
       String name = plain(header.get(i));
-      Optional<Column> column =
-          Arrays.stream(Column.values())
-              .filter(each -> each.names.contains(" " + name + " "))
-              .findFirst();
+      Optional<Column> column = columnOf(name);
       if (column.isPresent() && indexes.put(column.get(), i) != null) {
         throw ApiException.invalid(
             "the header has two columns for " + column.get().name().toLowerCase(Locale.ROOT));
@@ -132,13 +132,24 @@ final class Columns {
 
   /** Whether the cells name the IMSI and something else that we know, as a title would not. */
   static boolean isHeader(List<String> cells) {
-    List<String> names = cells.stream().map(Columns::plain).toList();
-    return names.contains("imsi")
-        && Arrays.stream(Column.values())
-                .filter(column ->
-                    names.stream().anyMatch(name -> column.names.contains(" " + name + " ")))
-                .count()
-            > 1;
+    Set<Column> named = namedBy(cells);
+    return named.contains(Column.IMSI) && named.size() > 1;
+  }
+
+  static boolean namesImsiAndBothKeys(List<String> cells) {
+    Set<Column> named = namedBy(cells);
+    return named.containsAll(Set.of(Column.IMSI, Column.K))
+        && (named.contains(Column.OP) || named.contains(Column.OPC));
+  }
+
+  private static Set<Column> namedBy(List<String> cells) {
+    return cells.stream().flatMap(cell -> columnOf(plain(cell)).stream()).collect(toSet());
+  }
+
+  private static Optional<Column> columnOf(String name) {
+    return Arrays.stream(Column.values())
+        .filter(each -> each.names.contains(" " + name + " "))
+        .findFirst();
   }
 
   Row read(long line, List<String> cells) {

@@ -8,14 +8,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A table under a header. Files that were joined end to end have a header each. */
 final class CsvReader implements RowReader {
+  private record Card(Text.Line line, boolean sound) {}
+
   private final Text text;
   private final KeySigns signs;
   private final ReadOptions options;
   private final BiConsumer<Long, String> notes;
   private Header header;
   private Columns columns;
-  private Text.@Nullable Line lastCard;
-  private boolean lastWasSound;
+  private @Nullable Card lastCard;
 
   CsvReader(Text text, KeySigns signs, ReadOptions options, BiConsumer<Long, String> notes)
       throws IOException {
@@ -36,14 +37,13 @@ final class CsvReader implements RowReader {
         heedLastCardsTail();
         text.unread(List.of(line));
         change(Header.find(text, header));
-      } else if (!sound && Seams.hidesHeader(line.text(), header)) {
+      } else if (Seams.hidesHeader(line.text(), header, sound)) {
         throw new IOException(
             "line %d runs into the top of another file: put a line break before that"
                 .formatted(line.number()));
       } else if (row != null) {
         if (sound || KeySigns.isCard(line.text())) {
-          lastCard = line;
-          lastWasSound = sound;
+          lastCard = new Card(line, sound);
         }
         return signs.onRow(row, line.text());
       } else if (isOtherHeaderInAComment(line)) {
@@ -60,9 +60,8 @@ final class CsvReader implements RowReader {
   /** A second header shows that files were joined, so its title may be on the card above it. */
   private void heedLastCardsTail() throws IOException {
     if (lastCard != null) {
-      signs.onHeading(
-          lastCard.number(),
-          columns.tailOf(Text.cells(lastCard.text(), header.separator()), lastWasSound));
+      List<String> cells = Text.cells(lastCard.line.text(), header.separator());
+      signs.onHeading(lastCard.line.number(), columns.tailOf(cells, lastCard.sound));
       lastCard = null;
     }
   }
