@@ -70,6 +70,22 @@ class WholeRestoreTest {
   }
 
   @Test
+  void anExportNamesANumberThatItHoldsTwice() throws Exception {
+    Path backup = backup(List.of(row(1, 7, "default"), row(2, 8, "default"), row(3, 7, "default")));
+    Run export =
+        Run.hss(
+            "export --clear-keys",
+            work.resolve("twice.csv"),
+            "--backup",
+            backup,
+            "--key",
+            authority().resolve("backup.key"));
+    assertThat(export.output())
+        .contains("Wrote 3 subscribers", number(7) + " twice, the second time for " + imsi(3))
+        .doesNotContain(number(8));
+  }
+
+  @Test
   void aSubscriberWhoseProfileAnOlderBackupLacksIsRestoredAndNamed() throws Exception {
     int index = 30_000;
     Run restore = restore(backup(List.of(row(index, index, "trial"))));

@@ -18,6 +18,7 @@ import io.kestrel.importer.TransportKey;
 import io.kestrel.importer.write.RowWriter;
 import io.kestrel.operator.ApiCommand;
 import io.kestrel.operator.TerminalProgress;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -69,6 +70,7 @@ public final class ExportCommand extends ApiCommand {
   private long barred;
   private final Set<String> bansRoaming = new HashSet<>();
   private long banned;
+  private final SeenNumbers numbers = new SeenNumbers();
   private @Nullable KnownCard knownCard;
 
   @Override
@@ -163,6 +165,19 @@ public final class ExportCommand extends ApiCommand {
     written++;
     barred += Boolean.TRUE.equals(row.barred()) ? 1 : 0;
     banned += bansRoaming.contains(row.profile()) ? 1 : 0;
+    if (format == Format.CSV || format == Format.OPEN5GS) {
+      warnOfSecondHolder(row);
+    }
+  }
+
+  /** Partitions are read at different times, so a number that moves meanwhile can be read twice. */
+  private void warnOfSecondHolder(SubscriberWrite row) {
+    long number = Digits.pack(requireNonNullElse(row.msisdn(), ""));
+    if (number != Digits.NONE && !numbers.add(number)) {
+      warn(
+          "The file has the number %s twice, the second time for %s: it moved while the subscribers were read. Remove it from one row, or an import refuses the second."
+              .formatted(row.msisdn(), row.imsi()));
+    }
   }
 
   private static SubscriberWrite withoutKeys(SubscriberView view) {
