@@ -1,11 +1,14 @@
-# `hss forget` leaves an SMS centre on waiting lists (open)
+# `hss forget` left an SMS centre on waiting lists
 
-**Found by** a reading of the code, by a model, and then shown by a test. It was not run on real processes.
+**Found by** a reading of the code, by a model, and then shown by a test and on real processes.
 
-**How it shows.** A centre that is gone is forgotten. Each phone that it waited for owes it a new alert on its return, until the command is repeated. Meanwhile the centre holds one of that phone's four places.
+**How it showed.** A centre that waited for five phones was forgotten. The command said that nothing was owed, and the centre was owed five alerts when they returned. Until then it held one of each phone's four places.
 
-**Cause.** The command drops notices, and a waiting centre is not yet owed one.
+**Cause.** The command dropped notices, and a waiting centre is not yet owed one.
 
-**State.** No fix was tried, and one is left: take the host off every list, and count those places as dropped. The simulator's model of the command must change with it, since it keeps the lists.
+**Fix.** It takes the host off every list, those of numbers that nobody has too, and counts each place as a notice. A phone stays marked as absent or full. Entries of earlier formats keep their old effect.
+The simulator's model drops the lists as well, and an SRR or RDR that stores the centre is now among the calls that can excuse a missing alert after a forget.
 
-**Test.** `MessageWaitingTest.aCentreThatIsForgottenWaitsNoLonger` is expected to fail.
+**Cost.** One pass over the rows of each partition in which that host waits. A live centre that is forgotten by mistake loses those alerts too.
+
+**Test.** `MessageWaitingTest.aCentreThatIsForgottenWaitsNoLonger` and `norDoesItWaitForANumberThatNobodyHas` failed without it. The planted bug is `forgotten-centre-still-waits`.

@@ -10,4 +10,6 @@
 
 **Cost.** A failover's ULR that is in truth the newer one gets 3002 too, if it changes that within 70 s. `oneIdCounter` narrows this as it does for moves.
 
-**Test.** `LateUlrTest`, and a story in `MessageWaitingTrapsTest` with the planted bug `late-ulr-ends-sms`.
+A reading suggested that the rule also refuses a ULR that an agent's pause has held up. It does so only if the phone was registered after that ULR can have been sent, [as for any update](bug-agent-pause-refuses-updates.md).
+
+**Test.** `LateUlrTest`, and a story in `MessageWaitingTrapsTest` with the planted bug `late-ulr-ends-sms`. `ShortAbsenceTest.aPauseOfAnAgentCostsNoUlrThatRegistersForSms` covers that reading.

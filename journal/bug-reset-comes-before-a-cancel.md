@@ -25,6 +25,17 @@ An MME that accepts no CLR gets 3004 for that IMSI until `hss reset --finish` an
 `UnlocatedTest.aCancelForNewKeysOutlastsAUlrOfTheOldSim` was expected to fail, and now passes. So does `suchACancelThatWasLostOrRefusedStaysOwed`, and `RevokedSimTest` runs the whole path.
 On real processes, an MME refused or ignored the CLRs for 16 s. No ULR of an old SIM succeeded, and the new SIMs' did once it took them.
 
-**Still open.** The old SIM can move to another MME, with its security context, before its own MME has the CLR. `InsistentCancelTest.theOldSimDoesNotEscapeToAnotherMme` is expected to fail. No fix was tried in code.
-That ULR can be the same bytes as the new SIM's first attach: the Initial-Attach flag is also set for an attach that is not authenticated. So any complete fix must refuse the new SIM at every MME while the old one's MME is away,
-which after that MME's death is for good. Refusing only ULRs without that flag would close a part, and was not built.
+**A move to another MME.** The old SIM can take its security context to another MME before its own has the CLR. On real processes, ten of ten did so while their MME was disconnected.
+A new SIM must attach before it can move. So while that withdrawal is owed and no MME is registered, a ULR without the Initial-Attach flag gets 3004, and its copies 3002. All ten were then refused, and the new SIMs attached at once.
+
+The flag alone would not do: in a public capture, Open5GS's MME attaches without it, and would shut a new SIM out for as long as the old MME is away. So the agent trusts its absence only from an MME that has set it on the same connection.
+Nor does the rule hold for a row that we have lost track of, whose new SIM may have attached unseen. It costs one byte of each ULR on a link, and two new tags in the log.
+A new SIM that attached where we did not hear of it, and then moves here, is refused until it attaches or that withdrawal ends. `MovingSimTest` and `InsistentCancelTest.theOldSimDoesNotMoveThereWithoutAnAttach` failed without the rule.
+
+**Still open.** The old SIM gets through if it attaches with its context, if the MME is not known to set the flag, if the row is unlocated, or once the new SIM has registered. In that last case the new SIM is cancelled, and its next attach cancels the old one.
+`InsistentCancelTest.theOldSimDoesNotEscapeToAnotherMme` is expected to fail.
+
+**Why no fix is complete.** Each of those ULRs can be the same bytes as the new SIM's. So a complete fix must refuse the new SIM at every MME while the old one's MME is away, which after that MME's death is for good. Two other ways were weighed, and not built:
+
+- A CLR to the second MME before its ULR counts. The first still hands the context out, so the old SIM's next attempt looks like the new SIM's, which pays with a broken attach.
+- An AIR since the swap as the condition. An MME may fetch vectors and not use them, and a site answers an AIR with no word to the others, so the proof is lost with that site.

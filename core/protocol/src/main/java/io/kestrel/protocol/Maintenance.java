@@ -24,7 +24,10 @@ public sealed interface Maintenance extends Request {
     }
   }
 
-  /** Drops every notice that is owed to a retired peer. Answered with {@link Answer.Forgotten}. */
+  /**
+   * Drops every notice that is owed to a retired peer, and its places on waiting lists. Answered
+   * with {@link Answer.Forgotten}.
+   */
   record Forget(int partition, long hostKey) implements Maintenance, Partitioned, Change {
     @Override
     public void encode(Encoder out) {

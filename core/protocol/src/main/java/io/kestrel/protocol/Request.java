@@ -148,6 +148,13 @@ public sealed interface Request extends Encodable
     public static final int REPEATED = 8;
 
     private static final int FEATURES_SHIFT = 4;
+    private static final int FEATURES_MASK = 0xf;
+
+    /**
+     * It lacks the Initial-Attach flag, which its MME is known to use. The log has no room for this
+     * among the other flags, and gives such a ULR its own tag.
+     */
+    public static final int NO_ATTACH = 1 << 8;
 
     public UpdateLocation repeated() {
       return new UpdateLocation(
@@ -168,7 +175,11 @@ public sealed interface Request extends Encodable
     }
 
     public int missingFeatures() {
-      return flags >> FEATURES_SHIFT;
+      return flags >> FEATURES_SHIFT & FEATURES_MASK;
+    }
+
+    public boolean isNoAttach() {
+      return (flags & NO_ATTACH) != 0;
     }
 
     public boolean keepsSms() {
@@ -197,7 +208,7 @@ public sealed interface Request extends Encodable
           .putLong(connection)
           .putBoolean(retransmitted)
           .putInt(ratRestriction)
-          .putByte(flags);
+          .putShort(flags);
     }
   }
 
@@ -341,7 +352,7 @@ public sealed interface Request extends Encodable
               in.getLong(),
               in.getBoolean(),
               in.getInt(),
-              in.getByte());
+              in.getShort());
       case 5 ->
           new RouteSms(
               in.getLong(),

@@ -168,6 +168,12 @@ public final class RequestFields {
     return originHost.network;
   }
 
+  /** Notes a ULR's flag, and returns whether its absence shows that the ULR is for no attach. */
+  boolean rulesOutAttach(boolean initialAttach) {
+    originHost.marksAttaches |= initialAttach;
+    return originHost.marksAttaches && !initialAttach;
+  }
+
   int realmNetwork() {
     return originRealm.network;
   }

@@ -12,6 +12,7 @@ import io.kestrel.protocol.Request;
 final class S6aRequests {
   private static final byte[] NO_RESYNCHRONISATION = {};
 
+  private static final int ULR_INITIAL_ATTACH = 1 << 5;
   private static final int ULR_SMS_ONLY = 1 << 7;
   private static final int SMS_REQUIRED = 0;
   private static final int SMS_NO_PREFERENCE = 2;
@@ -43,6 +44,7 @@ final class S6aRequests {
     boolean offered = fields.has(Avp.MME_NUMBER_FOR_MT_SMS);
     boolean wanted = wantsSms(fields);
     boolean roaming = ServingNetworks.isRoaming(fields, settings);
+    boolean noAttach = fields.rulesOutAttach((fields.flags & ULR_INITIAL_ATTACH) != 0);
     return new Request.UpdateLocation(
         fields.imsi(),
         mme.asMme(wanted && offered ? fields.smsNumber : Digits.NONE),
@@ -53,6 +55,7 @@ final class S6aRequests {
         (roaming ? Request.UpdateLocation.ROAMING : 0)
             | (fields.features.enforcesBars() ? 0 : Request.UpdateLocation.IGNORES_BARS)
             | (wanted && !offered ? Request.UpdateLocation.KEEPS_SMS : 0)
+            | (noAttach ? Request.UpdateLocation.NO_ATTACH : 0)
             | Request.UpdateLocation.missing(fields.features.missing()));
   }
 

@@ -215,7 +215,7 @@ final class LocationUpdates {
     /** It need not yield to requests that were here before it arrived, and shared its delay. */
     private boolean datesItselfLater() {
       Registrations registrations = log.state().registrations;
-      if (request.retransmitted() || suspect || registrations.mayDisplaceNewSim(request)) {
+      if (request.retransmitted() || suspect || registrations.isRefusedAsOldSim(request)) {
         return false;
       }
       long knownIndex = arrivalIndex();
@@ -243,8 +243,8 @@ final class LocationUpdates {
     private void block() {
       PartitionState state = log.state();
       suspect |= state.notices.insists(request.imsi(), request.mme().host().key());
-      if (state.registrations.mayDisplaceNewSim(request)) {
-        refuse(Refusal.NOTICE_IN_FLIGHT); // The old SIM must not take the new one's place.
+      if (state.registrations.isRefusedAsOldSim(request)) {
+        refuse(Refusal.NOTICE_IN_FLIGHT);
         return;
       }
       if (blockedIndex == 0) {

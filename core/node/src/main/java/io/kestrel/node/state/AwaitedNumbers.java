@@ -38,6 +38,19 @@ final class AwaitedNumbers {
     return number == null ? List.of() : number.centres;
   }
 
+  /** Returns how many places the host had. */
+  int forget(long hostKey) {
+    int places = 0;
+    for (Awaited number : all()) {
+      List<ServiceCentre> others =
+          number.centres.stream().filter(centre -> centre.host().key() != hostKey).toList();
+      places += number.centres.size() - others.size();
+      numbers.compute(
+          number.msisdn, (key, _) -> others.isEmpty() ? null : new Awaited(key, others));
+    }
+    return places;
+  }
+
   List<Awaited> all() {
     return List.copyOf(numbers.values());
   }

@@ -64,7 +64,8 @@ public sealed interface Command extends Encodable {
 
     /** The IMSI of an encoded command, if it is of this kind. */
     static long imsiOf(Decoder command) {
-      if (command.getByte() != 10) {
+      int tag = command.getByte();
+      if (tag != 10 && tag != 22) {
         return Digits.NONE;
       }
       command.skip(1);
@@ -83,7 +84,7 @@ public sealed interface Command extends Encodable {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(10)
+      out.putByte((flags & Request.UpdateLocation.NO_ATTACH) != 0 ? 22 : 10)
           .putByte(site)
           .putLong(imsi)
           .putLong(mmeFingerprint)
@@ -241,7 +242,7 @@ public sealed interface Command extends Encodable {
       case 7 -> new Sweep();
       case 8 -> new BeginMove(in.getByte());
       case 9 -> new EndMove(in.getByte());
-      case 10 ->
+      case 10, 22 ->
           new Register(
               in.getByte(),
               in.getLong(),
@@ -250,7 +251,7 @@ public sealed interface Command extends Encodable {
               in.getLong(),
               in.getBoolean(),
               in.getInt(),
-              in.getByte());
+              in.getByte() | (tag == 22 ? Request.UpdateLocation.NO_ATTACH : 0));
       case 11 -> new EndDebts(in.getAll(EndDebts.Answered::decode));
       case 20 -> new Settle(in.getByte(), Settlement.decode(in));
       case 21 -> Overtaken.decode(in);

@@ -12,7 +12,7 @@ import java.util.Map;
  * that may be of a replaced SIM.
  */
 final class DeniedRequests {
-  private static final int CAPACITY = 4096;
+  static final int CAPACITY = 4096;
 
   /** By key, the entry that denied it. */
   private final LinkedHashMap<Long, Long> indexes = new LinkedHashMap<>();

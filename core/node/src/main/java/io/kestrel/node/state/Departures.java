@@ -40,7 +40,20 @@ public final class Departures {
                 && state.subscribers.registeredIndex(row) > horizons.stragglerIndex());
     for (Owed owed : state.notices.of(ulr.imsi())) {
       boolean moot = late ? owed.kind() == Owed.Kind.CANCEL : owed.kind() != Owed.Kind.ALERT;
-      if (moot && owed.target().key() == ulr.hostKey()) {
+      if (!moot || owed.target().key() != ulr.hostKey()) {
+        continue;
+      }
+      if (late && owed.insistent()) {
+        // That ULR may have been the old SIM's. Agents hold a withdrawal back while the route
+        // stands.
+        state.notices.owe(
+            owed.imsi(),
+            Owed.Kind.WITHDRAWAL,
+            owed.target(),
+            owed.carrier(),
+            owed.answerIndex(),
+            Withdrawn.NOTHING);
+      } else {
         state.notices.remove(owed.imsi(), owed.id());
       }
     }

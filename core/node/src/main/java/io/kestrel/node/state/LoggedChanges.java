@@ -26,7 +26,7 @@ final class LoggedChanges {
   static Encoder write(Request.Change change, Encoder out) {
     return switch (change) {
       case Request.UpdateLocation ulr ->
-          out.putByte(2)
+          out.putByte(ulr.isNoAttach() ? 72 : 2)
               .putLong(ulr.imsi())
               .put(ulr.mme())
               .putLong(ulr.requestKey())
@@ -120,7 +120,7 @@ final class LoggedChanges {
   static Request.Change read(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
-      case 2 ->
+      case 2, 72 ->
           new Request.UpdateLocation(
               in.getLong(),
               ServingNode.decode(in),
@@ -128,7 +128,7 @@ final class LoggedChanges {
               in.getLong(),
               in.getBoolean(),
               in.getInt(),
-              in.getByte());
+              in.getByte() | (tag == 72 ? Request.UpdateLocation.NO_ATTACH : 0));
       case 5 ->
           new Request.RouteSms(
               in.getLong(), in.getLong(), in.getAll(ServiceCentre::decode), in.getBoolean());

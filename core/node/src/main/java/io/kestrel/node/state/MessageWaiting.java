@@ -241,6 +241,24 @@ public final class MessageWaiting {
     }
   }
 
+  /** Takes a host that will never return off every list, and says how many places it had. */
+  int forget(long hostKey) {
+    int places = awaitedNumbers.forget(hostKey);
+    if (state.centres.held().noneMatch(centre -> centre.host().key() == hostKey)) {
+      return places;
+    }
+    for (int row = 0; row < state.subscribers.size(); row++) {
+      for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
+        int id = state.subscribers.waiting(row, place);
+        if (id != Catalogue.NONE && state.centres.get(id).host().key() == hostKey) {
+          vacate(row, place);
+          places++;
+        }
+      }
+    }
+    return places;
+  }
+
   private void alertForNumber(
       long msisdn, ServiceCentre centre, int site, long index, Horizons horizons) {
     state.notices.oweAlert(Owed.subjectOf(msisdn), centre, site, index, horizons);

@@ -167,10 +167,13 @@ public final class OwedNotices {
 
   /** Has each cancel that is owed for this subscriber hold back the ULRs of its MME. */
   void insist(long imsi) {
-    for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
-      Owed.Kind kind = table.kind(row);
-      if (table.isOwed(row) && (kind == Owed.Kind.CANCEL || kind == Owed.Kind.WITHDRAWAL)) {
+    for (Owed owed : of(imsi)) {
+      if (owed.kind() == Owed.Kind.CANCEL || owed.kind() == Owed.Kind.WITHDRAWAL) {
+        int row = table.findForMme(imsi, owed.target().key());
         table.setInsistent(row, true);
+        if (!isLive(row)) {
+          onDebt(row); // It may rest for minutes, in which a new SIM would be refused there.
+        }
       }
     }
   }
@@ -189,6 +192,18 @@ public final class OwedNotices {
   public boolean insists(long imsi, long hostKey) {
     int row = table.findForMme(imsi, hostKey);
     return row != NONE && table.isInsistent(row);
+  }
+
+  /** Whether another MME has yet to accept the withdrawal of a SIM that was revoked. */
+  boolean insistsOnWithdrawalElsewhere(long imsi, long hostKey) {
+    for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
+      if (table.isInsistent(row)
+          && table.kind(row) == Owed.Kind.WITHDRAWAL
+          && table.target(row).key() != hostKey) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -178,10 +178,12 @@ public final class PartitionMachine implements StateMachine<Answer> {
           apply(index, horizons.ofRetransmission(), site, copy.original());
       case Maintenance.Forget forget -> {
         state.unlocated.forget(forget.hostKey());
+        int places = 0;
         if (horizons.format6()) {
           state.retiredMmes.add(forget.hostKey(), state.records.namedMmes());
+          places = state.messageWaiting.forget(forget.hostKey());
         }
-        yield new Answer.Forgotten(state.notices.forget(forget.hostKey(), horizons));
+        yield new Answer.Forgotten(places + state.notices.forget(forget.hostKey(), horizons));
       }
       case Maintenance.Cancel cancel -> state.provisioner.cancel(index, horizons, cancel);
       case Maintenance.Suspect suspect -> state.unlocated.suspect(horizons, suspect);

@@ -86,8 +86,9 @@ public final class Registrations {
     }
     Answer answer =
         refusal != null ? refusal.answer() : accept(row, index, horizons, site, request, false);
-    if (mayDisplaceNewSim(request)) {
-      denied.add(name, index); // Its failover may come after the CLA.
+    // Its failover may come after the CLA. If need be, the row knows it as a superseded ULR.
+    if (isRefusedAsOldSim(request) && !denied.add(name, index)) {
+      applied.rememberOnce(row, index, horizons, request);
     }
     if (request.isRepeated()
         && answer instanceof Answer.Refused(Refusal reason)
@@ -98,8 +99,28 @@ public final class Registrations {
     return answer;
   }
 
+  /** Whether it must not take effect even once every cancel has been accepted. */
+  public boolean isRefusedAsOldSim(Request.UpdateLocation request) {
+    return mayDisplaceNewSim(request) || movesOldSim(request);
+  }
+
+  /**
+   * Whether a phone comes with its context though no MME is registered, while another MME may still
+   * hand a revoked SIM's context out. A new SIM would have had to attach first.
+   */
+  private boolean movesOldSim(Request.UpdateLocation request) {
+    if (!request.isNoAttach()
+        || !state.notices.insistsOnWithdrawalElsewhere(
+            request.imsi(), request.mme().host().key())) {
+      return false;
+    }
+    // Where we have lost track, the new SIM may have attached unseen.
+    int row = state.subscribers.find(request.imsi());
+    return row != SubscriberTable.NO_ROW && mme(row) == null && hasRegistered(row);
+  }
+
   /** Whether its MME may still serve a revoked SIM, while another has registered the IMSI. */
-  public boolean mayDisplaceNewSim(Request.UpdateLocation request) {
+  private boolean mayDisplaceNewSim(Request.UpdateLocation request) {
     if (!state.notices.insists(request.imsi(), request.mme().host().key())) {
       return false;
     }
@@ -125,6 +146,9 @@ public final class Registrations {
     }
     if (state.notices.blocks(request.imsi(), host.key(), request.connection(), site)) {
       state.notices.await(request, site, horizons);
+      return Refusal.NOTICE_IN_FLIGHT.answer();
+    }
+    if (movesOldSim(request)) {
       return Refusal.NOTICE_IN_FLIGHT.answer();
     }
     long carrier = Carrier.of(request.connection(), site);

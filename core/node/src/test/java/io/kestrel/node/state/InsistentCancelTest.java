@@ -3,7 +3,9 @@ package io.kestrel.node.state;
 import static io.kestrel.node.state.Phones.FIRST;
 import static io.kestrel.node.state.Phones.SECOND;
 import static io.kestrel.node.state.Phones.imsi;
+import static io.kestrel.protocol.Request.UpdateLocation.NO_ATTACH;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
@@ -116,6 +118,73 @@ class InsistentCancelTest {
     assertThat(ulr(SECOND)).isNotEqualTo(Answer.DONE);
   }
 
+  @Test
+  void theOldSimDoesNotMoveThereWithoutAnAttach() {
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    writeNewKeys();
+    assertThat(phones.call(request(1, SECOND, NO_ATTACH)))
+        .isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
+    phones.answer(1, CopyOutcome.ACCEPTED);
+    phones.register(1, SECOND, NO_ATTACH);
+  }
+
+  @Test
+  void aPhoneThatWasOnlyCancelledMayMove() {
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    phones.call(new Maintenance.Cancel(imsi(1)));
+    assertThat(phones.call(request(1, SECOND, NO_ATTACH))).isEqualTo(Answer.DONE);
+  }
+
+  @Test
+  void soMayOneThatCanHaveAttachedUnseen() {
+    phones.add(1);
+    phones.call(new Maintenance.Suspect(0, List.of(FIRST, SECOND), List.of()));
+    phones.call(new Maintenance.Cancel(imsi(1), List.of(FIRST)));
+    assertThat(phones.call(request(1, SECOND, NO_ATTACH))).isEqualTo(Answer.DONE);
+  }
+
+  @Test
+  void aCancelThatWasRestingIsSentAsTheKeysChange() {
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    phones.register(1, SECOND, 0);
+    phones.answer(1, CopyOutcome.REFUSED);
+    writeNewKeys();
+    assertThat(phones.targets(1)).contains(FIRST);
+    assertThat(phones.state().notices.needsCopy(imsi(1), FIRST.key())).isFalse();
+  }
+
+  @Test
+  void lateWordOfAUlrAtTheOtherHssExcusesNoMme() {
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    phones.register(1, SECOND, 0);
+    writeNewKeys();
+    phones.answer(1, CopyOutcome.UNWRITTEN);
+    phones.call(new Request.RegisteredElsewhere(imsi(1), FIRST.key(), true));
+    assertThat(phones.owed(1))
+        .filteredOn(owed -> owed.target().equals(FIRST))
+        .extracting(Owed::kind, Owed::insistent)
+        .containsExactly(tuple(Owed.Kind.WITHDRAWAL, true));
+  }
+
+  @Test
+  void aRefusedUlrIsRememberedHoweverManyOthersWere() {
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    writeNewKeys();
+    phones.register(1, SECOND, 0);
+    for (int other = 0; other < DeniedRequests.CAPACITY; other++) {
+      phones.call(request(2 + other, FIRST, 0).repeated());
+    }
+    assertThat(ulr(FIRST)).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
+    phones.answer(1, CopyOutcome.ACCEPTED);
+    assertThat(ulr(FIRST)).isEqualTo(Refusal.OLD_COPY.answer());
+    phones.register(1, FIRST, 0);
+  }
+
   private void importUnderRoute() {
     byte[] keys = new byte[Subscriber.KEYS_BYTES];
     var copy = new Subscriber(imsi(1), Digits.NONE, keys, 0, 0, "default", false, List.of());
@@ -131,8 +200,12 @@ class InsistentCancelTest {
   }
 
   private Answer ulr(Host host) {
+    return phones.call(request(1, host, 0));
+  }
+
+  private static Request.UpdateLocation request(int phone, Host host, int flags) {
     var mme = new ServingNode(host, Digits.NONE);
-    return phones.call(new Request.UpdateLocation(imsi(1), mme, -1, 2, false, 0, 0));
+    return new Request.UpdateLocation(imsi(phone), mme, -1, 2, false, 0, flags);
   }
 
   private void assertHeldBackUntilAnswered() {

@@ -52,6 +52,7 @@ class LoggedChangesTest {
     List<Request.Change> changes = new ArrayList<>(ONE_OF_EACH);
     changes.add(new Maintenance.RaiseSurcharge(1, new Surcharge(2, 3), true));
     changes.add(new Maintenance.EndSurcharge(1));
+    changes.add(new Request.UpdateLocation(1, new ServingNode(HOST, 2), 3, 4, true, 5, 0x1ff));
     changes.add(new Provision.DeleteProfile(1, "p", true));
     changes.add(new Maintenance.Cancel(1, List.of(HOST)));
     changes.add(new Provision.Delete(1, 2, 3));

@@ -25,7 +25,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No phone is left absent that can be reached, and no centre is left waiting for it. */
 class MessageWaitingTest {
@@ -67,8 +66,8 @@ class MessageWaitingTest {
     phone.register(SECOND);
     phone.register(FIRST);
     phone.report(CENTRE, ABSENT);
-    assertThat(phone.call(new Maintenance.Forget(0, CENTRE.host().key())))
-        .isEqualTo(new Answer.Forgotten(1));
+    assertThat(alerted()).containsExactly(CENTRE.host());
+    phone.owed().forEach(owed -> phone.state().notices.remove(IMSI, owed.id()));
     phone.report(CENTRE, ABSENT);
     assertThat(alerted()).containsExactly(CENTRE.host());
 
@@ -176,15 +175,25 @@ class MessageWaitingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-forgotten-centre-still-waits.md",
-      withExceptions = AssertionError.class)
   void aCentreThatIsForgottenWaitsNoLonger() {
     phone.report(CENTRE, ABSENT);
     phone.report(TWIN, ABSENT);
-    phone.call(new Maintenance.Forget(0, CENTRE.host().key()));
+    assertThat(phone.call(new Maintenance.Forget(0, CENTRE.host().key())))
+        .isEqualTo(new Answer.Forgotten(1));
     phone.register(FIRST);
     assertThat(alerted()).containsExactly(TWIN.host());
+  }
+
+  @Test
+  void norDoesItWaitForANumberThatNobodyHas() {
+    askToWait(CENTRE);
+    askToWait(TWIN);
+    phone.put(Digits.NONE, 0);
+    phone.call(new Maintenance.Forget(0, CENTRE.host().key()));
+    phone.call(new Provision.Disown(IMSI, NUMBER));
+    assertThat(phone.state().notices.of(Owed.subjectOf(NUMBER)))
+        .extracting(Owed::target)
+        .containsExactly(TWIN.host());
   }
 
   @Test

@@ -112,7 +112,7 @@ final class RandomCommands {
 
   private Request.UpdateLocation ulr() {
     var mme = new ServingNode(oneOf(MMES), rarely() ? Digits.NONE : NUMBERS.getFirst());
-    int flags = rarely() ? random.nextInt(1 << 8) : 0;
+    int flags = rarely() ? random.nextInt(1 << 9) : 0;
     return new Request.UpdateLocation(
         imsi(),
         mme,

@@ -105,7 +105,7 @@ public sealed interface Step {
     }
   }
 
-  /** The operator drops the alerts that are owed. The centres that still wait stay stored. */
+  /** The operator drops the alerts that are owed, and the centres that wait. The flags stay. */
   record ForgetAlerts() implements Step {
     @Override
     public Effect apply(Account account) {

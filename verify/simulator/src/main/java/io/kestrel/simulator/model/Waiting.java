@@ -66,7 +66,7 @@ public record Waiting(
   }
 
   Waiting forgotten() {
-    return new Waiting(centres, notReachable, memoryFull, 0, released, news);
+    return new Waiting(0, notReachable, memoryFull, 0, released, news);
   }
 
   Waiting withoutAlerts() {

@@ -24,6 +24,9 @@ final class Causes {
   enum Kind {
     ULR(Notice.CANCEL, Notice.ALERT),
     NOR(Notice.ALERT),
+
+    /** An SRR or RDR. A place on a waiting list is dropped and counted as an alert is. */
+    WAIT(Notice.ALERT),
     SUBSCRIBER_CHANGE(Notice.CANCEL, Notice.UPDATE, Notice.ALERT),
     PROFILE_CHANGE(Notice.CANCEL, Notice.UPDATE),
     REJECTED_CHANGE(Notice.CANCEL, Notice.UPDATE);

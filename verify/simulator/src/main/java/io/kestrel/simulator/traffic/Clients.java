@@ -62,7 +62,8 @@ public record Clients(
       mmes.getLast().throttle(varied && world.chance(0.2) ? 0.1 : 0);
     }
     var centre =
-        new SmsCentre(world, history, new Port(world, SmsCentre.HOST, Application.S6C.id(), all));
+        new SmsCentre(
+            world, history, causes, new Port(world, SmsCentre.HOST, Application.S6C.id(), all));
     return new Clients(
         subscribers,
         mmes,

@@ -34,14 +34,16 @@ public final class SmsCentre {
 
   private final World world;
   private final History history;
+  private final Causes causes;
   private final Port port;
   private final Map<String, Long> awaited = new TreeMap<>();
   private BiConsumer<Integer, Integer> onCustomerAlert = (_, _) -> {};
   private int lastEndToEndId;
 
-  SmsCentre(World world, History history, Port port) {
+  SmsCentre(World world, History history, Causes causes, Port port) {
     this.world = world;
     this.history = history;
+    this.causes = causes;
     this.port = port;
     port.serve(HOST, this::onAlert);
   }
@@ -67,17 +69,19 @@ public final class SmsCentre {
     long askedNanos = world.nowNanos();
     MessageWriter out =
         begin().putTbcd(Avp.MSISDN, msisdn).putTbcd(Avp.SC_ADDRESS, ADDRESS_PREFIX + 0);
-    return ask(
-        out,
-        Procedure.QUERY,
-        subscriber,
-        site,
-        Messages::servingMme,
-        answer -> {
-          if (Messages.isCentreStored(answer)) {
-            awaited.merge(msisdn, askedNanos, Math::max);
-          }
-        });
+    Reply reply =
+        ask(
+            out,
+            Procedure.QUERY,
+            subscriber,
+            site,
+            Messages::servingMme,
+            answer -> {
+              if (Messages.isCentreStored(answer)) {
+                awaited.merge(msisdn, askedNanos, Math::max);
+              }
+            });
+    return followWait(subscriber, reply);
   }
 
   /** Reports that a text found the subscriber absent, and asks to be alerted. */
@@ -91,7 +95,7 @@ public final class SmsCentre {
         awaited.merge(msisdn, askedNanos, Math::max);
       }
     });
-    return reply;
+    return followWait(subscriber, reply);
   }
 
   /** Asks whose a number is. */
@@ -136,6 +140,10 @@ public final class SmsCentre {
         .endGroup()
         .endGroup()
         .putInt32(Avp.RDR_FLAGS, report.singleAttempt() ? 1 : 0);
+  }
+
+  private Reply followWait(int subscriber, Reply reply) {
+    return causes.follow(Causes.Kind.WAIT, each -> each == subscriber, Causes.NO_MME, reply);
   }
 
   private Reply ask(

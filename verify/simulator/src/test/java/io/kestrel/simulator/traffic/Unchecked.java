@@ -40,9 +40,18 @@ public final class Unchecked {
             .putText(Avp.USER_NAME, TestSubscribers.imsi(subscriber)));
   }
 
+  /** A ULR without the Initial-Attach flag. */
+  public static MessageWriter move(Mme mme, int subscriber) {
+    return visit(mme.begin(Command.UPDATE_LOCATION, subscriber), 0x02);
+  }
+
   private static MessageWriter attach(MessageWriter ulr) {
+    return visit(ulr, 0x22);
+  }
+
+  private static MessageWriter visit(MessageWriter ulr, int flags) {
     return ulr.putInt32(Avp.RAT_TYPE, 1004)
-        .putInt32(Avp.ULR_FLAGS, 0x22)
+        .putInt32(Avp.ULR_FLAGS, flags)
         .putInt24(Avp.VISITED_PLMN_ID, TestSubscribers.PLMN);
   }
 

@@ -88,6 +88,22 @@ class ShortAbsenceTest {
   }
 
   @Test
+  void aPauseOfAnAgentCostsNoUlrThatRegistersForSms() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      s.succeed(Unchecked.send(s.first.port(), A, removal(s)));
+      s.run(3000);
+      s.agent(B).pause();
+      s.run(10);
+      Reply ulr = s.first.register(ALICE, B);
+      s.run(560);
+      s.agent(B).resume();
+      s.succeed(ulr);
+      s.assertServedOnlyBy(s.first);
+    });
+  }
+
+  @Test
   void aRemovalThatAPauseHeldUpYieldsToTheNextUlr() {
     tell(s -> assertYieldsToTheNextUlr(s, () -> removal(s)));
   }
