@@ -69,4 +69,9 @@ public record ProcessConfig(
   public static ProcessConfig read(Path file) {
     return YamlFile.open(file).as(ProcessConfig.class);
   }
+
+  /** As {@link #read}, but relative paths stay relative. */
+  public static ProcessConfig readAsWritten(Path file) {
+    return YamlFile.open(file).as(ProcessConfig.class, Path.of(""));
+  }
 }

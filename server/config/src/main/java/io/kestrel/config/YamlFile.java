@@ -96,7 +96,11 @@ public final class YamlFile {
 
   /** Relative paths in the file start from its folder. */
   <T extends Record> T as(Class<T> type) {
-    var paths = new SimpleModule().addDeserializer(Path.class, new RelativePaths(file));
+    return as(type, file.toAbsolutePath().resolveSibling(""));
+  }
+
+  <T extends Record> T as(Class<T> type, Path folder) {
+    var paths = new SimpleModule().addDeserializer(Path.class, new RelativePaths(folder));
     try {
       complete(tree, type, "");
       return MAPPER.copy().registerModule(paths).treeToValue(tree, type);
@@ -257,16 +261,16 @@ public final class YamlFile {
 
   private static final class RelativePaths extends FromStringDeserializer<Path> {
     private static final long serialVersionUID = 1;
-    private final transient Path file;
+    private final transient Path folder;
 
-    RelativePaths(Path file) {
+    RelativePaths(Path folder) {
       super(Path.class);
-      this.file = file;
+      this.folder = folder;
     }
 
     @Override
     protected Path _deserialize(String value, DeserializationContext context) {
-      return file.toAbsolutePath().resolveSibling(value).normalize();
+      return folder.resolve(value).normalize();
     }
 
     @Override

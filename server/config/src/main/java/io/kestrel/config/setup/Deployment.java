@@ -298,7 +298,7 @@ public final class Deployment {
       Function<ProcessConfig, ProcessConfig.@Nullable Tls> listener)
       throws IOException {
     Path file = formerFile.map(path -> path.toAbsolutePath().normalize()).orElse(null);
-    ProcessConfig.Tls tls = file == null ? null : listener.apply(ProcessConfig.read(file));
+    ProcessConfig.Tls tls = file == null ? null : listener.apply(ProcessConfig.readAsWritten(file));
     if (file == null || tls == null) {
       return null;
     }
@@ -311,7 +311,8 @@ public final class Deployment {
         member,
         folder,
         paths.stream()
-            .filter(path -> !path.isAbsolute() && Files.exists(folder.resolve(path)))
+            .filter(path -> !path.isAbsolute() && !path.startsWith(".."))
+            .filter(path -> Files.exists(folder.resolve(path)))
             .toList());
     return new ProcessConfig.Tls(paths.get(0), paths.get(1), paths.get(2));
   }

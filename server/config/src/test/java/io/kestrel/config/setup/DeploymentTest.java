@@ -122,6 +122,27 @@ class DeploymentTest {
         .contains(List.of(7, "192.0.2.13"));
   }
 
+  /** They are paths on the host, where the folder lies elsewhere than here. */
+  @Test
+  void aReplacedNodeKeepsPathsThatLeadOutOfItsFolderAsTheyAreWritten() throws Exception {
+    deployment = new Deployment(dir.resolve("fresh"));
+    host = dir.resolve("fresh/hosts/192.0.2.11");
+    Files.writeString(clusterFile, Files.readString(EXAMPLE));
+    update();
+    edit(
+        "a-node1.yaml",
+        "\\z",
+        "adminTls: {ca: /etc/ssl/ca.pem, certificate: ../ssl/api.pem, key: %s}\n"
+            .formatted(host.resolve("a-node1-key.pem")));
+    var editor = new ClusterEditor(clusterFile);
+    editor.move(editor.node("a-node1"), "192.0.2.13");
+    update();
+
+    assertThat(Files.readString(dir.resolve("fresh/hosts/192.0.2.13/a-node1.yaml")))
+        .contains("ca: /etc/ssl/ca.pem", "certificate: ../ssl/api.pem")
+        .doesNotContain(host.toString());
+  }
+
   @Test
   void eachReplacementOfAHostIsCounted() throws Exception {
     var editor = new ClusterEditor(clusterFile);
