@@ -22,3 +22,4 @@ In code, the first version read the clock while the disk was replayed, before th
 During a bulk change of keys, a replica announces itself up to five times a second.
 
 **Tests.** `SimSwapTrapsTest.aSuspendedSiteLeavesTheAirToTheOneSurvivor` and the two after it failed before. `twoSitesWithNoOwnerAndTheSameKeysEachAuthenticate` is their control.
+They all passed with the node's rule taken out, since the agent picks the later keys too. So the first also runs with an agent that does not hear the survivor, and catches the planted bug `later-keys-are-ignored`.

@@ -96,8 +96,10 @@ class SimSwapTrapsTest {
     });
   }
 
-  @Test
-  void aSuspendedSiteLeavesTheAirToTheOneSurvivor() {
+  /** An agent that hears the survivor picks it anyway. Otherwise the node must decline. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSuspendedSiteLeavesTheAirToTheOneSurvivor(boolean itsAgentHearsThat) {
     tell(
         1,
         SickSiteTest.IMPATIENT,
@@ -111,6 +113,10 @@ class SimSwapTrapsTest {
           s.run(2000);
           s.network.heal();
           s.run(4000);
+          if (!itsAgentHearsThat) {
+            s.stall(s.node(A), s.agent(C));
+            s.run(600);
+          }
           assertThat(card.fetch(C, 1)).as("the deleted SIM's vectors").isEmpty();
         });
   }
