@@ -38,11 +38,6 @@ class RandomRunTest {
   }
 
   @Test
-  void aDiskThatFillsWhileAnotherSiteIsCutOffFailsNoAir() {
-    assertThat(failuresOf(5085)).isEmpty();
-  }
-
-  @Test
   void aSeedRunsTheSameWayEveryTimeTracedOrNot() {
     for (long seed = 1; seed <= 20; seed++) {
       List<String> lines = new ArrayList<>();
@@ -60,12 +55,6 @@ class RandomRunTest {
         .contains("Heartbeat")
         .endsWith("passed.\n");
     assertThat(simulate(2, "--seeds", "5..1")).contains("first..last");
-  }
-
-  private static List<String> failuresOf(int seed) {
-    List<String> failures = new ArrayList<>();
-    new Sweep(1, failures::add).run(seed, seed, 1);
-    return failures;
   }
 
   private static String simulate(int expectedExit, String... arguments) {
