@@ -132,6 +132,11 @@ final class Move {
     }
   }
 
+  /** The table of INDs, if no successor has been sent it. */
+  ToShard.@Nullable Offer unsentOffer() {
+    return offeredTo == null && stage != Stage.RELEASED && !lane.isNew() ? offer() : null;
+  }
+
   void tick(boolean recovering) {
     wasAway = isBackFromAPause() && log.stalenessNanos() >= longPauseNanos();
     tickNanos = shard.context.nowNanos();
@@ -173,10 +178,14 @@ final class Move {
     if (successor != null
         && !successor.equals(offeredTo)
         && successor.isWritable()
-        && !lane.isDamaged()) {
+        && !lane.isNew()) {
       offeredTo = successor;
-      successor.send(new ToShard.Offer(partition, lane.restarts(), lane.handOver()));
+      successor.send(offer());
     }
+  }
+
+  private ToShard.Offer offer() {
+    return new ToShard.Offer(partition, lane.restartsToOffer(), lane.handOver());
   }
 
   /**

@@ -34,6 +34,7 @@ final class Partitions implements Replay {
   private final Store store;
   private final @Nullable Partition[] byId;
   private final List<Partition> hosted;
+  private final LastOffers lastOffers;
 
   /** Partitions that the replay found to be dropped, whose checkpoints may still be there. */
   private final BitSet leftovers = new BitSet();
@@ -52,6 +53,7 @@ final class Partitions implements Replay {
     byId = new Partition[shard.settings.topology().partitions()];
     checkpoints = shard.checkpoints;
     hosted = shard.hosted;
+    lastOffers = new LastOffers(shard);
   }
 
   @Nullable Partition get(int id) {
@@ -107,6 +109,7 @@ final class Partitions implements Replay {
       Partition partition = hosted.get(i);
       if (partition.isSuperseded() || isReplacedWhileApart(partition)) {
         stopIfWaived(partition);
+        lastOffers.add(partition.move.unsentOffer());
         drop(partition);
         shard.log.afterFlush(partition.move::bequeath);
       } else if (partition.move.isStranded()) {
@@ -117,6 +120,7 @@ final class Partitions implements Replay {
         partition.tick();
       }
     }
+    lastOffers.tick();
     // Only checkpoints can free what the log holds, and only they make up for the records that a
     // full disk has dropped.
     if (full != shard.log.isFull()) {

@@ -58,6 +58,23 @@ final class IndSlots {
     return half * HALF_SLOTS + slotOf(entry);
   }
 
+  /**
+   * Adds the entries of an earlier table, as the least recently used, where their slots are free.
+   */
+  void merge(LaneRecord.Slots former, Long2LongHashMap formerHostKeys) {
+    boolean changed = false;
+    for (int place = 0; place < HALF_SLOTS && former.entry(place) != 0; place++) {
+      int entry = former.entry(place);
+      long hostKey = formerHostKeys.get(entry >>> SLOT_BITS);
+      if (hostKey != 0) { // A damaged disk may have lost the name.
+        changed |= append(former.row(), former.half(), idOf(hostKey), slotOf(entry));
+      }
+    }
+    if (changed) {
+      disk.writeBehind(recordOf(former.row(), former.half()));
+    }
+  }
+
   void replay(LaneRecord.Slots slots) {
     rows.putLong(slots.row(), baseOf(slots.half()), slots.first());
     rows.putShort(slots.row(), baseOf(slots.half()) + Long.BYTES, slots.last());
@@ -108,6 +125,20 @@ final class IndSlots {
       disk.write(mme, () -> {});
     }
     return id;
+  }
+
+  /** Returns false if the MME has a slot already, or the slot an MME. */
+  private boolean append(int row, int half, int id, int slot) {
+    for (int at = baseOf(half); at < baseOf(half + 1); at += Short.BYTES) {
+      int entry = rows.getShort(row, at);
+      if (entry == 0) {
+        rows.putShort(row, at, id << SLOT_BITS | slot);
+        return true;
+      } else if (entry >>> SLOT_BITS == id || slotOf(entry) == slot) {
+        break;
+      }
+    }
+    return false;
   }
 
   private LaneRecord.Slots recordOf(int row, int half) {

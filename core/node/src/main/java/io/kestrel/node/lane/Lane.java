@@ -19,6 +19,7 @@ import io.kestrel.store.Rows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,10 +170,9 @@ public final class Lane {
   public void openRecovered(Epochs epochs) {
     setDamaged(false);
     // With another count, some lane has issued since that table, or the log has missed a restart.
-    if (isNew() && offeredRestarts == formerRestarts) {
+    if (isNew() && formerRestarts > 0 && offeredRestarts == formerRestarts) {
       takeOver(offered);
     }
-    offered = new byte[0];
     floorSeq = epochs.epoch() * epochs.windowSeqs();
     int restarts = epochs.restarts(context.site());
     // A recovery of an earlier run, applied late, would bring back the half that the crash cut
@@ -181,6 +181,8 @@ public final class Lane {
     boolean tableLost = written.restarts() == 0 && formerRestarts > 0;
     restarts += (sameHalf ? 1 : 0) + (tableLost ? EMPTY_DISK_RESTARTS : 0);
     write(new LaneRecord.Epoch(epochs.epoch(), restarts));
+    mergeIfLost(offered, offeredRestarts);
+    offered = new byte[0];
   }
 
   /** Whether the log knows of every epoch and restart, even one that is being written. */
@@ -207,13 +209,19 @@ public final class Lane {
     }
   }
 
-  public int restarts() {
-    return written.restarts();
+  /**
+   * A disk that seems old or damaged names only its table, and no run of it. A successor then
+   * merges that table, and does not take it for the latest.
+   */
+  public int restartsToOffer() {
+    return written.restarts() - (damaged ? written.restarts() % EMPTY_DISK_RESTARTS : 0);
   }
 
-  /** Keeps the {@link #handOver} of a predecessor that could not release the partition. */
+  /** Takes the {@link #handOver} of a predecessor that could not release the partition. */
   public void offer(byte[] records, int restarts) {
-    if (isNew() && restarts > offeredRestarts) {
+    if (!isNew()) {
+      mergeIfLost(records, restarts);
+    } else if (restarts >= offeredRestarts) {
       offered = records;
       offeredRestarts = restarts;
     }
@@ -330,6 +338,23 @@ public final class Lane {
   public void close() {
     open = false;
     rows.close();
+  }
+
+  /** Only the table that this one began without says who may hold its free slots. */
+  private void mergeIfLost(byte[] records, int restarts) {
+    if (written.restarts() / EMPTY_DISK_RESTARTS != restarts / EMPTY_DISK_RESTARTS + 1) {
+      return;
+    }
+    var formerHostKeys = new Long2LongHashMap(0);
+    for (Decoder in = new Decoder(records); in.remaining() > 0; ) {
+      LaneRecord record = LaneRecord.decode(in);
+      if (record instanceof LaneRecord.MmeId mme && mme.hostKey() != 0) {
+        formerHostKeys.put(mme.id(), mme.hostKey());
+      } else if (record instanceof LaneRecord.Slots former) {
+        coverRows(former.row() + 1);
+        slots.merge(former, formerHostKeys);
+      }
+    }
   }
 
   private void loadEarlierRows(Decoder chunk) {

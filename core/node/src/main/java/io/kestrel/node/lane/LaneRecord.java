@@ -43,6 +43,10 @@ sealed interface LaneRecord extends Encodable {
 
   /** The five entries of one half of a subscriber's slot table. */
   record Slots(int row, int half, long first, int last) implements LaneRecord {
+    /** Rows are little-endian. */
+    int entry(int place) {
+      return place < Long.BYTES / Short.BYTES ? (char) (first >>> place * Short.SIZE) : last;
+    }
 
     @Override
     public void encode(Encoder out) {

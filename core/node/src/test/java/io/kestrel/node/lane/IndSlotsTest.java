@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.agrona.collections.Long2LongHashMap;
+import org.junit.jupiter.api.Test;
 
 class IndSlotsTest implements LaneDisk {
   private final List<byte[]> disk = new ArrayList<>();
@@ -81,5 +83,27 @@ class IndSlotsTest implements LaneDisk {
       }
       taken.add(slot);
     }
+  }
+
+  @Test
+  void aMergeAddsOnlyEntriesWhoseMmeAndSlotAreBothFree() {
+    disk.clear();
+    IndSlots slots = restart();
+    assertThat(slots.take(0, 0, true, 102)).isEqualTo(4);
+    var formerHostKeys = new Long2LongHashMap(0);
+    long first = 0;
+    // MME 101 had slot 4, MME 102 slot 3, and so on down to MME 105 in slot 0.
+    for (int id = 1; id <= 5; id++) {
+      formerHostKeys.put(id, 100 + id);
+      first |= id < 5 ? (long) (id << 3 | 5 - id) << 16 * (id - 1) : 0;
+    }
+    slots.merge(new LaneRecord.Slots(0, 0, first, 5 << 3), formerHostKeys);
+
+    slots = restart();
+    assertThat(slots.take(0, 0, false, 106)).as("the slot that MME 102 has left").isEqualTo(3);
+    assertThat(slots.take(0, 0, true, 107)).as("the least recently used").isZero();
+    assertThat(slots.take(0, 0, true, 104)).isEqualTo(1);
+    assertThat(slots.take(0, 0, true, 103)).isEqualTo(2);
+    assertThat(slots.take(0, 0, true, 102)).isEqualTo(4);
   }
 }

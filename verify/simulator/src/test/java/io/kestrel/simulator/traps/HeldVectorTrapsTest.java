@@ -59,21 +59,75 @@ class HeldVectorTrapsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the dead node has the table: journal/bug-rebuild-loses-the-table-of-inds.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("HELD_VECTOR")
   void andOneBesideANodeThatIsDown() {
     tell(
         1,
         IMPATIENT,
         s -> {
           long held = holdTheTopSlot(s);
-          restartAndServe(s);
-          s.node(A).kill();
-          beginMove(s);
-          s.run(7000);
+          rebuildBesideADeadNode(s);
           s.heal();
+          s.run(500);
+          assertSurvivesTheOtherMmes(s, held);
+        });
+  }
+
+  @Test
+  void evenIfThatDropsItsReplicaBeforeItReachesTheNewNode() {
+    tell(
+        1,
+        IMPATIENT,
+        s -> {
+          NodeHost old = s.node(A);
+          long held = holdTheTopSlot(s);
+          rebuildBesideADeadNode(s);
+          s.node(A).kill();
+          old.losePower();
+          old.start();
+          s.world.poll(() -> old.status().getFirst().replicas().isEmpty(), 20 * SECOND);
+          s.heal();
+          s.run(500);
+          s.succeed(s.second.fetch(ALICE - 1, A, 1));
+          s.run(500);
+          restartAndServe(s);
+          assertSurvivesTheOtherMmes(s, held);
+        });
+  }
+
+  /** The new node has its own ids for MMEs by then, and has forgotten its recovery. */
+  @Test
+  void aLateTableIsMergedWithWhatTheNewNodeHasGiven() {
+    tell(
+        1,
+        IMPATIENT,
+        s -> {
+          NodeHost old = s.node(A);
+          long held = hold(s);
+          rebuildBesideADeadNode(s);
+          old.losePower();
+          long heldSince = s.succeed(s.second.fetch(ALICE, A, 1)).value();
+          s.run(200);
+          restartAndServe(s);
+          s.heal();
+          s.run(500);
+          restartAndServe(s);
+          assertThat(indOf(s, s.first)).isEqualTo(Sqn.ind(held));
+          assertThat(indOf(s, s.second)).isEqualTo(Sqn.ind(heldSince));
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the dead node has the table: journal/bug-rebuild-loses-the-table-of-inds.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("HELD_VECTOR")
+  void aHeldVectorOutlastsOtherMmesWhileTheOldNodeIsStillDown() {
+    tell(
+        1,
+        IMPATIENT,
+        s -> {
+          long held = holdTheTopSlot(s);
+          rebuildBesideADeadNode(s);
           assertSurvivesTheOtherMmes(s, held);
         });
   }
@@ -124,6 +178,17 @@ class HeldVectorTrapsTest {
     s.restart(A);
     s.succeed(s.second.fetch(ALICE - 1, A, 1));
     s.run(500);
+  }
+
+  private static void rebuildBesideADeadNode(Story s) {
+    restartAndServe(s);
+    s.node(A).kill();
+    beginMove(s);
+    s.run(7000);
+  }
+
+  private static int indOf(Story s, Mme mme) {
+    return Sqn.ind(s.succeed(mme.fetch(ALICE, A, 1)).value());
   }
 
   private static void beginMove(Story s) {
