@@ -25,10 +25,18 @@ A read of the surcharge waits for the same, since [a resumed import](bug-resume-
 
 As with restores, 200,000 writes to one subscriber between two waivers reach the next versions.
 
-**Cost.** After a waiver every earlier ETag of its partitions gets 412. The entry writes each row once. While the only other site that a replica reaches is recovering, those three calls are refused as busy. The API tries four times, 250 ms apart.
+**Cost.** After a waiver every earlier ETag of its partitions gets 412. The entry writes each row once. While the only other site that a replica hears is recovering, those three calls are refused as busy. The API tries four times, 250 ms apart.
 
-**Test.** `LostVersionTest.aVersionThatAWaiverLostIsNotGivenToAnotherChange`. It failed without the fix. Its three other tests failed without the rule. None has a waived node that runs again just then.
+**Test.** `LostVersionTest.aVersionThatAWaiverLostIsNotGivenToAnotherChange`. It failed without the fix. Three other tests there failed without the rule. None has a waived node that runs again just then.
 
-**A new fault of this fix** was read in the code by an independent tester, whose probe on real processes settled nothing. With the link between two sites down and the third rebuilding, the simulator refuses a write of a subscriber.
-Each asks only the sites that it reaches directly whether one has recovered. Counting a site that is heard through the third is left to try.
-The fix stays, since the old fault lost data. `LostVersionTest.twoSitesThatTalkThroughARebuildingOneTakeWrites` is expected to fail.
+**A new fault of this fix**, also fixed, was read in the code by an independent tester, whose probe on real processes settled nothing. With the link between two sites down and the third rebuilding, the simulator refused a write of a subscriber.
+Each asked only the sites that it reaches directly whether one has recovered.
+
+A recovered replica that reaches no other such now says `Recovered` through the third site, every 50 ms. The word counts for 0.4 s, while there is an owner, and only in the term and the generation in which it was said.
+Entries are lost only by an election, and a disk that is put back takes a new generation. So neither a late word nor an old disk can vouch for a log that has lost something.
+
+Remembering that a site once ran was dropped unwritten. That site can lose its disk and tell only the third, whose vote then elects a log that lacks a change.
+
+A walk still asks only the sites in direct reach.
+
+`LostVersionTest.twoSitesThatTalkThroughARebuildingOneTakeWrites` was expected to fail, and passes. `norAfterTwoOldDisks` now also runs with that link cut.

@@ -134,6 +134,9 @@ final class Partition implements Checkpoints.Subject {
     replica.tick();
     machine.tick(replica.appliedIndex(), servingSites());
     watchOwner();
+    if (!shard.neighbours.anotherSiteRuns(id)) {
+      replica.tellFarPeer();
+    }
     procedures.tick();
     deliveries.tick(announced.readiness());
     doChores();
@@ -326,7 +329,7 @@ final class Partition implements Checkpoints.Subject {
    * and until then no other site runs but a waived one.
    */
   private boolean mayLackACover() {
-    return !shard.neighbours.anotherSiteRuns(id)
+    return (!shard.neighbours.anotherSiteRuns(id) && !replica.hasRecoveredFarPeer())
         || (log.state().epochs.isNew(replica.waiver())
             && IntStream.range(0, Endpoint.SITES)
                 .anyMatch(site ->

@@ -20,6 +20,7 @@ final class Inbox<R> {
   private final Recovery recovery;
   private final Waiver waiver;
   private final Departure departure;
+  private final FarPeer farPeer;
   private final Founding founding;
   private final Election election;
   private final Standings<R> standings;
@@ -36,6 +37,7 @@ final class Inbox<R> {
       Recovery recovery,
       Waiver waiver,
       Departure departure,
+      FarPeer farPeer,
       Founding founding,
       Election election,
       Standings<R> standings) {
@@ -50,6 +52,7 @@ final class Inbox<R> {
     this.recovery = recovery;
     this.waiver = waiver;
     this.departure = departure;
+    this.farPeer = farPeer;
     this.founding = founding;
     this.election = election;
     this.standings = standings;
@@ -155,6 +158,7 @@ final class Inbox<R> {
       case Message.Generations generations -> onGenerations(site, generations);
       case Message.Resigned _ -> standings.onResigned(site);
       case Message.Orphaned word -> standings.onOrphaned(site, word);
+      case Message.Recovered _ -> farPeer.onRecovered(site);
       case Message.Outdated _ -> {} // Its envelope has said all.
       case Message.Ask _,
           Message.Report _,

@@ -307,6 +307,14 @@ public sealed interface Message extends Encodable {
     }
   }
 
+  /** The sender has finished its recovery. It is for a site that has no direct link to it. */
+  record Recovered() implements Message {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(24);
+    }
+  }
+
   static Message decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
@@ -347,6 +355,7 @@ public sealed interface Message extends Encodable {
       case 21 -> new Carried(in.getLong(), in.getLong(), Entry.decode(in));
       case 22 -> new Departing();
       case 23 -> new Kept(in.getLong());
+      case 24 -> new Recovered();
       default -> throw MalformedException.unknown("Message", tag);
     };
   }

@@ -27,6 +27,7 @@ public final class Replica<R> {
   private final Recovery recovery;
   private final Waiver waiver;
   private final Departure departure;
+  private final FarPeer farPeer;
   private final Election election;
   private final Standings<R> standings;
   private final Inbox<R> inbox;
@@ -45,6 +46,7 @@ public final class Replica<R> {
     silence = new Silence(env, pace, peers);
     waiver = new Waiver(env, pace, hardState, peers, silence, recovery);
     departure = new Departure(env, pace, hardState, peers);
+    farPeer = new FarPeer(env, pace, hardState, peers);
     var founding = new Founding(env, hardState, peers);
     election = new Election(env, pace, hardState, peers, recovery, founding);
     standings =
@@ -72,6 +74,7 @@ public final class Replica<R> {
             recovery,
             waiver,
             departure,
+            farPeer,
             founding,
             election,
             standings);
@@ -294,6 +297,18 @@ public final class Replica<R> {
 
   public boolean isRecovering() {
     return hardState.hasRecoveryNote();
+  }
+
+  /**
+   * Tells a {@link FarPeer} that this replica has recovered. Call it at each tick, while needed.
+   */
+  public void tellFarPeer() {
+    farPeer.tell();
+  }
+
+  /** Whether there is an owner, and a {@link FarPeer} has lately said that in its term. */
+  public boolean hasRecoveredFarPeer() {
+    return owner() != NO_OWNER && farPeer.hasRecovered();
   }
 
   /** A bit for each site without which this replica cannot recover, or cannot have an owner. */

@@ -20,8 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A subscriber's version is its ETag, so it must never name two records. */
 class LostVersionTest {
@@ -83,8 +83,8 @@ class LostVersionTest {
 
   /** Two old disks lose a change as a waiver does, and both nodes restart before they cover it. */
   @ParameterizedTest
-  @ValueSource(ints = {50, 100})
-  void norAfterTwoOldDisks(int restartMillis) {
+  @CsvSource({"50, false", "100, false", "50, true", "100, true"})
+  void norAfterTwoOldDisks(int restartMillis, boolean throughTheThird) {
     tell(s -> {
       Card card = new Card(s, 1).put(5000);
       int kept = card.version();
@@ -97,6 +97,9 @@ class LostVersionTest {
       s.restore(A, oldA);
       s.restore(C, oldC);
       s.network.heal();
+      if (throughTheThird) {
+        s.network.cut(A, B);
+      }
       s.world.runUntil(() -> s.replica(B).owner() != B, 10 * SECOND);
       s.world.runUntil(() -> s.replica(B).owner() == B, 10 * SECOND);
       s.world.after(
@@ -112,12 +115,9 @@ class LostVersionTest {
     });
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-etag-recurs-after-a-waiver.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the write].*reason=BUSY")
-  void twoSitesThatTalkThroughARebuildingOneTakeWrites() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoSitesThatTalkThroughARebuildingOneTakeWrites(boolean atTheOwner) {
     tell(s -> {
       Card card = new Card(s, 1).put(5000);
       int version = card.version();
@@ -126,7 +126,7 @@ class LostVersionTest {
       s.node(C).setSlow(100 * MS);
       s.wipe(C);
       s.run(600);
-      Answer written = callAtB(s, put(2, version));
+      Answer written = callAt(s, atTheOwner ? A : B, put(2, version));
       s.node(C).setSlow(0);
       card.delete();
       assertThat(written).as("the write").isInstanceOf(Answer.Stored.class);
@@ -178,8 +178,12 @@ class LostVersionTest {
   }
 
   private static Answer callAtB(Story s, Request request) {
+    return callAt(s, B, request);
+  }
+
+  private static Answer callAt(Story s, int site, Request request) {
     List<Answer> answers = new ArrayList<>();
-    s.agent(B)
+    s.agent(site)
         .administer((client, done) -> client.call(request, client.nowNanos(), done), answers::add);
     s.world.runUntil(() -> !answers.isEmpty(), 5 * SECOND);
     return answers.getFirst();
