@@ -24,11 +24,15 @@ handed over. No new term lasts above a round trip of 0.4 s. A link is now called
 The same tester rebuilt a site over one link of 3 MB/s, and that never ended. The transfer's own queue made the link late, its next chunks overtook through the third site, and it began again.
 Chunks now stay on the direct link for as long as messages pass on it.
 
-**What is left.** If an owner is lost while every link is that slow, no other lasts until one is quicker. That is older than this fix, and no fix was tried. One is left to try: more time for a new owner's first answer.
-`SlowLinkTest.anOwnerIsReplacedWhileAllLinksAreSlow` is expected to fail.
+**An older fault**, also fixed. If an owner was lost while every link was that slow, no other lasted: each gave up after 0.4 s, before its first answer could come.
+A new owner now waits up to 1.5 s for the first answer of a follower whose link is good but not quick.
+
+That alone left split votes. In the simulator they took up to 14 terms and 25 s, since a site that had given way stood again before the round trip was over.
+A round of an election now lasts 1.5 s longer for as long as every working link is slow. That is judged at each tick, so that one old echo after a stall holds nothing up.
+In 108 simulated runs with round trips of 0.4 to 1.24 s, both sites then had an owner within 4 s of the kill, in one term. It was not run on real processes.
 
 **Cost.** About 13 bytes in each heartbeat between shards, and 8 in each to an agent. Two cases are worse than before, as that tester found and a later run confirmed.
-A site whose round trips are 1.34 s counts as cut off, and fails the ULRs that it used to serve slowly. And if one link takes 0.46 s and the third site is then cut off, all ULRs fail, where a third did.
+A site whose round trips are 1.34 s counts as cut off, and fails the ULRs that it used to serve slowly. And if one link took 0.46 s and the third site was then cut off, all ULRs failed, where a third had. That run was not repeated after the older fault was fixed.
 The fix stays, since the old fault failed AIRs at two healthy sites.
 
 **Tests.** `SlowLinkTest`, and `NeighboursTest.aTransferStaysOnALinkThatItHasMadeSlow`.

@@ -116,6 +116,11 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
+  public boolean reachesSlowly(int site) {
+    return !partition.isApart() && shard.neighbours.reachesSlowly(site, partition.id());
+  }
+
+  @Override
   public boolean isDisabled(int site) {
     return shard.neighbours.isDisabled(site, partition.id());
   }

@@ -19,6 +19,9 @@ final class Election {
   private Stage stage = Stage.QUIET;
   private long dueNanos;
 
+  /** A round must outlast the round trip, or one that has given way would stand after all. */
+  private long slowDueNanos;
+
   /** The term for which votes still count. One from a slow disk may come after we sound again. */
   private long standingTerm = NO_TERM;
 
@@ -41,6 +44,7 @@ final class Election {
   void postpone(int ownerSite) {
     stage = Stage.QUIET;
     standingTerm = NO_TERM;
+    slowDueNanos = env.nowNanos();
     int turn = 0;
     for (int site : peers.sites) {
       if (site != ownerSite
@@ -68,7 +72,8 @@ final class Election {
     if (!hardState.isBallotDurable()) {
       // Nobody has heard our vote yet, so nobody is late.
       dueNanos += Math.max(0, env.nowNanos() + 2 * pace.roundTripNanos() - dueNanos);
-    } else if (env.nowNanos() - dueNanos >= 0) {
+    } else if (env.nowNanos() - dueNanos >= 0
+        && (env.nowNanos() - slowDueNanos >= 0 || !hasOnlySlowLinks())) {
       sound();
     }
   }
@@ -162,11 +167,17 @@ final class Election {
         && peers.sites.stream().noneMatch(hardState::isWaived);
   }
 
+  private boolean hasOnlySlowLinks() {
+    return peers.sites.stream().anyMatch(env::reachesSlowly)
+        && peers.sites.stream().allMatch(site -> env.reachesSlowly(site) || !env.reaches(site));
+  }
+
   private void canvass(Stage next) {
     stage = next;
     // A vote waits for two disks, so it is given longer than a sounding.
     long patience = next == Stage.STANDING ? pace.electionNanos() : 2 * pace.roundTripNanos();
     dueNanos = env.nowNanos() + patience + env.random().nextLong(2 * pace.roundTripNanos());
+    slowDueNanos = dueNanos + pace.expiryNanos();
     peers.sendToBoth(new Message.RequestVote(next == Stage.STANDING, hardState.log.last()));
   }
 }

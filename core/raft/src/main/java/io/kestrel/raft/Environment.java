@@ -38,6 +38,11 @@ public interface Environment {
   boolean reaches(int site);
 
   /**
+   * Whether it does, but with a round trip that comes near the time for an election, or over it.
+   */
+  boolean reachesSlowly(int site);
+
+  /**
    * Whether the direct link works, and says that a site's replica can store nothing: its disk is
    * full or hung, or it is still asking for a generation.
    */

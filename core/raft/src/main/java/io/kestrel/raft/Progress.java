@@ -13,6 +13,7 @@ final class Progress {
   private final HardState hardState;
   private final Peers peers;
   private final Applier<?> applier;
+  private final long openedNanos;
   private @Nullable SnapshotSender transfer;
   private int round;
   private long startIndex;
@@ -44,7 +45,8 @@ final class Progress {
     this.hardState = hardState;
     this.peers = peers;
     this.applier = applier;
-    heardNanos = env.nowNanos();
+    openedNanos = env.nowNanos();
+    heardNanos = openedNanos;
     sentNanos = heardNanos - pace.heartbeatNanos();
     forget();
   }
@@ -90,7 +92,7 @@ final class Progress {
   }
 
   boolean makesMajority() {
-    return isInTouch() && peers.counts(site);
+    return (isInTouch() || mayYetAnswer()) && peers.counts(site);
   }
 
   boolean hasBeenSentAll() {
@@ -196,6 +198,13 @@ final class Progress {
       env.transfers().end(site, transfer);
       transfer = null;
     }
+  }
+
+  /** Later answers come a heartbeat apart, but the first takes a whole round trip. */
+  private boolean mayYetAnswer() {
+    return heardNanos == openedNanos
+        && env.nowNanos() - openedNanos < pace.expiryNanos()
+        && env.reachesSlowly(site);
   }
 
   private void resumeAfter(long index) {

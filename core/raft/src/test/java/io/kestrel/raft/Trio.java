@@ -336,6 +336,11 @@ final class Trio {
     }
 
     @Override
+    public boolean reachesSlowly(int to) {
+      return false;
+    }
+
+    @Override
     public boolean reaches(int to) {
       return !cutOff[site] && !cutOff[to] && !sites[to].stoppedAsWaived;
     }

@@ -178,6 +178,11 @@ public final class Neighbours {
     return isGood(host(site, partition));
   }
 
+  public boolean reachesSlowly(int site, int partition) {
+    Neighbour host = host(site, partition);
+    return host != null && isGood(host) && !host.contact.isQuick();
+  }
+
   /**
    * Whether our links are slow while the other two sites have a quick one, and would own better.
    */

@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The owner's links turn slow, too gradually ever to be silent. Delays are for each way. */
 class SlowLinkTest {
@@ -45,7 +44,7 @@ class SlowLinkTest {
     });
   }
 
-  /** No new term would last, since its owner would hear no follower in time. */
+  /** A new term would take several slow round trips. */
   @ParameterizedTest
   @ValueSource(ints = {190, 220, 270, 450})
   void linksThatAllTurnSlowMoveNothing(int millis) {
@@ -64,14 +63,11 @@ class SlowLinkTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "no new term lasts: journal/bug-slow-links-fail-airs-everywhere.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("a ULR after the owner's death")
-  void anOwnerIsReplacedWhileAllLinksAreSlow() {
+  @ParameterizedTest
+  @ValueSource(ints = {150, 170, 190, 220, 270, 350, 450, 550})
+  void anOwnerIsReplacedWhileAllLinksAreSlow(int slowest) {
     tell(s -> {
-      for (int millis = 10; millis <= 270; millis += 10) {
+      for (int millis = 10; millis <= slowest; millis += 10) {
         setEveryDelay(s, millis);
         s.run(100);
       }
