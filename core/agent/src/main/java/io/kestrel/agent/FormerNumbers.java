@@ -17,6 +17,9 @@ import java.util.function.Consumer;
  * subscriber has since given up, it names that subscriber, and an MME of long ago.
  */
 final class FormerNumbers {
+  /** A number, and the routed subscriber that had it here when it was asked for, if any. */
+  record Question(long msisdn, long holder) {}
+
   private final Peers peers;
   private final NodeClient client;
 
@@ -26,9 +29,10 @@ final class FormerNumbers {
   }
 
   /** Passes the old HSS's answer on, unless it is about a subscriber that is or was ours. */
-  void vet(Message answer, Consumer<Message> pass, Consumer<DiameterException> refuse) {
+  void vet(
+      Question asked, Message answer, Consumer<Message> pass, Consumer<DiameterException> refuse) {
     long imsi = subjectOf(answer);
-    if (imsi == Digits.NONE || peers.settings().routesAway(imsi)) {
+    if (imsi == Digits.NONE || imsi == asked.holder() || peers.settings().routesAway(imsi)) {
       pass.accept(answer);
       return;
     }
@@ -40,6 +44,9 @@ final class FormerNumbers {
           switch (held) {
             // An SMS router makes its IMSIs up (TS 23.040 8.1.4).
             case Answer.Missing missing when missing.version() == 0 -> pass.accept(kept);
+            // It has come here since, so a repeat is served here.
+            case Answer.Found found when found.state().subscriber().msisdn() == asked.msisdn() ->
+                refuse.accept(new DiameterException(Result.UNABLE_TO_DELIVER));
             case Answer.Missing _, Answer.Found _ ->
                 refuse.accept(new DiameterException(Result.USER_UNKNOWN));
             default -> refuse.accept(new DiameterException(Result.UNABLE_TO_DELIVER));

@@ -63,6 +63,7 @@ public final class Migration {
 
   void forget(long hostKey) {
     mmes.removeIf(mme -> mme.key() == hostKey);
+    peers.open().forEach(link -> link.forgetMme(hostKey));
   }
 
   /** The range may have been here before, and may come back. */

@@ -24,6 +24,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Request;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -81,7 +82,9 @@ final class Relay {
         if (link.isRelay()) {
           lastRelays.get().onHeard(origin.hostKey(), link.peerHost().key());
         }
-        if (request.command() == Command.UPDATE_LOCATION && way.isByImsi()) {
+        if (request.command() == Command.UPDATE_LOCATION
+            && link.fields().isUlrOfMme()
+            && way.isByImsi()) {
           relayed.migrating =
               new Request.RegisteredElsewhere(link.fields().imsi(), origin.host().key());
           migration.noteMme(origin.host());
@@ -110,7 +113,8 @@ final class Relay {
     relayed.senderHopByHopId = request.hopByHopId();
     relayed.gate = null;
     relayed.fromHss = request.command().isFromHss();
-    relayed.byNumber = false;
+    relayed.byNumber = null;
+    relayed.destinationHost = link.fields().destinationHost();
     relayed.migrating = null;
     relayed.resends = MAX_RESENDS;
     relayed.failedHops.clear();
@@ -137,7 +141,7 @@ final class Relay {
     boolean full = relayedBytes > MAX_RELAYED_BYTES;
     relayedBytes += relayed.request.length();
     relayed.sender.begin();
-    relayed.hosts = hosts;
+    relayed.hosts = namedFirst(hosts, relayed.destinationHost);
     if (relayed.fromHss) {
       notices.add(relayed);
     }
@@ -147,6 +151,15 @@ final class Relay {
       peers.metrics().count(AgentMetrics.Event.FORWARDED);
       carrier.accept(relayed);
     }
+  }
+
+  /** RFC 6733 6.1.5. */
+  private static List<String> namedFirst(List<String> hosts, String named) {
+    return hosts.size() == 1
+        ? hosts
+        : hosts.stream()
+            .sorted(Comparator.comparing(host -> !host.equalsIgnoreCase(named)))
+            .toList();
   }
 
   /**
@@ -206,8 +219,9 @@ final class Relay {
     }
     if (answer == null) {
       fail(relayed, undeliverable);
-    } else if (relayed.byNumber) {
-      formerNumbers.vet(answer, kept -> pass(relayed, kept), fault -> fail(relayed, fault));
+    } else if (relayed.byNumber != null) {
+      formerNumbers.vet(
+          relayed.byNumber, answer, kept -> pass(relayed, kept), fault -> fail(relayed, fault));
     } else {
       pass(relayed, answer);
     }

@@ -31,14 +31,17 @@ final class Relayed implements Consumer<@Nullable Message> {
   /** Where it may go, by preference. */
   List<String> hosts;
 
+  /** Or empty. */
+  String destinationHost;
+
   /** Its route's, if it has passed that. */
   @Nullable Gate gate;
 
   /** Whether it is another HSS's request to one of our peers. */
   boolean fromHss;
 
-  /** Whether it names no IMSI, so that only its answer shows whom it was about. */
-  boolean byNumber;
+  /** If it names no IMSI, so that only its answer shows whom it was about. */
+  FormerNumbers.@Nullable Question byNumber;
 
   /** If it is a ULR for a range that is to move here, what its success will mean. */
   Request.@Nullable RegisteredElsewhere migrating;

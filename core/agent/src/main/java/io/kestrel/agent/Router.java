@@ -126,7 +126,7 @@ final class Router {
       if (first.isByImsi()) {
         String realm = link.fields().destinationRealm();
         Relayed prepared = relay.prepare(link, request);
-        prepared.byNumber = true;
+        long number = link.fields().msisdn();
         return new Transaction.Elsewhere() {
           @Override
           public boolean takes(long imsi) {
@@ -137,6 +137,7 @@ final class Router {
           @Override
           public void forward(long imsi) {
             Route route = imsi == Digits.NONE ? first : routes.get(route(routes, realm, imsi));
+            prepared.byNumber = new FormerNumbers.Question(number, imsi);
             relay.forward(prepared, route.via());
           }
         };

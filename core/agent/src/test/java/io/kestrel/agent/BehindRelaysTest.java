@@ -20,6 +20,7 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Subscription;
+import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -96,6 +97,17 @@ class BehindRelaysTest {
     relay.originHost = FAR;
     relay.write(relay.ulr(IMSI));
     assertThat(rig.agent.connectedMmes()).extracting(Host::name).contains(FAR, idle.host);
+  }
+
+  @Test
+  void oneThatIsForgottenIsNoneOfThemUntilItAsksAgain() {
+    relay.originHost = FAR;
+    relay.write(relay.ulr(IMSI));
+    rig.tell(new ToAgent.Retired(Hashes.hostKey(FAR)));
+    rig.advance(2000 * MS);
+    assertThat(rig.agent.connectedMmes()).extracting(Host::name).doesNotContain(FAR);
+    relay.write(relay.ulr(IMSI));
+    assertThat(rig.agent.connectedMmes()).extracting(Host::name).contains(FAR);
   }
 
   @Test

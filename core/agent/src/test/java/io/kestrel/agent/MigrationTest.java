@@ -4,9 +4,11 @@ import static io.kestrel.agent.Rig.IMSI;
 import static io.kestrel.agent.Rig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
+import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
@@ -20,6 +22,8 @@ import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.ToAgent;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,6 +32,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A range that has gone back to the old HSS. */
 class MigrationTest {
   private static final String OLD = "old.epc.example";
+  private static final String NUMBER = "4477009";
 
   private final Rig rig = routing();
   private final TestPeer old = rig.open("old");
@@ -43,6 +48,61 @@ class MigrationTest {
     assertThat(rig.calls).hasSize(2);
     assertThat(rig.reply(Answer.DONE))
         .isEqualTo(new Request.RegisteredElsewhere(Digits.pack(IMSI), Hashes.hostKey(mme.host)));
+  }
+
+  @Test
+  void anSgsnTakesThePhoneFromNoMme() {
+    mme.write(mme.ulr(IMSI, 0x00f110, 1000, 0));
+    old.write(old.answer(old.read(), Result.SUCCESS));
+    assertThat(mme.result()).isEqualTo(Result.SUCCESS);
+    assertThat(rig.calls).isEmpty();
+  }
+
+  @Test
+  void aTextThatIsAtTheOldHssAsItsRangeMovesGetsThatAnswer() {
+    TestPeer centre = askForTheNumber(Digits.pack(IMSI));
+    takeTheRouteOut();
+    old.write(old.answer(old.read(), Result.SUCCESS).putText(Avp.USER_NAME, IMSI));
+    assertThat(centre.result()).isEqualTo(Result.SUCCESS);
+  }
+
+  @Test
+  void aNumberThatCameHereMeanwhileIsNotCalledUnknown() {
+    TestPeer centre = askForTheNumber(Digits.NONE);
+    takeTheRouteOut();
+    old.write(old.answer(old.read(), Result.SUCCESS).putText(Avp.USER_NAME, IMSI));
+    var stored =
+        new Subscriber(
+            Digits.pack(IMSI), Digits.pack(NUMBER), new byte[0], 0, 1, "default", false, List.of());
+    rig.reply(
+        new Answer.Found(
+            new SubscriberState(stored, 1, List.of(), 0, false, 0, List.of(), List.of())));
+    assertThat(centre.result()).isEqualTo(Result.UNABLE_TO_DELIVER);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-centres-wait-at-the-old-hss.md",
+      withExceptions = AssertionError.class)
+  void theNodesHearOfACentreThatWaitsAtTheOldHss() {
+    TestPeer centre = askForTheNumber(Digits.pack(IMSI));
+    old.write(old.answer(old.read(), Result.tgpp(5550)));
+    assertThat(rig.calls).isNotEmpty();
+  }
+
+  @Test
+  void aRequestGoesToTheHssOfItsRouteThatItNames() {
+    String second = "second.epc.example";
+    rig.agent.reconfigure(
+        Rig.settings(
+            List.of(PeerRule.of(OLD, Role.HSS), PeerRule.of(second, Role.HSS), Rig.ANYONE),
+            List.of(),
+            List.of(new Route("", "00101", "00101", List.of(OLD, second)))));
+    TestPeer named = rig.open("second");
+    mme.write(mme.air(IMSI).putText(Avp.DESTINATION_HOST, "Second.epc.example"));
+    assertThat(named.inbox).hasSize(1);
+    mme.write(mme.air(IMSI));
+    assertThat(old.inbox).hasSize(1);
   }
 
   @Test
@@ -140,11 +200,24 @@ class MigrationTest {
   }
 
   private static Rig routing() {
-    return new Rig(
-        Rig.settings(
-            List.of(PeerRule.of(OLD, Role.HSS), Rig.ANYONE),
-            List.of(),
-            List.of(new Route("", "00101", "00101", List.of(OLD)))));
+    return new Rig(settings(List.of(new Route("", "00101", "00101", List.of(OLD)))));
+  }
+
+  private static AgentSettings settings(List<Route> routes) {
+    return Rig.settings(List.of(PeerRule.of(OLD, Role.HSS), Rig.ANYONE), List.of(), routes);
+  }
+
+  private void takeTheRouteOut() {
+    rig.agent.reconfigure(settings(List.of()));
+  }
+
+  /** Leaves an SRR at the old HSS, for a number that this IMSI has here. */
+  private TestPeer askForTheNumber(long holder) {
+    TestPeer centre = rig.open("smsc");
+    centre.write(centre.request(Command.SEND_ROUTING_INFO_FOR_SM).putTbcd(Avp.MSISDN, NUMBER));
+    rig.reply(new Answer.Claim(holder, 1));
+    rig.reply(holder == Digits.NONE ? new Answer.Claim(holder, 1) : Refusal.BARRED.answer());
+    return centre;
   }
 
   private void register() {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * names that a peer repeats are decoded once.
  */
 public final class RequestFields {
+  private static final int ULR_OVER_S6A = 1 << 1;
   private static final int LOWEST_PRIORITY = 15;
   private static final int MAX_APN_BYTES = 100; // TS 23.003 9.1
 
@@ -146,6 +147,11 @@ public final class RequestFields {
   /** The IMSI, or else the MSISDN. */
   public long subscriber() {
     return imsi == Digits.NONE ? msisdn : imsi;
+  }
+
+  /** For a ULR: whether it came over S6a, and not from an SGSN (TS 29.272 7.3.7). */
+  public boolean isUlrOfMme() {
+    return (flags & ULR_OVER_S6A) != 0;
   }
 
   /** The DRMP (RFC 7944), or the default. */

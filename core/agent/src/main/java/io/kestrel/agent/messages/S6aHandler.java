@@ -28,8 +28,6 @@ enum S6aHandler implements Handler {
 
   static final Role ROLE = Role.MME;
 
-  private static final int ULR_OVER_S6A = 1 << 1;
-
   private final Command command;
   private final Work work;
 
@@ -56,7 +54,7 @@ enum S6aHandler implements Handler {
   public void validate(RequestFields fields) {
     fields.requireForSubscriber(required);
     // TS 29.272 7.3.7: it is an SGSN's, whatever its radio, and must not displace the MME.
-    if (this == ULR && (fields.flags & ULR_OVER_S6A) == 0) {
+    if (this == ULR && !fields.isUlrOfMme()) {
       throw new DiameterException(Result.UNABLE_TO_COMPLY);
     }
   }

@@ -115,6 +115,11 @@ final class Origins {
     }
   }
 
+  void forgetMme(long hostKey) {
+    mmes.remove(hostKey);
+    lastMmeKey = 0;
+  }
+
   /** Those that have sent an S6a request, and any that pass the test. */
   List<Host> mmes(Predicate<Origin> alsoMme) {
     return origins.values().stream()

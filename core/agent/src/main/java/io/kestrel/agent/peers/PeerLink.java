@@ -254,6 +254,11 @@ public final class PeerLink implements Peer.Handler {
     return origins.mmes(origin -> direct && origin.hostKey() == opened().origin.hostKey());
   }
 
+  /** Until it asks again. */
+  public void forgetMme(long hostKey) {
+    origins.forgetMme(hostKey);
+  }
+
   @Override
   public boolean admits(RemoteNode remote) {
     String objection = objectionTo(remote.host());

@@ -61,6 +61,8 @@ public final class Departures {
       ServingNode mme = state.registrations.mme(row);
       if (mme != null && mme.host().key() != ulr.hostKey()) {
         state.registrations.cancel(row, horizons, Owed.Kind.CANCEL);
+        // Word of a ULR that raced with this one, or of a quick return, may be close behind.
+        state.notices.holdForUlr(ulr.imsi(), mme.host().key());
       }
       loseTrack(row, index, horizons, site);
     }

@@ -268,6 +268,15 @@ public final class OwedNotices {
     }
   }
 
+  /** Lets a cancel that this entry has made owed rest first, as it does when a ULR has waited. */
+  void holdForUlr(long imsi, long hostKey) {
+    int row = table.findForMme(imsi, hostKey);
+    if (due.removeInt(row)) {
+      table.setId(row, ++lastId);
+      listener.onWaiting(row, CopyOutcome.UNWRITTEN, true);
+    }
+  }
+
   /**
    * The MME has registered the subscriber anew, so nothing is owed to it. Returns whether its
    * earlier ULA may still be on its way by another carrier.

@@ -91,6 +91,15 @@ class DeparturesTest {
   }
 
   @Test
+  void theCancelHasNoCopyYetWhenWordOfAQuickReturnComes() {
+    phones.add(PHONE);
+    phones.register(PHONE, FIRST, 0);
+    phones.call(new Request.RegisteredElsewhere(imsi(PHONE), SECOND.key()));
+    assertThat(phones.targets(PHONE)).containsExactly(FIRST);
+    assertThat(phones.state().notices.savedCopies()).isEmpty();
+  }
+
+  @Test
   void wordThatStalledEndsNoLaterRegistrationHere() {
     phones.add(PHONE);
     phones.stall();
