@@ -15,6 +15,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,6 +65,29 @@ public final class Migration {
   void forget(long hostKey) {
     mmes.removeIf(mme -> mme.key() == hostKey);
     peers.open().forEach(link -> link.forgetMme(hostKey));
+  }
+
+  /** Whether the old HSS has accepted a ULR of a range that has moved here since. */
+  boolean hasOutlivedRoute(Request.RegisteredElsewhere ulr, Message ula) {
+    return !peers.settings().routesAway(ulr.imsi()) && Result.orNone(ula).isSuccess();
+  }
+
+  /**
+   * Such a ULA must not pass while we name another MME. Nor may it end that registration, which may
+   * be the newer one.
+   */
+  void vet(Request.RegisteredElsewhere ulr, Runnable pass, Runnable refuse) {
+    client.call(
+        new Provision.Get(ulr.imsi(), true),
+        client.nowNanos(),
+        held -> {
+          boolean agrees =
+              held instanceof Answer.Missing
+                  || (held instanceof Answer.Found found
+                      && found.state().servingNode().stream()
+                          .allMatch(mme -> mme.host().key() == ulr.hostKey()));
+          (agrees ? pass : refuse).run();
+        });
   }
 
   /** The range may have been here before, and may come back. */

@@ -46,9 +46,11 @@ final class Notices {
     Application application =
         deliver.notice() instanceof Notice.Alert ? Application.S6C : Application.S6A;
     if (belongsToOtherHss(deliver)) {
-      // A withdrawal stays owed: if the route is taken out again, nothing else names its MME.
-      boolean isUpdate = deliver.notice() instanceof Notice.Update;
-      shard.send(deliver.ended(isUpdate ? CopyOutcome.ACCEPTED : CopyOutcome.UNWRITTEN));
+      // A withdrawal or bar stays owed: if the route is taken out again, nothing else names its
+      // MME.
+      boolean isMoot =
+          deliver.notice() instanceof Notice.Update update && !update.subscription().barred();
+      shard.send(deliver.ended(isMoot ? CopyOutcome.ACCEPTED : CopyOutcome.UNWRITTEN));
       return;
     }
     if (link == null) {

@@ -222,6 +222,10 @@ final class Relay {
     } else if (relayed.byNumber != null) {
       formerNumbers.vet(
           relayed.byNumber, answer, kept -> pass(relayed, kept), fault -> fail(relayed, fault));
+    } else if (relayed.migrating != null && migration.hasOutlivedRoute(relayed.migrating, answer)) {
+      Message kept = new Message().wrap(answer.copy(), 0);
+      migration.vet(
+          relayed.migrating, () -> pass(relayed, kept), () -> fail(relayed, undeliverable));
     } else {
       pass(relayed, answer);
     }

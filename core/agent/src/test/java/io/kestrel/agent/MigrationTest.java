@@ -8,6 +8,7 @@ import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
+import io.kestrel.codec.Encoder;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
@@ -22,11 +23,15 @@ import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
+import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.ToAgent;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A range that has gone back to the old HSS. */
@@ -71,13 +76,29 @@ class MigrationTest {
     TestPeer centre = askForTheNumber(Digits.NONE);
     takeTheRouteOut();
     old.write(old.answer(old.read(), Result.SUCCESS).putText(Avp.USER_NAME, IMSI));
-    var stored =
-        new Subscriber(
-            Digits.pack(IMSI), Digits.pack(NUMBER), new byte[0], 0, 1, "default", false, List.of());
-    rig.reply(
-        new Answer.Found(
-            new SubscriberState(stored, 1, List.of(), 0, false, 0, List.of(), List.of())));
+    rig.reply(storedAt(List.of()));
     assertThat(centre.result()).isEqualTo(Result.UNABLE_TO_DELIVER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aUlaThatOutlivesItsRouteIsPassedOnUnlessWeWouldNameAnotherMme(boolean registeredHere) {
+    mme.write(mme.ulr(IMSI));
+    takeTheRouteOut();
+    old.write(old.answer(old.read(), Result.SUCCESS));
+    assertThat(mme.inbox).isEmpty();
+    var other = new ServingNode(new Host("mme2", Rig.REALM), Digits.NONE);
+    rig.reply(storedAt(registeredHere ? List.of(other) : List.of()));
+    assertThat(mme.result()).isEqualTo(registeredHere ? Result.UNABLE_TO_DELIVER : Result.SUCCESS);
+  }
+
+  @Test
+  void aBarStaysOwedWhileItsRouteStands() {
+    var barred =
+        new Subscription(Digits.NONE, true, false, Encoder.bytesOf(Profile.DEFAULT), List.of(), 0);
+    rig.deliver(1, mme, 400 * MS, new Notice.Update(barred, 0, List.of()));
+    assertThat(mme.inbox).isEmpty();
+    assertThat(rig.outcomes()).containsExactly(CopyOutcome.UNWRITTEN);
   }
 
   @Test
@@ -85,7 +106,7 @@ class MigrationTest {
       value = "journal/bug-centres-wait-at-the-old-hss.md",
       withExceptions = AssertionError.class)
   void theNodesHearOfACentreThatWaitsAtTheOldHss() {
-    TestPeer centre = askForTheNumber(Digits.pack(IMSI));
+    askForTheNumber(Digits.pack(IMSI));
     old.write(old.answer(old.read(), Result.tgpp(5550)));
     assertThat(rig.calls).isNotEmpty();
   }
@@ -205,6 +226,13 @@ class MigrationTest {
 
   private static AgentSettings settings(List<Route> routes) {
     return Rig.settings(List.of(PeerRule.of(OLD, Role.HSS), Rig.ANYONE), List.of(), routes);
+  }
+
+  private static Answer storedAt(List<ServingNode> mme) {
+    var stored =
+        new Subscriber(
+            Digits.pack(IMSI), Digits.pack(NUMBER), new byte[0], 0, 1, "default", false, List.of());
+    return new Answer.Found(new SubscriberState(stored, 1, mme, 0, false, 0, List.of(), List.of()));
   }
 
   private void takeTheRouteOut() {

@@ -3,13 +3,16 @@ package io.kestrel.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
 import io.kestrel.api.ClusterStatus;
 import io.kestrel.lab.LabFolder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that lose their disk, their host or their first process. */
 class LostNodesTest {
@@ -24,17 +27,36 @@ class LostNodesTest {
       lab.ok("lab wipe b");
       lab.ok("lab start b");
       try (AdminClient api = lab.api()) {
-        OperatedLab.await(
-            "the recovery is blocked",
-            () ->
-                api.status().alarms().stream()
-                    .anyMatch(alarm -> alarm.detail().startsWith("8 partitions wait for c-node1")));
+        awaitBlocked(api);
         Run refused = lab.run("site waive c --confirm c");
         assertThat(refused.exitCode()).isOne();
         assertThat(refused.output()).contains("nothing was waived", "b-node1 lost data");
         lab.ok("site waive c --confirm c --accept-loss");
         awaitServing(api, 1);
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-old-aside-files-refuse-a-waiver.md",
+      withExceptions = ApiException.class)
+  void filesFromAnEarlierRepairAreNoLoss() throws Exception {
+    try (var lab = OperatedLab.ofNodes(work.resolve("lab"), 20);
+        AdminClient api = lab.api()) {
+      try (var files = Files.walk(lab.dir.resolve("data/b-node1"))) {
+        Path segment =
+            files
+                .filter(file -> file.getFileName().toString().startsWith("log-"))
+                .findFirst()
+                .orElseThrow();
+        Files.createLink(segment.resolveSibling("aside-1-" + segment.getFileName()), segment);
+      }
+      lab.ok("lab kill c");
+      lab.ok("lab reboot b");
+      lab.ok("lab start b");
+      awaitBlocked(api);
+      api.call("POST", "/v1/sites/c/waive?confirm=c", null, JsonNode.class);
     }
   }
 
@@ -70,6 +92,14 @@ class LostNodesTest {
       Path order = lab.dir.resolve("data/a-node1/founding");
       OperatedLab.await("the order has lapsed", () -> Files.notExists(order));
     }
+  }
+
+  private static void awaitBlocked(AdminClient api) throws Exception {
+    OperatedLab.await(
+        "the recovery is blocked",
+        () ->
+            api.status().alarms().stream()
+                .anyMatch(alarm -> alarm.detail().startsWith("8 partitions wait for c-node1")));
   }
 
   private static void awaitServing(AdminClient api, int site) throws Exception {

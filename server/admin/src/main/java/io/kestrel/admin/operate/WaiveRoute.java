@@ -75,7 +75,7 @@ public final class WaiveRoute {
     if (!lostDisks.isEmpty() && !acceptsLoss) {
       throw refusal(
           String.join(", ", lostDisks)
-              + " lost data, so that site may have the only copy of acknowledged changes. Bring it"
+              + " lost data, now or before an earlier repair, so that site may have the only copy of acknowledged changes. Bring it"
               + " back or, if its disks are gone for good, add --accept-loss (acceptLoss=true)");
     }
     return waivable.stream().map(Blockage::partition).toList();
