@@ -18,7 +18,8 @@ Its adapter from blocking to asynchronous calls is marked experimental, and does
 - By its source, cancelling a call can miss a connection that has just been made. So `Exchange` discards the connection itself.
 - It hands on a proxy's refusal of the tunnel as if it were the agent's answer.
 
-**Cost.** Three more jars, all under Apache-2.0. The words in brackets in "no answer from the admin API" differ for some failures. The JDK's client repeated a GET that met a connection just as the agent closed it, and this one does not.
+**Cost.** Three more jars, all under Apache-2.0. A command starts more slowly: 2.9 to 4.8 s of CPU against 2.7 to 3.7 s, in four runs each on an overloaded machine.
+The words in brackets in "no answer from the admin API" differ for some failures. The JDK's client repeated a GET that met a connection just as the agent closed it, and this one does not.
 An idle connection is used again for only 10 s, where the agent keeps it for two minutes.
 
 **Test.** `AdminClientTest.aLoadGoesThroughTheJvmsProxy`, seen to fail first, and `anAnswerThatAResetFollowsIsNotLost`, which fails without `LastRead`.
