@@ -5,24 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.javalin.http.Context;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Json;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Lines of JSON for each change that a token's holder asked for, served or not. A change is
@@ -32,7 +23,6 @@ public final class AuditLog implements AutoCloseable {
   /** The status of a line that announces a request or a write. */
   public static final int BEGUN = 102;
 
-  private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
   private static final String DETAIL = "auditDetail";
   private static final String TRAIL = "auditTrail";
 
@@ -53,22 +43,11 @@ public final class AuditLog implements AutoCloseable {
     void add(int status, @Nullable Object detail);
   }
 
-  private final Path path;
-  private final OutputStream file;
-  private final AtomicLong lost = new AtomicLong();
+  private final AuditFile file;
   private final Set<Trail> open = ConcurrentHashMap.newKeySet();
 
   public AuditLog(Path path) throws IOException {
-    // It holds IMSIs and numbers.
-    Files.newByteChannel(
-            path,
-            Set.of(StandardOpenOption.CREATE, StandardOpenOption.APPEND),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))
-        .close();
-    this.path = path;
-    dropTornLine();
-    // Unlike a channel, this stream outlives the interruption of a thread that writes to it.
-    file = new FileOutputStream(path.toFile(), true);
+    file = new AuditFile(path);
   }
 
   /** Adds a value, which must hold no key, to the request's entry. */
@@ -121,39 +100,13 @@ public final class AuditLog implements AutoCloseable {
                   Instant.now().toString(), request, holder, from, method, path, status, detail));
       byte[] line = Arrays.copyOf(json, json.length + 1);
       line[json.length] = '\n';
-      append(line);
+      file.append(line);
     };
   }
 
   /** How many entries could not be written. It does not wait for a write that hangs. */
   public long lost() {
-    return lost.get();
-  }
-
-  private synchronized void append(byte[] line) {
-    try {
-      file.write(line);
-    } catch (IOException e) {
-      if (lost.getAndIncrement() == 0) {
-        LOG.error("Cannot write the audit log: {}", e.getMessage());
-      }
-      dropTornLine();
-    }
-  }
-
-  /** A full disk or a power cut can leave part of a line, which would spoil the next one. */
-  private void dropTornLine() {
-    try (var log = Files.newByteChannel(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-      var last = ByteBuffer.allocate(1);
-      long end = log.size();
-      while (end > 0 && log.position(end - 1).read(last.clear()) == 1 && last.get(0) != '\n') {
-        end--;
-      }
-      log.truncate(end);
-    } catch (IOException e) {
-      // The file may be append-only.
-      LOG.debug("Cannot shorten the audit log: {}", e.getMessage());
-    }
+    return file.lost();
   }
 
   @Override

@@ -1,0 +1,118 @@
+package io.kestrel.admin.access;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Appends whole lines, on a thread of its own, so that a hung disk holds up nobody for long. */
+final class AuditFile implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
+  private static final long PATIENCE_MILLIS = 1000;
+  private static final int MAX_QUEUED_LINES = 50_000;
+
+  private final Path path;
+  private final OutputStream file;
+  private final AtomicLong lost = new AtomicLong();
+  private final ThreadPoolExecutor writer =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          MILLISECONDS,
+          new LinkedBlockingQueue<>(MAX_QUEUED_LINES),
+          Thread.ofPlatform().daemon().name("audit-log").factory());
+
+  /** Counts down once the last line that somebody stopped waiting for is written. */
+  private volatile CountDownLatch overdue = new CountDownLatch(0);
+
+  AuditFile(Path path) throws IOException {
+    // It holds IMSIs and numbers.
+    Files.newByteChannel(
+            path,
+            Set.of(StandardOpenOption.CREATE, StandardOpenOption.APPEND),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))
+        .close();
+    this.path = path;
+    dropTornLine();
+    file = new FileOutputStream(path.toFile(), true);
+  }
+
+  /** Returns once the line is written. While the disk is behind, the line only joins the queue. */
+  void append(byte[] line) {
+    var written = new CountDownLatch(1);
+    try {
+      writer.execute(() -> {
+        write(line);
+        written.countDown();
+      });
+      if (overdue.getCount() == 0 && !written.await(PATIENCE_MILLIS, MILLISECONDS)) {
+        overdue = written;
+      }
+    } catch (RejectedExecutionException e) {
+      lose(writer.isShutdown() ? "it is closed" : "its disk hangs");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  long lost() {
+    return lost.get();
+  }
+
+  private void write(byte[] line) {
+    try {
+      file.write(line);
+    } catch (IOException e) {
+      lose(String.valueOf(e.getMessage()));
+      dropTornLine();
+    }
+  }
+
+  /** A full disk or a power cut can leave part of a line, which would spoil the next one. */
+  private void dropTornLine() {
+    try (var log = Files.newByteChannel(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      var last = ByteBuffer.allocate(1);
+      long end = log.size();
+      while (end > 0 && log.position(end - 1).read(last.clear()) == 1 && last.get(0) != '\n') {
+        end--;
+      }
+      log.truncate(end);
+    } catch (IOException e) {
+      // The file may be append-only.
+      LOG.debug("Cannot shorten the audit log: {}", e.getMessage());
+    }
+  }
+
+  private void lose(String reason) {
+    if (lost.getAndIncrement() == 0) {
+      LOG.error("Cannot write the audit log: {}", reason);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    writer.shutdown();
+    try (file) {
+      if (!writer.awaitTermination(PATIENCE_MILLIS, MILLISECONDS)) {
+        lose("its disk hangs");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}
