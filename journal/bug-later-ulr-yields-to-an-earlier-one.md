@@ -8,8 +8,10 @@ In another run a ULR got 3002 after 0.81 s, in which three later ones had succee
 **Cause.** A ULR that is half a second old yields to every registration that was committed since it arrived. That includes an older ULR that the same stall held up.
 The 3002 shows, by inference, that the agent had given up on its own node, and that it was the repeat that yielded.
 
-**Fix.** A replica whose ULR has yielded looks at what it yielded to. If it had itself proposed all of that before the ULR reached its agent, it sends the ULR again, dated after those. A PUR is placed in the same way.
+**Fix.** A replica whose ULR has yielded looks at what it yielded to. If it had itself first proposed all of that before the ULR reached its agent, it sends the ULR again, dated after those. A PUR is placed in the same way.
 No entry has a new field or effect. The cost is one more entry, for a ULR that was refused before.
+
+The first version went by each request's last proposal. It missed two ULRs that had waited for one CLA, which the audit then showed, on the code before either version.
 
 **What is left.** The replica knows the times only of its own proposals.
 
@@ -21,7 +23,7 @@ No entry has a new field or effect. The cost is one more entry, for a ULR that w
 Both need a latest time of arrival in the entry and in an agent's repeat, which changes the formats of the log and the links. That was not tried.
 Yielding only to what came after the half second would serve the first row, but would let an older ULR replace a newer one in cases that are now refused.
 
-**Tests.** In `StalledUlrsTest`, `theLaterOneIsServed` failed in 7 tellings of 12 without the fix. `theEarlierOneStillYieldsToALaterOneOfTheSameReplica` fails if the fix does not compare the times.
+**Tests.** In `StalledUlrsTest`, `theLaterOneIsServed` failed in 7 tellings of 12 without the fix, and `soIsTheLaterOfTwoThatWaitForOneCla` in all with the first version. `theEarlierOneStillYieldsToALaterOneOfTheSameReplica` fails if the fix does not compare the times.
 `theLaterOneIsServedIfTheEarlierCameThroughAnotherSite` and `theEarlierOneIsServedAndThenCancelled` are expected to fail.
 
 **State.** Open for those two rows, and the audit's own cases are among them. The refusal protects a right answer, and the phone's next ULR succeeds.

@@ -144,7 +144,7 @@ public final class PartitionLog {
     submission.arrivalIndex = arrivalIndex;
     // An owner that has lately started cannot tell what is old.
     submission.sentIndex = Math.max(sentIndex, machine.timeline.retransmissionIndex());
-    submission.askedNanos = context.nowNanos();
+    submission.onAsked(context.nowNanos());
     replica.propose(submission);
   }
 
@@ -192,9 +192,9 @@ public final class PartitionLog {
   }
 
   /** A command of ours has just been applied. */
-  void onApplied(long askedNanos) {
+  void onApplied(long firstAskedNanos, long askedNanos) {
     wasCurrentAt(askedNanos);
-    state().stamps.keepIfAt(appliedIndex(), askedNanos, context.nowNanos());
+    state().stamps.keepIfAt(appliedIndex(), firstAskedNanos, context.nowNanos());
   }
 
   void wasCurrentAt(long nanos) {

@@ -43,8 +43,8 @@ public final class Registrations {
   }
 
   /**
-   * The subscriber's registered index, if this replica had proposed by the given time each entry
-   * after {@code knownIndex} that moved it. Otherwise 0.
+   * The subscriber's registered index, if this replica had first proposed by the given time each
+   * entry after {@code knownIndex} that moved it. Otherwise 0.
    */
   public long indexIfProposedBy(long imsi, long knownIndex, long nanos) {
     int row = state.subscribers.find(imsi);

@@ -33,7 +33,9 @@ final class Stamps {
     /** The MME before such a ULR, or 0. */
     long formerHostKey;
 
+    /** When its request was first proposed. It may have waited for a notice since. */
     long askedNanos;
+
     long appliedNanos;
   }
 

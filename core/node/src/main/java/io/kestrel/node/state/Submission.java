@@ -11,6 +11,8 @@ public abstract class Submission extends Proposal<Answer> {
   long arrivalIndex;
   long sentIndex;
   long askedNanos;
+  private boolean asked;
+  private long firstAskedNanos;
 
   protected Submission(PartitionLog log, boolean durableCommit, long bornNanos) {
     super(durableCommit, bornNanos, log.scratch());
@@ -26,6 +28,12 @@ public abstract class Submission extends Proposal<Answer> {
    */
   protected abstract void onResult(Answer result);
 
+  final void onAsked(long nowNanos) {
+    askedNanos = nowNanos;
+    firstAskedNanos = asked ? firstAskedNanos : nowNanos;
+    asked = true;
+  }
+
   @Override
   public final void encode(Encoder out) {
     command().encode(Horizons.reserve(out, arrivalIndex, sentIndex));
@@ -33,7 +41,7 @@ public abstract class Submission extends Proposal<Answer> {
 
   @Override
   protected final void onApplied(Answer result) {
-    log.onApplied(askedNanos);
+    log.onApplied(firstAskedNanos, askedNanos);
     onResult(result);
   }
 

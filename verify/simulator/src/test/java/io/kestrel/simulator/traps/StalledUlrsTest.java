@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.Outcome;
 import io.kestrel.simulator.traffic.Reply;
+import io.kestrel.simulator.traffic.Unchecked;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -26,6 +27,24 @@ class StalledUlrsTest {
       Reply later = s.first.register(ALICE, B);
       s.run(470);
       s.heal();
+      assertThat(s.await(later).outcome()).as("the later ULR").isEqualTo(Outcome.SUCCESS);
+      s.assertServedOnlyBy(s.first);
+    });
+  }
+
+  @Test
+  void soIsTheLaterOfTwoThatWaitForOneCla() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, C));
+      s.run(1000);
+      s.stallTo(s.first, C);
+      s.succeed(s.second.register(ALICE, A));
+      Reply earlier = s.first.register(ALICE, B);
+      s.run(100);
+      Reply later = Unchecked.send(s.first.port(), B, Unchecked.ulr(s.first, ALICE));
+      s.run(400);
+      s.heal();
+      s.succeed(earlier);
       assertThat(s.await(later).outcome()).as("the later ULR").isEqualTo(Outcome.SUCCESS);
       s.assertServedOnlyBy(s.first);
     });
