@@ -4,6 +4,7 @@
 
 **How it showed.** Two MMEs sent ULRs for one phone to one site, 79 ms apart. The first took 0.96 s. The second got 3002 after 0.62 s, and had taken effect.
 In another run a ULR got 3002 after 0.81 s, in which three later ones had succeeded at another site.
+In a third, one MME's two ULRs at two sites waited 0.6 s, by inference for a cancel that a dead site had lost, and the later got 3004.
 
 **Cause.** A ULR that is half a second old yields to every registration that was committed since it arrived. That includes an older ULR that the same stall held up.
 The 3002 shows, by inference, that the agent had given up on its own node, and that it was the repeat that yielded.

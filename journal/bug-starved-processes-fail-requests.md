@@ -14,6 +14,8 @@ Each time, processes had just started or the background load was making up for a
 | 0.5 s for a DWA, or of the agent's own | A [peer that is held up](bug-agent-pause-refuses-updates.md) | A move gets 3002. |
 | 0.1 s at a gate, for 10 s or beside one busy subscriber | An [overload](../docs/overload.md), which it is | AIRs and ULRs get 3004. |
 
+A PUT that competes for a number makes many calls in a row, so it can also outlast the audit's 3 s.
+
 The logs show the starts, and peers that were held up. They do not give the reason of each refusal, so the row of each is inferred from its code and its time.
 
 **Not tried.** A warm-up that runs to its end would keep a site out for longer just when it is needed, and would not help against a backlog. Longer timers would break the second in which registration must resume.

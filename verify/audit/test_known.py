@@ -110,6 +110,22 @@ class KnownTest(unittest.TestCase):
             with self.subTest(name):
                 self.assert_only(issue, judged(fault, SPLIT, MOVER, other, call))
 
+    def test_two_ulrs_that_waited_for_a_lost_notice(self) -> None:
+        left = (A, 0, d.ULR, -1, -0.9, d.SUCCESS), (B, 0, d.ULR, -0.1, 0.1, d.SUCCESS)
+        earlier, slow = (A, 0, d.ULR, 5, 5.6, d.SUCCESS), (A, 1, d.ULR, 5.05, 5.7, d.BUSY)
+        cases: dict[str, tuple[tuple[Sent, ...], bool]] = {
+            "at two sites": ((*left, earlier, slow), True),
+            "at one site": ((*left, (A, 1, d.ULR, 5, 5.6, d.SUCCESS), slow), False),
+            "the other is another MME's": ((*left, (B, 0, d.ULR, 5, 5.6, d.SUCCESS), slow), False),
+            "the other is later": ((*left, (A, 0, d.ULR, 5.1, 5.6, d.SUCCESS), slow), False),
+            "no notice was owed": ((earlier, slow), False),
+            "under half a second": ((*left, earlier, (A, 1, d.ULR, 5.05, 5.54, d.BUSY)), False),
+        }
+        for name, (calls, known) in cases.items():
+            with self.subTest(name):
+                verdicts = judged("kill_site", {"stopped": "c"}, MOVER, *calls)
+                self.assert_only(Issue.LATER_ULR if known else None, verdicts, "spared")
+
     def test_a_fifth_mme_whose_air_got_4181(self) -> None:
         cases = {
             "its own gap": ("split H4 p3 q2 r1 x:4181 +1 s4", True),

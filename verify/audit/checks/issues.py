@@ -27,7 +27,7 @@ class Issue(Enum):
         "YieldingPurTest.aPurBesideAUlrBetweenTwoNearerSitesIsServed",
     )
     LATER_ULR = (
-        "on lossy links, a slow ULR yielded to an earlier one",
+        "a ULR that a lossy link or a lost notice had held up yielded to an earlier one",
         "bug-later-ulr-yields-to-an-earlier-one.md",
         "StalledUlrsTest.theLaterOneIsServedIfTheEarlierCameThroughAnotherSite",
     )

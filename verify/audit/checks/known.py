@@ -55,20 +55,26 @@ def _of_a_pur(history: History, call: Call, updates: list[Call]) -> Case | None:
 
 
 def _of_a_ulr(history: History, call: Call, updates: list[Call], writes: list[Http]) -> Case | None:
-    waited = call.result == d.BUSY and call.answered - call.sent > NOTICE_WAIT
-    if waited and _may_have_lost_a_notice(history, call, _changes_since_it_served(call, updates, writes)):
+    took = call.answered - call.sent
+    if took <= STRAGGLER:
+        return None
+    blocked = _may_have_lost_a_notice(history, call, _changes_since_it_served(call, updates, writes))
+    if blocked and call.result == d.BUSY and took > NOTICE_WAIT:
         return Issue.LOST_NOTICE, call
-    lossy = any(f.name in LOSSY and f.start < call.answered and call.sent < f.until for f in history.faults)
-    return _of_a_slow_ulr(call, updates) if lossy and call.answered - call.sent > STRAGGLER else None
+    beside = [c for c in updates if c.result == d.SUCCESS and _overlap(c, call)]
+    if any(f.name in LOSSY and f.start < call.answered and call.sent < f.until for f in history.faults):
+        return _of_a_slow_ulr(call, beside)
+    # A lost notice holds up only its own MME's ULRs, and a prompt later one would have had them served.
+    return _of_a_slow_ulr(call, [c for c in beside if c.host == call.host and c.sent < call.sent]) if blocked else None
 
 
 def _overlap(one: Call, other: Call) -> bool:
     return one.sent < other.ended and other.sent < one.ended
 
 
-def _of_a_slow_ulr(call: Call, updates: list[Call]) -> Case | None:
+def _of_a_slow_ulr(call: Call, beside: list[Call]) -> Case | None:
     """One replica serves a ULR after an earlier one of its own. An agent that has turned to another says 3002."""
-    for ulr in (c for c in updates if c.result == d.SUCCESS and _overlap(c, call)):
+    for ulr in beside:
         if ulr.sent > call.sent:
             return Issue.OVERTAKEN_ULR, call, ulr
         if ulr.site != call.site or call.result == d.UNKNOWN_FATE:
