@@ -188,6 +188,13 @@ public final class Timings {
     return 280 * MS + 6 * roundTripNanos;
   }
 
+  /**
+   * A process that resumes with its links closed has new ones in this time, unless it is cut off.
+   */
+  public long relinkNanos() {
+    return 2 * callNanos();
+  }
+
   /** A node answers every call within this time of the request's arrival at the agent. */
   public long callNanos() {
     return 280 * MS + stragglerNanos() + 12 * roundTripNanos;

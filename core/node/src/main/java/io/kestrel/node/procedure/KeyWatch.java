@@ -26,6 +26,11 @@ public final class KeyWatch {
   private long runningSinceNanos;
   private long inTouchSinceNanos;
 
+  /**
+   * After a pause that may have closed its links, it waits for new ones until this listening time.
+   */
+  private long relinkedNanos;
+
   private boolean inTouch;
   private boolean betterSiteServes;
   private long shownIndex;
@@ -46,6 +51,11 @@ public final class KeyWatch {
   public void tick(boolean nowInTouch, boolean knowsBetterSite) {
     if (wasPaused()) {
       runningSinceNanos = context.nowNanos();
+    }
+    if (ticked && context.nanosSince(tickNanos) > context.timings.callNanos()) {
+      relinkedNanos = context.listenedNanos() + context.timings.relinkNanos();
+    } else if (log.stalenessNanos() < leaseNanos) {
+      relinkedNanos = 0;
     }
     if (!inTouch) {
       inTouchSinceNanos = context.nowNanos();
@@ -81,14 +91,19 @@ public final class KeyWatch {
     if (mayWait && isAsking()) {
       return Verdict.WAIT;
     }
-    return betterSiteServes ? Verdict.GO_ELSEWHERE : Verdict.SERVE;
+    return betterSiteServes || mayYetGetLinks() ? Verdict.GO_ELSEWHERE : Verdict.SERVE;
   }
 
   /** A link that falls silent again ends the wait, or an AIR could spend all its time on flaps. */
   private boolean isAsking() {
     return wasPaused()
+        || mayYetGetLinks()
         || context.nanosSince(runningSinceNanos) < leaseNanos
         || (inTouch && context.nanosSince(inTouchSinceNanos) < leaseNanos);
+  }
+
+  private boolean mayYetGetLinks() {
+    return context.listenedNanos() < relinkedNanos;
   }
 
   private boolean wasPaused() {

@@ -21,6 +21,8 @@ final class Trunks {
   /** An honest caller needs its place for two round trips, so the oldest makes way. */
   static final int MAX_CALLERS = 512;
 
+  private static final int TCP_CLOSE = 7;
+  private static final int TCP_CLOSE_WAIT = 8;
   private static final long SWEEP_NANOS = 50_000_000;
   private static final long MEND_NANOS = 5_000_000;
   private static final long SILENCE_NANOS = 2_000_000_000;
@@ -72,6 +74,12 @@ final class Trunks {
   }
 
   void accept(EpollSocketChannel channel, Endpoint shard) {
+    int state = channel.tcpInfo().state();
+    if (state == TCP_CLOSE || state == TCP_CLOSE_WAIT) {
+      // A pause queues thousands of dials that were given up, and each handshake delays live ones.
+      var _ = channel.close();
+      return;
+    }
     adopt(channel, Handshake.accepting(shard, settings, cores::containsKey), callers);
     if (callers.size() > MAX_CALLERS) {
       callers.removeFirst().fail("newer callers needed its place before its handshake ended");

@@ -314,6 +314,27 @@ class LinksTest {
   }
 
   @Test
+  void dialsThatWereGivenUpDuringAPauseGetNoHandshake() throws Exception {
+    Peer node = new Peer(SHARD);
+    InetSocketAddress address = node.listen();
+    var frozen = new Semaphore(0);
+    var thaw = new Semaphore(0);
+    node.reactor.execute(() -> {
+      frozen.release();
+      thaw.acquireUninterruptibly();
+    });
+    frozen.acquire();
+    for (int i = 0; i < 20; i++) {
+      new Socket(address.getAddress(), address.getPort()).close();
+    }
+    Thread.sleep(200); // For the kernel to deliver the last FIN.
+    thaw.release();
+    assertThat(node.complaints.poll(1, SECONDS)).as("a failed handshake").isNull();
+    new Peer(LOOP).dial(SHARD, address);
+    assertThat(node.next()).isEqualTo("open");
+  }
+
+  @Test
   void aPeerThatDoesNotReadMakesTheLinkUnwritableAndThenClosesIt() throws Exception {
     Peer node = new Peer(SHARD);
     Peer agent = connect(node);

@@ -4,6 +4,7 @@ import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.Sims;
@@ -31,6 +32,41 @@ class SimSwapTrapsTest {
           s.node(C).resume();
           s.runUpTo(100);
         });
+  }
+
+  /** Its links were closed meanwhile, and so were those of the agent inside it. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 2500})
+  void afterALongPauseItWaitsForNewLinks(int linkMillis) {
+    tell(s -> {
+      new Card(s, 1).put(0).attach(C);
+      s.run(500);
+      s.node(C).pause();
+      s.network.isolate(C);
+      s.run(2000);
+      Card card = new Card(s, 2).put(0);
+      s.node(C).resume();
+      long resumedNanos = s.world.nowNanos();
+      s.world.after(linkMillis * MS, s.network::heal);
+      while (s.world.nowNanos() - resumedNanos < 4000 * MS) {
+        assertThat(card.fetch(C, 1)).doesNotContain(Sims.FORGED);
+        s.runUpTo(200);
+      }
+      assertThat(card.fetch(C, 1)).isNotEmpty();
+      card.delete();
+    });
+  }
+
+  @Test
+  void aLoneSiteAuthenticatesThreeSecondsAfterALongPause() {
+    tell(s -> {
+      s.network.isolate(C);
+      s.node(C).pause();
+      s.run(2500);
+      s.node(C).resume();
+      s.run(3100);
+      assertThat(s.millisOf(s.first.fetch(Story.ALICE, C, 1))).isLessThan(100);
+    });
   }
 
   @Test
