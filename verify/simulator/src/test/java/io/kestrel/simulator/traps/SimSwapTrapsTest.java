@@ -157,6 +157,32 @@ class SimSwapTrapsTest {
         });
   }
 
+  /** Nobody can serve the later keys then. Without any, the suspended site goes on. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void besideASurvivorThatHasRebootedItServesOnlyIfItMissedNoKeys(boolean missesKeys) {
+    tell(
+        1,
+        SickSiteTest.IMPATIENT,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          card.attach(C);
+          s.run(500);
+          s.network.isolate(C);
+          s.run(7000);
+          s.succeed(missesKeys ? card.beginDeletion() : s.first.register(Story.ALICE, A));
+          s.node(B).kill();
+          s.reboot(A);
+          s.network.heal();
+          s.run(4000);
+          assertThat(card.fetch(C, 1)).hasSize(missesKeys ? 0 : 1);
+          s.heal();
+          if (!missesKeys) {
+            card.delete();
+          }
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void soDoesAFullDiskWhetherOrNotTheSurvivorRestarts(boolean restarts) {
