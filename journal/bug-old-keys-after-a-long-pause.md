@@ -13,6 +13,8 @@ New ones took longer than that, mostly because the kernel had queued every dial 
 **Fix.** An accepted connection that its caller has already closed gets no handshake. And after a pause of over 1.5 s, a replica gives no vector for 3 s, unless it has become current.
 Those 3 s are counted in the time that its thread has run, so a starved process gets longer.
 
+On saturated cores, the tester's script got old keys after 3 of 4 pauses before the fix, and after none of 5 with it. The longest of those was 90 s.
+
 **Cost.** A site that really is alone, or whose partition has no owner, refuses AIRs for 3 s after such a pause, where it held them for 0.64 s. A caller that closes before it is accepted is no longer logged.
 
 **Tests.** `SimSwapTrapsTest.afterALongPauseItWaitsForNewLinks` and `LinksTest.dialsThatWereGivenUpDuringAPauseGetNoHandshake` failed without the fix. `aLoneSiteAuthenticatesThreeSecondsAfterALongPause` bounds the cost.
