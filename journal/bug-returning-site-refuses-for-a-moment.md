@@ -8,6 +8,9 @@
 
 **Fix.** An agent whose only replica is cut off keeps an SRR until it is 0.4 s old, and asks as soon as that replica or another is in touch. So it does with a current look-up of a number, which an SRR may need first.
 
+**Measured.** In five moving splits on real processes, the last SRR that the lone site refused was sent 0.35 to 0.77 s before the last such ULR, and none failed after the heal.
+Nor did any in the two full campaigns before the fix, on a machine so busy that the mark began late.
+
 **Cost.** A lone site refuses SRRs after 0.4 s, where it took a millisecond. They hold their places at the SRRs' own gate meanwhile, so no AIR waits for them.
 
 **What lost.** Holding every request. That would delay each MME's move to another site for all of a split, so ULRs and the other changes are still refused at once. They have the promise's second.

@@ -167,6 +167,22 @@ class YieldingPurTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-pur-yields-with-no-fault.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("the PUR's result.*but was: .3004")
+  void aPurBesideTwoMmesRacingUlrsIsServed() {
+    tell(s -> {
+      s.first.register(ALICE, C);
+      s.second.register(ALICE, A);
+      s.run(6);
+      Reply purge = Unchecked.send(s.first.port(), C, Unchecked.pur(s.first, ALICE));
+      assertThat(Unchecked.summary(s.await(purge))).as("the PUR's result").isEqualTo("2001");
+      s.succeed(s.first.register(ALICE, A));
+    });
+  }
+
+  @Test
   void aPurBetweenTwoUlrsIsServed() {
     tell(s -> {
       s.succeed(s.first.register(ALICE, A));
