@@ -1,16 +1,16 @@
-# A suspended site authenticated deleted SIMs beside a survivor that had rebooted
+# A suspended site authenticates deleted SIMs beside a survivor that has rebooted
 
-**Fixed**, at a cost in availability.
+**Open.** One fix was tried and undone. A narrower one was not reached.
 
 **Found by** a model, as an independent tester, on real processes.
 
 **How it showed.** c was down until it was suspended, and SIMs were swapped and deleted. b died, a rebooted, and c returned. Every AIR for those SIMs got vectors of the old keys, from c, which reached a.
 
-**Cause.** A replica [leaves its AIRs to a site with later keys](bug-suspended-site-uses-old-keys.md), but counted only a site that could serve them. a was recovering, and waited for b.
+**Cause.** A replica [leaves its AIRs to a site with later keys](bug-suspended-site-uses-old-keys.md), but counts only a site that can serve them. a was recovering, and waited for b.
 
-**Fix.** It counts a recovering site too. What that one has applied was committed, even if its disk is old.
+**What failed.** Counting a recovering site too. The tester's script then got 4181 for all 32 AIRs, and no old keys. But c knows only that it has missed a change, and not whose.
+So nobody authenticated anyone in that partition until b returned or was waived. That breaks the promise that every site authenticates in a split, and the simulator's seed 292 reported it.
 
-**Cost.** Until b returns or is waived, nobody authenticates in a partition in which c has missed a change of keys. c knows only that it has missed one, and not whose.
-After a long absence that can be every partition. It takes three faults, and RECOVERY_BLOCKED is raised.
+**Left to try.** The recovering site could say for each AIR whether that subscriber's keys differ, so that only those are refused. That needs a new call between shards.
 
-**Test.** `SimSwapTrapsTest.besideASurvivorThatHasRebootedItServesOnlyIfItMissedNoKeys`. Its case with a missed deletion failed without the fix.
+**Test.** `SimSwapTrapsTest.norDoesItUseOldKeysBesideASurvivorThatHasRebooted` is expected to fail.

@@ -247,7 +247,7 @@ public final class Neighbours {
     return runsAt(otherSite(1), partition) || runsAt(otherSite(2), partition);
   }
 
-  /** Whether a site in reach has applied a later change of keys, even one that is recovering. */
+  /** Whether a site that {@link #anotherSiteRuns runs} has applied a later change of keys. */
   public boolean anotherSiteHasKeysAfter(int partition, long index) {
     return keysIndexAt(otherSite(1), partition) > index
         || keysIndexAt(otherSite(2), partition) > index;
@@ -357,9 +357,7 @@ public final class Neighbours {
   private long keysIndexAt(int site, int partition) {
     Neighbour host = host(site, partition);
     ToShard.Hosting hosting = host == null ? null : host.hosted[partition];
-    return hosting != null && hosting.readiness() != Readiness.GONE && isGood(host)
-        ? hosting.keysIndex()
-        : 0;
+    return hosting != null && runsAt(site, partition) ? hosting.keysIndex() : 0;
   }
 
   private boolean hasSuspendedUs(int site, int partition) {

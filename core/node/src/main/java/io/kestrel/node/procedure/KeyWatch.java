@@ -46,7 +46,7 @@ public final class KeyWatch {
    * Keeps the lease.
    *
    * @param nowInTouch whether another site is heard
-   * @param knowsBetterSite whether another site is heard, and surely has later keys
+   * @param knowsBetterSite whether another site is heard, authenticates, and surely has later keys
    */
   public void tick(boolean nowInTouch, boolean knowsBetterSite) {
     if (wasPaused()) {

@@ -157,10 +157,12 @@ class SimSwapTrapsTest {
         });
   }
 
-  /** Nobody can serve the later keys then. Without any, the suspended site goes on. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void besideASurvivorThatHasRebootedItServesOnlyIfItMissedNoKeys(boolean missesKeys) {
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-old-keys-beside-a-rebooted-site.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the deleted SIM's vectors].*")
+  void norDoesItUseOldKeysBesideASurvivorThatHasRebooted() {
     tell(
         1,
         SickSiteTest.IMPATIENT,
@@ -170,16 +172,12 @@ class SimSwapTrapsTest {
           s.run(500);
           s.network.isolate(C);
           s.run(7000);
-          s.succeed(missesKeys ? card.beginDeletion() : s.first.register(Story.ALICE, A));
+          s.succeed(card.beginDeletion());
           s.node(B).kill();
           s.reboot(A);
           s.network.heal();
           s.run(4000);
-          assertThat(card.fetch(C, 1)).hasSize(missesKeys ? 0 : 1);
-          s.heal();
-          if (!missesKeys) {
-            card.delete();
-          }
+          assertThat(card.fetch(C, 1)).as("the deleted SIM's vectors").isEmpty();
         });
   }
 
