@@ -73,8 +73,8 @@ public final class Migration {
   }
 
   /**
-   * Such a ULA must not pass while we name another MME. Nor may it end that registration, which may
-   * be the newer one.
+   * Such a ULA must not pass while we name another MME, or owe its own a notice. Nor may it end
+   * either, which may be newer.
    */
   void vet(Request.RegisteredElsewhere ulr, Runnable pass, Runnable refuse) {
     client.call(
@@ -85,7 +85,9 @@ public final class Migration {
               held instanceof Answer.Missing
                   || (held instanceof Answer.Found found
                       && found.state().servingNode().stream()
-                          .allMatch(mme -> mme.host().key() == ulr.hostKey()));
+                          .allMatch(mme -> mme.host().key() == ulr.hostKey())
+                      && found.state().noticesOwed().stream()
+                          .noneMatch(owed -> owed.key() == ulr.hostKey()));
           (agrees ? pass : refuse).run();
         });
   }

@@ -19,6 +19,7 @@ import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
@@ -108,6 +109,18 @@ class BehindRelaysTest {
     assertThat(rig.agent.connectedMmes()).extracting(Host::name).doesNotContain(FAR);
     relay.write(relay.ulr(IMSI));
     assertThat(rig.agent.connectedMmes()).extracting(Host::name).contains(FAR);
+  }
+
+  @Test
+  void eachOfManyMmesIsKnownToMarkItsAttaches() {
+    for (boolean attach : new boolean[] {true, false}) {
+      for (int mme = 0; mme < 100; mme++) {
+        relay.originHost = "far" + mme + "." + Rig.REALM;
+        relay.write(relay.ulr(IMSI, 0x00f110, 1004, attach ? 0x22 : 0x02));
+        var ulr = (Request.UpdateLocation) rig.reply(Rig.registered());
+        assertThat(ulr.isNoAttach()).as(relay.originHost).isEqualTo(!attach);
+      }
+    }
   }
 
   @Test

@@ -93,6 +93,15 @@ class MigrationTest {
   }
 
   @Test
+  void norIsItPassedOnToAnMmeThatIsOwedACancel() {
+    mme.write(mme.ulr(IMSI));
+    takeTheRouteOut();
+    old.write(old.answer(old.read(), Result.SUCCESS));
+    rig.reply(storedAt(List.of(), new Host(mme.host, Rig.REALM)));
+    assertThat(mme.result()).isEqualTo(Result.UNABLE_TO_DELIVER);
+  }
+
+  @Test
   void aBarStaysOwedWhileItsRouteStands() {
     var barred =
         new Subscription(Digits.NONE, true, false, Encoder.bytesOf(Profile.DEFAULT), List.of(), 0);
@@ -228,11 +237,12 @@ class MigrationTest {
     return Rig.settings(List.of(PeerRule.of(OLD, Role.HSS), Rig.ANYONE), List.of(), routes);
   }
 
-  private static Answer storedAt(List<ServingNode> mme) {
+  private static Answer storedAt(List<ServingNode> mme, Host... owed) {
     var stored =
         new Subscriber(
             Digits.pack(IMSI), Digits.pack(NUMBER), new byte[0], 0, 1, "default", false, List.of());
-    return new Answer.Found(new SubscriberState(stored, 1, mme, 0, false, 0, List.of(), List.of()));
+    return new Answer.Found(
+        new SubscriberState(stored, 1, mme, 0, false, 0, List.of(owed), List.of()));
   }
 
   private void takeTheRouteOut() {

@@ -19,9 +19,6 @@ final class Names {
     final int network;
     private final byte[] bytes;
 
-    /** Whether a ULR of this host has had the Initial-Attach flag. Some MMEs never set it. */
-    boolean marksAttaches;
-
     private Name(byte[] bytes, String text) {
       this.bytes = bytes;
       this.text = text;

@@ -14,7 +14,9 @@ import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Request;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestFields {
   private static final int ULR_OVER_S6A = 1 << 1;
+  private static final int MAX_MARKING_HOSTS = 4096;
   private static final int LOWEST_PRIORITY = 15;
   private static final int MAX_APN_BYTES = 100; // TS 23.003 9.1
 
@@ -35,6 +38,10 @@ public final class RequestFields {
   private Name destinationHost = Names.NONE;
   private final List<String> routeRecords = new ArrayList<>();
   private @Nullable DiameterException fault;
+
+  /** The hosts that have sent a ULR with the Initial-Attach flag. Some MMEs never set it. */
+  private final Set<String> markingAttaches = new HashSet<>();
+
   private long imsi;
   private long msisdn;
   private int priority;
@@ -176,8 +183,10 @@ public final class RequestFields {
 
   /** Notes a ULR's flag, and returns whether its absence shows that the ULR is for no attach. */
   boolean rulesOutAttach(boolean initialAttach) {
-    originHost.marksAttaches |= initialAttach;
-    return originHost.marksAttaches && !initialAttach;
+    if (initialAttach && markingAttaches.size() < MAX_MARKING_HOSTS) {
+      markingAttaches.add(originHost.text);
+    }
+    return !initialAttach && markingAttaches.contains(originHost.text);
   }
 
   int realmNetwork() {
