@@ -1,11 +1,11 @@
 # Processes that are short of processors fail requests (open)
 
-**Found by.** [The full audit](bug-full-audit-exits-1.md), on 10 virtual cores of a machine whose other cores had a load of 50 to 140.
+**Found by.** [The full audit](bug-full-audit-exits-1.md), on 10 virtual cores of a machine whose load was 47 to 190.
 
 **How it showed.** Requests failed with no fault, in a rolling restart, and at sites that a fault had spared. All failed closed: none had a wrong answer.
-Each time, processes had just started or the background load was making up for an outage. AIRs that need no disk and no other site took 0.1 to 0.7 s, where they take 5 ms, and the disk was not slow.
+Each time, processes had just started or the background load was making up for an outage. AIRs that need no disk and no other site took up to 0.9 s, where they take about 5 ms, and the disk was not slow.
 
-**Cause.** The warm-up ends after 5 s however little it has done, and 107 of 133 had not played one attach. So cold code met the full load. Turns then outlast the timers that are meant for faults.
+**Cause.** The warm-up ends after 5 s however little it has done, and with separate agents 107 of 133 had not played one attach. So cold code met the full load. Turns then outlast the timers that are meant for faults.
 
 | A wait of | Is taken for | And so |
 |---|---|---|
