@@ -98,6 +98,8 @@ class KnownTest(unittest.TestCase):
             "at its own site": ("lossy_links", here, slow, None),
             "and in doubt": ("lossy_links", here, (B, 1, d.ULR, 1.05, 1.6, d.UNKNOWN_FATE), Issue.LATER_ULR),
             "a later one": ("lossy_links", (A, 1, d.ULR, 1.2, 1.3, d.SUCCESS), slow, Issue.OVERTAKEN_ULR),
+            "one just before its answer": ("lossy_links", (A, 0, d.ULR, 1.58, 1.7, d.SUCCESS), slow, None),
+            "given up by its agent": ("lossy_links", earlier, (B, 1, d.ULR, 1.05, 2.56, d.UNKNOWN_FATE), None),
             "one after its answer": ("lossy_links", (A, 0, d.ULR, 1.61, 1.7, d.SUCCESS), slow, None),
             "one that had ended": ("lossy_links", (A, 0, d.ULR, 0.9, 1.04, d.SUCCESS), slow, None),
             "one that was denied": ("lossy_links", (A, 0, d.ULR, 1, 1.1, d.NOT_ALLOWED), slow, None),
@@ -116,6 +118,7 @@ class KnownTest(unittest.TestCase):
         cases: dict[str, tuple[tuple[Sent, ...], bool]] = {
             "at two sites": ((*left, earlier, slow), True),
             "at one site": ((*left, (A, 1, d.ULR, 5, 5.6, d.SUCCESS), slow), False),
+            "in doubt": ((*left, earlier, (A, 0, d.ULR, 5.05, 5.7, d.UNKNOWN_FATE)), False),
             "the other is another MME's": ((*left, (B, 0, d.ULR, 5, 5.6, d.SUCCESS), slow), False),
             "the other is later": ((*left, (A, 0, d.ULR, 5.1, 5.6, d.SUCCESS), slow), False),
             "no notice was owed": ((earlier, slow), False),

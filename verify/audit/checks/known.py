@@ -13,6 +13,8 @@ from .service import RESUME_SECONDS
 NOTICE_WAIT = 0.9
 # A ULR yields from this age on.
 STRAGGLER = 0.5
+# An agent gives a call up after this time. Such a 3002 is no sign that the ULR yielded.
+CALL_LIMIT = 1.5
 ROUND_TRIP = 0.06
 # A PUR that no site can place has asked all three twice: a round trip at home, and two at each of the others.
 TWO_ROUNDS = 10 * ROUND_TRIP
@@ -61,11 +63,17 @@ def _of_a_ulr(history: History, call: Call, updates: list[Call], writes: list[Ht
     blocked = _may_have_lost_a_notice(history, call, _changes_since_it_served(call, updates, writes))
     if blocked and call.result == d.BUSY and took > NOTICE_WAIT:
         return Issue.LOST_NOTICE, call
-    beside = [c for c in updates if c.result == d.SUCCESS and _overlap(c, call)]
+    if took >= CALL_LIMIT:
+        return None
+    # What it yields to is before it in the log, which takes a trip between two sites.
+    in_time = (c for c in updates if c.sent + ROUND_TRIP / 2 < call.answered)
+    beside = [c for c in in_time if c.result == d.SUCCESS and _overlap(c, call)]
     if any(f.name in LOSSY and f.start < call.answered and call.sent < f.until for f in history.faults):
         return _of_a_slow_ulr(call, beside)
+    if not blocked or call.result != d.BUSY:
+        return None
     # A lost notice holds up only its own MME's ULRs, and a prompt later one would have had them served.
-    return _of_a_slow_ulr(call, [c for c in beside if c.host == call.host and c.sent < call.sent]) if blocked else None
+    return _of_a_slow_ulr(call, [c for c in beside if c.host == call.host and c.sent < call.sent])
 
 
 def _overlap(one: Call, other: Call) -> bool:
