@@ -8,4 +8,4 @@
 
 **State.** Not tried. The promises assume that monotonic clocks keep one rate, and every wait for a message of unknown fate rests on that.
 
-**Test.** `MessageWaitingTrapsTest.alsoIfTheOwnersClockJumps` is expected to fail, and the story before it is its control. It replaced a replay of the seed, which any change to the schedule could make pass with the bug still there.
+**Test.** `MessageWaitingTrapsTest.alsoIfTheOwnersClockJumps` is expected to fail, and the story before it is its control. `RandomRunTest` still replays the seed, 7422, which a change of the schedule has made pass with the bug still there.

@@ -18,4 +18,4 @@ A replica that lags, or has no lease, sends AIRs on in the same way.
 
 **Cost.** Two more kinds of message between shards, and a byte in an agent's heartbeat.
 
-**Tests.** `FullDiskTest.anAirReachesASiteThatOnlyTheFullNodeHears`, with the planted bug `declined-air-is-not-sent-on`. A replay of the seed was dropped: after a change of the schedule it passed without the fix too.
+**Tests.** `FullDiskTest.anAirReachesASiteThatOnlyTheFullNodeHears`, with the planted bug `declined-air-is-not-sent-on`. `RandomRunTest` still replays the seed, but since a change of the schedule that passes without the fix too.

@@ -18,3 +18,4 @@ On saturated cores, the tester's script got old keys after 3 of 4 pauses before 
 **Cost.** A site that really is alone, or whose partition has no owner, refuses AIRs for 3 s after such a pause, where it held them for 0.64 s. A caller that closes before it is accepted is no longer logged.
 
 **Tests.** `SimSwapTrapsTest.afterALongPauseItWaitsForNewLinks` and `LinksTest.dialsThatWereGivenUpDuringAPauseGetNoHandshake` failed without the fix. `aLoneSiteAuthenticatesThreeSecondsAfterALongPause` bounds the cost.
+`alsoIfThoseTakeOverThreeSeconds` and `aLoneSiteAuthenticatesASecondAfterALongPause` are expected to fail.

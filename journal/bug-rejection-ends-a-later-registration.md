@@ -14,4 +14,4 @@ The third unanswered copy of an update had the same fault.
 **Cost.** One more IDR, and DSR. An MME that rejects those too still gets the cancel.
 
 **Test.** `UpdatesTest.aCopyCountsOnlyAgainstTheRegistrationThatItWasSentTo`. `NoticeTrapsTest.aRejectedUpdateEndsNoLaterRegistration`, with the planted bug `rejection-ends-later-registration`.
-That story replaced a replay of the seed, which after a change of the schedule passed without the fix too.
+`RandomRunTest` still replays the seed, but since a change of the schedule that passes without the fix too.

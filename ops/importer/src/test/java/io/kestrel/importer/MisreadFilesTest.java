@@ -241,7 +241,12 @@ class MisreadFilesTest extends Reading {
       withExceptions = IOException.class)
   void aRemarkAboveASecondHeaderIsNoWarning() throws IOException {
     String batch = "imsi,ki,opc,customer\n$IMSI,$K,$OPC,Transport for London\n";
-    assertThat(read(Format.CSV, batch + batch)).hasOnlyElementsOfType(Row.Good.class);
+    try {
+      assertThat(read(Format.CSV, batch + batch)).hasOnlyElementsOfType(Row.Good.class);
+    } catch (IOException e) {
+      assertThat(e).as("the known bug").hasMessageContaining("line 2 speaks of encrypted keys");
+      throw e;
+    }
   }
 
   @Test

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class RandomRunTest {
@@ -35,6 +37,15 @@ class RandomRunTest {
         .contains("DeleteProfile 2001", "ForgetAlerts 2001", "Put no such profile")
         .contains("command: reset", "command: suspect", "excused: forgotten notice");
     assertThat(counts).allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
+  }
+
+  /** Each of these once showed a bug. A change of the schedule may lead it elsewhere. */
+  @ParameterizedTest
+  @ValueSource(ints = {5085, 7422, 8506})
+  void aSeedThatOnceFailedPasses(int seed) {
+    List<String> failures = new ArrayList<>();
+    new Sweep(1, failures::add).run(seed, seed, 1);
+    assertThat(failures).isEmpty();
   }
 
   @Test

@@ -57,6 +57,9 @@ class LostNodesTest {
       lab.ok("lab start b");
       awaitBlocked(api);
       api.call("POST", "/v1/sites/c/waive?confirm=c", null, JsonNode.class);
+    } catch (ApiException e) {
+      assertThat(e).as("the known bug").hasMessageContaining("b-node1 lost data");
+      throw e;
     }
   }
 

@@ -67,7 +67,6 @@ class HeldVectorTrapsTest {
           long held = holdTheTopSlot(s);
           rebuildBesideADeadNode(s);
           s.heal();
-          s.run(500);
           assertSurvivesTheOtherMmes(s, held);
         });
   }

@@ -7,7 +7,9 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.check.Outcome;
 import io.kestrel.check.Sims;
+import io.kestrel.simulator.traffic.Reply;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,19 @@ class SimSwapTrapsTest {
   @ParameterizedTest
   @ValueSource(ints = {1000, 2500})
   void afterALongPauseItWaitsForNewLinks(int linkMillis) {
+    resumeWithNoLinksFor(linkMillis);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-old-keys-after-a-long-pause.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the vectors after the pause]")
+  void alsoIfThoseTakeOverThreeSeconds() {
+    resumeWithNoLinksFor(3500);
+  }
+
+  private static void resumeWithNoLinksFor(int linkMillis) {
     tell(s -> {
       new Card(s, 1).put(0).attach(C);
       s.run(500);
@@ -49,7 +64,7 @@ class SimSwapTrapsTest {
       long resumedNanos = s.world.nowNanos();
       s.world.after(linkMillis * MS, s.network::heal);
       while (s.world.nowNanos() - resumedNanos < 4000 * MS) {
-        assertThat(card.fetch(C, 1)).doesNotContain(Sims.FORGED);
+        assertThat(card.fetch(C, 1)).as("the vectors after the pause").doesNotContain(Sims.FORGED);
         s.runUpTo(200);
       }
       assertThat(card.fetch(C, 1)).isNotEmpty();
@@ -58,15 +73,32 @@ class SimSwapTrapsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-old-keys-after-a-long-pause.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the AIR].*but was: REFUSED")
+  void aLoneSiteAuthenticatesASecondAfterALongPause() {
+    tell(s -> {
+      pauseAloneAndRun(s, 1000);
+      Reply air = s.await(s.first.fetch(Story.ALICE, C, 1));
+      assertThat(air.outcome()).as("the AIR").isEqualTo(Outcome.SUCCESS);
+    });
+  }
+
+  @Test
   void aLoneSiteAuthenticatesThreeSecondsAfterALongPause() {
     tell(s -> {
-      s.network.isolate(C);
-      s.node(C).pause();
-      s.run(2500);
-      s.node(C).resume();
-      s.run(3100);
+      pauseAloneAndRun(s, 3100);
       assertThat(s.millisOf(s.first.fetch(Story.ALICE, C, 1))).isLessThan(100);
     });
+  }
+
+  private static void pauseAloneAndRun(Story s, int millis) {
+    s.network.isolate(C);
+    s.node(C).pause();
+    s.run(2500);
+    s.node(C).resume();
+    s.run(millis);
   }
 
   @Test
