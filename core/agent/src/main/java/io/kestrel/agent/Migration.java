@@ -15,7 +15,6 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
-import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -67,29 +66,12 @@ public final class Migration {
     peers.open().forEach(link -> link.forgetMme(hostKey));
   }
 
-  /** Whether the old HSS has accepted a ULR of a range that has moved here since. */
+  /**
+   * Whether the old HSS has accepted a ULR of a range that has moved here since. That ULA would
+   * leave its MME unknown to us, perhaps after the range's Reset.
+   */
   boolean hasOutlivedRoute(Request.RegisteredElsewhere ulr, Message ula) {
     return !peers.settings().routesAway(ulr.imsi()) && Result.orNone(ula).isSuccess();
-  }
-
-  /**
-   * Such a ULA must not pass while we name another MME, or owe its own a notice. Nor may it end
-   * either, which may be newer.
-   */
-  void vet(Request.RegisteredElsewhere ulr, Runnable pass, Runnable refuse) {
-    client.call(
-        new Provision.Get(ulr.imsi(), true),
-        client.nowNanos(),
-        held -> {
-          boolean agrees =
-              held instanceof Answer.Missing
-                  || (held instanceof Answer.Found found
-                      && found.state().servingNode().stream()
-                          .allMatch(mme -> mme.host().key() == ulr.hostKey())
-                      && found.state().noticesOwed().stream()
-                          .noneMatch(owed -> owed.key() == ulr.hostKey()));
-          (agrees ? pass : refuse).run();
-        });
   }
 
   /** The range may have been here before, and may come back. */
@@ -97,9 +79,7 @@ public final class Migration {
     if (!Result.orNone(ula).isSuccess()) {
       return;
     }
-    if (peers.settings().routesAway(ulr.imsi())) {
-      unreported.report(ulr);
-    }
+    unreported.report(ulr);
     if (answered.size() < MAX_NAMES) {
       try {
         answered.add(

@@ -223,9 +223,7 @@ final class Relay {
       formerNumbers.vet(
           relayed.byNumber, answer, kept -> pass(relayed, kept), fault -> fail(relayed, fault));
     } else if (relayed.migrating != null && migration.hasOutlivedRoute(relayed.migrating, answer)) {
-      Message kept = new Message().wrap(answer.copy(), 0);
-      migration.vet(
-          relayed.migrating, () -> pass(relayed, kept), () -> fail(relayed, undeliverable));
+      fail(relayed, undeliverable);
     } else {
       pass(relayed, answer);
     }

@@ -23,15 +23,12 @@ import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.ToAgent;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A range that has gone back to the old HSS. */
@@ -76,28 +73,20 @@ class MigrationTest {
     TestPeer centre = askForTheNumber(Digits.NONE);
     takeTheRouteOut();
     old.write(old.answer(old.read(), Result.SUCCESS).putText(Avp.USER_NAME, IMSI));
-    rig.reply(storedAt(List.of()));
+    var stored =
+        new Subscriber(
+            Digits.pack(IMSI), Digits.pack(NUMBER), new byte[0], 0, 1, "default", false, List.of());
+    rig.reply(
+        new Answer.Found(
+            new SubscriberState(stored, 1, List.of(), 0, false, 0, List.of(), List.of())));
     assertThat(centre.result()).isEqualTo(Result.UNABLE_TO_DELIVER);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aUlaThatOutlivesItsRouteIsPassedOnUnlessWeWouldNameAnotherMme(boolean registeredHere) {
-    mme.write(mme.ulr(IMSI));
-    takeTheRouteOut();
-    old.write(old.answer(old.read(), Result.SUCCESS));
-    assertThat(mme.inbox).isEmpty();
-    var other = new ServingNode(new Host("mme2", Rig.REALM), Digits.NONE);
-    rig.reply(storedAt(registeredHere ? List.of(other) : List.of()));
-    assertThat(mme.result()).isEqualTo(registeredHere ? Result.UNABLE_TO_DELIVER : Result.SUCCESS);
-  }
-
   @Test
-  void norIsItPassedOnToAnMmeThatIsOwedACancel() {
+  void aUlaThatOutlivesItsRouteIsNotPassedOn() {
     mme.write(mme.ulr(IMSI));
     takeTheRouteOut();
     old.write(old.answer(old.read(), Result.SUCCESS));
-    rig.reply(storedAt(List.of(), new Host(mme.host, Rig.REALM)));
     assertThat(mme.result()).isEqualTo(Result.UNABLE_TO_DELIVER);
   }
 
@@ -235,14 +224,6 @@ class MigrationTest {
 
   private static AgentSettings settings(List<Route> routes) {
     return Rig.settings(List.of(PeerRule.of(OLD, Role.HSS), Rig.ANYONE), List.of(), routes);
-  }
-
-  private static Answer storedAt(List<ServingNode> mme, Host... owed) {
-    var stored =
-        new Subscriber(
-            Digits.pack(IMSI), Digits.pack(NUMBER), new byte[0], 0, 1, "default", false, List.of());
-    return new Answer.Found(
-        new SubscriberState(stored, 1, mme, 0, false, 0, List.of(owed), List.of()));
   }
 
   private void takeTheRouteOut() {

@@ -37,7 +37,7 @@ public final class Departures {
     boolean late =
         ulr.late()
             || (state.registrations.hasRegistered(row)
-                && state.subscribers.registeredIndex(row) > horizons.stragglerIndex());
+                && state.subscribers.registeredIndex(row) > horizons.arrivalIndex());
     for (Owed owed : state.notices.of(ulr.imsi())) {
       boolean moot = late ? owed.kind() == Owed.Kind.CANCEL : owed.kind() != Owed.Kind.ALERT;
       if (!moot || owed.target().key() != ulr.hostKey()) {

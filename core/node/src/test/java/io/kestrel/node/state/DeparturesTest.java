@@ -99,10 +99,15 @@ class DeparturesTest {
     assertThat(phones.state().notices.savedCopies()).isEmpty();
   }
 
-  @Test
-  void wordThatStalledEndsNoLaterRegistrationHere() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void wordThatIsOvertakenEndsNoLaterRegistrationHere(boolean stale) {
     phones.add(PHONE);
-    phones.stall();
+    if (stale) {
+      phones.stall();
+    } else {
+      phones.arriveNow();
+    }
     phones.register(PHONE, FIRST, 0);
     phones.call(new Request.RegisteredElsewhere(imsi(PHONE), SECOND.key()));
     assertThat(phones.owed(PHONE)).isEmpty();

@@ -29,6 +29,7 @@ final class Phones {
   private long index;
   private long longAgo;
   private long stalledIndex = Long.MAX_VALUE;
+  private long arrivalIndex = Long.MAX_VALUE;
 
   static long imsi(int phone) {
     return Digits.pack("001010000000000") + phone;
@@ -115,6 +116,12 @@ final class Phones {
   /** All further requests have arrived by now, and are held up inside the HSS. */
   void stall() {
     stalledIndex = index;
+    arriveNow();
+  }
+
+  /** The same, but so briefly that none is stale. */
+  void arriveNow() {
+    arrivalIndex = index;
   }
 
   void sweep() {
@@ -132,7 +139,7 @@ final class Phones {
 
   private Answer apply(Command command) {
     byte[] entry = Horizons.reserve(new Encoder(), 0, 0).put(command).toBytes();
-    new Horizons(Math.min(index, stalledIndex), stalledIndex <= index, longAgo, longAgo)
+    new Horizons(Math.min(index, arrivalIndex), stalledIndex <= index, longAgo, longAgo)
         .writeInto(entry, 0);
     if (earlierRelease) {
       entry = HorizonsTest.earlierEntry(index, false, true, command);
