@@ -6,6 +6,7 @@ import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.Limits;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
+import io.kestrel.agent.settings.Route;
 import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Invariant;
@@ -25,6 +26,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,10 +67,31 @@ public final class AgentHost extends Host {
 
   /** Changes the running process alone. */
   public void setMaxInFlight(int maxInFlight) {
+    reconfigure(SETTINGS.with(Limits.DEFAULT.withMaxInFlight(maxInFlight)));
+  }
+
+  /** The same for a route to an old HSS, which is never connected. */
+  public void routeAway(String firstImsi, String lastImsi) {
+    String old = "old.example";
+    reconfigure(
+        new AgentSettings(
+            SETTINGS.hssHost(),
+            SETTINGS.peerHost(),
+            REALM,
+            SETTINGS.otherRealms(),
+            SETTINGS.homePlmns(),
+            Stream.concat(SETTINGS.peers().stream(), Stream.of(PeerRule.of(old, Role.HSS)))
+                .toList(),
+            SETTINGS.dial(),
+            List.of(new Route("", firstImsi, lastImsi, List.of(old))),
+            SETTINGS.limits(),
+            false));
+  }
+
+  private void reconfigure(AgentSettings settings) {
     if (isUp()) {
       Front current = front();
-      current.loop.execute(() ->
-          current.agent.reconfigure(SETTINGS.with(Limits.DEFAULT.withMaxInFlight(maxInFlight))));
+      current.loop.execute(() -> current.agent.reconfigure(settings));
     }
   }
 
