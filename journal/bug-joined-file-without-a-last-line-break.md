@@ -19,11 +19,20 @@ Trying the same mistake elsewhere showed three more: a quoted file before an unq
 so short that the table had room for the header. Names are now looked for at the ends of cells. Where the table has room, it takes the IMSI and both keys, so that remarks do not count.
 The cost: a card that runs into a copy of the standing header now stops the import too, where only that card was refused.
 
+The next tester of data found seven more seams that stored wrong keys or numbers: a header behind an empty row, a total or a comment that ends in a blank (exit 0), two vendor files, a vendor file
+and a table in either order, and updates without keys. Each patch had asked what a seam looks like, and only `CsvReader` asked. `Seams` now has one rule for tables and vendor files: once a line has named
+the IMSI and another column, a card that may belong under those names stops the import. Waiting for that card is what lets titles and closing remarks pass. srsRAN's reader stops at a refused line that names columns.
+Three more turned up on the way: a total that runs into the first name of a header that is then taken (`Total: 2op,ki,imsi`), a header behind a cell of two lines, and, from a long run of the property test,
+a table with tabs and empty cells below a vendor file with the same names.
+The cost: a remark between cards that reads like a header, such as `# IMSI, Ki, and so on`, stops the import, as does a second header whose first column is named like `OTA key`.
+
 **An option that lost.** Splitting the line would give the same result as a clean file. But nothing shows where `12345678` ends and a title that begins with a digit starts, and
 a wrong cut would store a wrong cell.
 
 **What is left.** A warning that is joined onto a card, with no header below it, cannot be told from a remark. That test is expected to fail.
 The other way round, a remark such as Transport for London stops the import if a second header follows it. No fix is possible: an empty remark with a title joined to it gives the same bytes,
 and to let that pass would store ciphertext as keys. `aRemarkAboveASecondHeaderIsNoWarning` is expected to fail. srsRAN's files have no header, so a comment that is joined onto one's last card only gets that card refused.
+A title that runs into a card's last cell, and leaves it valid, is stored with it. A header behind `#` below srsRAN's cards is taken for the stock comment, which names columns too.
 
 **Test.** `MisreadFilesTest.aFileThatWasJoinedOntoTheLastCardsLineStopsTheImport`, seen to fail first, as were 8 of the 9 cases of `soDoesOneWithQuotesOrAShortRowOrItsKeysFirst`; `aWarningThatWasJoinedOntoTheLastCardsLineCounts` and `aRemarkBehindACardIsNoOtherFile`.
+`JoinedFilesTest` joins generated files of all four formats. Its property, and the five cases of `theLineAndTheRemedyAreNamed`, were seen to fail first.

@@ -7,6 +7,8 @@ import io.kestrel.api.Json;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -33,10 +35,11 @@ final class Columns {
     BARRED("barred"),
     STATIC_ADDRESSES("staticaddresses");
 
-    private final String names;
+    @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+    private final List<String> names;
 
     Column(String... names) {
-      this.names = " " + String.join(" ", names) + " ";
+      this.names = List.of(names);
     }
   }
 
@@ -136,10 +139,48 @@ final class Columns {
     return named.contains(Column.IMSI) && named.size() > 1;
   }
 
-  static boolean namesImsiAndBothKeys(List<String> cells) {
-    Set<Column> named = namedBy(cells);
-    return named.containsAll(Set.of(Column.IMSI, Column.K))
-        && (named.contains(Column.OP) || named.contains(Column.OPC));
+  /**
+   * Where the shortest header that ends the cells begins, or -1. Other text may have run into its
+   * first name.
+   */
+  static int lastHeader(List<String> cells) {
+    Set<Column> behind = EnumSet.noneOf(Column.class);
+    for (int i = cells.size() - 1; i >= 0; i--) {
+      Set<Column> named = EnumSet.copyOf(behind);
+      columnOf(lastName(cells.get(i))).ifPresent(named::add);
+      if (named.contains(Column.IMSI) && named.size() > 1) {
+        return i;
+      }
+      columnOf(plain(cells.get(i))).ifPresent(behind::add);
+    }
+    return -1;
+  }
+
+  /** Whether the last cells repeat the header. Other text may have run into its first name. */
+  static boolean endsIn(List<String> cells, List<String> header) {
+    List<String> names = plain(header);
+    List<String> all = plain(cells);
+    List<String> tail = all.subList(Math.max(0, all.size() - names.size()), all.size());
+    return tail.size() == names.size()
+        && tail.getFirst().endsWith(names.getFirst())
+        && lastName(tail.getFirst()).equals(lastName(names.getFirst()))
+        && tail.subList(1, tail.size()).equals(names.subList(1, names.size()));
+  }
+
+  /** Whether the cell is no column's name, but ends in one. */
+  static boolean hidesName(String cell) {
+    String name = lastName(cell);
+    return !name.isEmpty() && !name.equals(plain(cell));
+  }
+
+  /** The longest name of a column that the cell ends in, or an empty one. */
+  private static String lastName(String cell) {
+    String text = plain(cell);
+    return Arrays.stream(Column.values())
+        .flatMap(column -> column.names.stream())
+        .filter(text::endsWith)
+        .max(Comparator.comparingInt(String::length))
+        .orElse("");
   }
 
   private static Set<Column> namedBy(List<String> cells) {
@@ -147,9 +188,7 @@ final class Columns {
   }
 
   private static Optional<Column> columnOf(String name) {
-    return Arrays.stream(Column.values())
-        .filter(each -> each.names.contains(" " + name + " "))
-        .findFirst();
+    return Arrays.stream(Column.values()).filter(each -> each.names.contains(name)).findFirst();
   }
 
   Row read(long line, List<String> cells) {
@@ -229,6 +268,13 @@ final class Columns {
       }
       draft.addAddress(parts[0], parts[1]);
     }
+  }
+
+  private static List<String> plain(List<String> names) {
+    return names.stream().map(Columns::plain).toList().reversed().stream()
+        .dropWhile(String::isEmpty)
+        .toList()
+        .reversed();
   }
 
   private static String plain(String name) {

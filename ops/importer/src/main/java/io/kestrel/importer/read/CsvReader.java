@@ -16,6 +16,7 @@ final class CsvReader implements RowReader {
   private final BiConsumer<Long, String> notes;
   private Header header;
   private Columns columns;
+  private Seams seams;
   private @Nullable Card lastCard;
 
   CsvReader(Text text, KeySigns signs, ReadOptions options, BiConsumer<Long, String> notes)
@@ -26,33 +27,37 @@ final class CsvReader implements RowReader {
     this.notes = notes;
     header = Header.find(text, null);
     columns = columnsOf(header);
+    seams = new Seams(header, options);
   }
 
   @Override
   public @Nullable Row next() throws IOException {
     for (Text.Line line; (line = text.read()) != null; ) {
-      Row row = line.isComment() ? readMarked(line) : read(line);
+      List<String> cells =
+          line.isComment()
+              ? Text.cells(line.text(), header.separator())
+              : text.record(line, header.separator());
+      Row row = line.isComment() ? readMarked(line, cells) : read(line, cells);
       boolean sound = row instanceof Row.Good;
       if (!sound && Header.readings(line).findAny().isPresent()) {
         heedLastCardsTail();
         text.unread(List.of(line));
-        change(Header.find(text, header));
-      } else if (Seams.hidesHeader(line.text(), header, sound)) {
-        throw new IOException(
-            "line %d runs into the top of another file: put a line break before that"
-                .formatted(line.number()));
-      } else if (row != null) {
+        Header next = Header.find(text, header);
+        if (next.equals(header)) {
+          seams.onLine(line, cells, false);
+        } else {
+          change(next);
+        }
+        continue;
+      }
+      seams.onLine(line, cells, sound);
+      if (row != null) {
         if (sound || KeySigns.isCard(line.text())) {
           lastCard = new Card(line, sound);
         }
         return signs.onRow(row, line.text());
-      } else if (isOtherHeaderInAComment(line)) {
-        throw new IOException(
-            "line %d names other columns, but is a comment: remove its mark, or the line"
-                .formatted(line.number()));
-      } else {
-        text.skip(line);
       }
+      text.skip(line);
     }
     return null;
   }
@@ -66,15 +71,7 @@ final class CsvReader implements RowReader {
     }
   }
 
-  private boolean isOtherHeaderInAComment(Text.Line line) {
-    List<String> cells = Text.cells(line.text().replaceFirst("\\s*#+\\s*", ""), header.separator());
-    return cells.size() == header.cells().size()
-        && Columns.isHeader(cells)
-        && !cells.equals(header.cells());
-  }
-
-  private Row read(Text.Line line) throws IOException {
-    List<String> cells = text.record(line, header.separator());
+  private Row read(Text.Line line, List<String> cells) {
     return cells.isEmpty()
         ? new Row.Bad(line.number(), "the row has a quotation mark without its partner")
         : columns.read(line.number(), cells);
@@ -84,8 +81,7 @@ final class CsvReader implements RowReader {
    * A spreadsheet writes {@code #N/A} or an order's {@code #1042} as it writes any cell. Null for a
    * remark, and for a card that is sound only without the mark.
    */
-  private @Nullable Row readMarked(Text.Line line) {
-    List<String> cells = Text.cells(line.text(), header.separator());
+  private @Nullable Row readMarked(Text.Line line, List<String> cells) {
     if (cells.size() == 1 || !KeySigns.hasCardData(line.text())) {
       return null;
     }
@@ -101,9 +97,7 @@ final class CsvReader implements RowReader {
   }
 
   private void change(Header next) throws IOException {
-    if (next.equals(header)) {
-      return;
-    }
+    seams.onHeader(next);
     long line = next.line().number();
     Columns above = columns;
     try {
@@ -120,6 +114,7 @@ final class CsvReader implements RowReader {
               + " begins a batch that may be encrypted otherwise, or not at all: import each batch by itself");
     }
     header = next;
+    seams = new Seams(next, options);
   }
 
   private Columns columnsOf(Header named) {

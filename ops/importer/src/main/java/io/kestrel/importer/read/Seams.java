@@ -1,44 +1,126 @@
 package io.kestrel.importer.read;
 
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A file with no last line break may have been joined to another. The second file's first line is
- * then the tail of the first one's last.
+ * Guards the rows below one header against the header of a file that was joined on, which may be
+ * the tail of any line, or in a form that the reader does not take.
+ *
+ * <p>The rule: once a line has named the IMSI and another column, other than by repeating the
+ * header, a card that may belong under those names stops the import. So a title above a new header,
+ * or a remark at the end, costs nothing.
  */
 final class Seams {
   private static final Pattern IMSI = Pattern.compile("(?i)imsi");
-  private static final Pattern GLUED_IMSI = Pattern.compile("(?i)[^\\s#_,;|]imsi");
+  private static final Pattern VAR_OUT = Pattern.compile("(?i)var[^a-z]?out[^a-z:=]*+[:=](.*)");
 
-  /** A name that ends a cell. A key's is too short to be told from a word, unless digits lead. */
-  private static final Pattern LAST_NAME =
-      Pattern.compile("(?i)(imsi|(?<=[0-9][a-f\"]{0,32})(ki|opc?))\\W*$");
+  /** Words such as puk and shop end in the name of a key. */
+  private static final Pattern PLAIN_WORD = Pattern.compile("(?i)[a-z]*(k|ki|op)(?<!eki|eop)");
 
-  private Seams() {}
+  private record Doubt(long line, Predicate<String> mayHead) {}
 
-  /** Whether a line that is no header ends in another header. */
-  static boolean hidesHeader(String line, Header standing, boolean sound) {
-    if (!IMSI.matcher(line).find()) {
-      return false;
-    }
-    String unquoted = line.replace("\"", "");
-    List<String> quoted = Text.cells(line, standing.separator());
-    List<String> cells = quoted.isEmpty() ? Text.cells(unquoted, standing.separator()) : quoted;
-    List<String> names = cells.stream().map(Seams::unglued).toList();
-    boolean card = KeySigns.isCard(line);
-    if (sound || (card && cells.size() <= standing.cells().size())) {
-      // Cells that the table has room for may be remarks, so it takes more of them.
-      return Columns.namesImsiAndBothKeys(names);
-    }
-    return Columns.isHeader(names)
-        && (card
-            || (GLUED_IMSI.matcher(unquoted).find() && !line.endsWith(standing.line().text())));
+  private final Header header;
+  private final boolean decrypting;
+  private final List<Doubt> doubts = new ArrayList<>();
+  private boolean cardsBegan;
+
+  Seams(Header header, ReadOptions options) {
+    this.header = header;
+    decrypting = options.transportKey().isPresent();
   }
 
-  private static String unglued(String cell) {
-    Matcher name = LAST_NAME.matcher(cell);
-    return name.find() ? name.group(1) : cell;
+  /** Takes each line below the header that is not taken as the next one. */
+  void onLine(Text.Line line, List<String> cells, boolean sound) throws IOException {
+    boolean card = sound || (!line.isComment() && KeySigns.isCard(line.text()));
+    for (Doubt doubt : doubts) {
+      if (card && doubt.mayHead.test(line.text())) {
+        throw stop(doubt.line);
+      }
+    }
+    if (sound) {
+      doubts.clear();
+      cardsBegan = true;
+    }
+    if (!IMSI.matcher(line.text()).find() && cells.stream().noneMatch(IMSI.asPredicate())) {
+      return;
+    }
+    List<String> parts = cells.isEmpty() ? split(line.text(), header.separator()) : cells;
+    if (card && !sound && parts.size() > header.cells().size() && Columns.lastHeader(parts) >= 0) {
+      throw stop(line.number());
+    }
+    cardsUnder(line.text(), parts, sound)
+        .ifPresent(cards -> doubts.add(new Doubt(line.number(), cards)));
+  }
+
+  /** Takes a refused line of a format whose cells have a fixed order, whatever a header says. */
+  static void refuseHeader(Text.Line line) throws IOException {
+    if (IMSI.matcher(line.text()).find()
+        && Columns.lastHeader(List.of(line.text().split("[,;|/\\s]", -1))) >= 0) {
+      throw stop(line.number());
+    }
+  }
+
+  /** Takes the next header. A total that ran into its first name would hide that column. */
+  void onHeader(Header next) throws IOException {
+    String first = next.cells().getFirst();
+    if (!first.equals(header.cells().getFirst())
+        && Columns.hidesName(first)
+        && !PLAIN_WORD.matcher(first).matches()) {
+      throw stop(next.line().number());
+    }
+  }
+
+  /** The cards that the line may be the header of, if the standing header could read them too. */
+  private Optional<Predicate<String>> cardsUnder(String line, List<String> cells, boolean sound) {
+    Matcher vendor = VAR_OUT.matcher(line);
+    if (vendor.find() && namesOtherColumns(split(vendor.group(1), '/'))) {
+      return Optional.of(_ -> true);
+    }
+    char separator = header.separator();
+    if (sound) {
+      // These may be remarks. A header that began behind a card would be narrower than the line.
+      return namesOtherColumns(cells)
+          ? Optional.of(card -> split(card, separator).size() < cells.size())
+          : Optional.empty();
+    }
+    // Between tabs a cell may be empty or have blanks, so even the same names are another header.
+    if (separator == Text.BLANKS
+        ? Columns.lastHeader(split(line, '\t')) >= 0 && (cardsBegan || namesOtherColumns(cells))
+        : namesOtherColumns(cells)) {
+      return Optional.of(_ -> true);
+    }
+    List<String> words = split(line, Text.BLANKS);
+    if (!Character.isWhitespace(separator) || !namesOtherColumns(words)) {
+      return Optional.empty();
+    }
+    // Any sentence has blanks, but a header has a word for each cell.
+    int least = words.size() - Columns.lastHeader(words);
+    return Optional.of(card -> {
+      int count = split(card, Text.BLANKS).size();
+      return count >= least && count <= words.size();
+    });
+  }
+
+  private boolean namesOtherColumns(List<String> cells) {
+    // A further batch may be encrypted otherwise, though its columns are the same.
+    boolean repeats = Columns.endsIn(cells, header.cells()) && !(decrypting && cardsBegan);
+    return !repeats && Columns.lastHeader(cells) >= 0;
+  }
+
+  private static List<String> split(String line, char separator) {
+    List<String> cells = Text.cells(line, separator);
+    return cells.isEmpty() ? Text.cells(line.replace("\"", ""), separator) : cells;
+  }
+
+  private static IOException stop(long line) {
+    return new IOException(
+        "line %d runs into the top of another file, or reads like its header: import each file by itself, or remove the names of columns if it is a remark"
+            .formatted(line));
   }
 }

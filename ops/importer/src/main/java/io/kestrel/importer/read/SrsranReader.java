@@ -48,6 +48,7 @@ final class SrsranReader implements RowReader {
   private final KeySigns signs;
   private final ReadOptions options;
   private boolean cardsBegan;
+  private @Nullable String header;
 
   SrsranReader(Text text, KeySigns signs, ReadOptions options) {
     this.text = text;
@@ -58,11 +59,14 @@ final class SrsranReader implements RowReader {
   @Override
   public @Nullable Row next() throws IOException {
     Text.Line line = nextRecord();
-    return line == null
-        ? null
-        : signs.onRow(
-            Draft.read(line.number(), options, draft -> fill(draft, named(cells(line.text())))),
-            line.text());
+    if (line == null) {
+      return null;
+    }
+    Row row = Draft.read(line.number(), options, draft -> fill(draft, named(cells(line.text()))));
+    if (row instanceof Row.Bad && !line.text().equals(header)) {
+      Seams.refuseHeader(line);
+    }
+    return signs.onRow(row, line.text());
   }
 
   /** Skips titles and headers above the first card, and comments that a spreadsheet has quoted. */
@@ -71,6 +75,9 @@ final class SrsranReader implements RowReader {
       if (!line.text().startsWith("\"#") && (cardsBegan || isRow(line.text()))) {
         cardsBegan = true;
         return line;
+      }
+      if (!cardsBegan) {
+        header = line.text();
       }
       text.skip(line);
     }

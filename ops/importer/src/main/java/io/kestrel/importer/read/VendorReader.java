@@ -1,6 +1,7 @@
 package io.kestrel.importer.read;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
@@ -14,6 +15,7 @@ final class VendorReader implements RowReader {
   private final Text text;
   private final KeySigns signs;
   private final Columns columns;
+  private final Seams seams;
   private final @Nullable String quantity;
   private long rows;
 
@@ -37,6 +39,7 @@ final class VendorReader implements RowReader {
     quantity = stated;
     var header = new Header(line, Text.cells(valueOf(line), '/'), Text.BLANKS);
     columns = new Columns(header, signs, options, notes);
+    seams = new Seams(header, options);
   }
 
   @Override
@@ -46,11 +49,14 @@ final class VendorReader implements RowReader {
         throw new IOException(
             "line " + line.number() + " begins a second batch: import each batch by itself");
       }
+      List<String> cells = Text.cells(line.text(), Text.BLANKS);
       if (line.isComment() || line.text().stripLeading().startsWith("*")) {
         text.skip(line);
+        seams.onLine(line, cells, false);
         continue;
       }
-      Row row = columns.read(line.number(), Text.cells(line.text(), Text.BLANKS));
+      Row row = columns.read(line.number(), cells);
+      seams.onLine(line, cells, row instanceof Row.Good);
       rows++;
       return signs.onRow(row, line.text());
     }
