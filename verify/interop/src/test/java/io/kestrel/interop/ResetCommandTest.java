@@ -70,9 +70,17 @@ class ResetCommandTest extends LabTest {
 
   private static Message answerReset(RawPeer mme, String name, Result result) throws IOException {
     Message request = mme.read();
-    while (request.command() != Command.RESET) {
-      request = mme.read();
+    for (; request.command() != Command.RESET; request = mme.read()) {
+      if (request.command() == Command.DEVICE_WATCHDOG) {
+        answer(mme, name, request, Result.SUCCESS);
+      }
     }
+    answer(mme, name, request, result);
+    return request;
+  }
+
+  private static void answer(RawPeer mme, String name, Message request, Result result)
+      throws IOException {
     Envelope envelope = Envelope.of(request);
     MessageWriter out =
         envelope
@@ -80,6 +88,5 @@ class ResetCommandTest extends LabTest {
             .putText(Avp.ORIGIN_HOST, name + "." + REALM)
             .putText(Avp.ORIGIN_REALM, REALM);
     mme.write(envelope.endAnswer(out).end().toBytes());
-    return request;
   }
 }
