@@ -132,6 +132,31 @@ class HeldVectorTrapsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "both ends are in use: journal/bug-merged-table-meets-an-empty-disk.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("HELD_VECTOR")
+  void aVectorIssuedAfterAMergeOutlastsAnEmptyDisk() {
+    tell(
+        1,
+        IMPATIENT,
+        s -> {
+          hold(s);
+          restartAndServe(s);
+          hold(s);
+          rebuildBesideADeadNode(s);
+          s.heal();
+          s.run(500);
+          long held = hold(s);
+          s.wipe(A);
+          s.heal();
+          s.run(500);
+          restartAndServe(s);
+          assertSurvivesTheOtherMmes(s, held);
+        });
+  }
+
+  @Test
   void eachEmptyDiskGivesIndsFromTheOtherEnd() {
     tell(s -> {
       for (int disk = 0; disk < 3; disk++) {
