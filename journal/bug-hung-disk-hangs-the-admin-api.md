@@ -12,6 +12,6 @@ Beyond that they are counted as lost, as with a full disk.
 
 **Not taken.** A lock with a time limit needs no thread. But the first to take it still hangs, and that may be the event loop.
 
-**Cost.** A switch of threads for each line, which was not measured. A process that is killed while its disk hangs loses the queue.
+**Cost.** A switch of threads for each line. A second tester timed `hss import --update` of 60,000 rows, five times each and alternately, at a load average of 125: the median rose from 5.3 to 11.9 s. A process that is killed while its disk hangs loses the queue.
 
 **Test.** `HungAuditLogTest` has a full pipe for a file. It timed out without the fix.

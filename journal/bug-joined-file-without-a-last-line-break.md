@@ -32,7 +32,7 @@ a wrong cut would store a wrong cell.
 **What is left.** A warning that is joined onto a card, with no header below it, cannot be told from a remark. That test is expected to fail.
 The other way round, a remark such as Transport for London stops the import if a second header follows it. No fix is possible: an empty remark with a title joined to it gives the same bytes,
 and to let that pass would store ciphertext as keys. `aRemarkAboveASecondHeaderIsNoWarning` is expected to fail. srsRAN's files have no header, so a comment that is joined onto one's last card only gets that card refused.
-A title that runs into a card's last cell, and leaves it valid, is stored with it. A header behind `#` below srsRAN's cards is taken for the stock comment, which names columns too.
+A title that runs into a card's last cell, and leaves it valid, is stored with it: no bytes tell the two apart, and `aTitleOfDigitsIsNoPartOfTheNumberAboveIt` is expected to fail. A header behind `#` below srsRAN's cards is taken for the stock comment, which names columns too.
 
 **Test.** `MisreadFilesTest.aFileThatWasJoinedOntoTheLastCardsLineStopsTheImport`, seen to fail first, as were 8 of the 9 cases of `soDoesOneWithQuotesOrAShortRowOrItsKeysFirst`; `aWarningThatWasJoinedOntoTheLastCardsLineCounts` and `aRemarkBehindACardIsNoOtherFile`.
 `JoinedFilesTest` joins generated files of all four formats. Its property, and the five cases of `theLineAndTheRemedyAreNamed`, were seen to fail first.

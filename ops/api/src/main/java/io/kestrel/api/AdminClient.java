@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class AdminClient implements AutoCloseable {
   public static final String NOT_A_URL = "an admin API is a URL such as https://host:8080";
 
-  private static final String DOUBT = ". The change may or may not have been made";
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration NO_TIMEOUT = ChronoUnit.FOREVER.getDuration();
@@ -130,7 +129,7 @@ public final class AdminClient implements AutoCloseable {
     var lines = new ByteArrayOutputStream();
     chunksOf(rows.iterator()).forEachRemaining(lines::writeBytes);
     InputStream answer = open("POST", RowStanding.PATH, lines.toByteArray(), NO_TIMEOUT);
-    return read(answer, RowStanding.OfRows.class).rows();
+    return read("POST", answer, RowStanding.OfRows.class).rows();
   }
 
   /** Streams the rows as PUTs, in constant memory. A load that is given up writes no more. */
@@ -150,7 +149,7 @@ public final class AdminClient implements AutoCloseable {
       var result =
           new FutureTask<>(() -> {
             try (load) {
-              return resultOf(statusOf(load, "POST", NO_TIMEOUT), load);
+              return read("POST", bodyOf(load, "POST", NO_TIMEOUT), BulkResult.class);
             }
           });
       Thread.startVirtualThread(result);
@@ -161,16 +160,6 @@ public final class AdminClient implements AutoCloseable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw unanswered("POST", new InterruptedIOException("interrupted"));
-    }
-  }
-
-  /** An answer that breaks off does not say what became of the rows. */
-  private BulkResult resultOf(int status, InputStream body) {
-    InputStream result = bodyOf(status, body);
-    try {
-      return read(result, BulkResult.class);
-    } catch (ApiException unread) {
-      throw new ApiException(unread.status(), unread.reason() + DOUBT);
     }
   }
 
@@ -198,12 +187,12 @@ public final class AdminClient implements AutoCloseable {
   /** Any call whose body, if it has one, and answer are JSON. Headers come as name, value. */
   public <T> T call(
       String method, String path, @Nullable Object body, Class<T> answer, String... headers) {
-    return read(open(method, path, jsonOrNothing(body), CALL_TIMEOUT, headers), answer);
+    return read(method, open(method, path, jsonOrNothing(body), CALL_TIMEOUT, headers), answer);
   }
 
   /** A call with no body, whose JSON answer may take any time. */
   public <T> T await(String method, String path, Class<T> answer) {
-    return read(download(method, path, null), answer);
+    return read(method, download(method, path, null), answer);
   }
 
   /** Any call whose answer is a stream, which the caller closes. */
@@ -240,8 +229,7 @@ public final class AdminClient implements AutoCloseable {
 
   private InputStream open(
       String method, String path, byte @Nullable [] body, Duration timeout, String... headers) {
-    Exchange exchange = http.send(method, base.resolve(path), body, headers);
-    return bodyOf(statusOf(exchange, method, timeout), exchange);
+    return bodyOf(http.send(method, base.resolve(path), body, headers), method, timeout);
   }
 
   private int statusOf(Exchange exchange, String method, Duration timeout) {
@@ -254,14 +242,15 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
-  private InputStream bodyOf(int status, InputStream body) {
+  private InputStream bodyOf(Exchange exchange, String method, Duration timeout) {
+    int status = statusOf(exchange, method, timeout);
     if (status / 100 != 2) {
-      throw new ApiException(status, read(body, ApiException.Body.class).error());
+      throw new ApiException(status, read(method, exchange, ApiException.Body.class).error());
     }
-    return body;
+    return exchange;
   }
 
-  private <T> T read(InputStream body, Class<T> type) {
+  private <T> T read(String method, InputStream body, Class<T> type) {
     try (body) {
       // A newer server may send more fields.
       return Json.MAPPER
@@ -270,16 +259,21 @@ public final class AdminClient implements AutoCloseable {
           .readValue(body);
     } catch (JsonProcessingException e) {
       throw new ApiException(
-          ApiException.UNAVAILABLE, base + " does not answer as an admin API does");
+          ApiException.UNAVAILABLE,
+          base + " does not answer as an admin API does" + doubtOf(method));
     } catch (IOException e) {
-      throw unreachable(e);
+      throw unanswered(method, e);
     }
   }
 
   /** The request may have arrived. */
   private ApiException unanswered(String method, Exception cause) {
-    String doubt = method.equals("GET") ? "" : DOUBT;
-    return new ApiException(ApiException.UNAVAILABLE, unreachable(cause).reason() + doubt);
+    return new ApiException(
+        ApiException.UNAVAILABLE, unreachable(cause).reason() + doubtOf(method));
+  }
+
+  private static String doubtOf(String method) {
+    return method.equals("GET") ? "" : ". The change may or may not have been made";
   }
 
   private ApiException unreachable(Exception cause) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -175,10 +174,19 @@ class AdminClientTest {
     }
   }
 
-  @Test
-  void aChangeThatGetsNoAnswerIsNotCalledAFailure() throws IOException {
+  /** Jetty's own 500 has no JSON. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChangeThatGetsNoAnswerIsNotCalledAFailure(boolean getsAStatus) throws IOException {
     var agent = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    agent.createContext("/", HttpExchange::close);
+    agent.createContext(
+        "/",
+        exchange -> {
+          if (getsAStatus) {
+            exchange.sendResponseHeaders(500, -1);
+          }
+          exchange.close();
+        });
     agent.start();
     try (var api =
         new AdminClient(URI.create("http://127.0.0.1:" + agent.getAddress().getPort()), "token")) {

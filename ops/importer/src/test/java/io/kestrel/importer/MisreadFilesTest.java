@@ -250,6 +250,15 @@ class MisreadFilesTest extends Reading {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-joined-file-without-a-last-line-break.md",
+      withExceptions = AssertionError.class)
+  void aTitleOfDigitsIsNoPartOfTheNumberAboveIt() {
+    String batch = "2027\nimsi,ki,opc,msisdn\n$IMSI,$K,$OPC,4477009001";
+    assertThatThrownBy(() -> read(Format.CSV, batch + batch));
+  }
+
+  @Test
   void remarksThatEndInTheNamesOfColumnsAreNoHeader() throws IOException {
     String file = "imsi,ki,opc,a,b,c,d,e\n$IMSI,$K,$OPC,Dual IMSI,opc,Nagasaki,barred,profile";
     assertThat(write(read(Format.CSV, file)).imsi()).isEqualTo(IMSI);
