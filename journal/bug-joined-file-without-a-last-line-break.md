@@ -26,6 +26,8 @@ Three more turned up on the way: a total that runs into the first name of a head
 a table with tabs and empty cells below a vendor file with the same names.
 The cost: a remark between cards that reads like a header, such as `# IMSI, Ki, and so on`, stops the import, as does a second header whose first column is named like `OTA key`.
 
+A tester of that rule found a header whose keys have names that we do not know, such as `IMSI,Ki (hex),OP (hex)`. It was one refused row. A cell that is just `IMSI` now raises the same doubt.
+
 **An option that lost.** Splitting the line would give the same result as a clean file. But nothing shows where `12345678` ends and a title that begins with a digit starts, and
 a wrong cut would store a wrong cell.
 

@@ -78,6 +78,8 @@ class JoinedFilesTest extends Reading {
         "Total,2,imsi,opc,ki",
         "# end of batch imsi,opc,ki",
         "Total: 2op,ki,imsi",
+        "IMSI,Ki (hex),OP (hex)",
+        "IMSI,KI_VALUE,OP_VALUE",
         "$IMSI,$K,$OPC,\"two\nlines\"\"imsi\",\"ki\",\"op\""
       })
   void theLineAndTheRemedyAreNamed(String seam) {

@@ -89,6 +89,12 @@ final class Seams {
           ? Optional.of(card -> split(card, separator).size() < cells.size())
           : Optional.empty();
     }
+    // The other columns' names may be unknown to us.
+    if ((separator == Text.BLANKS ? cells.size() == header.cells().size() : cells.size() > 1)
+        && cells.stream().anyMatch(cell -> cell.strip().equalsIgnoreCase("imsi"))
+        && !Columns.endsIn(cells, header.cells())) {
+      return Optional.of(_ -> true);
+    }
     // Between tabs a cell may be empty or have blanks, so even the same names are another header.
     if (separator == Text.BLANKS
         ? Columns.lastHeader(split(line, '\t')) >= 0 && (cardsBegan || namesOtherColumns(cells))
