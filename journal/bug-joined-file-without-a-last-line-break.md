@@ -24,7 +24,8 @@ and a table in either order, and updates without keys. Each patch had asked what
 the IMSI and another column, a card that may belong under those names stops the import. Waiting for that card is what lets titles and closing remarks pass. srsRAN's reader stops at a refused line that names columns.
 Three more turned up on the way: a total that runs into the first name of a header that is then taken (`Total: 2op,ki,imsi`), a header behind a cell of two lines, and, from a long run of the property test,
 a table with tabs and empty cells below a vendor file with the same names.
-The cost: a remark between cards that reads like a header, such as `# IMSI, Ki, and so on`, stops the import, as does a second header whose first column is named like `OTA key`.
+The cost: a remark between cards that reads like a header, such as `# IMSI, Ki, and so on`, stops the import. So at first did a second header that begins with `SIM ICCID` or `OTA key`, and a legend above a vendor's first card.
+A tester showed that, and those load again: only a stored column that no other cell names can be hidden.
 
 A tester of that rule found a header whose keys have names that we do not know, such as `IMSI,Ki (hex),OP (hex)`. It was one refused row. A cell that is just `IMSI` now raises the same doubt.
 

@@ -90,6 +90,19 @@ class JoinedFilesTest extends Reading {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"SIM ICCID", "OTA key"})
+  void aSecondHeaderMayBeginWithAColumnThatIsNotStored(String name) throws IOException {
+    String file = "imsi,ki,opc\n$IMSI,$K,$OPC\n" + name + ",imsi,ki,opc\n1,$IMSI,$K,$OPC";
+    assertThat(read(Format.CSV, file)).hasSize(2).hasOnlyElementsOfType(Row.Good.class);
+  }
+
+  @Test
+  void aBannerAboveAVendorsFirstCardIsNoHeader() throws IOException {
+    String file = "var_Out: IMSI/PIN1/KI/OPC\n* IMSI  PIN  KI  OPC\n$IMSI 1234 $K $OPC";
+    assertThat(read(Format.VENDOR, file)).singleElement().isInstanceOf(Row.Good.class);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "imsi,ki,opc",

@@ -167,10 +167,11 @@ final class Columns {
         && tail.subList(1, tail.size()).equals(names.subList(1, names.size()));
   }
 
-  /** Whether the cell is no column's name, but ends in one. */
-  static boolean hidesName(String cell) {
-    String name = lastName(cell);
-    return !name.isEmpty() && !name.equals(plain(cell));
+  /** Whether the first cell ends in the name of a column that is stored, and that no cell names. */
+  static boolean hidesName(List<String> cells) {
+    return columnOf(lastName(cells.getFirst()))
+        .filter(column -> column != Column.ICCID && !namedBy(cells).contains(column))
+        .isPresent();
   }
 
   /** The longest name of a column that the cell ends in, or an empty one. */

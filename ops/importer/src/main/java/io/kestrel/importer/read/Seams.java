@@ -70,7 +70,7 @@ final class Seams {
   void onHeader(Header next) throws IOException {
     String first = next.cells().getFirst();
     if (!first.equals(header.cells().getFirst())
-        && Columns.hidesName(first)
+        && Columns.hidesName(next.cells())
         && !PLAIN_WORD.matcher(first).matches()) {
       throw stop(next.line().number());
     }

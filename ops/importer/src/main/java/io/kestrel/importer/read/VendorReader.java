@@ -52,7 +52,9 @@ final class VendorReader implements RowReader {
       List<String> cells = Text.cells(line.text(), Text.BLANKS);
       if (line.isComment() || line.text().stripLeading().startsWith("*")) {
         text.skip(line);
-        seams.onLine(line, cells, false);
+        if (rows > 0) { // Above the first card it is this file's own legend.
+          seams.onLine(line, cells, false);
+        }
         continue;
       }
       Row row = columns.read(line.number(), cells);
