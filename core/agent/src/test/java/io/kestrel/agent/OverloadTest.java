@@ -40,7 +40,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 class OverloadTest {
   private static final int CAPACITY_PER_MS = 10;
-  private static final Answer VECTOR = new Answer.Vectors(Rig.vectors(1), 0, Vector.BYTES, 0);
+  private static final Answer VECTOR =
+      new Answer.Vectors(Rig.vectors(1), 0, Vector.BYTES, 0, 0, 0, 1);
   private static final Answer REGISTERED = Rig.registered();
 
   private static final String LATE =

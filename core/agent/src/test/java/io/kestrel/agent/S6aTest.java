@@ -61,7 +61,10 @@ class S6aTest {
                         .toBytes(),
                     0,
                     5 * Vector.BYTES,
-                    Vector.BYTES)))
+                    Vector.BYTES,
+                    0,
+                    0,
+                    1)))
         .usingRecursiveComparison()
         .isEqualTo(
             new Request.Authenticate(
@@ -263,7 +266,7 @@ class S6aTest {
     rig.agent.trace(Digits.pack(IMSI), Digits.NONE, Duration.ofSeconds(1), traced::add);
     for (String imsi : List.of(IMSI, "001010000000002", IMSI)) {
       mme.write(mme.air(imsi));
-      rig.reply(new Answer.Vectors(Rig.vectors(1), 0, Vector.BYTES, 0));
+      rig.reply(new Answer.Vectors(Rig.vectors(1), 0, Vector.BYTES, 0, 0, 0, 1));
       rig.advance(600 * MS);
     }
     Avp[] kasme = {Avp.AUTHENTICATION_INFO, Avp.E_UTRAN_VECTOR, Avp.KASME};

@@ -49,6 +49,11 @@ public abstract class Call {
   long number;
   short attempts;
 
+  /** {@link VectorOrder#passed} as the call began, and as the attempt under way did. */
+  long passedAtStart;
+
+  long passedAtAttempt;
+
   /** Whether an attempt was given up without an answer. */
   boolean abandoned;
 

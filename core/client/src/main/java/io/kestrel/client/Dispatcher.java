@@ -24,6 +24,7 @@ final class Dispatcher {
   private final Timings timings;
   private final Function<Call, @Nullable ShardLink> router;
   private final ReplicaMap replicas;
+  private final VectorOrder order;
   private final CallRing calls = new CallRing();
   private final ArrayDeque<Call> waiting = new ArrayDeque<>();
 
@@ -37,15 +38,18 @@ final class Dispatcher {
   private long lastRetryNanos;
   private boolean closed;
 
-  Dispatcher(Timings timings, Function<Call, @Nullable ShardLink> router, ReplicaMap replicas) {
+  Dispatcher(
+      int site, Timings timings, Function<Call, @Nullable ShardLink> router, ReplicaMap replicas) {
     this.timings = timings;
     this.router = router;
     this.replicas = replicas;
+    order = new VectorOrder(site);
   }
 
   void start(Call call, long nowNanos) {
     call.startedNanos = nowNanos;
     call.deadlineNanos = nowNanos + timings.callNanos() + 2 * timings.roundTripNanos();
+    call.passedAtStart = order.passed();
     calls.add(call);
     if (closed || calls.size() > MAX_CALLS) {
       enqueue(refused, call);
@@ -65,7 +69,8 @@ final class Dispatcher {
       call.declinedSites |= 1 << from.link.peer().site();
       attempt(call, nowNanos);
     } else if (call.turnsToStoring(reply.answer())
-        || asksAnotherSite(call, from, reply.answer(), nowNanos)) {
+        || asksAnotherSite(call, from, reply.answer(), nowNanos)
+        || !order.passes(call, reply.answer())) {
       attempt(call, nowNanos);
     } else {
       conclude(call, reply.answer(), nowNanos);
@@ -119,6 +124,7 @@ final class Dispatcher {
       }
       finish(late, late.honest(BUSY));
     }
+    order.forgetBefore(late);
   }
 
   void close() {
@@ -153,6 +159,7 @@ final class Dispatcher {
     } else if (shard != null && !stale && !shard.link.isFull()) {
       call.shard = shard;
       call.attempts++;
+      call.passedAtAttempt = order.passed();
       shard.attempts++;
 
       long arrivedNanos = shard.clock.toPeer(call.arrivedNanos);

@@ -60,7 +60,7 @@ public final class NodeClient implements Core {
     this.topology = topology;
     this.timings = timings;
     this.replicas = new ReplicaMap(site, topology.partitions());
-    this.dispatcher = new Dispatcher(timings, this::route, replicas);
+    this.dispatcher = new Dispatcher(site, timings, this::route, replicas);
   }
 
   /** Asks any replica. The request is {@link Request.Keyed} or {@link Request.Partitioned}. */

@@ -31,23 +31,33 @@ public sealed interface Answer extends Encodable {
    * In the order of issue, each as {@code io.kestrel.aka.Vector} lays it out: those for E-UTRAN,
    * then those for UTRAN. It is a view of bytes that last only as long as the call that it is given
    * to.
+   *
+   * @param site the one that issued them, which need not be the one that was asked
    */
-  record Vectors(byte[] bytes, int start, int eutranBytes, int utranBytes) implements Answer {
+  record Vectors(
+      byte[] bytes, int start, int eutranBytes, int utranBytes, int site, int ind, long firstSeq)
+      implements Answer {
     @Override
     public void encode(Encoder out) {
       out.putByte(3)
+          .putByte(site)
+          .putByte(ind)
+          .putLong(firstSeq)
           .putShort(eutranBytes)
           .putShort(utranBytes)
           .putRaw(bytes, start, eutranBytes + utranBytes);
     }
 
     private static Vectors decode(Decoder in) {
+      int site = in.getByte();
+      int ind = in.getByte();
+      long firstSeq = in.getLong();
       int eutranBytes = in.getShort();
       int utranBytes = in.getShort();
 
       int start = in.position();
       in.skip(eutranBytes + utranBytes);
-      return new Vectors(in.array(), start, eutranBytes, utranBytes);
+      return new Vectors(in.array(), start, eutranBytes, utranBytes, site, ind, firstSeq);
     }
   }
 

@@ -285,7 +285,7 @@ public final class Authentication {
 
   private void answer(Call call, Request.Authenticate served, long firstSeq, int ind) {
     context.count(Stat.VECTORS, vectorsOf(served));
-    call.reply.accept(maker.make(served, firstSeq, ind));
+    call.reply.accept(maker.make(served, context.site(), firstSeq, ind));
   }
 
   private void retry(Call call) {

@@ -32,7 +32,7 @@ public final class VectorMaker {
   }
 
   /** The answer is valid until the next call. */
-  Answer make(Request.Authenticate request, long firstSeq, int ind) {
+  Answer make(Request.Authenticate request, int site, long firstSeq, int ind) {
     long seq = firstSeq;
     int at = 0;
     for (int i = 0; i < request.eutranVectors(); i++, at += Vector.BYTES) {
@@ -42,6 +42,6 @@ public final class VectorMaker {
     for (int i = 0; i < request.utranVectors(); i++, at += Vector.BYTES) {
       centre.utranVector(Sqn.of(seq++, ind), amf, vectors, at);
     }
-    return new Answer.Vectors(vectors, 0, eutranBytes, at - eutranBytes);
+    return new Answer.Vectors(vectors, 0, eutranBytes, at - eutranBytes, site, ind, firstSeq);
   }
 }

@@ -133,7 +133,9 @@ final class Card {
 
   private List<Long> sqnsOf(Answer answer) {
     List<Long> sqns = new ArrayList<>();
-    if (answer instanceof Answer.Vectors(byte[] bytes, int offset, int length, int _)) {
+    if (answer
+        instanceof
+        Answer.Vectors(byte[] bytes, int offset, int length, int _, int _, int _, long _)) {
       for (int at = offset; at < offset + length; at += Vector.BYTES) {
         sqns.add(sims.verify(INDEX, TestSubscribers.PLMN, bytes, at));
       }

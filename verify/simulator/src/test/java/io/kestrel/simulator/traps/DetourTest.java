@@ -12,15 +12,10 @@ import io.kestrel.simulator.traffic.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Site a's answers reach the agent at c by two ways: its own link, and its node's. */
 class DetourTest {
   @Test
-  @ExpectedToFail(
-      value = "nothing orders the two ways: journal/bug-detour-reorders-vectors.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("the order of issue")
   void vectorsLeaveInOrderAsTheAgentRegainsItsLink() {
     tell(s -> {
       s.network.cut(B, C);

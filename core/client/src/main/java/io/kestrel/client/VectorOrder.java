@@ -1,0 +1,57 @@
+package io.kestrel.client;
+
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Request;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds vectors that later ones have overtaken, and that the card would therefore refuse. Another
+ * site's come by two ways: on its own link, and through our site's shard.
+ */
+final class VectorOrder {
+  private record Slot(long imsi, int ind) {}
+
+  private record Passed(long seq, long count) {}
+
+  private final int homeSite;
+
+  /** In the order of their counts. */
+  private final SequencedMap<Slot, Passed> latest = new LinkedHashMap<>();
+
+  private long passed;
+
+  VectorOrder(int homeSite) {
+    this.homeSite = homeSite;
+  }
+
+  /** How many answers with another site's vectors have passed. */
+  long passed() {
+    return passed;
+  }
+
+  /** Takes an answer as passed on, unless later vectors have been since its attempt began. */
+  boolean passes(Call call, Answer answer) {
+    if (!(answer instanceof Answer.Vectors vectors)
+        || vectors.site() == homeSite
+        || !(call.request instanceof Request.Authenticate air)) {
+      return true;
+    }
+    var slot = new Slot(air.imsi(), vectors.ind());
+    Passed last = latest.get(slot);
+    if (last != null && last.count > call.passedAtAttempt && last.seq > vectors.firstSeq()) {
+      return false;
+    }
+    latest.putLast(slot, new Passed(vectors.firstSeq(), ++passed));
+    return true;
+  }
+
+  /** Forgets what passed before the oldest unanswered call began. */
+  void forgetBefore(@Nullable Call oldest) {
+    long count = oldest == null ? passed : oldest.passedAtStart;
+    while (!latest.isEmpty() && latest.firstEntry().getValue().count <= count) {
+      latest.pollFirstEntry();
+    }
+  }
+}
