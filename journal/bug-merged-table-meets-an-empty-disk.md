@@ -10,6 +10,16 @@ The first other MME was given the held vector's IND, where four should have had 
 **Cause.** Each empty disk gives slots from the other end than the last, and a rebuild counts as one. The merge puts MMEs back on their slots at the first end, and they keep those for later vectors.
 The next empty disk starts from that end again.
 
-**State.** No fix has been tried yet.
+**Tried, and failed.** At its next AIR, an MME was moved to the free slot that the lane would now give first. The test below then passed.
+But the move frees the MME's old slot, on which it may still hold a vector. In `aMergedMmeThatFetchesAgainKeepsItsInd`, the very next MME got that IND, with no disk lost at all.
+`aLateTableIsMergedWithWhatTheNewNodeHasGiven` failed too. That is worse than the bug, so it was left out.
+
+**Designs that were dropped** before they were written.
+
+- Keeping the old slot reserved as well. The MME would take two of the five, so a held vector would outlast only three others.
+- Telling the log of the merge, so that the next empty disk starts from the other end. MMEs that first came after the rebuild are at that end.
+- Undoing the merge. Vectors from before the rebuild would again be spoiled, with no disk lost.
+
+After a merge, held vectors are at both ends, so no order suits an empty disk. A full fix would keep the table at another site too.
 
 **Test.** `HeldVectorTrapsTest.aVectorIssuedAfterAMergeOutlastsAnEmptyDisk` is expected to fail.

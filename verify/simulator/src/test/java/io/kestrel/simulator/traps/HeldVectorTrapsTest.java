@@ -157,6 +157,29 @@ class HeldVectorTrapsTest {
   }
 
   @Test
+  void aMergedMmeThatFetchesAgainKeepsItsInd() {
+    tell(
+        1,
+        IMPATIENT,
+        s -> {
+          long imsi = TestSubscribers.packedImsi(ALICE);
+          for (long hostKey = 1; hostKey <= 3; hostKey++) {
+            var air =
+                new Request.Authenticate(imsi, hostKey, TestSubscribers.PLMN, 1, 0, new byte[0]);
+            s.agent(A)
+                .administer((client, done) -> client.call(air, client.nowNanos(), done), _ -> {});
+          }
+          s.run(100);
+          long held = hold(s);
+          rebuildBesideADeadNode(s);
+          s.heal();
+          s.run(500);
+          hold(s);
+          assertThat(indOf(s, s.second)).isNotEqualTo(Sqn.ind(held));
+        });
+  }
+
+  @Test
   void eachEmptyDiskGivesIndsFromTheOtherEnd() {
     tell(s -> {
       for (int disk = 0; disk < 3; disk++) {
