@@ -4,8 +4,6 @@ import io.kestrel.api.AdminClient;
 import io.kestrel.api.AuditResult;
 import io.kestrel.api.Fields;
 import java.util.List;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -22,23 +20,12 @@ public final class AuditCommand extends ApiCommand {
   @Override
   protected void run(AdminClient api) {
     Fields.inRange("--parallel", parallel, 1, 256);
-    int partitions = api.status().owners().size();
-    List<AuditResult> results;
-    try (TerminalProgress progress = TerminalProgress.ofSteps("Audit", partitions)) {
-      results =
-          IntStream.range(0, partitions)
-              .boxed()
-              .gather(
-                  Gatherers.mapConcurrent(
-                      parallel,
-                      partition -> {
-                        AuditResult result =
-                            api.await("GET", "/v1/audit/" + partition, AuditResult.class);
-                        progress.step(1);
-                        return result;
-                      }))
-              .toList();
-    }
+    List<AuditResult> results =
+        EveryPartition.call(
+            api,
+            "Audit",
+            parallel,
+            partition -> api.await("GET", "/v1/audit/" + partition, AuditResult.class));
     results.forEach(
         result -> result.differences().forEach(each -> say(each.subject() + ": " + each.detail())));
     long differing = results.stream().mapToLong(AuditResult::differing).sum();

@@ -7,8 +7,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 
 /** Has every stored number lead to its subscriber again, after changes were lost. */
 final class NumberMending {
@@ -23,17 +21,8 @@ final class NumberMending {
 
   /** Fails the command if two subscribers have one number. */
   static void run(ApiCommand command, AdminClient api) {
-    int partitions = api.status().owners().size();
-    List<NumberClaims> results;
-    try (TerminalProgress progress = TerminalProgress.ofSteps("Numbers", partitions)) {
-      results =
-          IntStream.range(0, partitions)
-              .boxed()
-              .gather(
-                  Gatherers.mapConcurrent(PARTITIONS_AT_ONCE, partition -> mend(api, partition)))
-              .peek(_ -> progress.step(1))
-              .toList();
-    }
+    List<NumberClaims> results =
+        EveryPartition.call(api, "Numbers", PARTITIONS_AT_ONCE, partition -> mend(api, partition));
     for (NumberClaims.Shared each :
         results.stream().flatMap(result -> result.shared().stream()).toList()) {
       command.warn(
