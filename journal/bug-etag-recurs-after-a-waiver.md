@@ -28,6 +28,7 @@ As with restores, 200,000 writes to one subscriber between two waivers reach the
 **Cost.** After a waiver every earlier ETag of its partitions gets 412. The entry writes each row once. While the only other site that a replica hears is recovering, those three calls are refused as busy. The API tries four times, 250 ms apart.
 
 **Test.** `LostVersionTest.aVersionThatAWaiverLostIsNotGivenToAnotherChange`. It failed without the fix. Three other tests there failed without the rule. None has a waived node that runs again just then.
+`aSiteWhoseOnlyPeerIsRecoveringTakesWrites` shows the cost, and is expected to fail: a put is refused while a ULR beside it succeeds.
 
 **A new fault of this fix**, also fixed, was read in the code by an independent tester, whose probe on real processes settled nothing. With the link between two sites down and the third rebuilding, the simulator refused a write of a subscriber.
 Each asked only the sites that it reaches directly whether one has recovered.

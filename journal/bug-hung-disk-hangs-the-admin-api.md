@@ -14,4 +14,4 @@ Beyond that they are counted as lost, as with a full disk.
 
 **Cost.** A switch of threads for each line. A second tester timed `hss import --update` of 60,000 rows, five times each and alternately, at a load average of 125: the median rose from 5.3 to 11.9 s. A process that is killed while its disk hangs loses the queue.
 
-**Test.** `HungAuditLogTest` has a full pipe for a file. It timed out without the fix.
+**Test.** `HungAuditLogTest` has a full pipe for a file. It timed out without the fix. `AuditFileTest.noLineIsLostWhileTheDiskHangs` overfills the queue, and is expected to fail. No test shows the loss by a kill.

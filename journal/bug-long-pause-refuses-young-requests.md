@@ -10,4 +10,5 @@
 
 **Why it stays.** A TCP socket tells only when its newest bytes came. Serving all would spend vectors on requests that their MMEs have given up, just when the agent has a backlog.
 
-**Test.** None. One at the clock could only demand that it guess.
+**Test.** `DiameterSocketsTest.whatWasSentAsALongStallEndedIsNotTakenForTooOldToServe` shows the wrong date on a real socket, and is expected to fail.
+The simulator cannot show the refusal, since it gives each message its true time of arrival.

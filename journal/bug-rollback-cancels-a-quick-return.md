@@ -11,8 +11,8 @@
 **Fix.** That cancel rests for a second before its first copy. A report that comes meanwhile ends it.
 
 **What is left.** A phone that returns by another agent just as the copy leaves is still hit, once. No rest closes that: only holding the ULA until our nodes have it does, which was
-[tried and undone](bug-parked-cancel-hits-a-phone-of-the-old-hss.md). That bug's expected failure shows this one too, since a restarted agent knows as little as another.
+[tried and undone](bug-parked-cancel-hits-a-phone-of-the-old-hss.md).
 
 **Cost.** After a rollback, the MME that a phone has left gets its CLR a second later.
 
-**Test.** `DeparturesTest.theCancelHasNoCopyYetWhenWordOfAQuickReturnComes`, which failed without the fix.
+**Test.** `DeparturesTest.theCancelHasNoCopyYetWhenWordOfAQuickReturnComes`, which failed without the fix. `MigrationTest.norFromAnotherAgentWhileTheReportIsUnderWay` shows what is left, and is expected to fail.

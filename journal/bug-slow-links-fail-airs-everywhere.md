@@ -36,3 +36,4 @@ A site whose round trips are 1.34 s counts as cut off, and fails the ULRs that i
 The fix stays, since the old fault failed AIRs at two healthy sites.
 
 **Tests.** `SlowLinkTest`, and `NeighboursTest.aTransferStaysOnALinkThatItHasMadeSlow`.
+`SlowLinkTest.aSiteRegistersWhileItsRoundTripFitsInACall` shows the cost at a round trip of 1.4 s, and is expected to fail. At 1.30 to 1.34 s, that story's ULR still succeeds.

@@ -13,4 +13,4 @@ then hit 4 of 200 phones, so we also looked at what was owed. Then a ULA that ca
 
 **Cost.** The ULRs that are at the old HSS during the reload fail once.
 
-**Test.** `MigrationTest.aUlaThatOutlivesItsRouteIsNotPassedOn`, which failed without the fix.
+**Test.** `MigrationTest.aUlaThatOutlivesItsRouteIsNotPassedOn`, which failed without the fix. `aUlrThatOutlivesItsRouteIsServedHere` shows the cost, and is expected to fail.

@@ -23,5 +23,5 @@ There is one for all profiles: an agent already made its own changes one at a ti
 The holder starts no write after 8 call times, and a node refuses a call that is older than one. A rival takes over after it has
 seen one version stand for 10. So a paused agent writes nothing late, and only the rates of clocks matter.
 
-Still open: a write that a *node* has accepted and whose fate is unknown may be applied after the next holder's. That is so for
-every unconditional command. Its sender got 503, or repeated it, and `hss profile list` names copies that differ.
+At first, a write that a *node* had accepted and whose fate was unknown could be applied after the next holder's. That is [fixed](bug-write-in-doubt-undoes-a-later-one.md):
+the holder hears of the doubt only once its call has expired, and keeps the lease until then. `DoubtfulAnswersTest` checks that wait for `PutProfile` and `DeleteProfile`.

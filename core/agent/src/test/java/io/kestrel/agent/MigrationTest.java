@@ -27,6 +27,7 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.ToAgent;
+import io.kestrel.protocol.ToNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -88,6 +89,20 @@ class MigrationTest {
     takeTheRouteOut();
     old.write(old.answer(old.read(), Result.SUCCESS));
     assertThat(mme.result()).isEqualTo(Result.UNABLE_TO_DELIVER);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-ula-outlives-its-route.md",
+      withExceptions = AssertionError.class)
+  void aUlrThatOutlivesItsRouteIsServedHere() {
+    mme.write(mme.ulr(IMSI));
+    takeTheRouteOut();
+    old.write(old.answer(old.read(), Result.SUCCESS));
+    assertThat(rig.calls)
+        .extracting(ToNode.Call::request)
+        .as("what the nodes are asked")
+        .hasAtLeastOneElementOfType(Request.UpdateLocation.class);
   }
 
   @Test
@@ -176,6 +191,21 @@ class MigrationTest {
     TestPeer again = restarted.open("mme1");
     restarted.deliver(1, again, 400 * MS, new Notice.Cancel(false));
     assertThat(wasAccepted && !again.inbox.isEmpty()).as("accepted, then cancelled").isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-rollback-cancels-a-quick-return.md",
+      withExceptions = AssertionError.class)
+  void norFromAnotherAgentWhileTheReportIsUnderWay() {
+    Rig other = routing();
+    TestPeer sameMme = other.open("mme1");
+    mme.write(mme.ulr(IMSI));
+    old.write(old.answer(old.read(), Result.SUCCESS));
+    boolean wasAccepted = mme.inbox.stream().anyMatch(ula -> Result.orNone(ula).isSuccess());
+
+    other.deliver(1, sameMme, 400 * MS, new Notice.Cancel(false));
+    assertThat(wasAccepted && !sameMme.inbox.isEmpty()).as("accepted, then cancelled").isFalse();
   }
 
   @Test

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class DiameterSocketsTest {
@@ -202,6 +203,28 @@ class DiameterSocketsTest {
           read(early);
         } while (first.arrivals.take() - stallNanos < 0);
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-long-pause-refuses-young-requests.md",
+      withExceptions = AssertionError.class)
+  void whatWasSentAsALongStallEndedIsNotTakenForTooOldToServe() throws Exception {
+    try (Socket peer = connect(listener.address())) {
+      Echo server = accepted.take();
+      Semaphore stalled = new Semaphore(0);
+      Semaphore resume = new Semaphore(0);
+      reactor.execute(() -> {
+        stalled.release();
+        resume.acquireUninterruptibly();
+      });
+      stalled.acquire();
+      Thread.sleep(2600);
+      long sentNanos = System.nanoTime();
+      peer.getOutputStream().write(message(1, 0));
+      resume.release();
+      assertThat(sentNanos - server.arrivals.take()).as("its added age").isLessThan(2500 * MS);
     }
   }
 

@@ -13,15 +13,18 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.simulator.traffic.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A subscriber's version is its ETag, so it must never name two records. */
 class LostVersionTest {
@@ -128,6 +131,31 @@ class LostVersionTest {
       s.run(600);
       Answer written = callAt(s, atTheOwner ? A : B, put(2, version));
       s.node(C).setSlow(0);
+      card.delete();
+      assertThat(written).as("the write").isInstanceOf(Answer.Stored.class);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A write needs another site that has finished its recovery",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the write].*BUSY")
+  void aSiteWhoseOnlyPeerIsRecoveringTakesWrites() {
+    tell(s -> {
+      Card card = new Card(s, 1).put(5000);
+      int version = card.version();
+      s.node(B).kill();
+      s.run(70_000); // B is suspended, so C can recover without it.
+      s.node(C).setSlow(100 * MS);
+      s.reboot(C);
+      s.world.runUntil(
+          () -> s.cluster.replica(C, 0).filter(c -> c.owner() == A).isPresent(), 10 * SECOND);
+      assertThat(s.replica(C).readiness()).isEqualTo(Readiness.RECOVERING);
+      Reply ulr = s.first.register(Story.ALICE, A);
+      Answer written = callAt(s, A, put(2, version));
+      s.succeed(ulr); // The log commits.
+      s.heal();
       card.delete();
       assertThat(written).as("the write").isInstanceOf(Answer.Stored.class);
     });

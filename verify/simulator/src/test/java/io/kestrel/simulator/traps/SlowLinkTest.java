@@ -8,10 +8,12 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.check.Outcome;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The owner's links turn slow, too gradually ever to be silent. Delays are for each way. */
 class SlowLinkTest {
@@ -92,6 +94,20 @@ class SlowLinkTest {
       }
       assertThat(s.replica(C).term()).isEqualTo(term);
       setDelay(s, List.of(C), 0);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A link whose round trip is over 1.26 s counts as cut",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the slow site's ULR].*but was: REFUSED")
+  void aSiteRegistersWhileItsRoundTripFitsInACall() {
+    tell(s -> {
+      slowDown(s, List.of(B, C), 670);
+      Outcome outcome = s.await(s.first.register(ALICE, A)).outcome();
+      setDelay(s, List.of(B, C), 0);
+      assertThat(outcome).as("the slow site's ULR").isEqualTo(Outcome.SUCCESS);
     });
   }
 

@@ -9,6 +9,7 @@ import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.Outcome;
+import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.simulator.traffic.Port;
@@ -82,6 +83,23 @@ class UnknowableOrderTest {
       s.run(10_000);
       s.cluster.hosts(B).forEach(host -> host.losePower());
       Reply failover = s.await(s.second.register(ALICE, List.of(B, C), 3 * SECOND));
+      assertThat(failover.outcome()).as("the failover").isEqualTo(Outcome.SUCCESS);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A retransmission changes no registration for SMS within 70 s of its MME's last ULR",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the failover].*but was: IN_DOUBT")
+  void aFailoverBeginsARegistrationForSms() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, C));
+      MessageWriter removal = Unchecked.nor(s.first, ALICE).putInt32(Avp.NOR_FLAGS, 1 << 9);
+      s.succeed(Unchecked.send(s.first.port(), C, removal));
+      s.run(10_000);
+      s.cluster.hosts(B).forEach(host -> host.losePower());
+      Reply failover = s.await(s.first.register(ALICE, List.of(B, C), 3 * SECOND));
       assertThat(failover.outcome()).as("the failover").isEqualTo(Outcome.SUCCESS);
     });
   }
