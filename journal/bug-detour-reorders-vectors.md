@@ -11,6 +11,8 @@
 **Fix.** An answer with vectors names the site that issued them, their IND and their first SEQ. The agent asks again if it has passed on a higher SEQ of that subscriber and IND since the attempt began.
 It thus drops only vectors that the card would refuse. It tracks only other sites' vectors, since its own site's have one way, and forgets them once no older call is open.
 
+A tester of that fix showed that it missed the steps of a walk, which every site issues on IND 30: 69 of 1,823 were refused. Our own site's are now tracked too, and `soIsOurOwnSitesStepOfAWalk` failed without that.
+
 **Designs that were dropped** before they were written.
 
 - Having the shard drop a detour's answer once the agent's heartbeat says that it reaches the site. The agent uses its link before that heartbeat arrives.

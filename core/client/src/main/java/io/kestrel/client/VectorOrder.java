@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds vectors that later ones have overtaken, and that the card would therefore refuse. Another
- * site's come by two ways: on its own link, and through our site's shard.
+ * site's come by two ways: on its own link, and through our site's shard. The steps of a walk come
+ * from every site on one IND.
  */
 final class VectorOrder {
   private record Slot(long imsi, int ind) {}
@@ -26,7 +27,7 @@ final class VectorOrder {
     this.homeSite = homeSite;
   }
 
-  /** How many answers with another site's vectors have passed. */
+  /** How many answers with such vectors have passed. */
   long passed() {
     return passed;
   }
@@ -34,7 +35,7 @@ final class VectorOrder {
   /** Takes an answer as passed on, unless later vectors have been since its attempt began. */
   boolean passes(Call call, Answer answer) {
     if (!(answer instanceof Answer.Vectors vectors)
-        || vectors.site() == homeSite
+        || (vectors.site() == homeSite && vectors.ind() != Answer.Vectors.SPARE_IND)
         || !(call.request instanceof Request.Authenticate air)) {
       return true;
     }

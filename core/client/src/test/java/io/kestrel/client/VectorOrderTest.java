@@ -49,6 +49,14 @@ class VectorOrderTest {
   }
 
   @Test
+  void soIsOurOwnSitesStepOfAWalk() {
+    ask(IMSI);
+    away.answer(vectors(30, 8));
+    home.answer(new Answer.Vectors(new byte[0], 0, 0, 0, 0, 30, 7));
+    assertThat(seqs).containsExactly(8L);
+  }
+
+  @Test
   void aLaneThatStaysLowerIsNotAskedForEver() {
     ask(IMSI);
     away.answer(vectors(IND, 8));

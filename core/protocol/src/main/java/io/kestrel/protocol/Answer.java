@@ -37,6 +37,9 @@ public sealed interface Answer extends Encodable {
   record Vectors(
       byte[] bytes, int start, int eutranBytes, int utranBytes, int site, int ind, long firstSeq)
       implements Answer {
+    /** The IND for a card that is far behind. It is outside every site's slice, and all use it. */
+    public static final int SPARE_IND = 30;
+
     @Override
     public void encode(Encoder out) {
       out.putByte(3)

@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Its rows run beside the subscriber table's: the last SEQ issued, then the {@link IndSlots}.
  */
 public final class Lane {
-  /** The IND for a card that is far behind. It is outside every site's slice. */
-  public static final int SPARE_IND = 30;
 
   /**
    * An empty disk adds this to the count of restarts. The bit says from which end free slots are

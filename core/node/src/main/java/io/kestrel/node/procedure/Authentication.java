@@ -261,7 +261,7 @@ public final class Authentication {
               call,
               served,
               Walks.firstSeq(cardSeq, state.epochs.surcharge(), earlier),
-              Lane.SPARE_IND);
+              Answer.Vectors.SPARE_IND);
         });
   }
 

@@ -8,7 +8,7 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
-import io.kestrel.node.lane.Lane;
+import io.kestrel.protocol.Answer;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -112,7 +112,7 @@ final class Authenticator {
         resynchronises
             && asked > 0
             && vectors.size() == 1
-            && Sqn.ind(held(subscriber).getLast().sqn) == Lane.SPARE_IND;
+            && Sqn.ind(held(subscriber).getLast().sqn) == Answer.Vectors.SPARE_IND;
     if (vectors.size() != asked && !stepOfAWalk) {
       throw new Violation("RIGHT_ANSWER " + vectors.size() + " vectors in place of " + asked);
     }

@@ -14,6 +14,7 @@ import io.kestrel.simulator.cluster.NodeHost;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ways to put a card out of step with the sites, or to leave it so. */
 class CardTrapsTest {
@@ -170,6 +171,28 @@ class CardTrapsTest {
       }
       assertThat(held).as("once the walk has ended").hasSize(2);
       card.delete();
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-short-pause-refuses-a-walk.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the step].*")
+  void aShortPauseOfItsNodeCostsNoStepOfAWalk() {
+    tell(s -> {
+      Card card = new Card(s, 1).put(3 * Sqn.DELTA);
+      s.run(500);
+      s.node(B).pause();
+      s.agent(B).pause();
+      s.run(450);
+      s.node(B).resume();
+      s.agent(B).resume();
+      s.run(2);
+      List<Long> step = card.resynchronise(B, 1);
+      s.run(500);
+      card.delete();
+      assertThat(step).as("the step").isNotEmpty();
     });
   }
 
