@@ -1,16 +1,28 @@
-# A suspended site authenticates deleted SIMs beside a survivor that has rebooted
+# A suspended site authenticated deleted SIMs beside a survivor that had rebooted
 
-**Open.** One fix was tried and undone. A narrower one was not reached.
+**Fixed**, at the second try.
 
 **Found by** a model, as an independent tester, on real processes.
 
 **How it showed.** c was down until it was suspended, and SIMs were swapped and deleted. b died, a rebooted, and c returned. Every AIR for those SIMs got vectors of the old keys, from c, which reached a.
 
-**Cause.** A replica [leaves its AIRs to a site with later keys](bug-suspended-site-uses-old-keys.md), but counts only a site that can serve them. a was recovering, and waited for b.
+**Cause.** A replica [leaves its AIRs to a site with later keys](bug-suspended-site-uses-old-keys.md), but counted only a site that can serve them. a was recovering, and waited for b.
 
 **What failed.** Counting a recovering site too. The tester's script then got 4181 for all 32 AIRs, and no old keys. But c knows only that it has missed a change, and not whose.
 So nobody authenticated anyone in that partition until b returned or was waived. That breaks the promise that every site authenticates in a split, and the simulator's seed 292 reported it.
 
-**Left to try.** The recovering site could say for each AIR whether that subscriber's keys differ, so that only those are refused. That needs a new call between shards.
+**Fix.** For each AIR, c sends a the IMSI and a fingerprint of its keys, and a says whether they have ended. Only those AIRs are declined. A recovering replica can tell, since it applies only committed entries,
+and its later change of keys shows that its copy is the later one. A site that has missed a waiver is not asked. If the link fails first, c is cut off and serves. Vectors still come from c's own lane, so SQNs are not touched.
 
-**Test.** `SimSwapTrapsTest.norDoesItUseOldKeysBesideASurvivorThatHasRebooted` is expected to fail.
+On real processes, with 16 swapped, 16 deleted and 68 other subscribers, asked at c and at a:
+
+| | Swapped and deleted | Others |
+|---|---|---|
+| Before | 64 of 64 got old keys | 136 served |
+| After | 64 got 4181 | 136 served |
+
+**Cost.** Two more kinds of message between shards. In that state, every AIR of a partition that has missed a change takes a round trip more.
+A swapped SIM's new card gets no vector either, until c has caught up. The 4181 comes after 1.5 s, in which the agent asks again.
+
+**Tests.** `SimSwapTrapsTest.norDoesItUseOldKeysBesideASurvivorThatHasRebooted` and `thereItRefusesOnlyTheSimThatWasSwapped` failed before. The two after them bound the cost.
+The planted bug is `recovering-site-is-not-asked`. The new question also covers a site that runs, so `later-keys-are-ignored` now takes both rules out.

@@ -7,6 +7,8 @@ import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.disk.Checkpoints;
 import io.kestrel.node.lane.Lane;
+import io.kestrel.node.link.KeyCheck;
+import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.node.notice.Deliveries;
 import io.kestrel.node.procedure.Authentication;
@@ -17,6 +19,7 @@ import io.kestrel.node.state.Command;
 import io.kestrel.node.state.PartitionLog;
 import io.kestrel.node.state.PartitionMachine;
 import io.kestrel.node.state.PartitionState;
+import io.kestrel.node.state.SubscriberTable;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
@@ -31,6 +34,7 @@ import io.kestrel.raft.StateMachine;
 import io.kestrel.store.Lookahead;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** This site's replica of one partition: its log, state, lane and procedures, and its readiness. */
 final class Partition implements Checkpoints.Subject {
@@ -70,7 +74,7 @@ final class Partition implements Checkpoints.Subject {
     replica = new Replica<>(id, context.site(), shard.pace, env, machine);
     log = new PartitionLog(context, replica, machine);
     lane = new Lane(context, shard.memory, env);
-    keys = new KeyWatch(context, log);
+    keys = new KeyWatch(context, log, this::checkKeys);
     var authentication =
         new Authentication(
             context,
@@ -152,6 +156,15 @@ final class Partition implements Checkpoints.Subject {
     if (!hosting.equals(announced) || isCutOff() != announcedCutOff) {
       announce(hosting);
     }
+  }
+
+  /** Only committed entries are applied, so even a copy that is recovering can tell. */
+  boolean hasEnded(ToShard.CheckKeys keysThere) {
+    PartitionState state = log.state();
+    int row = state.subscribers.find(keysThere.imsi());
+    return state.keysIndex() > keysThere.keysIndex()
+        && (row == SubscriberTable.NO_ROW
+            || state.subscribers.keysFingerprint(row) != keysThere.fingerprint());
   }
 
   ToShard.Hosting announced() {
@@ -302,6 +315,20 @@ final class Partition implements Checkpoints.Subject {
         ownerServes
             || (!log.wasEverCurrent() && shard.neighbours.anotherSiteServes(id))
             || shard.neighbours.anotherSiteHasKeysAfter(id, log.state().keysIndex()));
+  }
+
+  private @Nullable KeyCheck checkKeys(long imsi) {
+    PartitionState state = log.state();
+    Neighbour later = shard.neighbours.withKeysAfter(id, state.keysIndex(), announced.waiver());
+    if (later == null) {
+      return null;
+    }
+    int row = state.subscribers.find(imsi);
+    return row == SubscriberTable.NO_ROW
+        ? null
+        : later.ask(
+            new ToShard.CheckKeys(
+                id, imsi, state.keysIndex(), state.subscribers.keysFingerprint(row)));
   }
 
   /** A change of owner takes several flushes in a row, which a slow disk makes too long. */

@@ -302,7 +302,12 @@ public final class Shard implements Core {
       }
       case ToShard.Detour detour -> calls.serve(sender, detour);
       case ToShard.Return back -> services.detours.onReturn(sender, back);
+      case ToShard.CheckKeys question -> {
+        Partition partition = partitions.get(question.partition());
+        sender.send(new ToShard.KeysChecked(partition != null && partition.hasEnded(question)));
+      }
       case ToShard.Heartbeat _,
+          ToShard.KeysChecked _,
           ToShard.Hosting _,
           ToShard.Dropped _,
           ToShard.Listed _,

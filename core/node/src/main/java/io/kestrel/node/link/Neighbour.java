@@ -4,9 +4,12 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
+import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Contact;
 import io.kestrel.raft.Envelope;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Another shard at the far end of an open link, and what it has said that it hosts. */
@@ -22,6 +25,7 @@ public final class Neighbour {
   ToShard.Roster roster = new ToShard.Roster(List.of(), List.of());
   final LastEnvelopes received;
   private final Outgoing outgoing;
+  private final Queue<KeyCheck> keyChecks = new ArrayDeque<>();
 
   /** A link encodes a message at once, so one of these serves for all. */
   @SuppressWarnings("NullAway.Init")
@@ -70,6 +74,21 @@ public final class Neighbour {
     } else {
       link.send(message);
     }
+  }
+
+  public KeyCheck ask(ToShard.CheckKeys question) {
+    var check = new KeyCheck(this);
+    keyChecks.add(check);
+    send(question);
+    return check;
+  }
+
+  void onKeysChecked(boolean ended) {
+    KeyCheck check = keyChecks.poll();
+    if (check == null) {
+      throw new MalformedException("no check of keys is open");
+    }
+    check.onAnswer(ended);
   }
 
   /** Whether its disk takes changes, by its last heartbeat. */

@@ -95,7 +95,9 @@ public final class Neighbours {
         from.hosted[dropped.partition()] = null;
         chooseHost(site, dropped.partition());
       }
+      case ToShard.KeysChecked checked -> from.onKeysChecked(checked.ended());
       case ToShard.Replication _,
+          ToShard.CheckKeys _,
           ToShard.Want _,
           ToShard.Release _,
           ToShard.Bequeathed _,
@@ -251,6 +253,27 @@ public final class Neighbours {
   public boolean anotherSiteHasKeysAfter(int partition, long index) {
     return keysIndexAt(otherSite(1), partition) > index
         || keysIndexAt(otherSite(2), partition) > index;
+  }
+
+  /**
+   * The shard in reach with the latest change of keys after this one, even if it is recovering. One
+   * that has missed a waiver does not count, since its changes may have been given up.
+   */
+  public @Nullable Neighbour withKeysAfter(int partition, long index, long waiver) {
+    Neighbour latest = null;
+    long latestIndex = index;
+    for (int step = 1; step < SITES; step++) {
+      Neighbour host = host(otherSite(step), partition);
+      ToShard.Hosting hosting = host == null ? null : host.hosted[partition];
+      if (hosting != null
+          && hosting.keysIndex() > latestIndex
+          && hosting.waiver() >= waiver
+          && isGood(host)) {
+        latest = host;
+        latestIndex = hosting.keysIndex();
+      }
+    }
+    return latest;
   }
 
   /** The shard that hosts a partition at a site, which for our own site is never this one. */

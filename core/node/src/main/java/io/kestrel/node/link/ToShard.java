@@ -174,6 +174,27 @@ public sealed interface ToShard extends Encodable {
     }
   }
 
+  /**
+   * Asks whether a subscriber's keys have been replaced or deleted. See {@link KeyCheck}.
+   *
+   * @param keysIndex the last change of keys that the sender has applied
+   * @param fingerprint of the keys that the sender has
+   */
+  record CheckKeys(int partition, long imsi, long keysIndex, long fingerprint) implements ToShard {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(14).putShort(partition).putLong(imsi).putVarLong(keysIndex).putLong(fingerprint);
+    }
+  }
+
+  /** The answer to the link's oldest open {@link CheckKeys}. Each gets one at once. */
+  record KeysChecked(boolean ended) implements ToShard {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(15).putBoolean(ended);
+    }
+  }
+
   /** Tag 0 is {@link LastEnvelopes}' own. */
   static ToShard decode(int tag, Decoder in) {
     return switch (tag) {
@@ -204,6 +225,8 @@ public sealed interface ToShard extends Encodable {
       case 11 -> new Return(in.getLong(), Answer.decode(in));
       case 12 -> new Seen(in.getByte(), in.getShort(), in.getLong());
       case 13 -> new Offer(in.getShort(), in.getInt(), in.getBytes());
+      case 14 -> new CheckKeys(in.getShort(), in.getLong(), in.getVarLong(), in.getLong());
+      case 15 -> new KeysChecked(in.getBoolean());
       default -> throw MalformedException.unknown("ToShard", tag);
     };
   }

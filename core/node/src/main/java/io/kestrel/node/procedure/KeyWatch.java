@@ -1,7 +1,10 @@
 package io.kestrel.node.procedure;
 
 import io.kestrel.node.context.Context;
+import io.kestrel.node.link.KeyCheck;
 import io.kestrel.node.state.PartitionLog;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says whether an AIR may be answered from this copy's keys. A change of keys is acknowledged only
@@ -12,12 +15,15 @@ public final class KeyWatch {
   /** What to do with an AIR. */
   enum Verdict {
     SERVE,
+    /** Serve it, unless a {@link KeyWatch#check} objects. */
+    CHECK,
     WAIT,
     GO_ELSEWHERE
   }
 
   private final Context context;
   private final PartitionLog log;
+  private final LongFunction<@Nullable KeyCheck> checks;
   private final long leaseNanos;
   private boolean ticked;
   private long tickNanos;
@@ -36,9 +42,10 @@ public final class KeyWatch {
   private long shownIndex;
   private long shownNanos;
 
-  public KeyWatch(Context context, PartitionLog log) {
+  public KeyWatch(Context context, PartitionLog log, LongFunction<@Nullable KeyCheck> checks) {
     this.context = context;
     this.log = log;
+    this.checks = checks;
     leaseNanos = context.timings.keyLeaseNanos();
   }
 
@@ -91,7 +98,12 @@ public final class KeyWatch {
     if (mayWait && isAsking()) {
       return Verdict.WAIT;
     }
-    return betterSiteServes || mayYetGetLinks() ? Verdict.GO_ELSEWHERE : Verdict.SERVE;
+    return betterSiteServes || mayYetGetLinks() ? Verdict.GO_ELSEWHERE : Verdict.CHECK;
+  }
+
+  /** Asks about one subscriber, or returns null if no site in reach has later keys. */
+  @Nullable KeyCheck check(long imsi) {
+    return checks.apply(imsi);
   }
 
   /** A link that falls silent again ends the wait, or an AIR could spend all its time on flaps. */

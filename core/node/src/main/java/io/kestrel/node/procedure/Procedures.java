@@ -2,6 +2,7 @@ package io.kestrel.node.procedure;
 
 import io.kestrel.node.context.Context;
 import io.kestrel.node.lane.Lane;
+import io.kestrel.node.link.KeyCheck;
 import io.kestrel.node.notice.Deliveries;
 import io.kestrel.node.state.Command;
 import io.kestrel.node.state.PartitionLog;
@@ -147,6 +148,7 @@ public final class Procedures {
       Request.Authenticate air, boolean mayWait, long arrivedNanos, Consumer<Answer> reply) {
     switch (keys.verdict(mayWait)) {
       case SERVE -> authentication.serve(air, arrivedNanos, reply);
+      case CHECK -> checkKeys(air, mayWait, arrivedNanos, reply);
       case GO_ELSEWHERE -> authentication.sendOn(reply);
       case WAIT ->
           hold(
@@ -154,6 +156,29 @@ public final class Procedures {
               () -> keys.verdict(true) != KeyWatch.Verdict.WAIT,
               () -> authenticate(air, false, arrivedNanos, reply));
     }
+  }
+
+  private void checkKeys(
+      Request.Authenticate air, boolean mayWait, long arrivedNanos, Consumer<Answer> reply) {
+    KeyCheck check = keys.check(air.imsi());
+    if (check == null) {
+      authentication.serve(air, arrivedNanos, reply);
+      return;
+    }
+    long callNanos = context.timings.callNanos();
+    hold(
+        callNanos - context.nanosSince(arrivedNanos),
+        () -> check.result() != KeyCheck.Result.AWAITED,
+        () -> {
+          if (check.result() == KeyCheck.Result.KEYS_ENDED
+              || context.nanosSince(arrivedNanos) >= callNanos) {
+            authentication.sendOn(reply);
+          } else if (check.result() == KeyCheck.Result.KEYS_STAND) {
+            authentication.serve(air, arrivedNanos, reply);
+          } else {
+            authenticate(air, mayWait, arrivedNanos, reply);
+          }
+        });
   }
 
   /**

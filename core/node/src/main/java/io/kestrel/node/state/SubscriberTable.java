@@ -3,6 +3,7 @@ package io.kestrel.node.state;
 import io.kestrel.codec.Decoder;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.store.Column;
 import io.kestrel.store.KeyIndex;
@@ -113,6 +114,15 @@ public final class SubscriberTable {
 
   public void readKeys(int row, byte[] into) {
     rows.getBytes(row, KEYS, into, Subscriber.KEYS_BYTES);
+  }
+
+  /** Tells two sites' keys apart. */
+  public long keysFingerprint(int row) {
+    long hash = 0;
+    for (int at = 0; at < Subscriber.KEYS_BYTES; at += Long.BYTES) {
+      hash = Hashes.mix(hash + rows.getLong(row, KEYS + at));
+    }
+    return hash;
   }
 
   void setKeys(int row, byte[] keys) {

@@ -11,6 +11,7 @@ import io.kestrel.check.Outcome;
 import io.kestrel.check.Sims;
 import io.kestrel.simulator.traffic.Reply;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -190,11 +191,58 @@ class SimSwapTrapsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-old-keys-beside-a-rebooted-site.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the deleted SIM's vectors].*")
   void norDoesItUseOldKeysBesideASurvivorThatHasRebooted() {
+    besideARebootedSurvivor(
+        (s, card) -> s.succeed(card.beginDeletion()),
+        (s, card) -> assertThat(card.fetch(C, 1)).as("the deleted SIM's vectors").isEmpty());
+  }
+
+  @Test
+  void thereItRefusesOnlyTheSimThatWasSwapped() {
+    besideARebootedSurvivor(
+        (s, _) -> new Card(s, 2).put(0),
+        (s, old) -> {
+          for (int site : List.of(A, B, C)) {
+            Reply before = s.first.fetch(Story.ALICE, site, 1);
+            s.run(20);
+            assertThat(old.fetch(site, 1)).as("the old SIM's vectors").isEmpty();
+            s.succeed(before);
+            assertThat(s.millisOf(s.first.fetch(Story.ALICE, site, 1))).isLessThan(200);
+          }
+          old.delete();
+        });
+  }
+
+  @Test
+  void andNotOneWhoseKeysWereWrittenAgain() {
+    besideARebootedSurvivor(
+        (_, card) -> card.put(0),
+        (_, card) -> {
+          card.attach(C);
+          card.delete();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cut", "killed", "paused"})
+  void anAirOutlastsTheLossOfTheSurvivorThatWasAsked(String fault) {
+    besideARebootedSurvivor(
+        (s, card) -> s.succeed(card.beginDeletion()),
+        (s, _) -> {
+          Reply air = s.first.fetch(Story.ALICE, C, 1);
+          s.runUpTo(40);
+          switch (fault) {
+            case "cut" -> s.network.isolate(C);
+            case "killed" -> s.node(A).kill();
+            default -> s.node(A).pause();
+          }
+          assertThat(s.millisOf(air)).isLessThan(400);
+        });
+  }
+
+  /** C is suspended and misses a change. It then reaches only A, which waits for B to recover. */
+  private static void besideARebootedSurvivor(
+      BiConsumer<Story, Card> change, BiConsumer<Story, Card> then) {
     tell(
         1,
         SickSiteTest.IMPATIENT,
@@ -204,12 +252,12 @@ class SimSwapTrapsTest {
           s.run(500);
           s.network.isolate(C);
           s.run(7000);
-          s.succeed(card.beginDeletion());
+          change.accept(s, card);
           s.node(B).kill();
           s.reboot(A);
           s.network.heal();
           s.run(4000);
-          assertThat(card.fetch(C, 1)).as("the deleted SIM's vectors").isEmpty();
+          then.accept(s, card);
         });
   }
 
