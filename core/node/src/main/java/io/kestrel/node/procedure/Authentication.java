@@ -12,8 +12,10 @@ import io.kestrel.node.state.SubscriberTable;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -39,6 +41,9 @@ public final class Authentication {
     }
   }
 
+  /** A step of a walk that waits for another site. */
+  private record Step(Call call, long cardSeq, long boundSeq, long sinceNanos) {}
+
   private final Context context;
   private final PartitionLog log;
   private final Lane lane;
@@ -50,6 +55,8 @@ public final class Authentication {
 
   /** The calls that wait for the log or the disk. One that is no longer here has been answered. */
   private final Set<Call> waiting = new LinkedHashSet<>();
+
+  private final Queue<Step> heldSteps = new ArrayDeque<>();
 
   public Authentication(
       Context context,
@@ -87,6 +94,19 @@ public final class Authentication {
       waiting.clear();
       calls.forEach(call -> call.reply.accept(Refusal.NOT_HERE.answer()));
     }
+    while (!heldSteps.isEmpty() && isDue(heldSteps.element())) {
+      Step step = heldSteps.remove();
+      if (waiting.contains(step.call)) {
+        walkUp(step.call, step.cardSeq, step.boundSeq);
+      }
+    }
+  }
+
+  /** The others hear a node again a round trip after its pause. */
+  private boolean isDue(Step step) {
+    return anotherSiteRuns.getAsBoolean()
+        || context.nanosSince(step.sinceNanos)
+            >= context.timings.roundTripNanos() + context.timings.suspectNanos();
   }
 
   private void attempt(Call call) {
@@ -165,7 +185,7 @@ public final class Authentication {
     long room = lane.windowEnd(offset, state.epochs) - seq - count;
     if (seq + count > Sqn.MAX_SEQ || (cardSeq >= 0 && seq + count - 1 - cardSeq > Sqn.DELTA)) {
       // A lane at the end of the range has only the spare IND left, which serves any other card.
-      await(call, () -> walkUp(call, Math.max(cardSeq, 0), state.epochs.boundFor(offset)));
+      await(call, () -> beginStep(call, Math.max(cardSeq, 0), state.epochs.boundFor(offset)));
     } else if (room < 0) {
       await(call, () -> makeRoom(call, seq, ahead ? leadAbove(seq) : 0));
     } else {
@@ -225,6 +245,14 @@ public final class Authentication {
                 call, done -> lane.extendTo(seq + call.vectors() - 1, offset, state.epochs, done));
           }
         });
+  }
+
+  private void beginStep(Call call, long cardSeq, long boundSeq) {
+    if (heldSteps.isEmpty() && anotherSiteRuns.getAsBoolean()) {
+      walkUp(call, cardSeq, boundSeq);
+    } else {
+      heldSteps.add(new Step(call, cardSeq, boundSeq, context.nowNanos()));
+    }
   }
 
   /**

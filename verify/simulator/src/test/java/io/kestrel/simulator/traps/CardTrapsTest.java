@@ -14,7 +14,8 @@ import io.kestrel.simulator.cluster.NodeHost;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Ways to put a card out of step with the sites, or to leave it so. */
 class CardTrapsTest {
@@ -174,22 +175,19 @@ class CardTrapsTest {
     });
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-short-pause-refuses-a-walk.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the step].*")
-  void aShortPauseOfItsNodeCostsNoStepOfAWalk() {
+  @ParameterizedTest
+  @CsvSource({"0, 250", "0, 450", "0, 1000", "1, 250", "1, 450", "1, 1000"})
+  void aShortPauseOfItsNodeCostsNoStepOfAWalk(int site, int pauseMillis) {
     tell(s -> {
       Card card = new Card(s, 1).put(3 * Sqn.DELTA);
       s.run(500);
-      s.node(B).pause();
-      s.agent(B).pause();
-      s.run(450);
-      s.node(B).resume();
-      s.agent(B).resume();
+      s.node(site).pause();
+      s.agent(site).pause();
+      s.run(pauseMillis);
+      s.node(site).resume();
+      s.agent(site).resume();
       s.run(2);
-      List<Long> step = card.resynchronise(B, 1);
+      List<Long> step = card.resynchronise(site, 1);
       s.run(500);
       card.delete();
       assertThat(step).as("the step").isNotEmpty();
