@@ -8,6 +8,6 @@
 
 **Fix.** An IDR that bars stays owed, as a withdrawal does. It ends with the registration, if the phone really goes back.
 
-**Cost.** Its copy is offered every 4 s while the route stands. Many of them [delay other repeats](bug-held-notices-delay-a-repeat.md).
+**Cost.** Its copy is offered every 4 s while the route stands. Many of them [delayed other repeats](bug-held-notices-delay-a-repeat.md), which is fixed.
 
 **Test.** `MigrationTest.aBarStaysOwedWhileItsRouteStands`, which failed without the fix.

@@ -50,7 +50,7 @@ final class Notices {
       // MME.
       boolean isMoot =
           deliver.notice() instanceof Notice.Update update && !update.subscription().barred();
-      shard.send(deliver.ended(isMoot ? CopyOutcome.ACCEPTED : CopyOutcome.UNWRITTEN));
+      shard.send(deliver.ended(isMoot ? CopyOutcome.ACCEPTED : CopyOutcome.HELD));
       return;
     }
     if (link == null) {

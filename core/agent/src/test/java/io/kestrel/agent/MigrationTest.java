@@ -111,7 +111,7 @@ class MigrationTest {
         new Subscription(Digits.NONE, true, false, Encoder.bytesOf(Profile.DEFAULT), List.of(), 0);
     rig.deliver(1, mme, 400 * MS, new Notice.Update(barred, 0, List.of()));
     assertThat(mme.inbox).isEmpty();
-    assertThat(rig.outcomes()).containsExactly(CopyOutcome.UNWRITTEN);
+    assertThat(rig.outcomes()).containsExactly(CopyOutcome.HELD);
   }
 
   @Test
@@ -242,7 +242,7 @@ class MigrationTest {
     rig.deliver(1, mme, 400 * MS, new Notice.Cancel(true));
     rig.deliver(2, mme, 400 * MS, update);
     assertThat(mme.inbox).isEmpty();
-    assertThat(rig.outcomes()).containsExactly(CopyOutcome.UNWRITTEN, CopyOutcome.ACCEPTED);
+    assertThat(rig.outcomes()).containsExactly(CopyOutcome.HELD, CopyOutcome.ACCEPTED);
 
     rig.deliver(3, mme, 400 * MS, new Notice.Cancel(false));
     assertThat(mme.read().command()).isEqualTo(Command.CANCEL_LOCATION);

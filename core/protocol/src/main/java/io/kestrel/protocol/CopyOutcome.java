@@ -1,7 +1,8 @@
 package io.kestrel.protocol;
 
 /**
- * How one copy of a {@link Notice} ended. After all but the last, it can no longer reach its peer.
+ * How one copy of a {@link Notice} ended. After all but {@link #UNDELIVERED}, it can no longer
+ * reach its peer.
  */
 public enum CopyOutcome {
   /** The peer has acted on it, or does not know the subscriber. */
@@ -15,7 +16,9 @@ public enum CopyOutcome {
   /** Its time is up. Only the log decides this. */
   UNANSWERED,
   /** Another host has answered. The copy may have been passed on too, so it stays live. */
-  UNDELIVERED;
+  UNDELIVERED,
+  /** Unwritten, as every copy will be while its IMSI is routed to another HSS. */
+  HELD;
 
   public boolean endsDebt() {
     return this == ACCEPTED || this == REJECTED;

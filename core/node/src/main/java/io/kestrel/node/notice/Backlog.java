@@ -5,6 +5,7 @@ import io.kestrel.node.link.Agents;
 import io.kestrel.node.state.Owed;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayQueue;
 import org.agrona.collections.LongHashSet;
@@ -34,23 +35,37 @@ public final class Backlog {
   /** Longer than any rest, so that a lasting refusal is a lasting alarm. */
   private static final long MEMORY_NANOS = 300_000_000_000L;
 
+  private static final int MAX_SPARE_TURNS = 100;
+
+  /** Notices that take turns. */
+  private static final class Line {
+    final LinkedHashMap<Deliveries, LongArrayQueue> ready = new LinkedHashMap<>();
+    long claimedNanos;
+
+    /** Turns beyond the one of each second, while the pace is slow. */
+    int spareTurns;
+  }
+
   /** One peer and kind of notice. A peer that refuses every IDR may still take its cancels. */
   private static final class Queue {
     final long hostKey;
     final Owed.Kind kind;
-    final LinkedHashMap<Deliveries, LongArrayQueue> ready = new LinkedHashMap<>();
+    final Line usual = new Line();
+
+    /** Those that a route holds back. They reach no peer, so they must not take its turns. */
+    final Line held = new Line();
 
     /** Its last copy was refused or not answered, so it gets only probes. */
     boolean failing;
 
-    long claimedNanos;
     long absentNanos;
     long homeNanos;
 
     Queue(long hostKey, Owed.Kind kind, long nowNanos) {
       this.kind = kind;
       this.hostKey = hostKey;
-      claimedNanos = nowNanos - PROBE_NANOS;
+      usual.claimedNanos = nowNanos - PROBE_NANOS;
+      held.claimedNanos = nowNanos - PROBE_NANOS;
       homeNanos = nowNanos - HOME_NANOS;
       absentNanos = nowNanos - RETURN_NANOS;
     }
@@ -76,8 +91,8 @@ public final class Backlog {
   public void tick() {
     for (var each = queues.values().iterator(); each.hasNext(); ) {
       Queue queue = each.next();
-      if (queue.ready.isEmpty()) {
-        if (context.nanosSince(queue.claimedNanos) > MEMORY_NANOS) {
+      if (queue.usual.ready.isEmpty() && queue.held.ready.isEmpty()) {
+        if (context.nanosSince(queue.usual.claimedNanos) > MEMORY_NANOS) {
           each.remove();
         }
         continue;
@@ -86,16 +101,18 @@ public final class Backlog {
       if (way == null) {
         queue.absentNanos = context.nowNanos();
       } else if (context.nanosSince(queue.absentNanos) >= RETURN_NANOS) {
-        boolean probeDue = context.nanosSince(queue.claimedNanos) >= PROBE_NANOS;
-        boolean sound = !queue.failing && !way.hasMissed(queue.hostKey);
-        claim(queue, sound ? CLAIMS_PER_TICK : probeDue ? 1 : 0);
+        boolean missed = way.hasMissed(queue.hostKey);
+        serve(queue, queue.usual, missed || queue.failing);
+        serve(queue, queue.held, missed);
       }
     }
   }
 
-  void add(long hostKey, Owed.Kind kind, Deliveries partition, long notice) {
+  void add(long hostKey, Owed.Kind kind, boolean held, Deliveries partition, long notice) {
+    Queue queue = queueFor(hostKey, kind);
     LongArrayQueue notices =
-        queueFor(hostKey, kind).ready.computeIfAbsent(partition, _ -> new LongArrayQueue());
+        (held ? queue.held : queue.usual)
+            .ready.computeIfAbsent(partition, _ -> new LongArrayQueue());
     // Nothing leaves while the peer is away, and each newer debt comes under a new name.
     if (notices.size() >= 2 * partition.size() + SLACK) {
       var kept = new LongHashSet();
@@ -112,17 +129,32 @@ public final class Backlog {
   /** How many names of notices it holds, outdated ones included. */
   public long size() {
     return queues.values().stream()
-        .flatMap(queue -> queue.ready.values().stream())
+        .flatMap(queue -> Stream.of(queue.usual, queue.held))
+        .flatMap(line -> line.ready.values().stream())
         .mapToLong(LongArrayQueue::size)
         .sum();
   }
 
   void removeAll(Deliveries partition) {
-    queues.values().forEach(queue -> queue.ready.remove(partition));
+    for (Queue queue : queues.values()) {
+      queue.usual.ready.remove(partition);
+      queue.held.ready.remove(partition);
+    }
   }
 
   void onFailed(long hostKey, Owed.Kind kind) {
-    queueFor(hostKey, kind).failing = true;
+    Queue queue = queueFor(hostKey, kind);
+    queue.failing = true;
+    queue.usual.spareTurns = 0;
+  }
+
+  /**
+   * A notice of the usual line has turned out to be held. Two turns come back for it, so that a run
+   * of such notices does not cost a round trip each.
+   */
+  void onTurnWasted(long hostKey, Owed.Kind kind) {
+    Line line = queueFor(hostKey, kind).usual;
+    line.spareTurns = line.ready.isEmpty() ? 0 : Math.min(line.spareTurns + 2, MAX_SPARE_TURNS);
   }
 
   /** {@code fromHome} says whether the site of the peer's last ULA sent the copy. */
@@ -137,23 +169,31 @@ public final class Backlog {
     refusedNanos = context.nowNanos();
   }
 
+  private void serve(Queue queue, Line line, boolean slow) {
+    int probes = context.nanosSince(line.claimedNanos) >= PROBE_NANOS ? 1 : 0;
+    int turns = slow ? Math.clamp(line.spareTurns, probes, CLAIMS_PER_TICK) : CLAIMS_PER_TICK;
+    int taken = claim(queue, line, turns);
+    line.spareTurns = line.ready.isEmpty() ? 0 : Math.max(line.spareTurns - taken, 0);
+  }
+
   /** Partitions take turns, so that one without an owner holds up no other. */
-  private void claim(Queue queue, int allowance) {
+  private int claim(Queue queue, Line line, int allowance) {
     boolean homeIsAtWork = context.nanosSince(queue.homeNanos) < HOME_NANOS;
     int left = allowance;
-    for (int looks = 0; looks < LOOKS_PER_TICK && left > 0 && !queue.ready.isEmpty(); ) {
-      Map.Entry<Deliveries, LongArrayQueue> first = queue.ready.pollFirstEntry();
+    for (int looks = 0; looks < LOOKS_PER_TICK && left > 0 && !line.ready.isEmpty(); ) {
+      Map.Entry<Deliveries, LongArrayQueue> first = line.ready.pollFirstEntry();
       LongArrayQueue notices = first.getValue();
       for (; looks < LOOKS_PER_TICK && left > 0 && !notices.isEmpty(); looks++) {
         if (first.getKey().claim(notices.removeLong(), homeIsAtWork)) {
-          queue.claimedNanos = context.nowNanos();
+          line.claimedNanos = context.nowNanos();
           left--;
         }
       }
       if (!notices.isEmpty()) {
-        queue.ready.put(first.getKey(), notices);
+        line.ready.put(first.getKey(), notices);
       }
     }
+    return allowance - left;
   }
 
   private Queue queueFor(long hostKey, Owed.Kind kind) {

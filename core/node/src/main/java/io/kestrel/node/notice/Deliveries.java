@@ -153,6 +153,11 @@ public final class Deliveries implements OwedNotices.Listener {
     int failures =
         Math.min(
             table.failures(row), table.isInsistent(row) ? INSISTENT_FAILURES : Integer.MAX_VALUE);
+    // A debt's first copy takes no turn.
+    if (last == CopyOutcome.HELD && !table.isHeld(row) && failures > 0) {
+      backlog.onTurnWasted(table.target(row).key(), table.kind(row));
+    }
+    table.setHeld(row, last == CopyOutcome.HELD);
     if (!last.endsDebt()) {
       // One silence uses a route up. But the next copy is to take the way of a ULR that waited.
       int wear = table.wear(row) + (last == CopyOutcome.UNANSWERED ? ATTEMPTS_PER_ROUTE : 1);
@@ -281,7 +286,7 @@ public final class Deliveries implements OwedNotices.Listener {
   private void onRested(long notice) {
     if (stillWaits(notice)) {
       int row = rowOf(notice);
-      backlog.add(table().target(row).key(), table().kind(row), this, notice);
+      backlog.add(table().target(row).key(), table().kind(row), table().isHeld(row), this, notice);
     }
   }
 

@@ -32,6 +32,7 @@ public final class NoticeTable {
   private static final int ROW_BYTES = 48;
   private static final int OWED = 1 << 8;
   private static final int INSISTENT = 1 << 9;
+  private static final int HELD = 1 << 10;
   private static final int LEAST_BUCKETS = 64;
 
   /** A table that has grown past this gives its memory back when it is empty. */
@@ -97,6 +98,15 @@ public final class NoticeTable {
   /** Counts one, and sets the wear. */
   public void addFailure(int row, int wear) {
     rows.putShort(row, FAILURES, Math.min(failures(row) + 1, 0xff) | (wear & 0xff) << Byte.SIZE);
+  }
+
+  /** This replica's own note that the last copy was held back by a route. A new debt clears it. */
+  public boolean isHeld(int row) {
+    return (rows.getShort(row, KIND) & HELD) != 0;
+  }
+
+  public void setHeld(int row, boolean held) {
+    rows.putShort(row, KIND, rows.getShort(row, KIND) & ~HELD | (held ? HELD : 0));
   }
 
   public Owed read(int row) {

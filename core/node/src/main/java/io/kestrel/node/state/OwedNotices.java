@@ -501,7 +501,7 @@ public final class OwedNotices {
   }
 
   private void judgeUpdate(int row, CopyOutcome outcome, boolean isFinal) {
-    if (outcome != CopyOutcome.UNWRITTEN) {
+    if (outcome != CopyOutcome.UNWRITTEN && outcome != CopyOutcome.HELD) {
       table.setSilences(row, outcome == CopyOutcome.UNANSWERED ? table.silences(row) + 1 : 0);
     }
     if (table.silences(row) >= MAX_SILENCES || (outcome == CopyOutcome.REJECTED && isFinal)) {
