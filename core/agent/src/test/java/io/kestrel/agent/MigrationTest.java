@@ -20,6 +20,7 @@ import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -30,12 +31,15 @@ import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A range that has gone back to the old HSS. */
 class MigrationTest {
   private static final String OLD = "old.epc.example";
   private static final String NUMBER = "4477009";
+  private static final String CENTRE = "4477";
 
   private final Rig rig = routing();
   private final TestPeer old = rig.open("old");
@@ -115,13 +119,62 @@ class MigrationTest {
   }
 
   @Test
+  void theNodesHearOfACentreThatWaitsAtTheOldHss() {
+    TestPeer centre = askForTheNumber(Digits.pack(IMSI));
+    old.write(old.answer(old.read(), Result.ABSENT_USER));
+    assertThat(centre.result()).as("before any node has answered").isEqualTo(Result.ABSENT_USER);
+    assertThat(rig.calls).isNotEmpty();
+    rig.reply(Refusal.CONFLICT.answer());
+    var stored = (Request.RouteSms) rig.reply(Refusal.BUSY.answer());
+    assertThat(stored.mayStore()).isTrue();
+    assertThat(stored.imsi()).isEqualTo(Digits.pack(IMSI));
+    assertThat(stored.waitingCentre().getFirst().host().name()).isEqualTo(centre.host);
+    assertThat(stored.waitingCentre().getFirst().address()).isEqualTo(Digits.pack(CENTRE));
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bug-centres-wait-at-the-old-hss.md",
       withExceptions = AssertionError.class)
-  void theNodesHearOfACentreThatWaitsAtTheOldHss() {
-    askForTheNumber(Digits.pack(IMSI));
-    old.write(old.answer(old.read(), Result.tgpp(5550)));
+  void alsoIfItBeganToWaitBeforeTheImport() {
+    askForTheNumber(Digits.NONE);
+    old.write(old.answer(old.read(), Result.ABSENT_USER));
     assertThat(rig.calls).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true, 1", "4, true, 0", "0, false, 0"})
+  void onlyAnAbsenceThatTheCentreWaitsOutIsStored(int flags, boolean absent, int calls) {
+    TestPeer centre = rig.open("smsc");
+    centre.write(
+        centre
+            .request(Command.SEND_ROUTING_INFO_FOR_SM, IMSI)
+            .putTbcd(Avp.SC_ADDRESS, CENTRE)
+            .putInt32(Avp.SRR_FLAGS, flags));
+    old.write(old.answer(old.read(), absent ? Result.ABSENT_USER : Result.SUCCESS));
+    assertThat(rig.calls).hasSize(calls);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"MEMORY_FULL, true, 1", "ABSENT, true, 1", "ABSENT, false, 0", "DELIVERED, true, 0"})
+  void aReportOfAFailedTextStoresOnlyItsCentre(DeliveryCause cause, boolean accepted, int calls) {
+    TestPeer centre = rig.open("smsc");
+    centre.write(
+        centre
+            .request(Command.REPORT_SM_DELIVERY_STATUS)
+            .beginGroup(Avp.USER_IDENTIFIER)
+            .putText(Avp.USER_NAME, IMSI)
+            .endGroup()
+            .putTbcd(Avp.SC_ADDRESS, CENTRE)
+            .beginGroup(Avp.SM_DELIVERY_OUTCOME)
+            .beginGroup(Avp.MME_SM_DELIVERY_OUTCOME)
+            .putInt32(Avp.SM_DELIVERY_CAUSE, cause.ordinal())
+            .endGroup()
+            .endGroup());
+    old.write(old.answer(old.read(), accepted ? Result.SUCCESS : Result.UNABLE_TO_COMPLY));
+    assertThat(rig.calls)
+        .hasSize(calls)
+        .allMatch(call -> call.request() instanceof Request.RouteSms);
   }
 
   @Test
@@ -263,7 +316,11 @@ class MigrationTest {
   /** Leaves an SRR at the old HSS, for a number that this IMSI has here. */
   private TestPeer askForTheNumber(long holder) {
     TestPeer centre = rig.open("smsc");
-    centre.write(centre.request(Command.SEND_ROUTING_INFO_FOR_SM).putTbcd(Avp.MSISDN, NUMBER));
+    centre.write(
+        centre
+            .request(Command.SEND_ROUTING_INFO_FOR_SM)
+            .putTbcd(Avp.MSISDN, NUMBER)
+            .putTbcd(Avp.SC_ADDRESS, CENTRE));
     rig.reply(new Answer.Claim(holder, 1));
     rig.reply(holder == Digits.NONE ? new Answer.Claim(holder, 1) : Refusal.BARRED.answer());
     return centre;

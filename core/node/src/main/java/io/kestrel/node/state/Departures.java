@@ -33,6 +33,13 @@ public final class Departures {
     if (row == SubscriberTable.NO_ROW) {
       return Answer.DONE;
     }
+    if (concernsOnlyCentres(row, ulr.imsi())) {
+      // Without them no entry would be written, so a cancel that awaits the Reset must stand.
+      if (!ulr.late()) {
+        alertCentres(row, index, horizons, site);
+      }
+      return Answer.DONE;
+    }
     // Late word may be older than the registration here, so it only spares its own MME.
     boolean late =
         ulr.late()
@@ -90,10 +97,20 @@ public final class Departures {
     if (state.registrations.hasRegistered(row)) {
       state.registrations.erase(row, index);
     }
+    alertCentres(row, index, horizons, site);
+  }
+
+  /** No word of the phone will reach us, so its waiting centres must ask the other HSS. */
+  private void alertCentres(int row, long index, Horizons horizons, int site) {
     if (isAwaited(row)) {
-      // No word of the phone will reach us, so its waiting centres must ask the other HSS.
       state.messageWaiting.onReachable(row, index, horizons, site, true);
     }
+  }
+
+  private boolean concernsOnlyCentres(int row, long imsi) {
+    return concerns(imsi)
+        && !state.registrations.hasRegistered(row)
+        && state.notices.of(imsi).stream().allMatch(owed -> owed.kind() == Owed.Kind.ALERT);
   }
 
   /** A deleted row has no number to alert for, so its centres wait for the next subscriber. */

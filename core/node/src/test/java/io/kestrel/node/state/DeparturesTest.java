@@ -79,6 +79,22 @@ class DeparturesTest {
     assertThat(phones.targets(PHONE)).contains(SECOND);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWaitingCentreDoesNotEndACancelThatAwaitsTheReset(boolean waits) {
+    phones.add(PHONE);
+    phones.call(new Maintenance.Cancel(imsi(PHONE)));
+    if (waits) {
+      leaveACentreWaiting();
+    }
+    // The second finds the alert still owed.
+    for (int ulr = 0; ulr < 2 && phones.state().departures.concerns(imsi(PHONE)); ulr++) {
+      goBack(false);
+    }
+    phones.call(new Maintenance.Suspect(0, List.of(SECOND), RANGE));
+    assertThat(phones.targets(PHONE)).contains(SECOND);
+  }
+
   @Test
   void aPhoneThatLeavesAndReturnsInAStallIsNotCancelled() {
     phones.add(PHONE);
