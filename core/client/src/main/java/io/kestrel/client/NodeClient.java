@@ -216,8 +216,13 @@ public final class NodeClient implements Core {
             fresh
                 && echoNanos != ToAgent.Heartbeat.NO_ECHO
                 && nowNanos - echoNanos >= timings.uselessNanos() + 2 * timings.roundTripNanos();
-        // At home a cut in one direction is unlikely, and a pause of ours would look like one.
-        shard.contact.onHeartbeat((hearsYou && !tooSlow) || link.peer().site() == site);
+        if (hearsYou) {
+          shard.heardUsNanos = listening.nanos();
+        }
+        // A pause of ours looks like a cut in one direction, until our next heartbeat arrives.
+        boolean heardUsLately = listening.nanos() - shard.heardUsNanos < timings.suspectNanos();
+        shard.contact.onHeartbeat(
+            link.peer().site() == site ? heardUsLately : hearsYou && !tooSlow);
         if (!shard.isUsable()) {
           avoid(shard);
         }

@@ -19,6 +19,9 @@ final class ShardLink {
   /** Whether one of its replicas has stopped serving changes since the end of the last turn. */
   boolean demoted;
 
+  /** When it last said that it hears us, by the listening clock. */
+  long heardUsNanos;
+
   int attempts;
 
   ShardLink(Link link, Contact contact) {

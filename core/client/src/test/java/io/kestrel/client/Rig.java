@@ -56,6 +56,7 @@ final class Rig {
     final long clockOffsetNanos = MS * 1_000_000 * (shards.size() + 1);
     private final Endpoint endpoint;
     boolean beating = true;
+    boolean hearsUs = true;
     boolean writable = true;
 
     Shard(Endpoint endpoint) {
@@ -66,7 +67,7 @@ final class Rig {
     }
 
     void beat() {
-      say(new ToAgent.Heartbeat(nowNanos + clockOffsetNanos, true));
+      say(new ToAgent.Heartbeat(nowNanos + clockOffsetNanos, hearsUs));
     }
 
     void say(ToAgent message) {
