@@ -1,4 +1,4 @@
-# A clock's jump sent the last alert ahead of a slow SRA (open)
+# A clock's jump sent the last alert ahead of a slow SRA (partly open)
 
 **Found by** the simulator, in one of 8,000 seeds. It was not run on real processes.
 
@@ -6,6 +6,13 @@
 
 **Cause.** The second ALR waits 12 s, so that it follows any SRA. The owner's clock jumped by 27 s, and it came after 0.4 s.
 
-**State.** Not tried. The promises assume that monotonic clocks keep one rate, and every wait for a message of unknown fate rests on that.
+**Fix.** The rest between an accepted ALR and the last one now counts at most a quarter of a second for each tick, so a jump does not shorten it.
 
-**Test.** `MessageWaitingTrapsTest.alsoIfTheOwnersClockJumps` is expected to fail, and the story before it is its control. `RandomRunTest` still replays the seed, 7422, which a change of the schedule has made pass with the bug still there.
+**Cost.** A pause looks the same as a jump, so a replica's last ALRs come later by as long as it was paused. The other replicas still send them.
+
+**Still open.** If no ALR has been accepted by the time of the jump, the log takes the next copy for the last, since its 12 s seem to be over. The promises assume that monotonic clocks keep one rate.
+
+**Tried, and undone.** Leaving jumps out of the log's own 12 s, on which every copy's finality rests, also passed the first story. But it leaves pauses out too. With a cancel lost and all nodes paused for 10 s,
+a returning phone was still refused after 16 s, where it is now served. That would pay for a broken clock with refusals after an ordinary fault. A second horizon for alerts alone would need a new field in every entry, and was not built.
+
+**Test.** `MessageWaitingTrapsTest.alsoIfTheOwnersClockJumps` was expected to fail, and now passes. `alsoIfBothHappen` is expected to fail, and the story before it is its control. `RandomRunTest` still replays the seed, 7422, which a change of the schedule has made pass before the fix.

@@ -43,12 +43,19 @@ public final class Deliveries implements OwedNotices.Listener {
 
   private static final int ATTEMPTS_PER_ROUTE = 4;
   private static final long REFRESH_NANOS = 500_000_000;
+  private static final long MAX_STEP_NANOS = 250_000_000;
 
   private final int partition;
   private final Context context;
   private final Agents agents;
   private final Backlog backlog;
   private final Rests rests;
+
+  /** An alert's last copy must follow any slow answer, so its rest leaves out jumps and pauses. */
+  private final Rests lastAlerts;
+
+  private long steadyNanos;
+  private long tickedNanos;
   private final LongConsumer rested = this::onRested;
 
   /** Both are absent during the replay, when nothing is sent. */
@@ -67,6 +74,7 @@ public final class Deliveries implements OwedNotices.Listener {
     this.agents = agents;
     this.backlog = backlog;
     rests = new Rests(context.timings);
+    lastAlerts = new Rests(context.timings);
   }
 
   public void start(PartitionLog partitionLog) {
@@ -78,6 +86,7 @@ public final class Deliveries implements OwedNotices.Listener {
 
   public void close() {
     rests.clear();
+    lastAlerts.clear();
     backlog.removeAll(this);
   }
 
@@ -88,6 +97,9 @@ public final class Deliveries implements OwedNotices.Listener {
       offeredNanos = context.nowNanos();
     }
     rests.poll(context.nowNanos(), rested);
+    steadyNanos += Math.clamp(context.nanosSince(tickedNanos), 0, MAX_STEP_NANOS);
+    tickedNanos = context.nowNanos();
+    lastAlerts.poll(steadyNanos, rested);
     log().keepCurrent(leaving && !hasSeenLastCopy() ? 0 : REFRESH_NANOS);
     settler().tick();
   }
@@ -170,7 +182,12 @@ public final class Deliveries implements OwedNotices.Listener {
     if (last == CopyOutcome.REFUSED) {
       backlog.onRefused();
     }
-    rests.add(nameOf(row), Rests.level(last, failures, awaited), context.nowNanos());
+    int level = Rests.level(last, failures, awaited);
+    if (table.kind(row) == Owed.Kind.ALERT && last.endsDebt()) {
+      lastAlerts.add(nameOf(row), level, steadyNanos);
+    } else {
+      rests.add(nameOf(row), level, context.nowNanos());
+    }
   }
 
   @Override

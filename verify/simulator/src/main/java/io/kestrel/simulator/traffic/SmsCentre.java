@@ -175,6 +175,11 @@ public final class SmsCentre {
     return reply;
   }
 
+  public void refuseNextAlert() {
+    int[] seen = {0};
+    port.serve(HOST, request -> seen[0]++ == 0 ? Result.TOO_BUSY : onAlert(request));
+  }
+
   private Result onAlert(Message request) {
     AvpReader user = request.avps().require(Avp.USER_IDENTIFIER).group();
     user.next();

@@ -120,12 +120,28 @@ class MessageWaitingTrapsTest {
   }
 
   @Test
+  void alsoIfTheOwnersClockJumps() {
+    tell(s -> attachBeforeASlowAnswer(s, () -> s.node(A).jumpClock(27 * SECOND)));
+  }
+
+  @Test
+  void alsoIfTheFirstWasRefused() {
+    tell(s -> {
+      s.clients.centre().refuseNextAlert();
+      attachBeforeASlowAnswer(s, () -> {});
+    });
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bug-clock-jump-hurries-the-last-alert.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the numbers that still wait]")
-  void alsoIfTheOwnersClockJumps() {
-    tell(s -> attachBeforeASlowAnswer(s, () -> s.node(A).jumpClock(27 * SECOND)));
+  void alsoIfBothHappen() {
+    tell(s -> {
+      s.clients.centre().refuseNextAlert();
+      attachBeforeASlowAnswer(s, () -> s.node(A).jumpClock(27 * SECOND));
+    });
   }
 
   private static void attachBeforeASlowAnswer(Story s, Runnable fault) {
