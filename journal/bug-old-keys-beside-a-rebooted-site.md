@@ -21,8 +21,14 @@ On real processes, with 16 swapped, 16 deleted and 68 other subscribers, asked a
 | Before | 64 of 64 got old keys | 136 served |
 | After | 64 got 4181 | 136 served |
 
+**A gap in that fix.** With separate agents, each of six starts of c's node gave old keys for 0.3 to 0.7 s. Its [links were late](bug-old-keys-after-a-restart.md), so it had nobody to ask, while its agent heard a.
+An agent now sends no AIR to a replica that hears no other site, for the first 3 s of its link to that node, if it hears a recovering one with later keys. After those it is a split, and the replica serves.
+Holding each AIR for a lease was dropped on paper: the first ones would reach the node no later than it serves them now.
+
 **Cost.** Two more kinds of message between shards. In that state, every AIR of a partition that has missed a change takes a round trip more.
 A swapped SIM's new card gets no vector either, until c has caught up. The 4181 comes after 1.5 s, in which the agent asks again.
+If only the node's links are cut, and the node or its agent starts, those partitions' AIRs are refused for 3 s.
 
-**Tests.** `SimSwapTrapsTest.norDoesItUseOldKeysBesideASurvivorThatHasRebooted` and `thereItRefusesOnlyTheSimThatWasSwapped` failed before. The two after them bound the cost.
+**Tests.** `SimSwapTrapsTest.norDoesItUseOldKeysBesideASurvivorThatHasRebooted` and `thereItRefusesOnlyTheSimThatWasSwapped` failed before, and `norWhileItsLinksComeUpLateAndItsAgentHearsThatSurvivor` with the gap.
+`ifTheyNeverComeItAuthenticatesAfterThreeSeconds`, `andNotOneWhoseKeysWereWrittenAgain` and `anAirOutlastsTheLossOfTheSurvivorThatWasAsked` bound the cost.
 The planted bug is `recovering-site-is-not-asked`. The new question also covers a site that runs, so `later-keys-are-ignored` now takes both rules out.

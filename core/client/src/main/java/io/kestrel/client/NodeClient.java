@@ -293,7 +293,8 @@ public final class NodeClient implements Core {
   private @Nullable ShardLink route(Call call) {
     if (call.target == null) {
       int excludedSites = call.forbiddenSites | call.declinedSites;
-      return replicas.choose(call.partition, call.needsOwner(), excludedSites);
+      ShardLink best = replicas.choose(call.partition, call.needsOwner(), excludedSites);
+      return best != null && wouldUseOldKeys(call, best) ? null : best;
     }
     for (ShardLink shard : shards) {
       if (shard.isUsable() && call.declinedSites == 0 && shard.link.peer().equals(call.target)) {
@@ -301,6 +302,13 @@ public final class NodeClient implements Core {
       }
     }
     return null;
+  }
+
+  /** A node that has just started takes its late links for a split, and asks nobody. */
+  private boolean wouldUseOldKeys(Call call, ShardLink shard) {
+    return call.request instanceof Request.Authenticate
+        && shard.contact.stampNanos() < timings.relinkNanos()
+        && replicas.missesLaterKeys(call.partition, shard.link.peer().site());
   }
 
   private int partitionOf(Request request) {

@@ -17,6 +17,10 @@ final class ReplicaMap {
     boolean cutOff;
     long keysIndex;
     @Nullable ShardLink shard;
+
+    // Kept apart, since a recovering replica may announce no generation.
+    @Nullable ShardLink recovering;
+    long recoveringKeysIndex;
   }
 
   private final int homeSite;
@@ -48,6 +52,12 @@ final class ReplicaMap {
       replica.cutOff = hosting.cutOff();
       replica.keysIndex = hosting.keysIndex();
       replica.shard = from;
+    }
+    if (hosting.readiness() == Readiness.RECOVERING) {
+      replica.recovering = from;
+      replica.recoveringKeysIndex = hosting.keysIndex();
+    } else if (replica.recovering == from) {
+      replica.recovering = null;
     }
     return higher ? previous : null;
   }
@@ -93,6 +103,20 @@ final class ReplicaMap {
 
   boolean isCutOff(int partition, int site) {
     return at(partition, site).cutOff;
+  }
+
+  /** Whether a site's replica hears no other, while we hear a recovering one with later keys. */
+  boolean missesLaterKeys(int partition, int site) {
+    Replica replica = at(partition, site);
+    for (int step = 1; step < SITES && replica.cutOff; step++) {
+      Replica other = at(partition, (site + step) % SITES);
+      if (other.recovering != null
+          && other.recovering.isUsable()
+          && other.recoveringKeysIndex > replica.keysIndex) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isServingAtHome() {

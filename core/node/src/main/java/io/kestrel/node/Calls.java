@@ -20,13 +20,16 @@ final class Calls {
   private static final int AT_ONCE = 32;
 
   private record Pending(
-      Services shard, Link link, long id, long arrivedNanos, Request request, int partition)
+      Calls calls, Link link, long id, long arrivedNanos, Request request, int partition)
       implements Consumer<Answer> {
     @Override
     public void accept(Answer answer) {
       if (Refusal.NOT_HERE.matches(answer) && request instanceof Request.Authenticate air) {
-        shard.detours.sendOn(
-            air, partition, shard.agents.missedSites(link), arrivedNanos, this::reply);
+        Partition here = calls.partitions.get(partition);
+        long keysIndex = here == null ? Long.MAX_VALUE : here.log.state().keysIndex();
+        int missedSites = calls.shard.agents.missedSites(link);
+        calls.shard.detours.sendOn(
+            air, partition, keysIndex, missedSites, arrivedNanos, this::reply);
       } else {
         reply(answer);
       }
@@ -51,8 +54,7 @@ final class Calls {
   }
 
   void add(Link link, ToNode.Call call, int partition) {
-    pending.add(
-        new Pending(shard, link, call.id(), call.arrivedNanos(), call.request(), partition));
+    pending.add(new Pending(this, link, call.id(), call.arrivedNanos(), call.request(), partition));
     if (pending.size() == AT_ONCE) {
       serve();
     }

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,17 +33,20 @@ public final class Detours {
   }
 
   /**
-   * Answers NOT_HERE, unless another site serves and the agent may reach none that does.
+   * Answers NOT_HERE, unless another site serves and the agent may reach none that does. Where none
+   * serves, the same goes for sites with later keys.
    *
+   * @param keysIndex the last change of keys that this shard has applied
    * @param missedSites a bit for each site that the agent may not reach
    */
   public void sendOn(
       Request.Authenticate air,
       int partition,
+      long keysIndex,
       int missedSites,
       long arrivedNanos,
       Consumer<Answer> reply) {
-    Neighbour to = wayFor(partition, missedSites);
+    Neighbour to = wayFor(partition, keysIndex, missedSites);
     if (to == null || !to.isWritable() || open.size() == MAX_OPEN) {
       reply.accept(Refusal.NOT_HERE.answer());
     } else {
@@ -72,10 +76,14 @@ public final class Detours {
     }
   }
 
-  private @Nullable Neighbour wayFor(int partition, int missedSites) {
+  private @Nullable Neighbour wayFor(int partition, long keysIndex, int missedSites) {
+    IntPredicate isBetter =
+        neighbours.anotherSiteServes(partition)
+            ? site -> neighbours.servesAt(site, partition)
+            : site -> neighbours.keysIndexAt(site, partition) > keysIndex;
     Neighbour way = null;
     for (int site = 0; site < SITES; site++) {
-      if (site != context.site() && neighbours.servesAt(site, partition)) {
+      if (site != context.site() && isBetter.test(site)) {
         if ((missedSites & 1 << site) == 0) {
           return null;
         }

@@ -377,7 +377,7 @@ public final class Neighbours {
         && isGood(host);
   }
 
-  private long keysIndexAt(int site, int partition) {
+  long keysIndexAt(int site, int partition) {
     Neighbour host = host(site, partition);
     ToShard.Hosting hosting = host == null ? null : host.hosted[partition];
     return hosting != null && runsAt(site, partition) ? hosting.keysIndex() : 0;

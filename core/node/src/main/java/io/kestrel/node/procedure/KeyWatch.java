@@ -101,6 +101,10 @@ public final class KeyWatch {
     return betterSiteServes || mayYetGetLinks() ? Verdict.GO_ELSEWHERE : Verdict.CHECK;
   }
 
+  boolean resumedAfter(long nanos) {
+    return runningSinceNanos - nanos > 0;
+  }
+
   /** Asks about one subscriber, or returns null if no site in reach has later keys. */
   @Nullable KeyCheck check(long imsi) {
     return checks.apply(imsi);

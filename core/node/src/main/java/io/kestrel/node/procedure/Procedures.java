@@ -150,12 +150,21 @@ public final class Procedures {
       case SERVE -> authentication.serve(air, arrivedNanos, reply);
       case CHECK -> checkKeys(air, mayWait, arrivedNanos, reply);
       case GO_ELSEWHERE -> authentication.sendOn(reply);
-      case WAIT ->
-          hold(
-              context.timings.keyLeaseNanos(),
-              () -> keys.verdict(true) != KeyWatch.Verdict.WAIT,
-              () -> authenticate(air, false, arrivedNanos, reply));
+      case WAIT -> awaitKeys(air, arrivedNanos, reply);
     }
+  }
+
+  /** A pause is no time in which to ask, so the wait begins again after one. */
+  private void awaitKeys(Request.Authenticate air, long arrivedNanos, Consumer<Answer> reply) {
+    if (context.nanosSince(arrivedNanos) > context.timings.callNanos()) {
+      authentication.sendOn(reply);
+      return;
+    }
+    long heldNanos = context.nowNanos();
+    hold(
+        context.timings.keyLeaseNanos(),
+        () -> keys.verdict(true) != KeyWatch.Verdict.WAIT,
+        () -> authenticate(air, keys.resumedAfter(heldNanos), arrivedNanos, reply));
   }
 
   private void checkKeys(
@@ -176,7 +185,7 @@ public final class Procedures {
           } else if (check.result() == KeyCheck.Result.KEYS_STAND) {
             authentication.serve(air, arrivedNanos, reply);
           } else {
-            authenticate(air, mayWait, arrivedNanos, reply);
+            authenticate(air, mayWait || keys.resumedAfter(arrivedNanos), arrivedNanos, reply);
           }
         });
   }

@@ -37,6 +37,24 @@ class SimSwapTrapsTest {
         });
   }
 
+  @Test
+  void aSecondPauseDoesNotUseUpItsTimeToAsk() {
+    swap(
+        s -> {
+          s.node(C).pause();
+          stallNodeLinks(s);
+          s.stall(s.node(A), s.agent(C));
+          s.stall(s.node(B), s.agent(C));
+        },
+        s -> {
+          s.node(C).resume();
+          s.run(20);
+          s.world.after(20 * MS, s.node(C)::pause);
+          s.world.after(720 * MS, s.node(C)::resume);
+          s.world.after(800 * MS, () -> s.network.sockets().forEach(one -> one.setStalled(false)));
+        });
+  }
+
   /** Its links were closed meanwhile, and so were those of the agent inside it. */
   @ParameterizedTest
   @ValueSource(ints = {1000, 2500})
@@ -191,10 +209,60 @@ class SimSwapTrapsTest {
   }
 
   @Test
+  void itsNodeTakesTheAirToASurvivorThatItsAgentDoesNotHear() {
+    tell(
+        1,
+        SickSiteTest.IMPATIENT,
+        s -> {
+          new Card(s, 1).put(0).attach(C);
+          s.network.isolate(C);
+          s.run(7000);
+          Card card = new Card(s, 2).put(0);
+          s.node(B).kill();
+          s.run(2000);
+          s.network.heal();
+          s.run(4000);
+          s.stall(s.node(A), s.agent(C));
+          s.run(600);
+          s.succeed(s.first.fetch(Story.ALICE, C, 1));
+          assertThat(card.fetch(C, 1)).isNotEmpty().doesNotContain(Sims.FORGED);
+          card.delete();
+        });
+  }
+
+  @Test
   void norDoesItUseOldKeysBesideASurvivorThatHasRebooted() {
     besideARebootedSurvivor(
         (s, card) -> s.succeed(card.beginDeletion()),
         (s, card) -> assertThat(card.fetch(C, 1)).as("the deleted SIM's vectors").isEmpty());
+  }
+
+  @Test
+  void norWhileItsLinksComeUpLateAndItsAgentHearsThatSurvivor() {
+    besideARebootedSurvivor(
+        (s, card) -> s.succeed(card.beginDeletion()),
+        (s, card) -> {
+          restartWithNoNodeLinks(s, 1000);
+          assertThat(card.fetch(C, 1)).as("the deleted SIM's vectors").isEmpty();
+        });
+  }
+
+  @Test
+  void ifTheyNeverComeItAuthenticatesAfterThreeSeconds() {
+    besideARebootedSurvivor(
+        (s, card) -> s.succeed(card.beginDeletion()),
+        (s, _) -> {
+          restartWithNoNodeLinks(s, 3500);
+          s.seqFrom(C);
+        });
+  }
+
+  private static void restartWithNoNodeLinks(Story s, int millis) {
+    s.node(C).restart();
+    for (int milli = 0; milli < millis; milli++) {
+      stallNodeLinks(s);
+      s.run(1);
+    }
   }
 
   @Test
