@@ -15,7 +15,7 @@ DECKS = {"record": peers.WITHOUT_A_LAB, "inside": INSIDE, "separate": INSIDE + p
 
 
 def kinds_named(names: str, deck: str) -> list[Kind]:
-    known = {kind.__name__: kind for kind in DECKS[deck]}
+    known = {kind.__name__: kind for kind in DECKS[deck] + network.ON_REQUEST * (deck != "record")}
     if unknown := [name for name in names.split(",") if name and name not in known]:
         raise RuntimeError(f"no such fault here: {', '.join(unknown)}; there are {', '.join(known)}")
     return [known[name] for name in names.split(",") if name]

@@ -11,7 +11,7 @@ import socket
 import ssl
 import struct
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from urllib.parse import SplitResult, urlsplit
 
 from . import diameter as d
@@ -37,7 +37,7 @@ class Connection(asyncio.Protocol):
         self.recorder, self.host, self.site = peer.recorder, peer.host, site
         self.outward, self.inward = Line(self._write, peer.rng), Line(self._read, peer.rng)
         self.error = ""
-        self._features = d.BARRING_FEATURE * peer.enforces_bars
+        self._answer = peer.answer
         self._held: set[bytes] = set()
         self.id = next(_connection_ids)
         self.ready = False
@@ -79,7 +79,7 @@ class Connection(asyncio.Protocol):
     def _take(self, message: d.Message) -> None:
         if message.flags & d.REQUEST:
             self.ready &= message.command != d.DPR
-            self._send(d.success(self.host, message, self._features if message.command == d.IDR else b""))
+            self._send(self._answer(message))
         elif message.command == d.CER:
             self.ready = message.result() == d.SUCCESS
         elif (answer := self._waiting.get(message.hop)) and not answer.done():
@@ -123,6 +123,9 @@ class Peer:
         self.recorder, self.host, self.number, self.rng = recorder, f"{name}.{d.REALM}", number, rng
         self.enforces_bars, self._away = enforces_bars, False
         self._connections: dict[str, Connection] = {}
+
+    def answer(self, request: d.Message) -> bytes:
+        return d.success(self.host, request, d.BARRING_FEATURE * (self.enforces_bars and request.command == d.IDR))
 
     async def stay_connected(self, site: int, address: str) -> None:
         host, port = address.rsplit(":", 1)
@@ -198,6 +201,23 @@ class Peer:
         return None
 
 
+class EvasiveMme(Peer):
+    """It refuses each subscriber's first CLR, or lets another host accept it, as a relay that misroutes would."""
+
+    def __init__(self, recorder: Recorder, name: str, number: str, rng: random.Random) -> None:
+        super().__init__(recorder, name, number, rng)
+        refusals = [(self.host, result) for result in (d.SHED, d.UNSUPPORTED, d.BUSY)]
+        self._evasions = itertools.cycle([(f"other-{self.host}", d.SUCCESS), *refusals])
+        self._evaded: set[str] = set()
+
+    def answer(self, request: d.Message) -> bytes:
+        if request.command != d.CLR or request.text(d.USER_NAME) in self._evaded:
+            return super().answer(request)
+        self._evaded.add(request.text(d.USER_NAME))
+        host, result = next(self._evasions)
+        return d.answer(host, request, result)
+
+
 class Admin:
     """HTTP on the event loop: threads would delay the Diameter peers, and read back too slowly."""
 
@@ -210,13 +230,22 @@ class Admin:
     async def call(self, site: int, method: str, imsi: str, body: dict[str, object] | None = None) -> int:
         """A POST cancels. The HTTP status; 0 if there was no answer, and -1 if the connection was refused."""
         start, path = self._recorder.now(), f"/v1/subscribers/{imsi}" + "/cancel" * (method == "POST")
-        try:
-            async with asyncio.timeout(TIMEOUT_SECONDS):
-                status, text = await self._exchange(site, f"{method} {path}", json.dumps(body) if body else "")
-        except (OSError, EOFError) as error:
-            status, text = -1 if isinstance(error, ConnectionRefusedError) else 0, repr(error)
+        status, text = await self._try(site, f"{method} {path}", body)
         self._recorder.note("http", start, site, method, imsi, body, status, text)
         return status
+
+    async def put_profile(self, site: int, name: str, downlink: int) -> bool:
+        start, body = self._recorder.now(), {"downlinkBitsPerSecond": downlink, "apns": [{"name": "internet"}]}
+        status, text = await self._try(site, f"PUT /v1/profiles/{name}", body)
+        self._recorder.note("profile", start, site, name, downlink, status, text)
+        return status // 100 == 2
+
+    async def _try(self, site: int, request: str, body: Mapping[str, object] | None) -> tuple[int, str]:
+        try:
+            async with asyncio.timeout(TIMEOUT_SECONDS):
+                return await self._exchange(site, request, json.dumps(body) if body else "")
+        except (OSError, EOFError) as error:
+            return -1 if isinstance(error, ConnectionRefusedError) else 0, repr(error)
 
     async def _exchange(self, site: int, request: str, body: str) -> tuple[int, str]:
         """A refused connection has carried nothing, so the site's next agent is tried, as an MME tries its next link."""

@@ -10,8 +10,8 @@ S6A, S6C = 16777251, 16777312
 CER, DPR, ULR, CLR, AIR, IDR, PUR, NOR = 257, 282, 316, 317, 318, 319, 321, 323
 SRR, ALR, RDR = 8388647, 8388648, 8388649
 NAMES = {AIR: "AIR", ULR: "ULR", PUR: "PUR", NOR: "NOR", SRR: "SRR", RDR: "RDR"}
-REQUEST, PROXIABLE, RETRANSMITTED = 0x80, 0x40, 0x10
-SUCCESS, UNKNOWN_FATE, BUSY, SHED = 2001, 3002, 3004, 5012
+REQUEST, PROXIABLE, ERROR, RETRANSMITTED = 0x80, 0x40, 0x20, 0x10
+SUCCESS, UNSUPPORTED, UNKNOWN_FATE, BUSY, SHED = 2001, 3001, 3002, 3004, 5012
 # Experimental results are negated, since 5001 means something else as a base result.
 NO_VECTOR, USER_UNKNOWN, NOT_ALLOWED, UNKNOWN_NODE, ABSENT, SERVICE_BARRED = -4181, -5001, -5004, -5423, -5550, -5557
 
@@ -29,6 +29,7 @@ SC_ADDRESS, SRR_FLAGS = 3300, 3310
 SUPPORTED_FEATURES, FEATURE_LIST_ID, FEATURE_LIST = 628, 629, 630
 SUBSCRIPTION_DATA, SUBSCRIBER_STATUS, ALERT_REASON, PUA_FLAGS, NOR_FLAGS = 1400, 1424, 1434, 1442, 1443
 USER_IDENTIFIER, MWD_STATUS, DELIVERY_OUTCOME, MME_DELIVERY_OUTCOME, DELIVERY_CAUSE = 3102, 3312, 3316, 3317, 3321
+AMBR, DOWNLINK = 1435, 515
 FIRST_3GPP_CODE = 628
 SINGLE_ATTEMPT, MEMORY_FULL_FLAG = 4, 4
 DELIVERY_CAUSES = "full", "absent", "delivered"
@@ -54,7 +55,7 @@ def avp(code: int, value: bytes | str | int) -> bytes:
 
 
 BARRING_FEATURE = avp(SUPPORTED_FEATURES, avp(VENDOR_ID, VENDOR) + avp(FEATURE_LIST_ID, 1) + avp(FEATURE_LIST, 1))
-CENTRE_ADDRESS = "99800000"
+CENTRE_ADDRESS, OTHER_CENTRE_ADDRESS = "99800000", "99800100"
 NOTIFICATIONS = {
     "present": avp(NOR_FLAGS, 1 << 8 | 1 << 6) + avp(ALERT_REASON, 0),
     "memory": avp(NOR_FLAGS, 1 << 8 | 1 << 6) + avp(ALERT_REASON, 1),
@@ -135,10 +136,15 @@ def request(host: str, command: int, hop: int, end: int, body: bytes, copy: bool
 
 
 def success(host: str, asked: Message, more: bytes) -> bytes:
-    body = avp(RESULT_CODE, SUCCESS) + origin(host) + more
+    return answer(host, asked, SUCCESS, more)
+
+
+def answer(host: str, asked: Message, result: int, more: bytes = b"") -> bytes:
+    body = avp(RESULT_CODE, result) + origin(host) + more
     if SESSION_ID in asked.avps:
         body = avp(SESSION_ID, asked.avps[SESSION_ID]) + avp(AUTH_SESSION_STATE, 1) + body
-    return encode(asked.flags & PROXIABLE, asked.command, asked.application, asked.hop, asked.end, body)
+    flags = asked.flags & PROXIABLE | ERROR * (result // 1000 == 3)
+    return encode(flags, asked.command, asked.application, asked.hop, asked.end, body)
 
 
 def air(imsi: str, count: int, resynchronisation: bytes = b"") -> bytes:
@@ -157,12 +163,12 @@ def nor(imsi: str, notification: str) -> bytes:
     return avp(USER_NAME, imsi) + NOTIFICATIONS[notification]
 
 
-def srr(msisdn: str, single_attempt: bool = True) -> bytes:
+def srr(msisdn: str, single_attempt: bool = True, centre: str = CENTRE_ADDRESS) -> bytes:
     """A single attempt for an absent subscriber leaves nothing behind."""
     flags = avp(SRR_FLAGS, SINGLE_ATTEMPT * single_attempt)
-    return avp(MSISDN, tbcd(msisdn)) + avp(SC_ADDRESS, tbcd(CENTRE_ADDRESS)) + flags
+    return avp(MSISDN, tbcd(msisdn)) + avp(SC_ADDRESS, tbcd(centre)) + flags
 
 
-def rdr(msisdn: str, cause: str) -> bytes:
+def rdr(msisdn: str, cause: str, centre: str = CENTRE_ADDRESS) -> bytes:
     outcome = avp(DELIVERY_OUTCOME, avp(MME_DELIVERY_OUTCOME, avp(DELIVERY_CAUSE, DELIVERY_CAUSES.index(cause))))
-    return avp(USER_IDENTIFIER, avp(MSISDN, tbcd(msisdn))) + avp(SC_ADDRESS, tbcd(CENTRE_ADDRESS)) + outcome
+    return avp(USER_IDENTIFIER, avp(MSISDN, tbcd(msisdn))) + avp(SC_ADDRESS, tbcd(centre)) + outcome

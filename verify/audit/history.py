@@ -69,7 +69,7 @@ class Http(NamedTuple):
     error: str
     action: str
     shown: tuple[object, ...] | None
-    """From a GET: barred, MME, registered for SMS, purged, and whether a centre waits."""
+    """From a GET: barred, MME, registered for SMS, purged, and the centres that wait."""
 
     @property
     def ended(self) -> float:
@@ -112,6 +112,26 @@ class Bar(NamedTuple):
     time: float
     host: str
     barred: bool
+    downlink: int
+
+
+class CancelAnswer(NamedTuple):
+    """What was said to a CLR for `host`, and in whose name."""
+
+    time: float
+    host: str
+    origin: str
+    result: int
+
+
+class ProfileEdit(NamedTuple):
+    answered: float
+    sent: float
+    site: int
+    name: str
+    downlink: int
+    status: int
+    said: str
 
 
 def short(host: str) -> str:
@@ -126,7 +146,7 @@ def _http(
     action = {"GET": "show", "POST": "detach", "PATCH": "bar" if body.get("barred") else "unbar"}.get(method, "")
     shown = None
     if method == "GET" and (state := answer.get("state")):
-        flags = state["registeredForSms"], state["purged"], bool(state["waitingCentres"])
+        flags = state["registeredForSms"], state["purged"], frozenset(state["waitingCentres"])
         shown = answer["barred"], state.get("mme") or None, *flags
     error = "" if answer else text
     return Http(sent, answered, site, method, index, status, msisdn, sqn, answer.get("version"), error, action, shown)
@@ -152,13 +172,21 @@ def _barred(message: d.Message) -> bool:
     return bool(int.from_bytes(message.group(d.SUBSCRIPTION_DATA).get(d.SUBSCRIBER_STATUS, b"")))
 
 
+def _bar(time: float, host: str, message: d.Message) -> Bar:
+    rates = dict(d.members(message.group(d.SUBSCRIPTION_DATA).get(d.AMBR, b"")))
+    return Bar(time, host, _barred(message), int.from_bytes(rates.get(d.DOWNLINK, b"")))
+
+
 class History:
     def __init__(self, events: Iterable[Event]) -> None:
         self.calls: list[Call] = []
         self.http: list[Http] = []
         self.heard: defaultdict[int, list[Heard]] = defaultdict(list)
         self.bars: defaultdict[int, list[Bar]] = defaultdict(list)
-        self.alerts: defaultdict[int, list[float]] = defaultdict(list)
+        self.alerts: defaultdict[int, dict[str, float]] = defaultdict(dict)
+        """Each centre's last."""
+        self.cancel_answers: defaultdict[int, list[CancelAnswer]] = defaultdict(list)
+        self.profile_edits: list[ProfileEdit] = []
         self.repairs: dict[float, list[str] | None] = {}
         """In a lab, each has the processes that had ended by themselves."""
         self.lost: dict[tuple[str, int], float] = {}
@@ -172,6 +200,7 @@ class History:
         self.stalls: list[float] = []
         self._peers: dict[int, tuple[str, int]] = {}
         self._open: dict[tuple[int, int], Call] = {}
+        self._cancels: dict[tuple[int, int], int] = {}
         for event in events:
             self._take(event)
 
@@ -195,6 +224,8 @@ class History:
                 self.card_events.append(event)
             case ["http", time, start, site, method, imsi, body, status, text]:
                 self.http.append(_http(start, time, site, method, int(imsi[5:]), body or {}, status, text))
+            case ["profile", *fields]:
+                self.profile_edits.append(ProfileEdit(*fields))
             case ["released", time, connection, hop] if call := self._open.get((connection, hop)):
                 call.unnoticed_delay = time - call.sent if time - call.sent <= UNNOTICED_SECONDS else 0
             case ["repaired", time, *ended]:
@@ -233,18 +264,23 @@ class History:
             call.resynchronises = d.RESYNCHRONIZATION_INFO in wanted
             self.calls.append(call)
             self._open[connection, message.hop] = call
+        elif message.command == d.CLR:
+            answer = CancelAnswer(time, self._peers[connection][0], message.text(d.ORIGIN_HOST), message.result())
+            if (index := self._cancels.pop((connection, message.hop), None)) is not None:
+                self.cancel_answers[index].append(answer)
 
     def _received(self, time: float, connection: int, message: d.Message) -> None:
         host = self._peers[connection][0]
         if message.flags & d.REQUEST:
             if message.command == d.CLR:
-                self.heard[int(message.text(d.USER_NAME)[5:])].append(Heard(time, host, True))
+                index = self._cancels[connection, message.hop] = int(message.text(d.USER_NAME)[5:])
+                self.heard[index].append(Heard(time, host, True))
                 if message.text(d.DESTINATION_HOST) != host:
                     self.misaimed.append(f"{time:.3f} {host} got a CLR for {message.text(d.DESTINATION_HOST)}")
             elif message.command == d.IDR:
-                self.bars[int(message.text(d.USER_NAME)[5:])].append(Bar(time, host, _barred(message)))
+                self.bars[int(message.text(d.USER_NAME)[5:])].append(_bar(time, host, message))
             elif message.command == d.ALR:
-                self.alerts[int(_msisdn(message)[3:])].append(time)
+                self.alerts[int(_msisdn(message)[3:])][host] = time
         elif call := self._open.pop((connection, message.hop), None):
             call.answered, call.result = time, message.result()
             if (message.command, message.end) != (call.command, call.end_to_end):
@@ -261,7 +297,7 @@ class History:
             elif call.command == d.ULR and call.result == d.SUCCESS:
                 call.told = (_barred(message),)
                 self.heard[call.index].append(Heard(time, host, False))
-                self.bars[call.index].append(Bar(time, host, _barred(message)))
+                self.bars[call.index].append(_bar(time, host, message))
         elif message.command != d.CER:
             self.misaimed.append(f"{time:.3f} {host} got an answer to nothing, #{message.end:x}")
 

@@ -13,6 +13,8 @@ FORMAT = 2
 SITES = "abc"
 # For 12 s a cancel that may be on its way blocks its MME, whose ULR then waits a second for the refusal.
 BLOCK_SECONDS = 13
+# The followers' profile goes from the first rate to the second, and another is then edited for this long.
+OLD_DOWNLINK, NEW_DOWNLINK, EDIT_SECONDS = 1_000_000, 2_000_000, 15
 HUNG_UP = "the audit hung up"
 Event = list[Any]
 Outcome = Literal["works", "fails", "waives nothing", "either"]
@@ -46,8 +48,15 @@ class Plan:
             "churn": range(self.scratch, self.scratch + 8),
             "behind": range(self.scratch + 10, self.scratch + 14),
             "created": range(self.scratch + 100, self.scratch + 70_000),
-            "stories": range(self.scratch + 70_000, self.scratch + 100_000),
+            "stories": range(self.scratch + 70_000, self.scratch + 95_000),
+            "debts": range(self.scratch + 95_000, self.scratch + 98_000),
+            "followers": range(self.scratch + 98_000, self.scratch + 100_000),
         }
+
+    @property
+    def profile(self) -> str:
+        """That of the followers."""
+        return f"audit-{self.scratch}"
 
 
 @dataclass

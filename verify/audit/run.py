@@ -11,13 +11,15 @@ from dataclasses import asdict
 from pathlib import Path
 
 from . import campaign, record, sim
-from .clients import Admin, Peer
+from . import diameter as d
+from .clients import Admin, EvasiveMme, Peer
 from .faults import processes
 from .faults.scene import Scene
 from .lab import Lab
 from .traffic import Traffic
 
 MMES = 8
+CENTRES = {"smsc": d.CENTRE_ADDRESS, "smsc2": d.CENTRE_ADDRESS, "smsc3": d.OTHER_CENTRE_ADDRESS}
 
 
 def _cards_after(earlier: list[Path], key_seed: int) -> defaultdict[str, sim.Card]:
@@ -50,24 +52,25 @@ async def run(options: Namespace, lab: Lab | None) -> None:
     recorder.note("run", record.FORMAT, time.time(), asdict(plan))
     rng = random.Random(options.seed)
     mmes = [Peer(recorder, f"{options.names}-mme{n}", f"9980000{n}", rng, n % 2 == 1) for n in range(1, MMES + 1)]
-    centre = Peer(recorder, f"{options.names}-smsc", "", rng)
+    evasive = EvasiveMme(recorder, f"{options.names}-mme{MMES + 1}", f"9980000{MMES + 1}", rng)
+    centres = [Peer(recorder, f"{options.names}-{name}", address, rng) for name, address in CENTRES.items()]
     admin = Admin(recorder, options.admin, options.token, options.ca) if options.admin else None
-    traffic = Traffic(recorder, plan, mmes, centre, admin, cards, rng)
+    traffic = Traffic(recorder, plan, mmes, evasive, centres, admin, cards, rng)
     gc.freeze()  # The cards of earlier runs need not be scanned again.
     background = [asyncio.create_task(_note_stalls(recorder))] + [
         asyncio.create_task(peer.stay_connected(site, address))
-        for peer in (*mmes, centre)
+        for peer in (*mmes, evasive, *centres)
         for site, addresses in enumerate(options.site)
         for address in addresses.split(",")
     ]
     try:
         await asyncio.sleep(1)
-        if not any(centre.connections(site) for site in range(3)):
+        if not any(centres[0].connections(site) for site in range(3)):
             raise RuntimeError("no site took a connection; check the addresses and the allow list")
         dice = random.Random(options.seed)
 
         def scene_for(kind: str) -> Scene:
-            return Scene(kind, recorder, plan, mmes, dice, lab, traffic.probe)
+            return Scene(kind, recorder, plan, mmes, dice, lab, traffic.probe, traffic.attach_new)
 
         async with asyncio.TaskGroup() as group:
             group.create_task(traffic.play(options.scale))
@@ -85,7 +88,7 @@ async def run(options: Namespace, lab: Lab | None) -> None:
             await last.repair()
             await traffic.sweep()
             await last.operate(last.second, "audit", "works")
-        await asyncio.sleep(options.quiet)
+        await asyncio.gather(asyncio.sleep(options.quiet), traffic.change_a_profile())
     finally:
         for task in background:
             task.cancel()

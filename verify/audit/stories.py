@@ -18,7 +18,7 @@ MOST_UNKNOWN = 3
 class Story:
     index: int
     mmes: list[Peer]
-    centre: Peer
+    centres: list[Peer]
     admin: Admin
     rng: random.Random
     unknown: int = 0
@@ -79,10 +79,12 @@ class Story:
         await self._ask(self._usually_the_latest(), d.NOR, d.nor(self.imsi, self.rng.choice(list(d.NOTIFICATIONS))))
 
     async def _text(self) -> None:
-        await self._ask(self.centre, d.SRR, d.srr(self.msisdn, single_attempt=False))
+        centre = self.rng.choice(self.centres)
+        await self._ask(centre, d.SRR, d.srr(self.msisdn, single_attempt=False, centre=centre.number))
 
     async def _report(self) -> None:
-        await self._ask(self.centre, d.RDR, d.rdr(self.msisdn, self.rng.choice(d.DELIVERY_CAUSES)))
+        centre = self.rng.choice(self.centres)
+        await self._ask(centre, d.RDR, d.rdr(self.msisdn, self.rng.choice(d.DELIVERY_CAUSES), centre.number))
 
     async def _repeat(self) -> None:
         """A copy of a purge, notification or report that was answered long ago."""
@@ -92,5 +94,5 @@ class Story:
     async def _read(self) -> None:
         site = self.rng.randrange(3)
         await asyncio.gather(
-            self.centre.ask(site, d.SRR, d.srr(self.msisdn)), self.admin.call((site + 1) % 3, "GET", self.imsi)
+            self.centres[0].ask(site, d.SRR, d.srr(self.msisdn)), self.admin.call((site + 1) % 3, "GET", self.imsi)
         )

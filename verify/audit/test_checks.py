@@ -18,16 +18,17 @@ from .checks.judge import judge
 from .checks.linear import Operation, first_misfit
 from .checks.verdicts import PROMISES, Verdicts
 from .history import History
-from .record import FORMAT, HUNG_UP, Event, Fault, Plan
+from .record import EDIT_SECONDS, FORMAT, HUNG_UP, NEW_DOWNLINK, OLD_DOWNLINK, Event, Fault, Plan
 
 PLAN = Plan(key_seed=1, first=0, count=1000, scratch=800_000_000)
 PHONE, MOVER, LEDGER, NEW, OTHER = 5, 200, 900, PLAN.scratch, PLAN.scratch + 1
-TALE = PLAN.part("stories")[0]
-A, B, CENTRE = "a.example", "b.example", "smsc.example"
+TALE, DEBTOR, FOLLOWER = (PLAN.part(name)[0] for name in ("stories", "debts", "followers"))
+A, B, CENTRE, SECOND_CENTRE = "a.example", "b.example", "smsc.example", "smsc2.example"
 
 
-def subscription(barred: bool) -> bytes:
-    return d.avp(d.SUBSCRIPTION_DATA, d.avp(d.SUBSCRIBER_STATUS, int(barred)))
+def subscription(barred: bool, downlink: int = OLD_DOWNLINK) -> bytes:
+    rates = d.avp(d.AMBR, d.avp(d.DOWNLINK, downlink))
+    return d.avp(d.SUBSCRIPTION_DATA, d.avp(d.SUBSCRIBER_STATUS, int(barred)) + rates)
 
 
 class Story:
@@ -37,7 +38,7 @@ class Story:
         self.flaw, self.time = flaw, 0.0
         self.ids = itertools.count(1)
         self.events: list[Event] = [["run", 0, FORMAT, 0, asdict(PLAN)]]
-        self.connections = {key: n for n, key in enumerate(itertools.product((A, B, CENTRE), range(3)))}
+        self.connections = {key: n for n, key in enumerate(itertools.product((A, B, CENTRE, SECOND_CENTRE), range(3)))}
         for key, n in self.connections.items():
             self.note("open", n, *key)
         self.vectors()
@@ -47,6 +48,7 @@ class Story:
         self.commands()
         self.bars()
         self.texts()
+        self.debts()
         self.bad_paths()
         self.drain()
         self.reboot_in_split()
@@ -57,6 +59,7 @@ class Story:
             self.http("GET", NEW, 404, site=site)
             self.http("GET", OTHER, 404 if flaw == "lost subscriber" else 200, site=site)
             self.show(site)
+        self.profile()
 
     def note(self, kind: str, *fields: object) -> None:
         self.time += 0.01
@@ -207,19 +210,49 @@ class Story:
         self.call(B, 1, d.NOR, d.nor(imsi, "remove"), d.SUCCESS if self.flaw == "a stranger's NOR" else d.UNKNOWN_NODE)
         self.call(CENTRE, 0, d.RDR, d.rdr(msisdn, "absent"), d.SUCCESS)
         self.query(2, TALE, None if self.flaw == "outdated report believed" else A)
-        self.call(A, 1, d.NOR, d.nor(imsi, "present"), d.SUCCESS)
-        if self.flaw != "no alert":
-            self.tell(CENTRE, d.ALR, d.avp(d.USER_IDENTIFIER, d.avp(d.MSISDN, d.tbcd(msisdn))))
+        self.call(SECOND_CENTRE, 0, d.RDR, d.rdr(msisdn, "full"), d.SUCCESS)
+        self.call(A, 1, d.NOR, d.nor(imsi, "memory"), d.SUCCESS)
+        for centre, flaw in (CENTRE, "no alert"), (SECOND_CENTRE, "one centre of two alerted"):
+            if self.flaw != flaw:
+                self.tell(centre, d.ALR, d.avp(d.USER_IDENTIFIER, d.avp(d.MSISDN, d.tbcd(msisdn))))
         purge = self.call(A, 1, d.PUR, name, d.SUCCESS, freeze)
         self.query(2, TALE, A if self.flaw == "lost purge" else None)
         self.time += 1
         self.register(A, False)
         self.call(A, 2, d.PUR, name, d.UNKNOWN_FATE, copy_of=purge)
         self.query(2, TALE, None if self.flaw == "a purge's copy" else A)
+        self.call(A, 1, d.PUR, name, d.SUCCESS, freeze)
+        answer = self.events.pop()
+        self.time += 0.1
+        self.register(A, False)
+        self.note("received", *answer[2:])
+        self.query(2, TALE, None if self.flaw == "late purge" else A)
         self.register(A, False)
         self.admin("PATCH", {"barred": True}, 200, {"version": 4})
         if self.flaw != "no IDR":
             self.tell(A, d.IDR, name + subscription(True))
+
+    def debts(self) -> None:
+        clr = d.request(
+            "hss", d.CLR, 0, 0, d.avp(d.USER_NAME, sim.imsi_of(DEBTOR)) + d.avp(d.DESTINATION_HOST, A), False
+        )
+        answers = [(B, d.SUCCESS), (A, d.SHED), (A, d.SUCCESS)]
+        for host, result in answers[: {"another host ends a cancel": 1, "a refusal ends a cancel": 2}.get(self.flaw)]:
+            self.cancel(A, DEBTOR)
+            self.note("sent", self.connections[A, 0], d.answer(host, d.Message(clr), result).hex())
+
+    def profile(self) -> None:
+        imsi = sim.imsi_of(FOLLOWER)
+        self.note("profile", self.time, 0, PLAN.profile, OLD_DOWNLINK, 201, "")
+        self.http("PUT", FOLLOWER, 201)
+        self.call(A, 0, d.ULR, d.ulr(imsi, "1"), d.SUCCESS, subscription(False))
+        self.note("profile", self.time, 0, PLAN.profile, NEW_DOWNLINK, 503 if self.flaw == "edit refused" else 200, "")
+        self.time += EDIT_SECONDS - (self.flaw != "change told once the edits stop")
+        if self.flaw != "change never told":
+            host = B if self.flaw == "change told to another MME" else A
+            self.tell(host, d.IDR, d.avp(d.USER_NAME, imsi) + subscription(False, NEW_DOWNLINK))
+        if self.flaw == "change undone":
+            self.tell(A, d.IDR, d.avp(d.USER_NAME, imsi) + subscription(False))
 
     def bad_paths(self) -> None:
         """A's ULR is held on its way while B registers. An agent cannot notice a short delay."""
@@ -340,6 +373,15 @@ FLAWS = {
     "outdated report believed": {"stories"},
     "lost purge": {"stories"},
     "no alert": {"alerts"},
+    "one centre of two alerted": {"alerts"},
+    "late purge": {"purges"},
+    "another host ends a cancel": {"debts"},
+    "a refusal ends a cancel": {"debts"},
+    "edit refused": {"profiles"},
+    "change never told": {"profiles"},
+    "change told once the edits stop": {"profiles"},
+    "change told to another MME": {"profiles"},
+    "change undone": {"profiles"},
     "a purge's copy": {"take_back"},
     "held ULR takes back": {"take_back"},
     "bystander refused": {"spared"},

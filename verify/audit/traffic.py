@@ -4,16 +4,18 @@ import asyncio
 import itertools
 import random
 from collections import defaultdict, deque
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable, Iterator
 from typing import Any
 
 from . import diameter as d
 from . import sim
 from .clients import Admin, Connection, Peer, next_id
-from .record import Plan, Recorder
+from .record import EDIT_SECONDS, NEW_DOWNLINK, OLD_DOWNLINK, Plan, Recorder
 from .stories import Story
 
 Job = Coroutine[Any, Any, object]
+ATTACH_SECONDS = 8
+UNUSED_PROFILE = "audit-unused"
 
 
 def succeeded(answer: d.Message | None) -> bool:
@@ -26,12 +28,14 @@ class Traffic:
         recorder: Recorder,
         plan: Plan,
         mmes: list[Peer],
-        centre: Peer,
+        evasive: Peer,
+        centres: list[Peer],
         admin: Admin | None,
         cards: defaultdict[str, sim.Card],
         rng: random.Random,
     ) -> None:
-        self.recorder, self.plan, self.mmes, self.centre = recorder, plan, mmes, centre
+        self.recorder, self.plan, self.mmes, self.evasive = recorder, plan, mmes, evasive
+        self.centres, self.centre = centres, centres[0]
         self.admin, self.cards, self.rng = admin, cards, rng
         self.stopping = False
         self.registered: set[int] = set()
@@ -54,6 +58,7 @@ class Traffic:
             jobs += [self._behind(self.admin, index) for index in part("behind")]
             jobs.append(self._every(scale * 20, part("created"), self._create_once))
             jobs.append(self._every(scale * 6, part("stories"), self._story))
+            jobs.append(self._every(scale * 0.7, part("debts"), self._leave_the_evasive_mme))
         await asyncio.gather(*jobs)
 
     async def _every(self, rate: float, indexes: range, job: Callable[[int], Job]) -> None:
@@ -188,12 +193,12 @@ class Traffic:
 
         await asyncio.gather(fetch(), fetch())
 
-    async def _put(self, admin: Admin, site: int, index: int, number: int, sqn: int = 0) -> bool:
+    async def _put(self, admin: Admin, site: int, index: int, number: int, sqn: int = 0, **more: str) -> bool:
         self.provisioned.add(index)
         imsi = sim.imsi_of(index)
         k, opc = sim.keys_of(self.plan.key_seed, imsi)
         body = {"msisdn": sim.msisdn_of(number), "k": k.hex(), "opc": opc.hex(), "amf": "8000", "sqn": sqn}
-        return await admin.call(site, "PUT", imsi, body) // 100 == 2
+        return await admin.call(site, "PUT", imsi, body | more) // 100 == 2
 
     async def _create_once(self, index: int) -> None:
         assert self.admin
@@ -204,9 +209,54 @@ class Traffic:
     async def _story(self, index: int) -> None:
         assert self.admin
         if index not in self.provisioned and await self._put(self.admin, self._site(), index, index):
-            await Story(index, self.rng.sample(self.mmes, 3), self.centre, self.admin, self.rng).play(
+            await Story(index, self.rng.sample(self.mmes, 3), self.centres, self.admin, self.rng).play(
                 lambda: self.stopping
             )
+
+    async def _attach(self, mme: Peer, index: int) -> bool:
+        return succeeded(await mme.ask(self._site(), d.ULR, d.ulr(sim.imsi_of(index), mme.number)))
+
+    async def _attach_if_new(self, mme: Peer, index: int, **more: str) -> bool:
+        assert self.admin
+        is_new = index not in self.provisioned and await self._put(self.admin, self._site(), index, index, 0, **more)
+        return is_new and await self._attach(mme, index)
+
+    async def attach_new(self, mme: Peer, count: int) -> list[str]:
+        """The IMSIs of phones whose story a fault goes on with."""
+        indexes = [index for index in self.plan.part("stories") if index not in self.provisioned][-count:]
+        attached = await asyncio.gather(*(self._attach_if_new(mme, index) for index in indexes))
+        return [sim.imsi_of(index) for index in itertools.compress(indexes, attached)]
+
+    async def _leave_the_evasive_mme(self, index: int) -> None:
+        """The phone never returns, so nothing but that MME's word can end the debt of its cancel."""
+        if await self._attach_if_new(self.evasive, index):
+            await self._attach(self.rng.choice(self.mmes), index)
+
+    async def change_a_profile(self) -> None:
+        """Under attached phones, which must hear of it while another profile is edited without a break."""
+        if not (admin := self.admin):
+            return
+
+        async def put(name: str, downlink: int) -> bool:
+            for site in self.rng.sample(range(3), 3):
+                if await admin.put_profile(site, name, downlink):
+                    return True
+            await asyncio.sleep(0.3)
+            return False
+
+        async def attach(unattached: Iterator[int], until: float) -> None:
+            while self.recorder.now() < until and (index := next(unattached, None)):
+                await self._attach_if_new(self.rng.choice(self.mmes), index, profile=self.plan.profile)
+
+        await put(UNUSED_PROFILE, OLD_DOWNLINK)  # Its first put is no edit.
+        if not await put(self.plan.profile, OLD_DOWNLINK):
+            return
+        followers, until = iter(self.plan.part("followers")), self.recorder.now() + ATTACH_SECONDS
+        await asyncio.gather(*(attach(followers, until) for _ in range(200)))
+        if await put(self.plan.profile, NEW_DOWNLINK):
+            rates, until = itertools.count(NEW_DOWNLINK), self.recorder.now() + EDIT_SECONDS
+            while self.recorder.now() < until:
+                await put(UNUSED_PROFILE, next(rates))
 
     async def _churn(self, admin: Admin, index: int) -> None:
         """Eight subscribers compete for six numbers, and are deleted and created again."""

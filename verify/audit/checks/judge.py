@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from ..history import History
-from . import commands, failures, provisioning, registration, service, stories
+from . import commands, failures, notices, provisioning, registration, service, stories
 from .vectors import Vectors
 from .verdicts import Verdicts
 
@@ -16,6 +16,7 @@ def judge(runs: Iterable[tuple[str, History]]) -> Verdicts:
         registration.check(history, verdicts)
         provisioning.check(history, verdicts)
         stories.check(history, verdicts)
+        notices.check(history, verdicts)
         service.check(history, verdicts)
         failures.check(history, verdicts)
         commands.check(history, verdicts)

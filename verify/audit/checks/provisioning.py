@@ -51,7 +51,7 @@ def check(history: History, verdicts: Verdicts) -> None:
             wrong = first_misfit(operations + unknown) if unknown else None
             verdicts.hold("known", wrong is None, f"subscriber {index}", wrong)
         if any(op.writes and op.end < math.inf for op in operations):
-            for sweep in history.sweeps:
+            for sweep in (time for time in history.sweeps if calls[0].sent < time):
                 sites = {c.site for c in calls if c.sent >= sweep and c.status in (200, 404)}
                 verdicts.hold("durable", len(sites) >= 2 and not (misfit and misfit.start >= sweep), *calls[-8:])
         seen = [c for c in calls if c.status // 100 == 2 or c.status == 404]

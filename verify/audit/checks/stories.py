@@ -8,8 +8,11 @@ from collections.abc import Iterator
 from .. import diameter as d
 from ..history import Call, History, Http, short
 from .registration import STRAGGLER_SECONDS
-from .subscriber import UNDOING, State, Step, by_itself, outcomes, owes_alert
+from .subscriber import UNDOING, State, Step, by_itself, outcomes, owed_alerts
 from .verdicts import Verdicts
+
+# A PUR undoes no registration made since it arrived. This is for its way to the agent.
+PUR_SECONDS = 0.08
 
 
 def check(history: History, verdicts: Verdicts) -> None:
@@ -24,14 +27,14 @@ def check(history: History, verdicts: Verdicts) -> None:
         alerts = history.alerts[index]
         evidence = f"subscriber {index}", *map(_describe, steps)
         verdicts.checked["stories"] += len(steps)
-        if not _fits(steps, math.inf, math.inf):
-            misfit = next(s for n, s in enumerate(steps) if not _fits(_ended_by(steps, s.end), math.inf, math.inf))
+        if not _fits(steps):
+            misfit = next(s for n, s in enumerate(steps) if not _fits(_ended_by(steps, s.end)))
             verdicts.hold("stories", False, f"no order has {_describe(misfit)}", *evidence)
-        elif not _fits(steps, STRAGGLER_SECONDS, math.inf):
+        elif not _fits(steps, STRAGGLER_SECONDS):
             verdicts.hold("take_back", False, *evidence)
         elif history.sweeps and calls and calls[-1].sent >= history.sweeps[-1]:
-            kept = _fits(steps, STRAGGLER_SECONDS, max(alerts, default=-math.inf))
-            verdicts.hold("alerts", kept, *evidence, f"ALRs at {alerts}")
+            _check_purges(history, verdicts, steps, evidence)
+            verdicts.hold("alerts", _fits(steps, STRAGGLER_SECONDS, alerts), *evidence, f"last ALRs: {alerts}")
             if shown := [c.shown for c in calls if c.shown and c.sent >= history.sweeps[-1]]:
                 _check_beliefs(history, verdicts, index, steps, shown[-1], evidence)
 
@@ -65,8 +68,8 @@ def _http_steps(calls: list[Http]) -> Iterator[Step]:
             yield Step(call.sent, math.inf, call.action, "", None, call.sent, call.sent)
 
 
-def _fits(steps: list[Step], allowance: float, last_alert: float) -> bool:
-    """Whether some order explains every answer, and has the waiting centre alerted no later than `last_alert`."""
+def _fits(steps: list[Step], allowance: float = math.inf, alerts: dict[str, float] | None = None) -> bool:
+    """Whether some order explains every answer, and has no alert fall due after its centre's last one."""
 
     @functools.cache
     def search(left: frozenset[int], state: State) -> bool:
@@ -78,13 +81,31 @@ def _fits(steps: list[Step], allowance: float, last_alert: float) -> bool:
             for told, after in outcomes(state, step):
                 late = step.action in UNDOING and state.registered > step.latest + allowance and after != state
                 same_mme = step.action == "register" and step.host == state.mme
-                unalerted = step.start > last_alert and owes_alert(state, after)
+                unalerted = alerts is not None and any(
+                    step.start > alerts.get(centre, -math.inf) for centre in owed_alerts(state, after)
+                )
                 wrong = step.told not in (None, told) or late and not same_mme or unalerted
                 if not wrong and search(left - {n}, after):
                     return True
         return any(search(left, after) for after in by_itself(state))
 
     return search(frozenset(range(len(steps))), State())
+
+
+def _check_purges(history: History, verdicts: Verdicts, steps: list[Step], evidence: tuple[str, ...]) -> None:
+    """A PUR's first transmission has a shorter allowance than a straggler, unless a bad path may have held it."""
+    updates = [s.first_sent for s in steps if s.action == "register"]
+    overtaken = [
+        s
+        for s in steps
+        if s.action == "purge"
+        and not s.copy
+        and any(s.latest + PUR_SECONDS < sent < s.end for sent in updates)
+        and not any(s.host in f.peers and f.start < s.end and s.start < f.until for f in history.faults)
+    ]
+    if overtaken:
+        steps = [s._replace(latest=s.latest + PUR_SECONDS - STRAGGLER_SECONDS) if s in overtaken else s for s in steps]
+        verdicts.hold("purges", _fits(steps, STRAGGLER_SECONDS), *evidence)
 
 
 def _check_beliefs(

@@ -18,7 +18,7 @@ class State(NamedTuple):
     barred: bool = False
     absent: bool = False
     full: bool = False
-    waiting: bool = False
+    waiting: frozenset[str] = frozenset()
     registered: float = -math.inf
     """When the ULR that it rests on was sent."""
     news: int = 0
@@ -33,7 +33,7 @@ class State(NamedTuple):
         return self._replace(news=max(news, self.news), heard=max(time, self.heard))
 
     def alerting(self) -> "State":
-        return self._replace(absent=False, waiting=self.waiting and self.full)
+        return self._replace(absent=False, waiting=self.waiting if self.full else frozenset())
 
 
 class Step(NamedTuple):
@@ -59,14 +59,15 @@ def by_itself(state: State) -> Iterator[State]:
         yield state.unregistered()
 
 
-def owes_alert(before: State, after: State) -> bool:
-    """The centre leaves the list, or joins it by a report that is doubted."""
-    return before.waiting != after.waiting and not (after.waiting and (after.absent or after.full))
+def owed_alerts(before: State, after: State) -> frozenset[str]:
+    """The centres that leave the list, or join it by a report that is doubted."""
+    return before.waiting - after.waiting if after.absent or after.full else before.waiting ^ after.waiting
 
 
 def outcomes(state: State, step: Step) -> Iterator[tuple[tuple[object, ...], State]]:
     """Each answer that is right in this state, with the state that follows."""
     serves, done = step.host == state.mme, (d.SUCCESS,)
+    waiting = state.waiting | {step.host}
     match step.action:
         case "register" if state.barred and not step.enforces:
             yield (d.NOT_ALLOWED,), state
@@ -93,10 +94,10 @@ def outcomes(state: State, step: Step) -> Iterator[tuple[tuple[object, ...], Sta
             full = step.action == "full"
             doubted = state.sms and not state.purged and state.news >= (HAS_MEMORY if full else RETURNED)
             if doubted:
-                yield done, state._replace(waiting=True)
+                yield done, state._replace(waiting=waiting)
             if not doubted or step.end > state.heard + NEWS_SECONDS:
                 news = min(state.news, RETURNED) if full else 0
-                yield done, state._replace(full=state.full or full, absent=not full, waiting=True, news=news)
+                yield done, state._replace(full=state.full or full, absent=not full, waiting=waiting, news=news)
         case "delivered":
             yield done, state._replace(full=False).alerting()
         case "query" | "text" if state.barred:
@@ -106,7 +107,7 @@ def outcomes(state: State, step: Step) -> Iterator[tuple[tuple[object, ...], Sta
         case "query":
             yield (d.ABSENT, None, state.full), state
         case "text":
-            yield (d.ABSENT, None, state.full), state._replace(absent=True, waiting=True)
+            yield (d.ABSENT, None, state.full), state._replace(absent=True, waiting=waiting)
         case "bar" | "unbar":
             yield (), state._replace(barred=step.action == "bar")
         case "detach":

@@ -6,11 +6,15 @@ import time
 from collections.abc import Iterator
 from itertools import permutations
 
+from .. import diameter as d
+from ..clients import Peer
 from ..links import Forecast
 from ..paths import Weather
 from ..record import SITES
 from .scene import Kind, Scene
 
+# By then a site owns its partitions again.
+HOMECOMING_SECONDS = 10
 LOSSY = Forecast(Weather(loss=0.01, jitter=0.01), tuple(map("".join, permutations(SITES, 2))))
 
 
@@ -80,6 +84,34 @@ async def stalled_links(s: Scene) -> None:
         await asyncio.sleep(2)
 
 
+async def brief_stalls(s: Scene) -> None:
+    """Just long enough to depose a site's owners, whose last entries are then lost. PURs wait behind those."""
+    site, elsewhere = SITES.index(s.site), SITES.index(s.second)
+    links = s.site + s.second, s.second + s.site, s.site + s.third, s.third + s.site
+    mme, other = s.rng.sample(s.mmes, 2)
+
+    async def register(peer: Peer, imsi: str, through: int) -> None:
+        await peer.ask(through, d.ULR, d.ulr(imsi, peer.number))
+
+    async def purge_and_return(imsi: str) -> None:
+        await asyncio.sleep(0.06)
+        purge = asyncio.create_task(mme.ask(site, d.PUR, d.avp(d.USER_NAME, imsi)))
+        await asyncio.sleep(0.1)
+        await asyncio.gather(purge, register(mme, imsi, elsewhere))
+
+    for seconds in 0.27, 0.33, 0.39:
+        returning = await s.attach_new(mme, 60)
+        others = [imsi for _ in range(4) for imsi in await s.attach_new(other, 60)]
+        await asyncio.sleep(1)
+        with s.marked(split=True, impaired=s.site):
+            with _weather(s, Forecast(Weather(stalled_until=time.monotonic() + seconds), links)):
+                await asyncio.gather(
+                    *(register(other, imsi, site) for imsi in others), *map(purge_and_return, returning)
+                )
+            await asyncio.sleep(HOMECOMING_SECONDS)
+
+
 KINDS: list[Kind] = [isolate, split_all, restart_in_split, moving_split, cut_and_kill, loss_and_kill, stalled_links]
 KINDS += [reboot_in_split]
+ON_REQUEST: list[Kind] = [brief_stalls]
 HARMLESS: list[Kind] = [cut, lossy_links]

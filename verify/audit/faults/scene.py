@@ -21,6 +21,7 @@ class Scene:
     rng: random.Random
     lab_or_none: Lab | None
     probe: Callable[[], Awaitable[None]]
+    attach_new: Callable[[Peer, int], Awaitable[list[str]]]
 
     def __post_init__(self) -> None:
         self.site, self.second, self.third = self.rng.sample(SITES, 3)
