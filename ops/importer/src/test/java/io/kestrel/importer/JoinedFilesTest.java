@@ -80,6 +80,18 @@ class JoinedFilesTest extends Reading {
         "Total: 2op,ki,imsi",
         "IMSI,Ki (hex),OP (hex)",
         "IMSI,KI_VALUE,OP_VALUE",
+        "$IMSI,$K,$OPC,xIMSI,Ki (hex),OP (hex)",
+        "$IMSI,$K,00IMSI,Ki (hex),OP (hex)",
+        "$IMSI,$K,$OPC,x# IMSI;Secret;Operator",
+        "# IMSI,Ki (hex),OP (hex)",
+        "IMSI (dec),Ki (hex),OP (hex)",
+        "IMSI_VALUE,KI_VALUE,OP_VALUE",
+        "# IMSI;KI;OP",
+        "# IMSI/KI/OP",
+        "# IMSI | KI | OP",
+        "# IMSI\tKI\tOP",
+        "# IMSI KI OP",
+        "# IMSI Ki (hex) OP (hex)",
         "$IMSI,$K,$OPC,\"two\nlines\"\"imsi\",\"ki\",\"op\""
       })
   void theLineAndTheRemedyAreNamed(String seam) {
@@ -132,6 +144,31 @@ class JoinedFilesTest extends Reading {
       assertThat(read(Format.CSV, file.replace(",", separator)))
           .hasExactlyElementsOfTypes(Row.Good.class, Row.Good.class);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# IMSI;Ki;OPc",
+        "# IMSI/Ki/OPc of shop 2",
+        "# IMSI (dec), Ki (hex), OPc (hex)",
+        "# IMSI and Ki",
+        "# IMSI range 2",
+        "# IMSI range 2, shop 3, London",
+        "# shop 2, London, sorted by IMSI",
+        "# sorted by IMSI/ICCID",
+        "# see https://example.org/imsi/batch"
+      })
+  void aRemarkThatCannotHeadTheNextCardCostsNone(String remark) throws IOException {
+    String cards = ("\n" + remark + "\n$IMSI,$K,$OPC").repeat(2);
+    assertThat(read(Format.CSV, "imsi,ki,opc" + cards))
+        .hasExactlyElementsOfTypes(Row.Good.class, Row.Good.class);
+  }
+
+  @Test
+  void unknownNamesBetweenTabsStopAVendorFile() {
+    String file = "var_Out: IMSI/KI/OPC\n$IMSI $K $OPC\nIMSI\tKi (hex)\tOP (hex)\n$IMSI\t$K\t$OP";
+    assertThatThrownBy(() -> read(Format.VENDOR, file)).hasMessageContaining("line 3 ");
   }
 
   @Test

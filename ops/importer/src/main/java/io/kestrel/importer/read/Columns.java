@@ -184,6 +184,10 @@ final class Columns {
         .orElse("");
   }
 
+  static int countNames(List<String> cells) {
+    return namedBy(cells).size();
+  }
+
   private static Set<Column> namedBy(List<String> cells) {
     return cells.stream().flatMap(cell -> columnOf(plain(cell)).stream()).collect(toSet());
   }

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Guards the rows below one header against the header of a file that was joined on, which may be
@@ -19,6 +20,10 @@ import java.util.regex.Pattern;
 final class Seams {
   private static final Pattern IMSI = Pattern.compile("(?i)imsi");
   private static final Pattern VAR_OUT = Pattern.compile("(?i)var[^a-z]?out[^a-z:=]*+[:=](.*)");
+
+  private static final Pattern ENDS_IN_IMSI = Pattern.compile("(?i)imsi(_\\w{1,20})?\\W*+$");
+  private static final Pattern UNIT = Pattern.compile("[(\\[][\\w -]{1,20}[)\\]]");
+  private static final String ANY_SEPARATOR = ",;\t|/ ";
 
   /** Words such as puk and shop end in the name of a key. */
   private static final Pattern PLAIN_WORD = Pattern.compile("(?i)[a-z]*(k|ki|op)(?<!eki|eop)");
@@ -56,6 +61,55 @@ final class Seams {
     }
     cardsUnder(line.text(), parts, sound)
         .ifPresent(cards -> doubts.add(new Doubt(line.number(), cards)));
+    for (int i = 0; i < ANY_SEPARATOR.length(); i++) {
+      doubtByShape(line, ANY_SEPARATOR.charAt(i), sound ? parts.size() : Integer.MAX_VALUE);
+    }
+  }
+
+  /**
+   * Whatever its other names and its separator, a header has the IMSI's name above a card's IMSI,
+   * and a cell above each other cell.
+   *
+   * @param tooWide the cells of a card that shows the line to be a card with remarks
+   */
+  private void doubtByShape(Text.Line line, char separator, int tooWide) {
+    if (line.text().indexOf(separator) < 0) {
+      return;
+    }
+    String bare = UNIT.matcher(line.text()).replaceAll("");
+    List<String> names = split(bare, separator);
+    int imsi = Columns.indexOfImsi(header.cells());
+    int at =
+        IntStream.range(Math.max(0, imsi), names.size())
+            .filter(i -> ENDS_IN_IMSI.matcher(names.get(i)).find())
+            .findFirst()
+            .orElse(-1);
+    if (at < 0
+        || (!KeySigns.isSign(line.text()) && restatesHeader(bare))
+        || repeats(split(line.text(), separator))) {
+      return;
+    }
+    int width = imsi + names.size() - at;
+    // Any sentence has blanks, so there the words must be names, and no more than the cells.
+    boolean blanks = separator == Text.BLANKS;
+    if (blanks && Columns.countNames(names) < Math.min(3, width)) {
+      return;
+    }
+    doubts.add(
+        new Doubt(
+            line.number(),
+            card -> {
+              int cells = split(card, header.separator()).size();
+              return cells > 1 && cells < tooWide && (blanks ? cells == width : cells <= width);
+            }));
+  }
+
+  /** Whether the header's names follow each other anywhere in the line. */
+  private boolean restatesHeader(String line) {
+    List<String> words = List.of(line.split("[" + ANY_SEPARATOR + "]+", -1));
+    int width = header.cells().size();
+    return IntStream.rangeClosed(width, words.size())
+        .anyMatch(end -> repeats(words.subList(end - width, end)));
   }
 
   /** Takes a refused line of a format whose cells have a fixed order, whatever a header says. */
@@ -114,9 +168,12 @@ final class Seams {
   }
 
   private boolean namesOtherColumns(List<String> cells) {
+    return !repeats(cells) && Columns.lastHeader(cells) >= 0;
+  }
+
+  private boolean repeats(List<String> cells) {
     // A further batch may be encrypted otherwise, though its columns are the same.
-    boolean repeats = Columns.endsIn(cells, header.cells()) && !(decrypting && cardsBegan);
-    return !repeats && Columns.lastHeader(cells) >= 0;
+    return Columns.endsIn(cells, header.cells()) && !(decrypting && cardsBegan);
   }
 
   private static List<String> split(String line, char separator) {
