@@ -1,5 +1,6 @@
 package io.kestrel.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.backup.RestoreRule.Restore;
@@ -28,6 +29,9 @@ import java.util.List;
 public final class Ledger {
   private static final String HEADING =
       "# Kestrel HSS restores, format 1: time, backup, SEQ jump. Keep it with the backups.";
+
+  /** Ends a line that may be torn, so that the next line's break does not make it look whole. */
+  private static final String TORN = " (cut short?)";
 
   private final Path file;
 
@@ -63,10 +67,11 @@ public final class Ledger {
 
   /** Puts the restore on disk. Nothing may be restored before this returns. */
   public void append(Restore restore, String masterKeyId) throws IOException {
-    String heading = Files.exists(file) && Files.size(file) > 0 ? "" : HEADING + "\n";
+    String text = text();
+    String lead = text.isBlank() ? HEADING + "\n" : missingEnd(text);
     Files.writeString(
         file,
-        heading
+        lead
             + String.join(
                 " ",
                 "" + restore.time(),
@@ -85,30 +90,82 @@ public final class Ledger {
   }
 
   public List<Restore> lines() throws IOException {
-    if (Files.notExists(file)) {
-      return List.of();
-    }
-    List<String> texts = Files.readAllLines(file);
-    if (!texts.isEmpty() && !texts.getFirst().equals(HEADING)) {
+    String text = text();
+    if (!text.isBlank() && !rows(text).getFirst().equals(HEADING)) {
       throw new IOException(file + " is not a ledger of restores that this release can read");
     }
+    List<String> texts = (text + missingEnd(text)).lines().map(String::strip).toList();
     List<Restore> lines = new ArrayList<>();
-    for (int i = 1; i < texts.size(); i++) {
-      String[] words = texts.get(i).split(" ", -1);
-      try {
-        Surcharge surcharge =
-            words.length > 4
-                ? new Surcharge(Long.parseLong(words[4]), Long.parseLong(words[5]))
-                : Surcharge.NONE;
-        String cluster = words.length > 3 ? words[3] : "";
-        lines.add(
-            new Restore(
-                Instant.parse(words[0]), words[1], Long.parseLong(words[2]), surcharge, cluster));
-      } catch (DateTimeParseException | NumberFormatException | ArrayIndexOutOfBoundsException e) {
+    for (int i = 0; i < texts.size(); i++) {
+      String line = texts.get(i);
+      String place = file + ":" + (i + 1) + ": ";
+      if (line.endsWith(TORN)) {
         throw new IOException(
-            file + ":" + (i + 1) + ": expected a time, a backup's id and a jump", e);
+            place
+                + "this line had no line break, so it may be cut short, and a restore could jump too little: see docs/backup.md");
+      }
+      try {
+        if (!line.isEmpty() && !line.equals(HEADING)) {
+          lines.add(parse(words(line)));
+        }
+      } catch (DateTimeParseException | NumberFormatException | IndexOutOfBoundsException e) {
+        throw new IOException(place + "expected a time, a backup's id and a jump", e);
       }
     }
     return lines;
+  }
+
+  private static Restore parse(List<String> words) {
+    Surcharge surcharge =
+        words.size() > 4
+            ? new Surcharge(Long.parseLong(words.get(4)), Long.parseLong(words.get(5)))
+            : Surcharge.NONE;
+    String cluster = words.size() > 3 ? words.get(3) : "";
+    return new Restore(
+        Instant.parse(words.get(0)),
+        words.get(1),
+        Long.parseLong(words.get(2)),
+        surcharge,
+        cluster);
+  }
+
+  private String text() throws IOException {
+    return Files.notExists(file)
+        ? ""
+        : new String(Files.readAllBytes(file), UTF_8).replace("\ufeff", "");
+  }
+
+  /** What a last line with no break needs before another can follow it. */
+  private static String missingEnd(String text) {
+    if (text.substring(Math.max(text.lastIndexOf('\n'), text.lastIndexOf('\r')) + 1).isBlank()) {
+      return "";
+    }
+    List<String> rows = rows(text);
+    return rows.getLast().equals(HEADING) || endsWhole(rows) ? "\n" : TORN + "\n";
+  }
+
+  /** A number that is cut short still parses, so the last one must be known from elsewhere. */
+  private static boolean endsWhole(List<String> rows) {
+    List<String> last = words(rows.getLast());
+    List<List<String>> above = rows.stream().limit(rows.size() - 1L).map(Ledger::words).toList();
+    if (last.size() == 4) {
+      // A backup's own line, to which earlier releases gave no surcharge.
+      return last.get(2).equals("0")
+          && last.get(3).length() == 8
+          && above.stream().noneMatch(row -> row.contains(last.get(1)));
+    }
+    // The total is the surcharge until one is ended, and a restore's end repeats its beginning.
+    return last.size() == 6
+        && (last.get(5).equals(last.get(4))
+            || above.stream()
+                .anyMatch(row -> row.size() == 6 && row.subList(3, 6).equals(last.subList(3, 6))));
+  }
+
+  private static List<String> rows(String text) {
+    return text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
+  }
+
+  private static List<String> words(String line) {
+    return List.of(line.split("\\s+", -1));
   }
 }

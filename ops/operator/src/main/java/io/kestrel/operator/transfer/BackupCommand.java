@@ -41,5 +41,13 @@ public final class BackupCommand extends ApiCommand {
           "Wrote %s, %,d bytes, in %.1f s. Keep %s with it."
               .formatted(file, bytes, (System.nanoTime() - began) / 1e9, ledger.fileFor(file)));
     }
+    try {
+      new Ledger(ledger.fileFor(file)).lines();
+    } catch (IOException e) {
+      warn(
+          "The backup is sound, but no restore will run until its ledger is mended. "
+              + e.getMessage());
+      fail();
+    }
   }
 }
