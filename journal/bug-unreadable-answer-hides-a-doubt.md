@@ -8,6 +8,9 @@
 
 **Fix.** Every unreadable answer to anything but a GET says that the change may have been made.
 
+An independent tester of that fix put a gateway in front whose 504 had JSON of its own. Any object read as an error with no text, so the command printed only an exception's name.
+Now `null`, and an error without `error`, are unreadable. Every 5xx but 503 gets the doubt too. A gateway's 503 with an `error` field cannot be told from an agent's, and is shown as it is.
+
 **Cost.** None.
 
-**Test.** `AdminClientTest.aChangeThatGetsNoAnswerIsNotCalledAFailure`. Its case with a status failed without the fix.
+**Test.** `AdminClientTest.aChangeThatGetsNoAnswerIsNotCalledAFailure`. Its case with a status failed without the fix, as did all six of `aGatewaysJsonLeavesAChangeInDoubt`.

@@ -245,7 +245,13 @@ public final class AdminClient implements AutoCloseable {
   private InputStream bodyOf(Exchange exchange, String method, Duration timeout) {
     int status = statusOf(exchange, method, timeout);
     if (status / 100 != 2) {
-      throw new ApiException(status, read(method, exchange, ApiException.Body.class).error());
+      String error = read(method, exchange, ApiException.Body.class).error();
+      if (error == null) {
+        throw unreadable(method);
+      }
+      // Only an agent's 503 says for itself what became of the change. Others may be a gateway's.
+      boolean inDoubt = status / 100 == 5 && status != ApiException.UNAVAILABLE;
+      throw new ApiException(status, inDoubt ? error + doubtOf(method) : error);
     }
     return exchange;
   }
@@ -253,17 +259,25 @@ public final class AdminClient implements AutoCloseable {
   private <T> T read(String method, InputStream body, Class<T> type) {
     try (body) {
       // A newer server may send more fields.
-      return Json.MAPPER
-          .readerFor(type)
-          .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .readValue(body);
+      T answer =
+          Json.MAPPER
+              .readerFor(type)
+              .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+              .readValue(body);
+      if (answer == null) {
+        throw unreadable(method);
+      }
+      return answer;
     } catch (JsonProcessingException e) {
-      throw new ApiException(
-          ApiException.UNAVAILABLE,
-          base + " does not answer as an admin API does" + doubtOf(method));
+      throw unreadable(method);
     } catch (IOException e) {
       throw unanswered(method, e);
     }
+  }
+
+  private ApiException unreadable(String method) {
+    return new ApiException(
+        ApiException.UNAVAILABLE, base + " does not answer as an admin API does" + doubtOf(method));
   }
 
   /** The request may have arrived. */

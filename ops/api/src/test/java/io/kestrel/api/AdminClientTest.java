@@ -1,6 +1,7 @@
 package io.kestrel.api;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.RestoreSystemProperties;
 
@@ -171,6 +173,39 @@ class AdminClientTest {
       assertThat(requests).hasValue(1);
     } finally {
       agent.stop(0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "504|{\"message\":\"The upstream server is timing out\"}",
+        "503|{}",
+        "504|null",
+        "200|null",
+        "502|{\"error\":\"Bad Gateway\"}",
+        "504|{\"error\":\"Gateway Timeout\"}"
+      })
+  void aGatewaysJsonLeavesAChangeInDoubt(int status, String body) throws IOException {
+    var gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    gateway.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(status, body.length());
+          exchange.getResponseBody().write(body.getBytes(UTF_8));
+          exchange.close();
+        });
+    gateway.start();
+    try (var api =
+        new AdminClient(URI.create("http://127.0.0.1:" + gateway.getAddress().getPort()), "t")) {
+      assertThatThrownBy(() -> api.call("PATCH", "/v1/subscribers/1", null, Written.class))
+          .hasMessageContaining("may or may not");
+      assertThatThrownBy(api::status)
+          .isInstanceOf(ApiException.class)
+          .hasMessageNotContaining("may or may not");
+    } finally {
+      gateway.stop(0);
     }
   }
 
