@@ -15,6 +15,7 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write whose agent has died may still be on its way, and each later write must void it. */
 class LateWritesTest {
@@ -46,6 +47,22 @@ class LateWritesTest {
     assertThat(call(new Provision.Put(ALICE, 0))).isEqualTo(new Answer.Stored(400_001, true));
     assertThat(call(new Provision.Delete(IMSI, 1))).isEqualTo(Refusal.CONFLICT.answer());
     assertThat(machine.state().records.profileCopies().inUse()).containsExactly("default");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-etag-recurs-after-a-restore.md",
+      withExceptions = AssertionError.class)
+  void norOneFromALostClusterWithTwoWaivers() {
+    Surcharge waivers = Surcharge.NONE.plus(1 << 24).plus(1 << 24);
+    Surcharge restore = Surcharge.NONE.plus((1 << 25) + 2_000_000);
+    assertThat(firstWriteAfter(restore)).isNotEqualTo(firstWriteAfter(waivers));
+  }
+
+  private static Answer firstWriteAfter(Surcharge surcharge) {
+    var cluster = new LateWritesTest();
+    cluster.call(new Maintenance.RaiseSurcharge(0, surcharge, false));
+    return cluster.call(new Provision.Put(ALICE, 0));
   }
 
   @Test
