@@ -8,8 +8,8 @@
 
 **Cause.** After a pause, an AIR [waits one lease](bug-old-keys-after-a-pause.md) for the others' word, and is then served as at a lone site. The second pause used that lease up.
 
-**Fix.** The wait begins again if the node was paused during it. An AIR whose time has run out is declined.
+**Fix.** The wait begins again if the node was paused during it. An AIR whose time has run out is declined. The tester's script then got old keys for none of 48.
 
 **Cost.** A lone node that keeps stalling for over 0.2 s, with no 0.64 s between the stalls, refuses AIRs. It cannot tell that from a node that has yet to hear the others.
 
-**Test.** `SimSwapTrapsTest.aSecondPauseDoesNotUseUpItsTimeToAsk` failed before.
+**Test.** `SimSwapTrapsTest.aSecondPauseDoesNotUseUpItsTimeToAsk` failed before. `aLoneSiteThatStallsTwiceAuthenticates` bounds the cost, and `aLoneSiteThatKeepsStallingAuthenticates` is expected to fail.

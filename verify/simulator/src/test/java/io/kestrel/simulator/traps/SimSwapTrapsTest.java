@@ -112,6 +112,37 @@ class SimSwapTrapsTest {
     });
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-old-keys-after-two-pauses.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the AIR].*but was: REFUSED")
+  void aLoneSiteThatKeepsStallingAuthenticates() {
+    tell(s -> assertThat(fetchAloneAmidStalls(s, 5)).as("the AIR").isEqualTo(Outcome.SUCCESS));
+  }
+
+  @Test
+  void aLoneSiteThatStallsTwiceAuthenticates() {
+    tell(s -> assertThat(fetchAloneAmidStalls(s, 1)).isEqualTo(Outcome.SUCCESS));
+  }
+
+  /** The AIR follows a first stall. */
+  private static Outcome fetchAloneAmidStalls(Story s, int laterStalls) {
+    s.network.isolate(C);
+    s.run(2000);
+    s.node(C).pause();
+    s.run(250);
+    s.node(C).resume();
+    Reply air = s.first.fetch(Story.ALICE, C, 1);
+    for (int stall = 0; stall < laterStalls; stall++) {
+      s.run(200);
+      s.node(C).pause();
+      s.run(250);
+      s.node(C).resume();
+    }
+    return s.await(air).outcome();
+  }
+
   private static void pauseAloneAndRun(Story s, int millis) {
     s.network.isolate(C);
     s.node(C).pause();
