@@ -76,14 +76,15 @@ class AdminClientTest {
     try (var agent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         var api =
             new AdminClient(URI.create("http://127.0.0.1:" + agent.getLocalPort()), "token")) {
-      for (int i = 1; i <= 300; i++) {
+      for (int i = 1; i <= 900; i++) {
         var load = new FutureTask<>(() -> api.bulk(Stream.generate(() -> row).iterator()));
         Thread.startVirtualThread(load);
         try (Socket caller = agent.accept()) {
           caller.setTcpNoDelay(true);
           headOf(caller);
           send(caller, "HTTP/1.1 100 Continue\r\n\r\n");
-          caller.getInputStream().skipNBytes(1000L * i);
+          // The later answers all come within the first chunk.
+          caller.getInputStream().skipNBytes(1000L * (i <= 300 ? i : 1 + i % 60));
           send(caller, "HTTP/1.1 503 Busy\r\nContent-Length: 19\r\n\r\n{\"error\":\"stopped\"}");
         }
         assertThatThrownBy(load::get).hasRootCauseMessage("stopped");

@@ -46,8 +46,12 @@ public final class Chunks implements AsyncEntityProducer {
 
   @Override
   public void produce(DataStreamChannel out) throws IOException {
-    channel = out;
-    asked.countDown();
+    if (channel == null) {
+      // This call is part of reading the 100, where LastRead would not see a write fail.
+      channel = out;
+      asked.countDown();
+      return;
+    }
     ByteBuffer chunk = unsent.peek();
     if (chunk == null) {
       return;
