@@ -13,6 +13,7 @@ Any other is refused. A backup that follows it marks it `(cut short?)`, keeps it
 **An option that lost.** Just adding the missing break would have made a torn line look whole for good.
 
 **Cost.** A whole last line with no break is refused if nothing vouches for it: a restore by an earlier release, or an unfinished one after a surcharge was ended. Adding the break mends it.
-A torn line to which an editor has added a break cannot be told from a whole one.
 
-**Test.** `LedgerTest`, which cuts the last line at every byte. Three of its four tests failed without the fix.
+**What is left.** A torn line to which an editor has added a break cannot be told from a whole one. A mark at the end of new lines would not help: a line without it is an earlier release's, and must be read.
+
+**Test.** `LedgerTest`, which cuts the last line at every byte. Three of its four first tests failed without the fix. `soIsOneToWhichAnEditorHasAddedABreak` is expected to fail.

@@ -13,4 +13,4 @@ Now `null`, and an error without `error`, are unreadable. Every 5xx but 503 gets
 
 **Cost.** None.
 
-**Test.** `AdminClientTest.aChangeThatGetsNoAnswerIsNotCalledAFailure`. Its case with a status failed without the fix, as did all six of `aGatewaysJsonLeavesAChangeInDoubt`.
+**Test.** `AdminClientTest.aChangeThatGetsNoAnswerIsNotCalledAFailure`. Its case with a status failed without the fix, as did all six of `aGatewaysJsonLeavesAChangeInDoubt`. `soDoesA503ThatLooksLikeAnAgents` is expected to fail. No fix for it was reached.

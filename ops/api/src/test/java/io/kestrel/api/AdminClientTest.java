@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.RestoreSystemProperties;
 
 /** Making a client opens no connection. */
@@ -208,6 +209,14 @@ class AdminClientTest {
     } finally {
       gateway.stop(0);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-unreadable-answer-hides-a-doubt.md",
+      withExceptions = AssertionError.class)
+  void soDoesA503ThatLooksLikeAnAgents() throws IOException {
+    aGatewaysJsonLeavesAChangeInDoubt(503, "{\"error\":\"Service Unavailable\"}");
   }
 
   /** Jetty's own 500 has no JSON. */

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A ledger as editors save it, and as a torn write or copy leaves it. */
 class LedgerTest {
@@ -79,6 +80,16 @@ class LedgerTest {
         assertThat(Files.readAllLines(file)).hasSize(lines.size() + 2);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-ledger-without-a-last-line-break.md",
+      withExceptions = AssertionError.class)
+  void soIsOneToWhichAnEditorHasAddedABreak() throws IOException {
+    String whole = write(List.of(BACKUP, line("a", JUMP, JUMP, 20 * JUMP))).strip();
+    Files.writeString(file, whole.substring(0, whole.length() - 1) + "\n");
+    assertThatThrownBy(new Ledger(file)::lines);
   }
 
   private String write(List<Restore> lines) throws IOException {

@@ -3,6 +3,7 @@ package io.kestrel.importer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.api.ApiException;
@@ -23,6 +24,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However files are joined, no card is read by another file's header. */
 class JoinedFilesTest extends Reading {
@@ -163,6 +165,24 @@ class JoinedFilesTest extends Reading {
     String cards = ("\n" + remark + "\n$IMSI,$K,$OPC").repeat(2);
     assertThat(read(Format.CSV, "imsi,ki,opc" + cards))
         .hasExactlyElementsOfTypes(Row.Good.class, Row.Good.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-joined-file-without-a-last-line-break.md",
+      withExceptions = AssertionError.class)
+  void unknownNamesBetweenBlanksInACommentStopATable() {
+    String file = "imsi,ki,opc\n$IMSI,$K,$OPC\n# IMSI Secret Operator\n$IMSI,$K,$OP";
+    assertThatThrownBy(() -> read(Format.CSV, file));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-joined-file-without-a-last-line-break.md",
+      withExceptions = AssertionError.class)
+  void aRemarkInTheShapeOfAHeaderCostsNoCard() {
+    String file = "imsi,ki,opc\n$IMSI,$K,$OPC\n# sorted by IMSI, shop 2, London\n$IMSI,$K,$OPC";
+    assertThatCode(() -> read(Format.CSV, file)).doesNotThrowAnyException();
   }
 
   @Test
