@@ -104,7 +104,7 @@ public final class Provisioning {
 
     final void begin() {
       call(
-          new Provision.Get(imsi, true),
+          Provision.Get.beforeWrite(imsi),
           answer -> {
             switch (answer) {
               case Answer.Found found -> onVersion(found.state().version(), true);

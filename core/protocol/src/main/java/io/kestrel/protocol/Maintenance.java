@@ -51,7 +51,7 @@ public sealed interface Maintenance extends Request {
    * Ends a subscriber's registration. Answered with the {@link Answer.Mmes} that are being told.
    *
    * @param owedTo if any, it only renews a lost cluster's debt to these MMEs, also for a deleted
-   *     IMSI
+   *     IMSI, and the answer names no others
    */
   record Cancel(long imsi, List<Host> owedTo) implements Maintenance, Keyed, Change {
     public Cancel(long imsi) {

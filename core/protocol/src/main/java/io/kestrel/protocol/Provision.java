@@ -43,8 +43,21 @@ public sealed interface Provision extends Request {
     }
   }
 
-  /** Answered with {@link Answer.Found}, which has the keys, or {@link Answer.Missing}. */
-  record Get(long imsi, boolean fresh) implements Provision, Keyed {
+  /**
+   * Answered with {@link Answer.Found}, which has the keys, or {@link Answer.Missing}.
+   *
+   * @param withNotices whether it has {@code noticesOwed}, which may name every MME
+   */
+  record Get(long imsi, boolean fresh, boolean withNotices) implements Provision, Keyed {
+    public Get(long imsi, boolean fresh) {
+      this(imsi, fresh, true);
+    }
+
+    /** Thousands of these are under way at once. */
+    public static Get beforeWrite(long imsi) {
+      return new Get(imsi, true, false);
+    }
+
     @Override
     public long key() {
       return imsi;
@@ -52,7 +65,7 @@ public sealed interface Provision extends Request {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(10).putLong(imsi).putBoolean(fresh);
+      out.putByte(10).putLong(imsi).putBoolean(fresh).putBoolean(withNotices);
     }
   }
 
@@ -143,11 +156,15 @@ public sealed interface Provision extends Request {
 
   /**
    * Reads up to 1,000 rows. A subscriber keeps one row for ever, the same at every site. Answered
-   * with {@link Answer.Page}.
+   * with {@link Answer.Page}, which ends early once it has {@link #FULL_BYTES}. Where it ends can
+   * thus differ between sites, and between two readings.
+   *
+   * @param withKeys for a backup or an audit, whose rows go without their {@code noticesOwed}
    */
   record Scan(int partition, int fromRow, int rows, boolean fresh, boolean withKeys)
       implements Provision, Partitioned {
     public static final int MAX_ROWS = 1000;
+    public static final int FULL_BYTES = 256 << 10;
 
     @Override
     public void encode(Encoder out) {
@@ -164,7 +181,7 @@ public sealed interface Provision extends Request {
     return switch (tag) {
       case 8 -> new ClaimNumber(in.getLong(), in.getLong(), in.getInt());
       case 9 -> new Disown(in.getLong(), in.getLong());
-      case 10 -> new Get(in.getLong(), in.getBoolean());
+      case 10 -> new Get(in.getLong(), in.getBoolean(), in.getBoolean());
       case 11 -> new Put(Subscriber.decode(in), in.getInt(), in.getBoolean());
       case 12 -> new Delete(in.getLong(), in.getInt(), in.getLong(), in.getBoolean());
       case 13 -> new PutProfile(in.getShort(), Profile.decode(in));

@@ -73,8 +73,7 @@ final class Stored {
     List<String> lines = new ArrayList<>();
     Set<Long> numbers = new HashSet<>();
     for (int partition = 0; partition < partitions(); partition++) {
-      var scan = new Provision.Scan(partition, 0, Provision.Scan.MAX_ROWS, false, true);
-      for (SubscriberState state : ask(site, scan, Answer.Page.class).subscribers()) {
+      for (SubscriberState state : scan(site, partition)) {
         Line line = Line.of(state.subscriber());
         if (line.msisdn() != Digits.NONE && !numbers.add(line.msisdn())) {
           throw new Violation("AGREEMENT two subscribers have " + Digits.unpack(line.msisdn()));
@@ -92,6 +91,17 @@ final class Stored {
       }
     }
     return lines;
+  }
+
+  private List<SubscriberState> scan(int site, int partition) {
+    List<SubscriberState> found = new ArrayList<>();
+    for (int row = 0; row >= 0; ) {
+      var scan = new Provision.Scan(partition, row, Provision.Scan.MAX_ROWS, false, true);
+      Answer.Page page = ask(site, scan, Answer.Page.class);
+      found.addAll(page.subscribers());
+      row = page.nextRow();
+    }
+    return found;
   }
 
   private int partitions() {

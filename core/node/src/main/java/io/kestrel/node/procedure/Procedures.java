@@ -66,8 +66,7 @@ public final class Procedures {
       case Request.FindNumber find ->
           read(find.fresh(), arrivedNanos, reply, () -> log.state().numbers.find(find.msisdn()));
       case Provision.Get get ->
-          read(
-              get.fresh(), arrivedNanos, reply, () -> log.state().records.get(get.imsi(), nextSeq));
+          read(get.fresh(), arrivedNanos, reply, () -> log.state().records.get(get, nextSeq));
       case Provision.Scan scan ->
           read(scan.fresh(), arrivedNanos, reply, () -> log.state().records.scan(scan, nextSeq));
       case Maintenance.GetMmes _ ->

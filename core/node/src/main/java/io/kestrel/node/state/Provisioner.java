@@ -175,7 +175,11 @@ final class Provisioner {
       }
       state.unlocated.revoke(row, horizons);
     }
-    return new Answer.Mmes(state.registrations.withdrawalsOwed(row));
+    // A restore renews each MME's debts in turn, so the whole list would be sent once for each.
+    return new Answer.Mmes(
+        state.registrations.withdrawalsOwed(row).stream()
+            .filter(told -> mmes.stream().anyMatch(mme -> mme.key() == told.key()))
+            .toList());
   }
 
   /** Once it is cut off. A ULR needs no vector, so the old SIM's must not excuse its MME. */

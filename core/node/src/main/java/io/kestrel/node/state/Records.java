@@ -1,5 +1,6 @@
 package io.kestrel.node.state;
 
+import io.kestrel.codec.Encoder;
 import io.kestrel.node.state.SubscriberTable.Flag;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
@@ -68,11 +69,11 @@ public final class Records {
     };
   }
 
-  public Answer get(long imsi, IntToLongFunction nextSeq) {
-    int row = state.subscribers.find(imsi);
+  public Answer get(Provision.Get get, IntToLongFunction nextSeq) {
+    int row = state.subscribers.find(get.imsi());
     return row == SubscriberTable.NO_ROW
-        ? new Answer.Missing(version(imsi))
-        : new Answer.Found(describe(row, true, nextSeq));
+        ? new Answer.Missing(version(get.imsi()))
+        : new Answer.Found(describe(row, true, get.withNotices(), nextSeq));
   }
 
   public Answer.Page scan(Provision.Scan scan, IntToLongFunction nextSeq) {
@@ -82,15 +83,23 @@ public final class Records {
     List<SubscriberState> found = new ArrayList<>();
     List<Subscriber> deleted = new ArrayList<>();
     Map<Host, List<Long>> uncancelled = new LinkedHashMap<>();
-    for (int row = from; row < end; row++) {
+    var measured = new Encoder();
+    int row = from;
+    for (int bytes = 0; row < end && bytes < Provision.Scan.FULL_BYTES; row++) {
+      measured.clear();
       for (Host mme : mmesThatServeWrongly(row)) {
+        // Its name is not counted: with thousands of MMEs, each page would have a single row.
         uncancelled.computeIfAbsent(mme, _ -> new ArrayList<>()).add(table.imsi(row));
+        bytes += Long.BYTES;
       }
       if (table.has(row, Flag.PROVISIONED)) {
-        found.add(describe(row, scan.withKeys(), nextSeq));
+        found.add(describe(row, scan.withKeys(), !scan.withKeys(), nextSeq));
+        measured.putSized(found.getLast());
       } else if (table.hasOffset(row)) {
         deleted.add(subscriber(row, false));
+        measured.put(deleted.getLast());
       }
+      bytes += measured.size();
     }
     return new Answer.Page(
         found,
@@ -98,7 +107,7 @@ public final class Records {
         uncancelled.entrySet().stream()
             .map(at -> new Uncancelled(at.getKey(), at.getValue()))
             .toList(),
-        end == table.size() ? -1 : end);
+        row == table.size() ? -1 : row);
   }
 
   public List<Profile> profiles() {
@@ -163,10 +172,14 @@ public final class Records {
         && !state.profileOf(row).apns().isEmpty();
   }
 
-  private SubscriberState describe(int row, boolean withKeys, IntToLongFunction nextSeq) {
+  private SubscriberState describe(
+      int row, boolean withKeys, boolean withNotices, IntToLongFunction nextSeq) {
     SubscriberTable table = state.subscribers;
     ServingNode mme = state.registrations.mme(row);
-    List<Host> owed = state.notices.of(table.imsi(row)).stream().map(Owed::target).toList();
+    List<Host> owed =
+        withNotices
+            ? state.notices.of(table.imsi(row)).stream().map(Owed::target).toList()
+            : List.of();
     return new SubscriberState(
         subscriber(row, withKeys),
         table.version(row),

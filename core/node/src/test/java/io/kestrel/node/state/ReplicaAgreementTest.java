@@ -79,11 +79,13 @@ class ReplicaAgreementTest {
     Object answer = machine.apply(index, new Decoder(entry));
     PartitionState state = machine.state();
     var scan = new Provision.Scan(0, 0, Provision.Scan.MAX_ROWS, false, true);
+    var listing = new Provision.Scan(0, 0, Provision.Scan.MAX_ROWS, false, false);
     List<Owed> notices =
         state.notices.all().stream().sorted(Comparator.comparingLong(Owed::id)).toList();
     return List.of(
         answer,
         hex(state.records.scan(scan, state.subscribers::walks)),
+        hex(state.records.scan(listing, state.subscribers::walks)),
         state.records.profiles(),
         state.records.mmes(),
         RandomCommands.NUMBERS.stream().map(state.numbers::find).toList(),

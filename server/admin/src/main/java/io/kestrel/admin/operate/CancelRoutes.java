@@ -18,9 +18,14 @@ import io.kestrel.protocol.Uncancelled;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /** Cuts a phone off, and keeps the list of MMEs that may serve phones which we lost track of. */
 public final class CancelRoutes {
+  /** Each partition may name thousands of MMEs, and a trunk is closed above 64 MiB. */
+  private static final int LISTS_AT_ONCE = 64;
+
   private final Cluster cluster;
 
   public CancelRoutes(Cluster cluster) {
@@ -84,9 +89,12 @@ public final class CancelRoutes {
   /** Every MME that serves a subscriber, or may. */
   List<Host> knownMmes() {
     Map<Long, Host> mmes = new TreeMap<>();
-    for (Answer answer : cluster.askEveryPartition(Maintenance.GetMmes::new)) {
-      Refusals.expect(answer, Answer.Mmes.class).hosts().forEach(mme -> mmes.put(mme.key(), mme));
-    }
+    IntStream.range(0, cluster.topology().partitions())
+        .mapToObj(Maintenance.GetMmes::new)
+        .gather(Gatherers.windowFixed(LISTS_AT_ONCE))
+        .flatMap(batch -> cluster.askAll(batch).stream())
+        .flatMap(answer -> Refusals.expect(answer, Answer.Mmes.class).hosts().stream())
+        .forEach(mme -> mmes.put(mme.key(), mme));
     return List.copyOf(mmes.values());
   }
 

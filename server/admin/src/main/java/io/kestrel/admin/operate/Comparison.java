@@ -56,6 +56,9 @@ final class Comparison {
     }
   }
 
+  /** Every site's copies of the same rows. At the partition's end, {@code nextRow} is -1. */
+  private record Stretch(Map<String, List<Facts>> byImsi, int nextRow) {}
+
   private final List<String> siteNames;
   private final Function<Request, List<Answer>> askEverySite;
   private final Duration pause;
@@ -74,11 +77,10 @@ final class Comparison {
     long compared = 0;
     for (int row = 0; row >= 0; ) {
       int from = row;
-      List<Answer.Page> pages = scan(partition, from, false);
-      Map<String, List<Facts>> subscribers = byImsi(pages);
-      compared += subscribers.size();
-      settle(subscribers, () -> byImsi(scan(partition, from, true)));
-      row = pages.stream().mapToInt(Answer.Page::nextRow).max().orElseThrow();
+      Stretch first = read(partition, from, false);
+      compared += first.byImsi.size();
+      settle(first.byImsi, () -> read(partition, from, true).byImsi);
+      row = first.nextRow;
     }
     return new AuditResult(compared, unsettled, differing, differences);
   }
@@ -144,16 +146,23 @@ final class Comparison {
             .toList());
   }
 
-  private List<Answer.Page> scan(int partition, int row, boolean fresh) {
-    return askEverySite
-        .apply(new Provision.Scan(partition, row, Provision.Scan.MAX_ROWS, fresh, true))
-        .stream()
-        .map(Answer.Page.class::cast)
-        .toList();
+  /** Each site may end its page elsewhere, so all go on from the shortest. */
+  private Stretch read(int partition, int from, boolean fresh) {
+    Map<String, List<Facts>> copies = new HashMap<>();
+    int end = from + Provision.Scan.MAX_ROWS;
+    int row = from;
+    while (row >= 0 && row < end) {
+      List<Answer.Page> pages =
+          askEverySite.apply(new Provision.Scan(partition, row, end - row, fresh, true)).stream()
+              .map(Answer.Page.class::cast)
+              .toList();
+      collect(pages, copies);
+      row = pages.stream().mapToInt(Answer.Page::nextRow).filter(at -> at >= 0).min().orElse(-1);
+    }
+    return new Stretch(copies, row);
   }
 
-  private static Map<String, List<Facts>> byImsi(List<Answer.Page> pages) {
-    Map<String, List<Facts>> copies = new HashMap<>();
+  private static void collect(List<Answer.Page> pages, Map<String, List<Facts>> copies) {
     for (int site = 0; site < pages.size(); site++) {
       for (SubscriberState state : pages.get(site).subscribers()) {
         copies
@@ -163,7 +172,6 @@ final class Comparison {
             .set(site, Facts.of(state));
       }
     }
-    return copies;
   }
 
   private static List<Map<String, Object>> named(List<Facts> copies) {

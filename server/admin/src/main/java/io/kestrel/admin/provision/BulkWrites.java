@@ -161,7 +161,7 @@ final class BulkWrites {
     }
 
     private void read(Consumer<Answer> done) {
-      cluster.call(new Provision.Get(fresh.imsi(), true)).start(done);
+      cluster.call(Provision.Get.beforeWrite(fresh.imsi())).start(done);
     }
 
     private void put(

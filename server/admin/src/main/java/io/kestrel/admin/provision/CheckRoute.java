@@ -49,7 +49,7 @@ public final class CheckRoute {
     List<Provision.Get> gets =
         Stream.concat(rows.stream().map(Subscriber::imsi), claimants.stream())
             .distinct()
-            .map(imsi -> new Provision.Get(imsi, true))
+            .map(Provision.Get::beforeWrite)
             .toList();
     Map<Long, Subscriber> byImsi = new HashMap<>();
     // A claim outlives its use, so the records have the last word.

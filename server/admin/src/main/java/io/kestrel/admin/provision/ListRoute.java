@@ -10,6 +10,7 @@ import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberView;
+import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Provision;
 import java.util.ArrayList;
@@ -25,6 +26,12 @@ import java.util.regex.Pattern;
  */
 public final class ListRoute {
   private static final Pattern CURSOR = Pattern.compile("([0-9]{1,4})-([0-9]{1,9})");
+
+  /** A row names each peer that it owes a notice, so it can be a hundred times its usual size. */
+  private static final int FULL_LIST_BYTES = 4 << 20;
+
+  /** An export makes 16 plans at once, whose answers share the links with all other traffic. */
+  private static final int FULL_PLAN_BYTES = 2 * Provision.Scan.FULL_BYTES;
 
   private record Place(int partition, int row) {
     Provision.Scan scan(int rows, boolean fresh) {
@@ -61,16 +68,18 @@ public final class ListRoute {
     Place at = start(http, firstPartition, endPartition);
     SqnMark mark = cluster.sqnMark();
     List<SubscriberView> found = new ArrayList<>();
-    while (at.partition < endPartition && found.size() < limit) {
+    int bytes = 0;
+    while (at.partition < endPartition && found.size() < limit && bytes < FULL_LIST_BYTES) {
       List<Provision.Scan> scans = plan(at, endPartition, limit - found.size());
       List<Answer> answers = cluster.askAll(scans);
       for (int i = 0; i < scans.size(); i++) {
         Provision.Scan scan = scans.get(i);
         if (!scan.equals(at.scan(scan.rows(), true)) || scan.rows() > limit - found.size()) {
-          break; // Subscribers came since the plan was made.
+          break; // The rows have changed since the plan was made.
         }
         Answer.Page page = Refusals.expect(answers.get(i), Answer.Page.class);
         page.subscribers().forEach(state -> found.add(mark.view(state)));
+        bytes += Encoder.bytesOf(page).length;
         at = at.after(page);
       }
     }
@@ -92,11 +101,13 @@ public final class ListRoute {
   private List<Provision.Scan> plan(Place from, int endPartition, int wanted) {
     List<Provision.Scan> scans = new ArrayList<>();
     Place at = from;
-    for (int left = wanted; left > 0 && at.partition < endPartition; ) {
+    int bytes = 0;
+    for (int left = wanted; left > 0 && at.partition < endPartition && bytes < FULL_PLAN_BYTES; ) {
       int rows = Math.min(left, Provision.Scan.MAX_ROWS);
       scans.add(at.scan(rows, true));
       Answer.Page page = cluster.ask(at.scan(rows, false), Answer.Page.class);
       left -= page.subscribers().size();
+      bytes += Encoder.bytesOf(page).length;
       at = at.after(page);
     }
     return scans;

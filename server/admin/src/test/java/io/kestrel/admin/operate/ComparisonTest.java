@@ -12,6 +12,7 @@ import io.kestrel.protocol.SubscriberState;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ComparisonTest {
@@ -50,6 +51,45 @@ class ComparisonTest {
   void namesTheSiteAndFieldOfALastingDifference() {
     assertThat(compare(_ -> page(1, 9)).differences())
         .containsExactly(new AuditResult.Difference("001010000000001", "site c differs in keys"));
+  }
+
+  @Test
+  void comparesEveryRowThoughEachPageEndsElsewhere() {
+    Answer profiles = new Answer.Profiles(List.of(Profile.DEFAULT));
+    AuditResult result =
+        new Comparison(
+                List.of("a", "b", "c"),
+                request ->
+                    request instanceof Provision.Scan scan
+                        ? List.of(
+                            shortPage(scan, 1000, -1),
+                            shortPage(scan, 300 - readings++ % 7, -1),
+                            shortPage(scan, 450, 1990))
+                        : List.of(profiles, profiles, profiles),
+                Duration.ZERO)
+            .of(0);
+    var odd = new AuditResult.Difference(Digits.unpack(IMSI + 1990), "site c differs in version");
+    assertThat(result).isEqualTo(new AuditResult(2500, 0, 1, List.of(odd)));
+  }
+
+  /** Of a partition with 2,500 rows. */
+  private static Answer shortPage(Provision.Scan scan, int mostRows, int oddRow) {
+    int end = Math.min(2500, scan.fromRow() + Math.min(scan.rows(), mostRows));
+    return new Answer.Page(
+        IntStream.range(scan.fromRow(), end)
+            .mapToObj(row ->
+                new SubscriberState(
+                    new Subscriber(IMSI + row, 0, new byte[32], 0, 0, "default", false, List.of()),
+                    row == oddRow ? 2 : 1,
+                    List.of(),
+                    0,
+                    false,
+                    0,
+                    List.of(),
+                    List.of()))
+            .toList(),
+        List.of(),
+        end == 2500 ? -1 : end);
   }
 
   @Test
