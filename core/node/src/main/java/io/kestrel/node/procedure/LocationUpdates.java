@@ -106,7 +106,9 @@ final class LocationUpdates {
     private final long arrivedNanos;
     private final Consumer<Answer> reply;
 
-    /** The entry at which it was first blocked, or 0. It was in order until then. */
+    /**
+     * The entry at which it was first blocked, or a later report, or 0. It was in order until then.
+     */
     private long blockedIndex;
 
     /**
@@ -207,6 +209,8 @@ final class LocationUpdates {
       } else if (reason == Refusal.OLD_COPY && !gaveWay && succeededEarlier()) {
         gaveWay = true;
         submit(true);
+      } else if ((reason == Refusal.OLD_COPY || reason == Refusal.STRAGGLER) && passesReports()) {
+        submit();
       } else {
         refuse(reason);
       }
@@ -222,6 +226,24 @@ final class LocationUpdates {
       long index = registrations.indexIfProposedBy(request.imsi(), knownIndex, arrivedNanos);
       earlierIndex = Math.max(earlierIndex, index);
       return index > knownIndex;
+    }
+
+    /**
+     * While no MME is registered, a delivered text speaks for none that a suspect could displace.
+     */
+    private boolean passesReports() {
+      if (!suspect
+          || gaveWay
+          || request.retransmitted()
+          || context.nanosSince(arrivedNanos) > context.timings.blockedNanos()) {
+        return false;
+      }
+      long index = log.state().registrations.indexIfOnlyReported(request.imsi(), blockedIndex);
+      if (index <= blockedIndex) {
+        return false;
+      }
+      blockedIndex = index;
+      return true;
     }
 
     /** Whether an attempt that its agent gave up took effect, and was then superseded. */

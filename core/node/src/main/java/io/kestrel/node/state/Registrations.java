@@ -55,6 +55,19 @@ public final class Registrations {
     return obstacle == 0 ? index : 0;
   }
 
+  /**
+   * The subscriber's registered index, if it has no MME, and only reports have moved that index
+   * after {@code knownIndex}. Otherwise 0.
+   */
+  public long indexIfOnlyReported(long imsi, long knownIndex) {
+    int row = state.subscribers.find(imsi);
+    if (row == SubscriberTable.NO_ROW || mme(row) != null) {
+      return 0;
+    }
+    long index = state.subscribers.registeredIndex(row);
+    return state.stamps.obstacle(index, knownIndex, stamp -> stamp.report) == 0 ? index : 0;
+  }
+
   /** The data for the ULA of a ULR that has just been applied as {@link Command.Overtaken}. */
   public Subscription subscriptionOfOvertaken(Request.UpdateLocation request) {
     int row = state.subscribers.find(request.imsi());

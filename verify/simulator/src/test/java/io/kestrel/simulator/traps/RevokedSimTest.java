@@ -6,10 +6,16 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.Outcome;
+import io.kestrel.check.TestSubscribers;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.simulator.traffic.Mme;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.Unchecked;
@@ -113,6 +119,54 @@ class RevokedSimTest {
       s.await(old);
       assertRoutedTo(s.second, card);
     });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500})
+  void aUlrThatWaitsDoesNotYieldToADeliveredText(int furtherMillis) {
+    swap((s, card) -> {
+      Reply ulr = register(s.first);
+      s.run(100);
+      reportDelivery(s);
+      s.run(furtherMillis);
+      Unchecked.answerFor(s.first, Card.INDEX, Result.SUCCESS);
+      s.succeed(ulr);
+      assertRoutedTo(s.first, card);
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butStillToARegistrationBesideThatText(boolean textFirst) {
+    swap((s, card) -> {
+      Unchecked.answerFor(s.first, Card.INDEX, Result.SUCCESS);
+      s.stallTo(s.first, A);
+      Reply old = register(s.first);
+      s.run(100);
+      if (textFirst) {
+        reportDelivery(s);
+        s.run(150);
+      }
+      // A retransmission overtakes no ULR that waits, but it would yield to the text.
+      MessageWriter ulr = Unchecked.ulr(s.second, Card.INDEX);
+      s.succeed(Unchecked.send(s.second.port(), A, textFirst ? ulr : ulr.markRetransmitted()));
+      reportDelivery(s);
+      s.heal();
+      s.await(old);
+      assertRoutedTo(s.second, card);
+    });
+  }
+
+  private static void reportDelivery(Story s) {
+    var report =
+        new PeerReport.ReportDelivery(
+            TestSubscribers.packedImsi(Card.INDEX),
+            Digits.NONE,
+            new ServiceCentre(new Host("smsc", "realm"), Digits.pack("4477")),
+            PeerReport.DeliveryCause.DELIVERED,
+            false,
+            Absence.UNEXPLAINED);
+    s.succeed(s.operator.call(A, report));
   }
 
   private static void swap(BiConsumer<Story, Card> plot) {
