@@ -403,7 +403,7 @@ components:
       type: object
       properties:
         subscribers: {type: array, items: {$ref: "#/components/schemas/Subscriber"}}
-        next: {type: string, description: The next page's cursor; absent on the last}
+        next: {type: string, description: The next page's cursor; absent on the last. A page may be shorter than the limit and not be the last}
     BulkResult:
       type: object
       properties:
