@@ -13,6 +13,8 @@
 
 Backups and `mend-numbers` already followed `nextRow`, and exports `next`. The simulator's last reading took only the first page, and now takes all.
 
+**A wrong guess.** At first each owed cancel counted for its 8 bytes. No link was lost and the export worked, but on busy cores the tester's backups still failed: 32 pages then had a million cancels, which one shard must find and sort. Each now counts for 64 bytes.
+
 **The same mistake elsewhere,** found by reading:
 
 | Answer | Grew with | Now |

@@ -156,8 +156,8 @@ public sealed interface Provision extends Request {
 
   /**
    * Reads up to 1,000 rows. A subscriber keeps one row for ever, the same at every site. Answered
-   * with {@link Answer.Page}, which ends early once it has {@link #FULL_BYTES}. Where it ends can
-   * thus differ between sites, and between two readings.
+   * with {@link Answer.Page}, which ends early at about {@link #FULL_BYTES} or less. Where it ends
+   * can differ between sites, and between two readings.
    *
    * @param withKeys for a backup or an audit, whose rows go without their {@code noticesOwed}
    */

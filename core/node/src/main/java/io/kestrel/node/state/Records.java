@@ -26,6 +26,9 @@ import java.util.stream.Stream;
 public final class Records {
   private static final byte[] NO_KEYS = {};
 
+  /** What an owed cancel counts for in a page. It takes 8, but finding it holds the shard up. */
+  private static final int DEBT_BYTES = 64;
+
   private final PartitionState state;
 
   Records(PartitionState state) {
@@ -88,9 +91,8 @@ public final class Records {
     for (int bytes = 0; row < end && bytes < Provision.Scan.FULL_BYTES; row++) {
       measured.clear();
       for (Host mme : mmesThatServeWrongly(row)) {
-        // Its name is not counted: with thousands of MMEs, each page would have a single row.
         uncancelled.computeIfAbsent(mme, _ -> new ArrayList<>()).add(table.imsi(row));
-        bytes += Long.BYTES;
+        bytes += DEBT_BYTES;
       }
       if (table.has(row, Flag.PROVISIONED)) {
         found.add(describe(row, scan.withKeys(), !scan.withKeys(), nextSeq));

@@ -43,6 +43,8 @@ class LargeAnswersTest {
       var scan = new Provision.Scan(0, row, Provision.Scan.MAX_ROWS, false, withKeys);
       Answer.Page page = phones.state().records.scan(scan, _ -> 0);
       assertThat(Encoder.bytesOf(page).length).isLessThan(300_000);
+      assertThat(page.uncancelled().stream().mapToInt(at -> at.imsis().size()).sum())
+          .isLessThan(5000);
       page.subscribers()
           .forEach(each -> {
             assertThat(each.noticesOwed()).hasSize(withKeys ? 0 : MMES.size());
