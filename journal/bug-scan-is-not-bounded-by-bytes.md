@@ -13,7 +13,7 @@
 
 Backups and `mend-numbers` already followed `nextRow`, and exports `next`. The simulator's last reading took only the first page, and now takes all.
 
-**A wrong guess.** At first each owed cancel counted for its 8 bytes. No link was lost and the export worked, but on busy cores the tester's backups still failed: 32 pages then had a million cancels, which one shard must find and sort. Each now counts for 64 bytes.
+**A wrong guess.** At first each owed cancel counted for its 8 bytes. No link was lost and the export worked, but on busy cores the tester's backups still failed. By reading, 32 pages then had a million cancels, which one shard must find and sort. Each now counts for 64 bytes. The script then passed, with backups of 3 to 5 s and no failed ULR, but on cores that were less busy, so the two runs do not measure that change alone.
 
 **The same mistake elsewhere,** found by reading:
 
