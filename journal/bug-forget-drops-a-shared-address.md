@@ -9,3 +9,5 @@
 **Tried.** No fix was tried, for lack of time. The tester suggests handing the place to another known host of the address. But the row does not record who gave a place up, and `makeRoom` releases that host's entry in the catalogue of centres, so none may be known.
 
 **Avoiding it.** After forgetting a host that shared its SC-Address, have the remaining centre retry the texts that it holds.
+
+**Test.** `MessageWaitingTest.aHostThatGaveItsPlaceUpIsAlertedOnceItsTwinIsForgotten` is expected to fail.

@@ -25,6 +25,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No phone is left absent that can be reached, and no centre is left waiting for it. */
 class MessageWaitingTest {
@@ -172,6 +173,22 @@ class MessageWaitingTest {
     phone.acceptNotices();
     phone.register(FIRST);
     assertThat(alerted()).containsExactly(CENTRE.host());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A list does not record which host gave its place up",
+      withExceptions = AssertionError.class)
+  void aHostThatGaveItsPlaceUpIsAlertedOnceItsTwinIsForgotten() {
+    phone.report(CENTRE, ABSENT);
+    phone.report(TWIN, ABSENT);
+    for (int other = 1; other < SubscriberTable.MAX_WAITING; other++) {
+      var host = new Host("other" + other, "realm");
+      phone.report(new ServiceCentre(host, Digits.pack("9980" + other)), ABSENT);
+    }
+    phone.call(new Maintenance.Forget(0, TWIN.host().key()));
+    phone.register(FIRST);
+    assertThat(alerted()).contains(CENTRE.host());
   }
 
   @Test
