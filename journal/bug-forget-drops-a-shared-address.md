@@ -1,13 +1,20 @@
-# Forgetting a host drops the last place of a shared SC-Address
+# Forgetting a host dropped the last place of a shared SC-Address
 
-**Open. Found by** an independent tester, on real processes.
+**Fixed** if another host of that address waits for any phone of the partition. **Open** if none does.
+
+**Found by** an independent tester of the operator's tools, a model, on real processes.
 
 **How it showed.** Four hosts waited for one phone, two of them with one SC-Address. A fifth was stored, and `hss forget` was run for one of the two. When the phone attached, the other got no alert in 28 s, and none was owed. Without the fifth host, it was alerted.
 
-**Cause.** In a full list, `MessageWaiting.makeRoom` takes the live host's place, since the address has another. `MessageWaiting.forget` then drops that address's only place.
+**Cause.** In a full list, `MessageWaiting.makeRoom` takes the live host's place, since the address has another. `MessageWaiting.forget` then dropped that address's only place.
 
-**Tried.** No fix was tried, for lack of time. The tester suggests handing the place to another known host of the address. But the row does not record who gave a place up, and `makeRoom` releases that host's entry in the catalogue of centres, so none may be known.
+**Fix.** Each place of a forgotten host goes to another host of its address, if a list of that partition names one.
 
-**Avoiding it.** After forgetting a host that shared its SC-Address, have the remaining centre retry the texts that it holds.
+**What failed.** That does not mend the tester's own case, in which the live host waited for one phone only. The row does not record who gave a place up, and the fifth host had taken its entry in the catalogue of centres, so its name was gone.
+Keeping every host's place would bring back lists that one centre's hosts fill. A row has no room for more than four.
 
-**Test.** `MessageWaitingTest.aHostThatGaveItsPlaceUpIsAlertedOnceItsTwinIsForgotten` is expected to fail.
+**Cost.** The other host can get an alert for a phone that it did not wait for.
+
+**Avoiding the rest.** After forgetting a host that shared its SC-Address, have the remaining centre retry the texts that it holds.
+
+**Tests.** `MessageWaitingTest.itsPlaceGoesToAnotherHostOfItsAddress` failed without the fix. `alsoIfThatWaitsForNoOtherPhone` is expected to fail.

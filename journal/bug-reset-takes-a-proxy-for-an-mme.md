@@ -6,6 +6,8 @@
 
 **Cause**, as the tester read it. `PeerLink.mmes` takes the proxy for an MME, and `AgentRoutes.reset` stores that guess. Nothing withdraws it once the peer has shown itself a relay.
 
-**Tried.** No fix was tried, for lack of time.
+**Tried.** No fix was reached. The guess is in every partition's log, and the only entry that takes one name out is that of `hss forget`, which also drops what the host is owed. That would be wrong for a peer that is both an MME and a relay.
 
 **Avoiding it.** Give each proxy its own entry, without the role `mme`. By the code, `hss forget` or `hss reset --finish` ends it. That was not run.
+
+**Test.** `ResetBesideAProxyTest` is expected to fail.

@@ -1,5 +1,7 @@
 package io.kestrel.node.state;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.kestrel.node.state.SubscriberTable.Flag;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Answer;
@@ -14,6 +16,7 @@ import io.kestrel.protocol.ServingNode;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Where a text goes, and who is alerted when it could not (TS 29.338 5.2, TS 23.040 3.2.6). */
@@ -241,17 +244,30 @@ public final class MessageWaiting {
     }
   }
 
-  /** Takes a host that will never return off every list, and says how many places it had. */
+  /**
+   * Takes a host that will never return off every list, and says how many places it had. Another
+   * host of its address gets each, since it may have given its own up in {@link #makeRoom}.
+   */
   int forget(long hostKey) {
     int places = awaitedNumbers.forget(hostKey);
     if (state.centres.held().noneMatch(centre -> centre.host().key() == hostKey)) {
       return places;
     }
+    Map<Long, ServiceCentre> heirs =
+        state
+            .centres
+            .held()
+            .filter(centre -> centre.host().key() != hostKey)
+            .collect(toMap(ServiceCentre::address, centre -> centre, (first, _) -> first));
     for (int row = 0; row < state.subscribers.size(); row++) {
       for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
         int id = state.subscribers.waiting(row, place);
         if (id != Catalogue.NONE && state.centres.get(id).host().key() == hostKey) {
+          ServiceCentre heir = heirs.get(state.centres.get(id).address());
           vacate(row, place);
+          if (heir != null && placeOf(row, heir, true) < 0) {
+            state.subscribers.setWaiting(row, place, state.centres.acquire(heir));
+          }
           places++;
         }
       }

@@ -15,9 +15,11 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.Subscriber;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -176,22 +178,6 @@ class MessageWaitingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A list does not record which host gave its place up",
-      withExceptions = AssertionError.class)
-  void aHostThatGaveItsPlaceUpIsAlertedOnceItsTwinIsForgotten() {
-    phone.report(CENTRE, ABSENT);
-    phone.report(TWIN, ABSENT);
-    for (int other = 1; other < SubscriberTable.MAX_WAITING; other++) {
-      var host = new Host("other" + other, "realm");
-      phone.report(new ServiceCentre(host, Digits.pack("9980" + other)), ABSENT);
-    }
-    phone.call(new Maintenance.Forget(0, TWIN.host().key()));
-    phone.register(FIRST);
-    assertThat(alerted()).contains(CENTRE.host());
-  }
-
-  @Test
   void aCentreThatIsForgottenWaitsNoLonger() {
     phone.report(CENTRE, ABSENT);
     phone.report(TWIN, ABSENT);
@@ -202,7 +188,39 @@ class MessageWaitingTest {
   }
 
   @Test
-  void norDoesItWaitForANumberThatNobodyHas() {
+  void itsPlaceGoesToAnotherHostOfItsAddress() {
+    long other = Digits.pack("001010000000002");
+    var keys = new byte[Subscriber.KEYS_BYTES];
+    String profile = Profile.DEFAULT.name();
+    phone.call(
+        new Provision.Put(
+            new Subscriber(other, Digits.NONE, keys, 0, 0, profile, false, List.of()), 0));
+    phone.call(new Request.RouteSms(other, Digits.NONE, List.of(CENTRE), false));
+    assertThat(alertedOnceTheTwinThatKeptThePlaceIsForgotten()).contains(CENTRE.host());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-forget-drops-a-shared-address.md",
+      withExceptions = AssertionError.class)
+  void alsoIfThatWaitsForNoOtherPhone() {
+    assertThat(alertedOnceTheTwinThatKeptThePlaceIsForgotten()).contains(CENTRE.host());
+  }
+
+  private List<Host> alertedOnceTheTwinThatKeptThePlaceIsForgotten() {
+    askToWait(CENTRE);
+    askToWait(TWIN);
+    for (int i = 1; i < SubscriberTable.MAX_WAITING; i++) {
+      askToWait(new ServiceCentre(new Host("other" + i, "realm"), Digits.pack("99" + i)));
+    }
+    phone.reload();
+    phone.call(new Maintenance.Forget(0, TWIN.host().key()));
+    phone.register(FIRST);
+    return alerted();
+  }
+
+  @Test
+  void aForgottenCentreWaitsForNoNumberThatNobodyHas() {
     askToWait(CENTRE);
     askToWait(TWIN);
     phone.put(Digits.NONE, 0);

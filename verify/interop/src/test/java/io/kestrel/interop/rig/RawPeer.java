@@ -49,7 +49,12 @@ public final class RawPeer implements AutoCloseable {
   }
 
   public MessageWriter air(Phone phone) {
-    return begin(Command.AUTHENTICATION_INFORMATION)
+    return air(phone, host);
+  }
+
+  /** In the name of this peer, or of one behind it. */
+  public MessageWriter air(Phone phone, String origin) {
+    return begin(Command.AUTHENTICATION_INFORMATION, origin)
         .putNoStateMaintained()
         .putText(Avp.DESTINATION_REALM, TestLab.REALM)
         .putText(Avp.USER_NAME, phone.imsi())
@@ -58,12 +63,16 @@ public final class RawPeer implements AutoCloseable {
 
   /** Requests are numbered from 1, in both their ids. */
   public MessageWriter begin(Command command) {
+    return begin(command, host);
+  }
+
+  private MessageWriter begin(Command command, String origin) {
     requests++;
     MessageWriter out = new MessageWriter().beginRequest(command, requests, requests);
     if (command.application() != Application.BASE) {
-      out.putText(Avp.SESSION_ID, host + ";1;" + requests);
+      out.putText(Avp.SESSION_ID, origin + ";1;" + requests);
     }
-    return out.putText(Avp.ORIGIN_HOST, host).putText(Avp.ORIGIN_REALM, TestLab.REALM);
+    return out.putText(Avp.ORIGIN_HOST, origin).putText(Avp.ORIGIN_REALM, TestLab.REALM);
   }
 
   public Result ask(MessageWriter request) throws IOException {

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.diameter.Result;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.simulator.traffic.Port;
 import io.kestrel.simulator.traffic.Unchecked;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,30 @@ class HeldNoticesTest {
               .containsExactly(ROUTED);
           Unchecked.refuseFirst(s.first, 0, Result.TOO_BUSY);
           endRoute(s, ROUTED + 2);
+        });
+  }
+
+  @Test
+  void norOnceARelayThatHadLostItsMmeLeadsToItAgain() {
+    tell(
+        1,
+        Tuning.DEFAULT,
+        MANY + 2,
+        s -> {
+          Port relay = Unchecked.connectRelay(s.world, s.cluster.agents());
+          attachAndRoute(s, MANY + 2, MANY);
+          s.run(3000);
+          s.first.port().setAway(true);
+          s.run(500);
+          IntStream.range(0, MANY + 2).forEach(phone -> cancel(s, phone));
+          s.run(15_000);
+          Unchecked.deliver(relay, s.first);
+          route(s, MANY - 1);
+          s.run(15_000);
+          assertThat(IntStream.range(0, MANY + 2).filter(p -> !s.first.belief(p).serves()))
+              .containsExactly(MANY, MANY + 1);
+          s.first.port().setAway(false);
+          endRoute(s, MANY + 2);
         });
   }
 
