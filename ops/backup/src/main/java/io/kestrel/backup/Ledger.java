@@ -13,8 +13,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The backups and restores so far, in a file that lives with the backups and so outlives a cluster.
@@ -95,7 +96,7 @@ public final class Ledger {
       throw new IOException(file + " is not a ledger of restores that this release can read");
     }
     List<String> texts = (text + missingEnd(text)).lines().map(String::strip).toList();
-    List<Restore> lines = new ArrayList<>();
+    Set<Restore> lines = new LinkedHashSet<>();
     for (int i = 0; i < texts.size(); i++) {
       String line = texts.get(i);
       String place = file + ":" + (i + 1) + ": ";
@@ -105,14 +106,17 @@ public final class Ledger {
                 + "this line had no line break, so it may be cut short, and a restore could jump too little: see docs/backup.md");
       }
       try {
-        if (!line.isEmpty() && !line.equals(HEADING)) {
-          lines.add(parse(words(line)));
+        // A backup's line that came twice would read as the end of a restore.
+        if (!line.isEmpty() && !line.equals(HEADING) && !lines.add(parse(words(line)))) {
+          throw new IOException(
+              place
+                  + "this line repeats an earlier one: to merge two copies, keep each line once, in order of time");
         }
       } catch (DateTimeParseException | NumberFormatException | IndexOutOfBoundsException e) {
         throw new IOException(place + "expected a time, a backup's id and a jump", e);
       }
     }
-    return lines;
+    return List.copyOf(lines);
   }
 
   private static Restore parse(List<String> words) {

@@ -52,6 +52,19 @@ class LedgerTest {
   }
 
   @Test
+  void joinedCopiesAreRefusedUntilEachLineStandsOnce() throws IOException {
+    Restore restore = line("a", JUMP, JUMP, JUMP);
+    String first = write(List.of(BACKUP, restore));
+    String second = write(List.of(BACKUP, NEXT));
+    var ledger = new Ledger(Files.writeString(file, first + second));
+    assertThatThrownBy(ledger::lines).hasMessageContaining(":5: ");
+    Files.writeString(file, first + second.substring(second.indexOf('\n') + 1));
+    assertThatThrownBy(ledger::lines).hasMessageContaining(":4: ");
+    Files.writeString(file, first + second.lines().toList().getLast() + "\n");
+    assertThat(ledger.lines()).containsExactly(BACKUP, restore, NEXT);
+  }
+
+  @Test
   void aBlankFileIsAnEmptyLedger() throws IOException {
     var ledger = new Ledger(Files.writeString(file, "\ufeff\r\n"));
     ledger.append(NEXT, KEY);
