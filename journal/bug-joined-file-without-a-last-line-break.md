@@ -32,7 +32,10 @@ A tester of that rule found a header whose keys have names that we do not know, 
 Two more testers got past that with such a header behind a card or a `#`, with `IMSI (dec)`, and with a comment whose separator was not the table's. All stored OP as OPc.
 The rule for them goes by shape: split by any separator, the line has the IMSI's name above the next card's IMSI, and a cell above each other cell. A cell that merely ends in IMSI would have stopped at `# shop 2, sorted by IMSI`.
 Between blanks every sentence has that shape, so there it takes three known names, and exactly a word for each cell. Unknown names between blanks in a comment are still missed: `# IMSI Secret Operator` has the shape of `# IMSI range 2`. A test of that, and one of the cost, are expected to fail.
-The cost: `# sorted by IMSI, shop 2, London` stops a table of three columns. Thirteen new cases of `JoinedFilesTest` failed without the rule.
+The cost: `# IMSI, shop 2, London` stops a table of three columns. Thirteen new cases of `JoinedFilesTest` failed without the rule.
+
+A tester of that rule had sound files stopped by `# source: /srv/sim/imsi/2027/batch2.csv`, by `# Sorted by IMSI, ascending, on Monday`, and by a repeated header with a unit.
+So in the middle of a comment the word now counts only if it runs into the text before it, or beside a second known name. `IMSI No.`, `IMSI number` and `IMSI (MCC+MNC+MSIN)` count too. Seven more cases failed first.
 
 **An option that lost.** Splitting the line would give the same result as a clean file. But nothing shows where `12345678` ends and a title that begins with a digit starts, and
 a wrong cut would store a wrong cell.

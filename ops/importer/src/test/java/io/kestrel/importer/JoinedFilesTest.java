@@ -89,6 +89,10 @@ class JoinedFilesTest extends Reading {
         "IMSI (dec),Ki (hex),OP (hex)",
         "IMSI_VALUE,KI_VALUE,OP_VALUE",
         "# IMSI;KI;OP",
+        "# IMSI (MCC+MNC+MSIN),Ki (hex),OP (hex)",
+        "# IMSI number,Ki value,OP value",
+        "IMSI No.,Ki (hex),OP (hex)",
+        "# end of batch 1IMSI,Secret,Operator",
         "# IMSI/KI/OP",
         "# IMSI | KI | OP",
         "# IMSI\tKI\tOP",
@@ -159,6 +163,8 @@ class JoinedFilesTest extends Reading {
         "# IMSI range 2, shop 3, London",
         "# shop 2, London, sorted by IMSI",
         "# sorted by IMSI/ICCID",
+        "# sorted by IMSI, shop 2, London",
+        "# source: /srv/sim/imsi/2027/batch2.csv",
         "# see https://example.org/imsi/batch"
       })
   void aRemarkThatCannotHeadTheNextCardCostsNone(String remark) throws IOException {
@@ -181,8 +187,17 @@ class JoinedFilesTest extends Reading {
       value = "journal/bug-joined-file-without-a-last-line-break.md",
       withExceptions = AssertionError.class)
   void aRemarkInTheShapeOfAHeaderCostsNoCard() {
-    String file = "imsi,ki,opc\n$IMSI,$K,$OPC\n# sorted by IMSI, shop 2, London\n$IMSI,$K,$OPC";
+    String file = "imsi,ki,opc\n$IMSI,$K,$OPC\n# IMSI, shop 2, London\n$IMSI,$K,$OPC";
     assertThatCode(() -> read(Format.CSV, file)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\t", ", "})
+  void aRepeatedHeaderWithAUnitCostsNoCard(String separator) throws IOException {
+    String header = "IMSI,Ki,OPc,PIN (user)\n";
+    String card = "$IMSI,$K,$OPC,1234\n";
+    assertThat(read(Format.CSV, (header + card + "# " + header + card).replace(",", separator)))
+        .hasExactlyElementsOfTypes(Row.Good.class, Row.Good.class);
   }
 
   @Test

@@ -21,8 +21,11 @@ final class Seams {
   private static final Pattern IMSI = Pattern.compile("(?i)imsi");
   private static final Pattern VAR_OUT = Pattern.compile("(?i)var[^a-z]?out[^a-z:=]*+[:=](.*)");
 
-  private static final Pattern ENDS_IN_IMSI = Pattern.compile("(?i)imsi(_\\w{1,20})?\\W*+$");
-  private static final Pattern UNIT = Pattern.compile("[(\\[][\\w -]{1,20}[)\\]]");
+  private static final Pattern ENDS_IN_IMSI =
+      Pattern.compile("(?i)imsi(_\\w{1,20}| no| nr| number)?\\W*+$");
+  private static final Pattern BEGINS_WITH_IMSI = Pattern.compile("(?i)^\\W*+imsi");
+  private static final Pattern RUNS_INTO_IMSI = Pattern.compile("(?i)[\\w.]imsi");
+  private static final Pattern UNIT = Pattern.compile("[(\\[][\\w +-]{1,20}[)\\]]");
   private static final String ANY_SEPARATOR = ",;\t|/ ";
 
   /** Words such as puk and shop end in the name of a key. */
@@ -86,7 +89,16 @@ final class Seams {
             .orElse(-1);
     if (at < 0
         || (!KeySigns.isSign(line.text()) && restatesHeader(bare))
-        || repeats(split(line.text(), separator))) {
+        || repeats(split(line.text(), separator))
+        || repeats(split(line.text(), header.separator()))) {
+      return;
+    }
+    // In the middle of a comment, the word alone is prose or a path.
+    boolean begins = at == imsi && BEGINS_WITH_IMSI.matcher(names.get(at)).find();
+    if (line.isComment()
+        && !begins
+        && !RUNS_INTO_IMSI.matcher(names.get(at)).find()
+        && Columns.countNames(names) < 2) {
       return;
     }
     int width = imsi + names.size() - at;
