@@ -142,6 +142,16 @@ class MigrationTest {
     assertThat(rig.calls).isNotEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-served-centres-fill-the-list.md",
+      withExceptions = AssertionError.class)
+  void theNodesHearThatTheOldHssHasEndedItsWait() {
+    mme.write(mme.request(Command.NOTIFY, IMSI).putInt32(Avp.NOR_FLAGS, 1 << 6));
+    old.write(old.answer(old.read(), Result.SUCCESS));
+    assertThat(rig.calls).as("calls to the nodes").isNotEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({"0, true, 1", "4, true, 0", "0, false, 0"})
   void onlyAnAbsenceThatTheCentreWaitsOutIsStored(int flags, boolean absent, int calls) {

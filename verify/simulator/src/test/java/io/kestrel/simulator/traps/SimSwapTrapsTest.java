@@ -126,6 +126,30 @@ class SimSwapTrapsTest {
     tell(s -> assertThat(fetchAloneAmidStalls(s, 1)).isEqualTo(Outcome.SUCCESS));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-pause-of-a-second-at-a-lone-site.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the AIR].*but was: REFUSED")
+  void anAirOutlastsALoneNodesPauseOfOverASecond() {
+    tell(s -> assertThat(fetchAloneInAPause(s, 1200)).as("the AIR").isEqualTo(Outcome.SUCCESS));
+  }
+
+  @Test
+  void itOutlastsAShorterOne() {
+    tell(s -> assertThat(fetchAloneInAPause(s, 600)).isEqualTo(Outcome.SUCCESS));
+  }
+
+  private static Outcome fetchAloneInAPause(Story s, int millis) {
+    s.network.isolate(C);
+    s.run(2000);
+    s.node(C).pause();
+    Reply air = s.first.fetch(Story.ALICE, C, 1);
+    s.run(millis);
+    s.node(C).resume();
+    return s.await(air).outcome();
+  }
+
   /** The AIR follows a first stall. */
   private static Outcome fetchAloneAmidStalls(Story s, int laterStalls) {
     s.network.isolate(C);
