@@ -1,6 +1,6 @@
 # Forgetting a host dropped the last place of a shared SC-Address
 
-**Fixed** if another host of that address waits for any phone of the partition. **Open** if none does.
+**Fixed** if another host of that address waits for any phone of the partition. **Open** if none does, or if the alert is already owed.
 
 **Found by** an independent tester of the operator's tools, a model, on real processes.
 
@@ -13,8 +13,10 @@
 **What failed.** That does not mend the tester's own case, in which the live host waited for one phone only. The row does not record who gave a place up, and the fifth host had taken its entry in the catalogue of centres, so its name was gone.
 Keeping every host's place would bring back lists that one centre's hosts fill. A row has no room for more than four.
 
+An independent tester of the fix showed that an alert which is already owed to the forgotten host is dropped too. No fix for that was reached.
+
 **Cost.** The other host can get an alert for a phone that it did not wait for.
 
 **Avoiding the rest.** After forgetting a host that shared its SC-Address, have the remaining centre retry the texts that it holds.
 
-**Tests.** `MessageWaitingTest.itsPlaceGoesToAnotherHostOfItsAddress` failed without the fix. `alsoIfThatWaitsForNoOtherPhone` is expected to fail.
+**Tests.** `MessageWaitingTest.itsPlaceGoesToAnotherHostOfItsAddress` failed without the fix. `alsoIfThatWaitsForNoOtherPhone` and `soDoesAnAlertThatIsAlreadyOwed` are expected to fail.

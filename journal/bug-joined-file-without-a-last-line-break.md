@@ -36,6 +36,8 @@ The cost: `# IMSI, shop 2, London` stops a table of three columns. Thirteen new 
 
 A tester of that rule had sound files stopped by `# source: /srv/sim/imsi/2027/batch2.csv`, by `# Sorted by IMSI, ascending, on Monday`, and by a repeated header with a unit.
 So in the middle of a comment the word now counts only if it runs into the text before it, or beside a second known name. `IMSI No.`, `IMSI number` and `IMSI (MCC+MNC+MSIN)` count too. Seven more cases failed first.
+The tester then had `/srv/by_imsi/` stop a file, which now passes. A comment that begins `# IMSI number, ...` still stops one, as does a path in a card's remark above a card with none.
+`# IMSI dec,Ki hex,OP hex` and `# Columns: IMSI,Ki value,OP value` are still missed. Each rule that takes more of these stops more sound files.
 
 **An option that lost.** Splitting the line would give the same result as a clean file. But nothing shows where `12345678` ends and a title that begins with a digit starts, and
 a wrong cut would store a wrong cell.

@@ -164,6 +164,7 @@ class JoinedFilesTest extends Reading {
         "# shop 2, London, sorted by IMSI",
         "# sorted by IMSI/ICCID",
         "# sorted by IMSI, shop 2, London",
+        "# from /srv/by_imsi/2027/batch2.csv",
         "# source: /srv/sim/imsi/2027/batch2.csv",
         "# see https://example.org/imsi/batch"
       })

@@ -189,14 +189,11 @@ class MessageWaitingTest {
 
   @Test
   void itsPlaceGoesToAnotherHostOfItsAddress() {
-    long other = Digits.pack("001010000000002");
-    var keys = new byte[Subscriber.KEYS_BYTES];
-    String profile = Profile.DEFAULT.name();
-    phone.call(
-        new Provision.Put(
-            new Subscriber(other, Digits.NONE, keys, 0, 0, profile, false, List.of()), 0));
-    phone.call(new Request.RouteSms(other, Digits.NONE, List.of(CENTRE), false));
-    assertThat(alertedOnceTheTwinThatKeptThePlaceIsForgotten()).contains(CENTRE.host());
+    awaitAnotherPhone();
+    leaveThePlaceToTheTwin();
+    phone.call(new Maintenance.Forget(0, TWIN.host().key()));
+    phone.register(FIRST);
+    assertThat(alerted()).contains(CENTRE.host());
   }
 
   @Test
@@ -204,19 +201,41 @@ class MessageWaitingTest {
       value = "journal/bug-forget-drops-a-shared-address.md",
       withExceptions = AssertionError.class)
   void alsoIfThatWaitsForNoOtherPhone() {
-    assertThat(alertedOnceTheTwinThatKeptThePlaceIsForgotten()).contains(CENTRE.host());
+    leaveThePlaceToTheTwin();
+    phone.call(new Maintenance.Forget(0, TWIN.host().key()));
+    phone.register(FIRST);
+    assertThat(alerted()).contains(CENTRE.host());
   }
 
-  private List<Host> alertedOnceTheTwinThatKeptThePlaceIsForgotten() {
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-forget-drops-a-shared-address.md",
+      withExceptions = AssertionError.class)
+  void soDoesAnAlertThatIsAlreadyOwed() {
+    awaitAnotherPhone();
+    leaveThePlaceToTheTwin();
+    phone.register(FIRST);
+    phone.call(new Maintenance.Forget(0, TWIN.host().key()));
+    assertThat(alerted()).contains(CENTRE.host());
+  }
+
+  private void awaitAnotherPhone() {
+    long other = Digits.pack("001010000000002");
+    var keys = new byte[Subscriber.KEYS_BYTES];
+    String profile = Profile.DEFAULT.name();
+    phone.call(
+        new Provision.Put(
+            new Subscriber(other, Digits.NONE, keys, 0, 0, profile, false, List.of()), 0));
+    phone.call(new Request.RouteSms(other, Digits.NONE, List.of(CENTRE), false));
+  }
+
+  private void leaveThePlaceToTheTwin() {
     askToWait(CENTRE);
     askToWait(TWIN);
     for (int i = 1; i < SubscriberTable.MAX_WAITING; i++) {
       askToWait(new ServiceCentre(new Host("other" + i, "realm"), Digits.pack("99" + i)));
     }
     phone.reload();
-    phone.call(new Maintenance.Forget(0, TWIN.host().key()));
-    phone.register(FIRST);
-    return alerted();
   }
 
   @Test

@@ -24,7 +24,7 @@ final class Seams {
   private static final Pattern ENDS_IN_IMSI =
       Pattern.compile("(?i)imsi(_\\w{1,20}| no| nr| number)?\\W*+$");
   private static final Pattern BEGINS_WITH_IMSI = Pattern.compile("(?i)^\\W*+imsi");
-  private static final Pattern RUNS_INTO_IMSI = Pattern.compile("(?i)[\\w.]imsi");
+  private static final Pattern RUNS_INTO_IMSI = Pattern.compile("(?i)[a-z0-9.]imsi");
   private static final Pattern UNIT = Pattern.compile("[(\\[][\\w +-]{1,20}[)\\]]");
   private static final String ANY_SEPARATOR = ",;\t|/ ";
 
