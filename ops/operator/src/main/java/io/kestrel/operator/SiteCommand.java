@@ -95,7 +95,8 @@ public final class SiteCommand {
         fail();
         return;
       }
-      String action = "waive?confirm=" + site + (acceptsLoss ? "&acceptLoss=true" : "");
+      // It mends by itself, to show the progress.
+      String action = "waive?confirm=" + site + (acceptsLoss ? "&acceptLoss=true&mend=false" : "");
       int partitions = send(api, "POST", action).path("partitions").asInt();
       say(
           "%d partitions go on without site %s. Move the data folders of its silent nodes aside before you start them again."

@@ -78,11 +78,30 @@ class LostClaimsTest {
   }
 
   @Test
+  void soDoesAWaiverThroughTheApi() {
+    JsonNode numbers =
+        api.await("POST", "/v1/sites/c/waive?confirm=c&acceptLoss=true", JsonNode.class)
+            .path("numbers");
+    assertThat(numbers.path("restored").asInt()).as("%s", numbers).isPositive();
+    List<String> shared = numbers.path("shared").findValuesAsText("msisdn");
+    assertThat(shared).isNotEmpty();
+    subscribers().stream()
+        .collect(groupingBy(SubscriberView::msisdn))
+        .forEach((number, holders) -> {
+          assertThat(holders)
+              .extracting(SubscriberView::imsi)
+              .contains(holderOf(number).orElse(""));
+          assertThat(shared.contains(number)).as(number).isEqualTo(holders.size() > 1);
+        });
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bug-waiver-loses-claims.md",
       withExceptions = NoSuchElementException.class)
   void numbersLeadToTheirSubscribersBeforeTheyAreMended() throws Exception {
-    api.call("POST", "/v1/sites/c/waive?confirm=c&acceptLoss=true", null, JsonNode.class);
+    api.call(
+        "POST", "/v1/sites/c/waive?confirm=c&acceptLoss=true&mend=false", null, JsonNode.class);
     OperatedLab.await(
         "a and b serve",
         () ->

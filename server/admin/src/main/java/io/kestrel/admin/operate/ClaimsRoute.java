@@ -5,6 +5,7 @@ import io.kestrel.admin.access.QueryParameters;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
+import io.kestrel.api.ApiException;
 import io.kestrel.api.NumberClaims;
 import io.kestrel.client.Provisioning;
 import io.kestrel.protocol.Answer;
@@ -13,8 +14,11 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
@@ -22,6 +26,13 @@ import java.util.stream.IntStream;
  * which may have lost changes while the subscriber's lost none.
  */
 public final class ClaimsRoute {
+  private static final int PARTITIONS_AT_ONCE = 8;
+
+  /** A waived partition answers once its second site has been rebuilt. */
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+
   private final Cluster cluster;
 
   public ClaimsRoute(Cluster cluster) {
@@ -33,11 +44,50 @@ public final class ClaimsRoute {
         QueryParameters.number(
             "partition", http.pathParam("partition"), 0, cluster.topology().partitions() - 1);
     var caller = new Caller(http);
+    http.json(mend(partition, cluster.provisioning(caller), caller::require));
+  }
+
+  /**
+   * Mends every partition, also if the caller goes away: a late claim changes no record, and takes
+   * no number from a subscriber that has it.
+   */
+  NumberClaims mendAll(Caller caller) {
+    List<NumberClaims> results =
+        IntStream.range(0, cluster.topology().partitions())
+            .boxed()
+            .gather(
+                Gatherers.mapConcurrent(
+                    PARTITIONS_AT_ONCE,
+                    partition -> mendOnceServed(partition, cluster.provisioning(caller))))
+            .toList();
+    return new NumberClaims(
+        results.stream().mapToLong(NumberClaims::checked).sum(),
+        results.stream().mapToLong(NumberClaims::restored).sum(),
+        results.stream().flatMap(result -> result.shared().stream()).toList());
+  }
+
+  private NumberClaims mendOnceServed(int partition, Provisioning provisioning) {
+    for (long deadlineNanos = cluster.nowNanos() + PATIENCE.toNanos(); ; ) {
+      try {
+        return mend(partition, provisioning, () -> {});
+      } catch (ApiException e) {
+        if (e.status() != ApiException.UNAVAILABLE
+            || cluster.isClosed()
+            || Thread.currentThread().isInterrupted()
+            || cluster.nowNanos() - deadlineNanos > 0) {
+          throw e;
+        }
+        LockSupport.parkNanos(PAUSE.toNanos());
+      }
+    }
+  }
+
+  private NumberClaims mend(int partition, Provisioning provisioning, Runnable beforeEachPage) {
     long checked = 0;
     long restored = 0;
     List<NumberClaims.Shared> shared = new ArrayList<>();
     for (int row = 0; row >= 0; ) {
-      caller.require();
+      beforeEachPage.run();
       var scan = new Provision.Scan(partition, row, Provision.Scan.MAX_ROWS, true, false);
       Answer.Page page = cluster.ask(scan, Answer.Page.class);
       List<Subscriber> numbered =
@@ -46,7 +96,7 @@ public final class ClaimsRoute {
               .filter(each -> each.msisdn() != Digits.NONE)
               .toList();
       List<Subscriber> unclaimed = unclaimed(numbered);
-      List<Answer> answers = claim(cluster.provisioning(caller), unclaimed);
+      List<Answer> answers = claim(provisioning, unclaimed);
       for (int i = 0; i < answers.size(); i++) {
         Subscriber subscriber = unclaimed.get(i);
         if (!(answers.get(i) instanceof Answer.Claim holder)) {
@@ -63,7 +113,7 @@ public final class ClaimsRoute {
       checked += numbered.size();
       row = page.nextRow();
     }
-    http.json(new NumberClaims(checked, restored, shared));
+    return new NumberClaims(checked, restored, shared);
   }
 
   private List<Subscriber> unclaimed(List<Subscriber> numbered) {

@@ -6,17 +6,22 @@ import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.watch.Blockage;
 import io.kestrel.admin.watch.Survey;
 import io.kestrel.api.ApiException;
+import io.kestrel.api.NumberClaims;
 import io.kestrel.protocol.Maintenance;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gives up a site's replicas of the partitions that wait for it. The nodes decide, two sites
  * together; this refuses what cannot work before anything is sent, and then watches the outcome.
  */
 public final class WaiveRoute {
+  private static final Logger LOG = LoggerFactory.getLogger(WaiveRoute.class);
+  private static final String MEND = "run 'hss subscriber mend-numbers'";
   private static final long POLL_NANOS = 200_000_000;
 
   private final Cluster cluster;
@@ -32,9 +37,10 @@ public final class WaiveRoute {
       throw ApiException.invalid(
           "waiving a site gives up changes that only it has: repeat its name as ?confirm=");
     }
-    List<Integer> partitions =
-        waivable(Survey.take(cluster), site, "true".equals(http.queryParam("acceptLoss")));
-    new Caller(http).require();
+    boolean acceptsLoss = "true".equals(http.queryParam("acceptLoss"));
+    List<Integer> partitions = waivable(Survey.take(cluster), site, acceptsLoss);
+    var caller = new Caller(http);
+    caller.require();
     var order = new Maintenance.Waive(site, ThreadLocalRandom.current().nextLong());
     long lapsedNanos = cluster.nowNanos() + 2 * cluster.timings().callNanos();
     cluster.runAll(
@@ -51,10 +57,34 @@ public final class WaiveRoute {
       throw new ApiException(
           ApiException.UNAVAILABLE,
           ("the waiver holds in %d of %d partitions, and its outcome in the others is unknown. The other"
-                  + " two sites agree only if neither hears site %s and one has data: see 'hss status'")
-              .formatted(waived, partitions.size(), name));
+                      + " two sites agree only if neither hears site %s and one has data: see 'hss status'")
+                  .formatted(waived, partitions.size(), name)
+              + (acceptsLoss ? ". Once the partitions serve, " + MEND : ""));
     }
-    http.json(Map.of("waived", name, "partitions", waived));
+    http.json(
+        acceptsLoss && !"false".equals(http.queryParam("mend"))
+            ? Map.of("waived", name, "partitions", waived, "numbers", mend(name, caller))
+            : Map.of("waived", name, "partitions", waived));
+  }
+
+  /** The outcome is logged too, since the caller may not have waited for it. */
+  private NumberClaims mend(String site, Caller caller) {
+    LOG.info("Site {} is waived, and the numbers are being mended", site);
+    try {
+      NumberClaims numbers = new ClaimsRoute(cluster).mendAll(caller);
+      LOG.info("Checked {} numbers, and mended {}", numbers.checked(), numbers.restored());
+      if (!numbers.shared().isEmpty()) {
+        LOG.warn(
+            "{} numbers have two subscribers. To list them, {}", numbers.shared().size(), MEND);
+      }
+      return numbers;
+    } catch (ApiException e) {
+      String reason =
+          "site %s is waived, but the mending of numbers broke off (%s): %s"
+              .formatted(site, e.reason(), MEND);
+      LOG.warn("{}", reason);
+      throw new ApiException(ApiException.UNAVAILABLE, reason);
+    }
   }
 
   private static List<Integer> waivable(Survey survey, int site, boolean acceptsLoss) {
