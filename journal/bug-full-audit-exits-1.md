@@ -1,6 +1,24 @@
 # The full audit exits 1
 
-**Found by.** Both default campaigns on 3e776451: seed 2 with separate agents, and seed 1 with agents inside the nodes. They had 108 faults and 3.9 million first transmissions.
+**Found by.** Both default campaigns on a5e13817: seed 1 with agents inside the nodes, and seed 2 with separate agents. They had 108 faults and 2.9 million first transmissions.
+They ran side by side on 13 and 14 virtual cores of their own, which one sample showed 18 to 50% idle. Other work had the machine's last five.
+
+No SQN repeated, no vector was refused beyond the stated limits, nothing acknowledged was lost, and no query named a replaced MME. The seven violations are failed requests.
+
+| Violation | Inside | Separate | What the record shows | Cause |
+|---|---|---|---|---|
+| An AIR got 4181 in `moving_split` | 1 | 1 | Its site had been alone until about 60 ms before. One was for a card far ahead, and one for a subscriber just created elsewhere. | [A returning site](bug-returning-site-refuses-for-a-moment.md) |
+| A ULR got 3002 | 1 | 1 | Its own retransmission, 13 or 37 ms later at another site, got 2001. Another MME's ULR ran beside both, and stood. | The original came last, as a [copy of a superseded ULR](../docs/corner-cases.md#late-and-repeated-ulrs). The manual gives that 3002, and the audit demands more. |
+| A ULR got 3002 on lossy links, and one beside a cut | 0 | 2 | They took 1.6 and 0.63 s, in which later ULRs of the phone succeeded. | [A slow ULR yields](bug-later-ulr-yields-to-an-earlier-one.md) |
+| A PUR got 3004 | 0 | 1 | It left 28 ms before its MME's ULA from another site. | [A PUR yields](bug-pur-yields-with-no-fault.md) |
+
+The logs do not give the reason of a single refusal, so each cause is inferred from the time, the result and the code. The last two rows have marks in the audit, which are narrower than these cases. They were not widened.
+
+**State.** Open.
+
+## On a busy machine
+
+Both campaigns also ran on 3e776451: seed 2 with separate agents, and seed 1 with agents inside the nodes. They had 108 faults and 3.9 million first transmissions.
 Each had 10 virtual cores of its own, on a machine whose load was 47 to 190. The logs were kept, and the machine's pressure was sampled each second.
 
 No SQN repeated, no vector was refused beyond the stated limits, nothing acknowledged was lost, and no query named a replaced MME. All 259 violations are failed requests.
@@ -22,8 +40,6 @@ The disk was not the cause: no second's mean write took over 2.3 ms. The logs do
 Checked again, the two records have the last two rows as known issues, and still exit 1 for the other 257.
 
 **Why those have no mark.** A record of a starved machine looks like one of a product that has become slow. An excuse for every failure soon after a start would hide the very regressions that a rolling restart is there to find.
-
-**State.** Open. Neither shape has been run on a quiet machine, nor in full with the two fixes below.
 
 ## Earlier runs
 

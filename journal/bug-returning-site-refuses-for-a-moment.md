@@ -1,4 +1,4 @@
-# A site that was alone refused SRRs for a moment after its links returned
+# A site that was alone refuses requests for a moment after its links return
 
 **Found by.** The full audit, in `moving_split`.
 
@@ -18,4 +18,6 @@ So has an SRR if the links need over 0.4 s, as TCP's back-off can.
 
 **Test.** `ReturningSiteTest.itServesAnSrrAtOnce` failed in all 12 tellings without the fix. `whileItIsAloneOnlyAnSrrWaitsForItsRefusal` holds the cost.
 
-**State.** Fixed.
+**State.** Fixed for SRRs, and open for AIRs that need the log. Two later campaigns each had one such 4181, in the first 60 ms of that mark: for a subscriber who had just been created elsewhere,
+and for a card that another site had taken 4.8 million SEQs ahead. No fix was tried. Holding them like SRRs would keep every unknown IMSI at the AIRs' gate for 0.4 s, all through a split.
+`itAuthenticatesANewSimAtOnce` is expected to fail.

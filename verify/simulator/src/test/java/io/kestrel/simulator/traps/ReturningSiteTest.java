@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.check.Outcome;
 import io.kestrel.simulator.traffic.Reply;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site that was alone has its links back. */
 class ReturningSiteTest {
@@ -34,6 +35,33 @@ class ReturningSiteTest {
       assertThat(ulr.outcome()).as("the ULR").isEqualTo(Outcome.REFUSED);
       s.run(410);
       assertThat(srr.outcome()).as("the SRR").isEqualTo(Outcome.REFUSED);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-returning-site-refuses-for-a-moment.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the new SIM's vectors]")
+  void itAuthenticatesANewSimAtOnce() {
+    fetchForANewSimAfter(0);
+  }
+
+  @Test
+  void itAuthenticatesANewSimWithinASecond() {
+    fetchForANewSimAfter(900);
+  }
+
+  private static void fetchForANewSimAfter(int millis) {
+    tell(s -> {
+      s.run(1000);
+      s.network.isolate(C);
+      s.run(3000);
+      Card card = new Card(s, 1).put(0);
+      s.network.heal();
+      s.run(millis);
+      assertThat(card.fetch(C, 1)).as("the new SIM's vectors").isNotEmpty();
+      card.delete();
     });
   }
 
