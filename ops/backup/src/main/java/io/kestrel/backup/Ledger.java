@@ -13,9 +13,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The backups and restores so far, in a file that lives with the backups and so outlives a cluster.
@@ -96,7 +95,7 @@ public final class Ledger {
       throw new IOException(file + " is not a ledger of restores that this release can read");
     }
     List<String> texts = (text + missingEnd(text)).lines().map(String::strip).toList();
-    Set<Restore> lines = new LinkedHashSet<>();
+    List<Restore> lines = new ArrayList<>();
     for (int i = 0; i < texts.size(); i++) {
       String line = texts.get(i);
       String place = file + ":" + (i + 1) + ": ";
@@ -105,18 +104,34 @@ public final class Ledger {
             place
                 + "this line had no line break, so it may be cut short, and a restore could jump too little: see docs/backup.md");
       }
+      if (line.isEmpty() || (line.equals(HEADING) && lines.isEmpty())) {
+        continue;
+      }
       try {
-        // A backup's line that came twice would read as the end of a restore.
-        if (!line.isEmpty() && !line.equals(HEADING) && !lines.add(parse(words(line)))) {
+        if (line.equals(HEADING) || !addInOrder(lines, parse(words(line)))) {
           throw new IOException(
               place
-                  + "this line repeats an earlier one: to merge two copies, keep each line once, in order of time");
+                  + "this line is repeated or out of order: to merge two copies, keep each line once, in order of time");
         }
       } catch (DateTimeParseException | NumberFormatException | IndexOutOfBoundsException e) {
         throw new IOException(place + "expected a time, a backup's id and a jump", e);
       }
     }
-    return List.copyOf(lines);
+    return lines;
+  }
+
+  /** Out of order, a line could read as the end of a restore, and so hide those above it. */
+  private static boolean addInOrder(List<Restore> lines, Restore next) {
+    if (!lines.isEmpty() && lines.getLast().equals(next)) {
+      return true; // Two restores began in one second.
+    }
+    boolean ofABackup = next.jump() == 0 && next.surcharge().totalSeqs() == 0;
+    if (lines.stream()
+        .anyMatch(
+            line -> ofABackup ? line.backupId().equals(next.backupId()) : line.equals(next))) {
+      return false;
+    }
+    return lines.add(next);
   }
 
   private static Restore parse(List<String> words) {

@@ -57,11 +57,24 @@ class LedgerTest {
     String first = write(List.of(BACKUP, restore));
     String second = write(List.of(BACKUP, NEXT));
     var ledger = new Ledger(Files.writeString(file, first + second));
-    assertThatThrownBy(ledger::lines).hasMessageContaining(":5: ");
+    assertThatThrownBy(ledger::lines).hasMessageContaining(":4: ");
     Files.writeString(file, first + second.substring(second.indexOf('\n') + 1));
     assertThatThrownBy(ledger::lines).hasMessageContaining(":4: ");
     Files.writeString(file, first + second.lines().toList().getLast() + "\n");
     assertThat(ledger.lines()).containsExactly(BACKUP, restore, NEXT);
+  }
+
+  @Test
+  void soIsABackupsLineBelowItsRestore() throws IOException {
+    write(List.of(line("a", JUMP, JUMP, JUMP), BACKUP, NEXT));
+    assertThatThrownBy(new Ledger(file)::lines).hasMessageContaining(":3: ");
+  }
+
+  @Test
+  void twoRestoresThatBeganInOneSecondCountOnce() throws IOException {
+    Restore restore = line("a", JUMP, JUMP, JUMP);
+    write(List.of(BACKUP, restore, restore));
+    assertThat(new Ledger(file).lines()).containsExactly(BACKUP, restore);
   }
 
   @Test
