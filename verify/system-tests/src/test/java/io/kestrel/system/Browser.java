@@ -72,6 +72,11 @@ final class Browser implements AutoCloseable {
     fill(selector, text + Keys.ENTER);
   }
 
+  /** By keyboard: a click can miss, since the live tables above the form change their height. */
+  void press(String selector) {
+    find(selector).sendKeys(Keys.SPACE);
+  }
+
   Alert dialog() {
     return driver.switchTo().alert();
   }

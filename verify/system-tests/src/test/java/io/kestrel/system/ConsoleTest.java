@@ -94,7 +94,7 @@ class ConsoleTest {
     browser.enter("#query", "<b>bold</b>");
     browser.await("#outcome", "<b>bold</b> is neither");
     find("999 000-000.099", imsi(99));
-    browser.find("[name=barred]").click();
+    browser.press("[name=barred]");
     browser.enter("[name=msisdn]", "+44 (7700) 900-099");
     awaitChange("Saved " + imsi(99), imsi(99));
     assertThat(api.get(imsi(99)))
@@ -123,8 +123,8 @@ class ConsoleTest {
     find(imsi(96), imsi(96));
     browser.run("release()");
     OperatedLab.await("both have been answered", () -> browser.run("return ended").equals("2"));
-    browser.find("[name=barred]").click();
-    browser.find("#edit .primary").click();
+    browser.press("[name=barred]");
+    browser.press("#edit .primary");
     browser.await("#outcome", "Saved");
     assertThat(List.of(api.get(imsi(96)).barred(), api.get(imsi(97)).barred()))
         .containsExactly(true, false);
@@ -136,7 +136,7 @@ class ConsoleTest {
     lab.ok("subscriber set " + imsi(95) + " --barred true");
     browser.enter("[name=msisdn]", "447700900095");
     browser.await("#outcome", "Nothing was stored: " + imsi(95) + " has changed");
-    browser.find("#reload").click();
+    browser.press("#reload");
     // The form names this subscriber before the reload too.
     OperatedLab.await("the form has the bar", browser.find("[name=barred]")::isSelected);
     assertThat(api.get(imsi(95)).msisdn()).isEqualTo("999000000095");
@@ -153,7 +153,7 @@ class ConsoleTest {
     find(imsi(94), imsi(94));
     browser.enter("[name=msisdn]", "447700900194");
     browser.await("#outcome", "may or may not be stored");
-    browser.find("#reload").click();
+    browser.press("#reload");
     browser.await("#identity", imsi(94));
     assertThat(browser.find("[name=msisdn]").getDomProperty("value")).isEqualTo("447700900194");
   }
@@ -165,7 +165,7 @@ class ConsoleTest {
     browser.enter("[name=msisdn]", "447700900090");
     browser.await("#outcome", "may or may not be stored");
     browser.intercept("(call, send) => send()");
-    browser.find("#edit .primary").click();
+    browser.press("#edit .primary");
     browser.await("#outcome", "has changed");
     assertThat(browser.text("#outcome")).contains("your earlier try").doesNotContain("Nothing");
   }
@@ -196,7 +196,7 @@ class ConsoleTest {
 
   @Test
   void addsAndDeletesASubscriberButOverwritesNone() throws Exception {
-    browser.find("#new").click();
+    browser.press("#new");
     browser.await("#identity", "A new subscriber");
     browser.fill("[name=k]", KEY);
     browser.fill("[name=opc]", KEY);
@@ -209,11 +209,11 @@ class ConsoleTest {
     browser.enter("[name=imsi]", imsi(500));
     awaitChange("Added " + imsi(500), imsi(500));
     assertThat(api.get(imsi(500)).msisdn()).isEqualTo("447700900500");
-    browser.find("#delete").click();
+    browser.press("#delete");
     assertThat(browser.dialog().getText()).contains(imsi(500), "447700900500");
     browser.dialog().dismiss();
     find(imsi(500), imsi(500));
-    browser.find("#delete").click();
+    browser.press("#delete");
     browser.dialog().accept();
     browser.await("#outcome", "Deleted " + imsi(500));
     browser.enter("#query", imsi(500));
