@@ -43,4 +43,4 @@ Checks in the decoders or the state machine would have stopped old logs and back
 only what a write changes, so that such a subscriber can still be barred, and a restore skips them.
 
 Two numbers for one subscriber could have been kept, as A-MSISDN. That needs a wider row and a second claim for every write, for a
-field that only IMS uses. The first was kept, with a note. Such a row is [now refused](bug-import-drops-a-second-number.md).
+field that only IMS uses. The first was kept, with a note. Such a row is [now refused](bugs/import-drops-a-second-number.md).

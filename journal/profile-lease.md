@@ -19,9 +19,9 @@ None but the last was built.
 
 There is one for all profiles: an agent already made its own changes one at a time. It costs two more round trips for each change.
 
-`ClaimNumber` also succeeds on a free claim, so a renewal cannot tell that a rival has come and gone. It [counts only within the term](bug-large-profile-never-reaches-all-partitions.md).
+`ClaimNumber` also succeeds on a free claim, so a renewal cannot tell that a rival has come and gone. It [counts only within the term](bugs/large-profile-never-reaches-all-partitions.md).
 The holder starts no write after 8 call times, and a node refuses a call that is older than one. A rival takes over after it has
 seen one version stand for 10. So a paused agent writes nothing late, and only the rates of clocks matter.
 
-At first, a write that a *node* had accepted and whose fate was unknown could be applied after the next holder's. That is [fixed](bug-write-in-doubt-undoes-a-later-one.md):
+At first, a write that a *node* had accepted and whose fate was unknown could be applied after the next holder's. That is [fixed](bugs/write-in-doubt-undoes-a-later-one.md):
 the holder hears of the doubt only once its call has expired, and keeps the lease until then. `DoubtfulAnswersTest` checks that wait for `PutProfile` and `DeleteProfile`.

@@ -67,5 +67,5 @@ With long outages added at random, 600 seeds caught only 2 of 13 planted faults 
 a loses its disk. An *ambush* now deals that order, timed by the nodes' own counters. Five faults in what counts and what excuses are then caught within 700 seeds, and are kept as planted bugs.
 Those that cost only progress while a site is away, or need a replaced process, are caught by the scripted tests.
 
-One case was known and left at first, and has [since been fixed](bug-suspended-site-readmits-itself.md). A suspended site may stand once the log holds its Readmit, which it has uncommitted only after a waiver of another site. If it then dies as owner at once, is elected again by the returning
+One case was known and left at first, and has [since been fixed](bugs/suspended-site-readmits-itself.md). A suspended site may stand once the log holds its Readmit, which it has uncommitted only after a waiver of another site. If it then dies as owner at once, is elected again by the returning
 waived site, and that site loses its disk once more, a vote can be forgotten. Forbidding it would leave the best log unable to stand.

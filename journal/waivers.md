@@ -44,7 +44,7 @@ A waiver can still take an acknowledged change out of service: one that only a l
 | Any change through the command line | A broken connection was "no answer: check the address". | It adds that the change may have been made. |
 | `restore`, `init`, `cluster remove-node`, `replace-node`, `--create` | Nothing. Each refuses a cluster or folder that has data, or leaves the old folder whole. | |
 
-A store that finds damage [sets its files aside](bug-damage-deleted-the-log.md). That counts as the one lost disk, and the replica then recovers.
+A store that finds damage [sets its files aside](bugs/damage-deleted-the-log.md). That counts as the one lost disk, and the replica then recovers.
 
 ## The mistaken operator
 

@@ -8,37 +8,37 @@ class Issue(Enum):
 
     LONE_REBOOT = (
         "a node that rebooted at a lone site gave no vector",
-        "bug-reboot-at-a-lone-site.md",
+        "bugs/reboot-at-a-lone-site.md",
         "UnservedTest.aLoneSiteAuthenticatesAfterAReboot",
     )
     LOST_NOTICE = (
         "a phone got 3004 at an earlier MME, to which a notice may have been lost",
-        "bug-cancel-of-unknown-fate.md",
+        "bugs/cancel-of-unknown-fate.md",
         "LostCancelTrapsTest.anMmeThatReturnsPastADeadAgentIsAnsweredInTime",
     )
     PUR_ACROSS_A_CUT = (
         "in a split, a PUR got 3004 beside its MME's ULR at another site",
-        "bug-pur-yields-with-no-fault.md",
+        "bugs/pur-yields-with-no-fault.md",
         "YieldingPurTest.aPurBesideAUlrAcrossACutLinkIsServed",
     )
     PUR_BEFORE_A_ULA = (
         "a PUR got 3004 that left just before its MME's ULA came from another site",
-        "bug-pur-yields-with-no-fault.md",
+        "bugs/pur-yields-with-no-fault.md",
         "YieldingPurTest.aPurBesideAUlrBetweenTwoNearerSitesIsServed",
     )
     LATER_ULR = (
         "a ULR that a lossy link or a lost notice had held up yielded to an earlier one",
-        "bug-later-ulr-yields-to-an-earlier-one.md",
+        "bugs/later-ulr-yields-to-an-earlier-one.md",
         "StalledUlrsTest.theLaterOneIsServedIfTheEarlierCameThroughAnotherSite",
     )
     OVERTAKEN_ULR = (
         "on lossy links, a slow ULR was refused for a later one",
-        "bug-later-ulr-yields-to-an-earlier-one.md",
+        "bugs/later-ulr-yields-to-an-earlier-one.md",
         "StalledUlrsTest.theEarlierOneIsServedAndThenCancelled",
     )
     FIFTH_MME = (
         "a held vector was spoiled by a fifth other MME, whose AIR got 4181",
-        "bug-fifth-mme-spoils-a-held-vector.md",
+        "bugs/fifth-mme-spoils-a-held-vector.md",
         "SqnLimitsTest.aHeldVectorOutlastsFiveOtherMmes",
     )
 

@@ -97,7 +97,7 @@ class MigrationTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-ula-outlives-its-route.md",
+      value = "journal/bugs/ula-outlives-its-route.md",
       withExceptions = AssertionError.class)
   void aUlrThatOutlivesItsRouteIsServedHere() {
     mme.write(mme.ulr(IMSI));
@@ -134,7 +134,7 @@ class MigrationTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-centres-wait-at-the-old-hss.md",
+      value = "journal/bugs/centres-wait-at-the-old-hss.md",
       withExceptions = AssertionError.class)
   void alsoIfItBeganToWaitBeforeTheImport() {
     askForTheNumber(Digits.NONE);
@@ -144,7 +144,7 @@ class MigrationTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-served-centres-fill-the-list.md",
+      value = "journal/bugs/served-centres-fill-the-list.md",
       withExceptions = AssertionError.class)
   void theNodesHearThatTheOldHssHasEndedItsWait() {
     mme.write(mme.request(Command.NOTIFY, IMSI).putInt32(Avp.NOR_FLAGS, 1 << 6));
@@ -242,7 +242,7 @@ class MigrationTest {
 
   @Test
   @ExpectedToFail(
-      value = "the report was in memory: journal/bug-parked-cancel-hits-a-phone-of-the-old-hss.md",
+      value = "the report was in memory: journal/bugs/parked-cancel-hits-a-phone-of-the-old-hss.md",
       withExceptions = AssertionError.class)
   void norDoesItGetOneFromAnAgentThatHasRestarted() {
     mme.write(mme.ulr(IMSI));
@@ -258,7 +258,7 @@ class MigrationTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-rollback-cancels-a-quick-return.md",
+      value = "journal/bugs/rollback-cancels-a-quick-return.md",
       withExceptions = AssertionError.class)
   void norFromAnotherAgentWhileTheReportIsUnderWay() {
     Rig other = routing();

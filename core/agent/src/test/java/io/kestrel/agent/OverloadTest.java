@@ -45,7 +45,7 @@ class OverloadTest {
   private static final Answer REGISTERED = Rig.registered();
 
   private static final String LATE =
-      "it is noticed late: journal/bug-short-overload-is-not-shed.md";
+      "it is noticed late: journal/bugs/short-overload-is-not-shed.md";
   private static final int MAX_IN_FLIGHT = Limits.DEFAULT.maxInFlight() / 10;
 
   private final Rig rig = new Rig(settings(Rig.ANYONE));
@@ -626,7 +626,7 @@ class OverloadTest {
     @Test
     @ExpectedToFail(
         value =
-            "The places are whole unless this site serves: journal/bug-crawling-nodes-collapse.md",
+            "The places are whole unless this site serves: journal/bugs/crawling-nodes-collapse.md",
         withExceptions = AssertionError.class)
     void aSlowNodeThatHasLostItsOwnerServesWhatItCan() {
       rig.tell(new ToAgent.Hosting(0, 1, Readiness.ISOLATED));

@@ -47,7 +47,7 @@ class ReplicaTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-overtaken-entries-isolate-a-follower.md",
+      value = "journal/bugs/overtaken-entries-isolate-a-follower.md",
       withExceptions = AssertionError.class)
   void butNotWhileOvertakenEntriesMayStillCloseIt() {
     assertThat(isBehindAfterAGapOf(150 * MS)).isFalse();

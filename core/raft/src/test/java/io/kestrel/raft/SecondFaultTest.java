@@ -43,7 +43,7 @@ class SecondFaultTest {
 
   @Test
   @ExpectedToFail(
-      value = "an old image looks like a reboot: journal/bug-waiver-beside-a-lost-disk.md",
+      value = "an old image looks like a reboot: journal/bugs/waiver-beside-a-lost-disk.md",
       withExceptions = AssertionError.class)
   void aWaiverBesideAnOldImageLosesNothingUnannounced() {
     int image = trio.sites[A].disk.size();
@@ -107,7 +107,7 @@ class SecondFaultTest {
 
   @Test
   @ExpectedToFail(
-      value = "nothing that is left knows the successor: journal/bug-replaced-node-seeds-a-disk.md",
+      value = "nothing that is left knows the successor: journal/bugs/replaced-node-seeds-a-disk.md",
       withExceptions = AssertionError.class)
   void aNewMachineDoesNotRecoverFromAProcessThatWasReplacedUnannounced() {
     trio.cutOff[C] = true;
@@ -125,7 +125,7 @@ class SecondFaultTest {
 
   @Test
   @ExpectedToFail(
-      value = "a reboot looks like an old disk: journal/bug-two-sites-wait-for-an-operator.md",
+      value = "a reboot looks like an old disk: journal/bugs/two-sites-wait-for-an-operator.md",
       withExceptions = AssertionError.class)
   void twoSitesGoOnAfterARebootInTheFirstMinuteOfTheThirdsLoss() {
     trio.cutOff[C] = true;
@@ -137,7 +137,7 @@ class SecondFaultTest {
 
   @Test
   @ExpectedToFail(
-      value = "a suspended site counts for nothing: journal/bug-two-sites-wait-for-an-operator.md",
+      value = "a suspended site counts for nothing: journal/bugs/two-sites-wait-for-an-operator.md",
       withExceptions = AssertionError.class)
   void aSuspendedSiteAndOneSurvivorGoOn() {
     trio.cutOff[C] = true;

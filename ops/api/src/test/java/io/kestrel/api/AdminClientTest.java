@@ -213,7 +213,7 @@ class AdminClientTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-unreadable-answer-hides-a-doubt.md",
+      value = "journal/bugs/unreadable-answer-hides-a-doubt.md",
       withExceptions = AssertionError.class)
   void soDoesA503ThatLooksLikeAnAgents() throws IOException {
     aGatewaysJsonLeavesAChangeInDoubt(503, "{\"error\":\"Service Unavailable\"}");

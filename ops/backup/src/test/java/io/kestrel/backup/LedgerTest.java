@@ -110,7 +110,7 @@ class LedgerTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-ledger-without-a-last-line-break.md",
+      value = "journal/bugs/ledger-without-a-last-line-break.md",
       withExceptions = AssertionError.class)
   void soIsOneToWhichAnEditorHasAddedABreak() throws IOException {
     String whole = write(List.of(BACKUP, line("a", JUMP, JUMP, 20 * JUMP))).strip();

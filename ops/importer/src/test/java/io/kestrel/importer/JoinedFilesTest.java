@@ -176,7 +176,7 @@ class JoinedFilesTest extends Reading {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-joined-file-without-a-last-line-break.md",
+      value = "journal/bugs/joined-file-without-a-last-line-break.md",
       withExceptions = AssertionError.class)
   void unknownNamesBetweenBlanksInACommentStopATable() {
     String file = "imsi,ki,opc\n$IMSI,$K,$OPC\n# IMSI Secret Operator\n$IMSI,$K,$OP";
@@ -185,7 +185,7 @@ class JoinedFilesTest extends Reading {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-joined-file-without-a-last-line-break.md",
+      value = "journal/bugs/joined-file-without-a-last-line-break.md",
       withExceptions = AssertionError.class)
   void aRemarkInTheShapeOfAHeaderCostsNoCard() {
     String file = "imsi,ki,opc\n$IMSI,$K,$OPC\n# IMSI, shop 2, London\n$IMSI,$K,$OPC";

@@ -227,7 +227,7 @@ class MisreadFilesTest extends Reading {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-joined-file-without-a-last-line-break.md",
+      value = "journal/bugs/joined-file-without-a-last-line-break.md",
       withExceptions = AssertionError.class)
   void aJoinedWarningCountsWithNoHeaderBelowIt() {
     String card = "$IMSI,$K,$OPC,12345678";
@@ -237,7 +237,7 @@ class MisreadFilesTest extends Reading {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-joined-file-without-a-last-line-break.md",
+      value = "journal/bugs/joined-file-without-a-last-line-break.md",
       withExceptions = IOException.class)
   void aRemarkAboveASecondHeaderIsNoWarning() throws IOException {
     String batch = "imsi,ki,opc,customer\n$IMSI,$K,$OPC,Transport for London\n";
@@ -251,7 +251,7 @@ class MisreadFilesTest extends Reading {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-joined-file-without-a-last-line-break.md",
+      value = "journal/bugs/joined-file-without-a-last-line-break.md",
       withExceptions = AssertionError.class)
   void aTitleOfDigitsIsNoPartOfTheNumberAboveIt() {
     String batch = "2027\nimsi,ki,opc,msisdn\n$IMSI,$K,$OPC,4477009001";

@@ -148,7 +148,7 @@ class AbandonedWritesTest {
 
   @Test
   @ExpectedToFail(
-      value = "nothing tells the agent: journal/bug-abandoned-write-goes-on.md",
+      value = "nothing tells the agent: journal/bugs/abandoned-write-goes-on.md",
       withExceptions = AssertionError.class)
   void aWriteThatAProxyKeepsOpenLiftsNoLaterBar() throws Exception {
     try (var _ = send("PUT", ALICE, UNBARRED)) {
@@ -161,7 +161,7 @@ class AbandonedWritesTest {
 
   @Test
   @ExpectedToFail(
-      value = "the close waits behind the rows: journal/bug-abandoned-write-goes-on.md",
+      value = "the close waits behind the rows: journal/bugs/abandoned-write-goes-on.md",
       withExceptions = AssertionError.class)
   void aChunkedLoadThatIsClosedWithRowsUnsentLiftsNoLaterBar() throws Exception {
     try (Socket caller = stream(UNBARRED.repeat(60_100))) {

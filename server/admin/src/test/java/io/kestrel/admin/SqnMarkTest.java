@@ -48,7 +48,7 @@ class SqnMarkTest {
   @Test
   @ExpectedToFail(
       value =
-          "it equals a bound that may have been shown: journal/bug-real-sqn-taken-for-a-bound.md",
+          "it equals a bound that may have been shown: journal/bugs/real-sqn-taken-for-a-bound.md",
       withExceptions = AssertionError.class)
   void anOlderCardsSqnIsRealEvenIfItHasTheMark() {
     Subscriber older = STORED.withSeq(9_000_001);

@@ -26,7 +26,7 @@ class ResetBesideAProxyTest extends LabTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-reset-takes-a-proxy-for-an-mme.md",
+      value = "journal/bugs/reset-takes-a-proxy-for-an-mme.md",
       withExceptions = AssertionError.class)
   void aProxyThatHasCarriedAnMmeIsNoLongerTakenForOne() throws Exception {
     RawPeer proxy = rawPeer("proxy", "a");

@@ -97,7 +97,7 @@ class LostClaimsTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-waiver-loses-claims.md",
+      value = "journal/bugs/waiver-loses-claims.md",
       withExceptions = NoSuchElementException.class)
   void numbersLeadToTheirSubscribersBeforeTheyAreMended() throws Exception {
     api.call(

@@ -39,7 +39,7 @@ class LostNodesTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-old-aside-files-refuse-a-waiver.md",
+      value = "journal/bugs/old-aside-files-refuse-a-waiver.md",
       withExceptions = ApiException.class)
   void filesFromAnEarlierRepairAreNoLoss() throws Exception {
     try (var lab = OperatedLab.ofNodes(work.resolve("lab"), 20);

@@ -108,7 +108,7 @@ class InsistentCancelTest {
 
   @Test
   @ExpectedToFail(
-      value = "it looks like the new SIM's attach: journal/bug-reset-comes-before-a-cancel.md",
+      value = "it looks like the new SIM's attach: journal/bugs/reset-comes-before-a-cancel.md",
       withExceptions = AssertionError.class)
   void theOldSimDoesNotEscapeToAnotherMme() {
     phones.add(1);

@@ -51,7 +51,7 @@ class LateWritesTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-etag-recurs-after-a-restore.md",
+      value = "journal/bugs/etag-recurs-after-a-restore.md",
       withExceptions = AssertionError.class)
   void norOneFromALostClusterWithTwoWaivers() {
     Surcharge waivers = Surcharge.NONE.plus(1 << 24).plus(1 << 24);

@@ -198,7 +198,7 @@ class MessageWaitingTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-forget-drops-a-shared-address.md",
+      value = "journal/bugs/forget-drops-a-shared-address.md",
       withExceptions = AssertionError.class)
   void alsoIfThatWaitsForNoOtherPhone() {
     leaveThePlaceToTheTwin();
@@ -209,7 +209,7 @@ class MessageWaitingTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-forget-drops-a-shared-address.md",
+      value = "journal/bugs/forget-drops-a-shared-address.md",
       withExceptions = AssertionError.class)
   void soDoesAnAlertThatIsAlreadyOwed() {
     awaitAnotherPhone();

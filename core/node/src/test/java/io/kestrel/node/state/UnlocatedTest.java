@@ -257,7 +257,7 @@ class UnlocatedTest {
 
   @Test
   @ExpectedToFail(
-      value = "it looks like a new SIM: journal/bug-added-as-barred-keeps-service.md",
+      value = "it looks like a new SIM: journal/bugs/added-as-barred-keeps-service.md",
       withExceptions = AssertionError.class)
   void addingSuchASubscriberWithOtherKeysThanItsSimHasCancelsIt() {
     suspect(List.of(), FIRST);

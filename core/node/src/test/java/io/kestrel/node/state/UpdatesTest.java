@@ -130,7 +130,7 @@ class UpdatesTest {
 
   @Test
   @ExpectedToFail(
-      value = "a dead MME looks like an absent one: journal/bug-dead-mmes-leave-their-notices.md",
+      value = "a dead MME looks like an absent one: journal/bugs/dead-mmes-leave-their-notices.md",
       withExceptions = AssertionError.class)
   void whatIsOwedForOnePhoneDoesNotGrowWithTheMmesThatHaveDied() {
     var roamer = new Phones();

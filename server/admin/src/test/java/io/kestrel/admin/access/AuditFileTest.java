@@ -16,7 +16,7 @@ class AuditFileTest {
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   @ExpectedToFail(
-      value = "journal/bug-hung-disk-hangs-the-admin-api.md",
+      value = "journal/bugs/hung-disk-hangs-the-admin-api.md",
       withExceptions = AssertionError.class)
   void noLineIsLostWhileTheDiskHangs(@TempDir Path folder) throws Exception {
     Path log = folder.resolve("audit.log");

@@ -208,7 +208,7 @@ class DiameterSocketsTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-long-pause-refuses-young-requests.md",
+      value = "journal/bugs/long-pause-refuses-young-requests.md",
       withExceptions = AssertionError.class)
   void whatWasSentAsALongStallEndedIsNotTakenForTooOldToServe() throws Exception {
     try (Socket peer = connect(listener.address())) {

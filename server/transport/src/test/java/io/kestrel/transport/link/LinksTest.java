@@ -411,7 +411,7 @@ class LinksTest {
 
   @Test
   @ExpectedToFail(
-      value = "the releases have no link: journal/bug-upgrade-refuses-ulrs.md",
+      value = "the releases have no link: journal/bugs/upgrade-refuses-ulrs.md",
       withExceptions = AssertionError.class)
   void theWireVersionOfTheLastReleaseIsStillSpoken() {
     Hello ours =

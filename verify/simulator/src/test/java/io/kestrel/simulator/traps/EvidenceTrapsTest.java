@@ -135,7 +135,7 @@ class EvidenceTrapsTest {
   @Test
   @ExpectedToFail(
       value =
-          "only its answer shows where a cancel went: journal/bug-stray-cancel-hits-the-winner.md",
+          "only its answer shows where a cancel went: journal/bugs/stray-cancel-hits-the-winner.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[what the winner got]")
   void theWinnerIsNeverCancelledByARelaysMistake() {

@@ -47,7 +47,7 @@ class FormerHolderTest {
   @Test
   @ExpectedToFail(
       value =
-          "it looks like any restart in a split: journal/bug-former-holder-gives-stale-vectors.md",
+          "it looks like any restart in a split: journal/bugs/former-holder-gives-stale-vectors.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("the vectors after its return")
   void itGivesNoStaleVectorIfItsFileIsOld() {
@@ -58,7 +58,7 @@ class FormerHolderTest {
 
   @Test
   @ExpectedToFail(
-      value = "it cannot rule out a successor: journal/bug-former-holder-gives-stale-vectors.md",
+      value = "it cannot rule out a successor: journal/bugs/former-holder-gives-stale-vectors.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("the vectors after its restart")
   void aNodeThatRestartsAloneWithAMoveDueAuthenticates() {

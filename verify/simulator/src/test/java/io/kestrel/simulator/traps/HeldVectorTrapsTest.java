@@ -117,7 +117,7 @@ class HeldVectorTrapsTest {
 
   @Test
   @ExpectedToFail(
-      value = "only the dead node has the table: journal/bug-rebuild-loses-the-table-of-inds.md",
+      value = "only the dead node has the table: journal/bugs/rebuild-loses-the-table-of-inds.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("HELD_VECTOR")
   void aHeldVectorOutlastsOtherMmesWhileTheOldNodeIsStillDown() {
@@ -133,7 +133,7 @@ class HeldVectorTrapsTest {
 
   @Test
   @ExpectedToFail(
-      value = "both ends are in use: journal/bug-merged-table-meets-an-empty-disk.md",
+      value = "both ends are in use: journal/bugs/merged-table-meets-an-empty-disk.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("HELD_VECTOR")
   void aVectorIssuedAfterAMergeOutlastsAnEmptyDisk() {

@@ -106,7 +106,7 @@ class LostHistoryTest {
 
   @Test
   @ExpectedToFail(
-      value = "they look like a power cut: journal/bug-early-rebuild-hides-a-waiver.md",
+      value = "they look like a power cut: journal/bugs/early-rebuild-hides-a-waiver.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("the SEQ after the loss")
   void twoOldImagesCountAsAWaiver() {

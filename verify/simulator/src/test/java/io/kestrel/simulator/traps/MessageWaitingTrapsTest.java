@@ -134,7 +134,7 @@ class MessageWaitingTrapsTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-clock-jump-hurries-the-last-alert.md",
+      value = "journal/bugs/clock-jump-hurries-the-last-alert.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the numbers that still wait]")
   void alsoIfBothHappen() {

@@ -40,7 +40,7 @@ class ReturningSiteTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-returning-site-refuses-for-a-moment.md",
+      value = "journal/bugs/returning-site-refuses-for-a-moment.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the new SIM's vectors]")
   void itAuthenticatesANewSimAtOnce() {

@@ -91,7 +91,7 @@ class RevokedSimTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-held-ulr-displaces-the-new-sim.md",
+      value = "journal/bugs/held-ulr-displaces-the-new-sim.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the new SIM's ULR].*but was: REFUSED")
   void theNewSimMovesThereAtItsFirstAttempt() {

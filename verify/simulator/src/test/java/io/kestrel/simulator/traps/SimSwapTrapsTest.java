@@ -64,7 +64,7 @@ class SimSwapTrapsTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-old-keys-after-a-long-pause.md",
+      value = "journal/bugs/old-keys-after-a-long-pause.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the vectors after the pause]")
   void alsoIfThoseTakeOverThreeSeconds() {
@@ -93,7 +93,7 @@ class SimSwapTrapsTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-old-keys-after-a-long-pause.md",
+      value = "journal/bugs/old-keys-after-a-long-pause.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the AIR].*but was: REFUSED")
   void aLoneSiteAuthenticatesASecondAfterALongPause() {
@@ -114,7 +114,7 @@ class SimSwapTrapsTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-old-keys-after-two-pauses.md",
+      value = "journal/bugs/old-keys-after-two-pauses.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the AIR].*but was: REFUSED")
   void aLoneSiteThatKeepsStallingAuthenticates() {
@@ -128,7 +128,7 @@ class SimSwapTrapsTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-pause-of-a-second-at-a-lone-site.md",
+      value = "journal/bugs/pause-of-a-second-at-a-lone-site.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the AIR].*but was: REFUSED")
   void anAirOutlastsALoneNodesPauseOfOverASecond() {
@@ -407,7 +407,7 @@ class SimSwapTrapsTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-suspended-site-uses-old-keys.md",
+      value = "journal/bugs/suspended-site-uses-old-keys.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[AIR \\d+].*not to be empty")
   void andThatFromTheMomentOfTheCut() {

@@ -32,7 +32,7 @@ class SqnLimitsTest {
 
   @Test
   @ExpectedToFail(
-      value = "nothing records how far it went: journal/bug-card-beyond-the-jump.md",
+      value = "nothing records how far it went: journal/bugs/card-beyond-the-jump.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("the SQNs after the restore")
   void aCardThatWentBeyondTheJumpGetsNoSqnAgain() {
@@ -56,7 +56,7 @@ class SqnLimitsTest {
   /** A second telling has the same memory, disks and clock as the first, as an image has. */
   @Test
   @ExpectedToFail(
-      value = "the copy cannot tell that it is one: journal/bug-memory-image-repeats-sqns.md",
+      value = "the copy cannot tell that it is one: journal/bugs/memory-image-repeats-sqns.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("the copy's SEQ")
   void aMachineThatGoesOnTwiceFromOneImageRepeatsNoSqn() {
@@ -67,7 +67,7 @@ class SqnLimitsTest {
 
   @Test
   @ExpectedToFail(
-      value = "there are more MMEs than INDs: journal/bug-fifth-mme-spoils-a-held-vector.md",
+      value = "there are more MMEs than INDs: journal/bugs/fifth-mme-spoils-a-held-vector.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("the held vector")
   void aHeldVectorOutlastsFiveOtherMmes() {
@@ -84,7 +84,7 @@ class SqnLimitsTest {
 
   @Test
   @ExpectedToFail(
-      value = "both halves may be held: journal/bug-fifth-mme-spoils-a-held-vector.md",
+      value = "both halves may be held: journal/bugs/fifth-mme-spoils-a-held-vector.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("the held vector")
   void aHeldVectorOutlastsTwoLostDisks() {
@@ -104,7 +104,7 @@ class SqnLimitsTest {
 
   @Test
   @ExpectedToFail(
-      value = "each recovery must pass the ceiling: journal/bug-idle-card-falls-out-of-range.md",
+      value = "each recovery must pass the ceiling: journal/bugs/idle-card-falls-out-of-range.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("the SEQs of a thousand reboots")
   void aThousandRebootsLeaveAnIdleCardInRange() {
@@ -120,7 +120,7 @@ class SqnLimitsTest {
 
   @Test
   @ExpectedToFail(
-      value = "no lane may pass the ceiling: journal/bug-lone-site-runs-out-of-epochs.md",
+      value = "no lane may pass the ceiling: journal/bugs/lone-site-runs-out-of-epochs.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("after restart 8")
   void aLoneSiteAuthenticatesAfterAnyNumberOfRestarts() {

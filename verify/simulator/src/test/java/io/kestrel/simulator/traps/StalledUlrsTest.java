@@ -67,7 +67,7 @@ class StalledUlrsTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-later-ulr-yields-to-an-earlier-one.md",
+      value = "journal/bugs/later-ulr-yields-to-an-earlier-one.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the later ULR].*but was: (IN_DOUBT|REFUSED)")
   void theLaterOneIsServedIfTheEarlierCameThroughAnotherSite() {
@@ -87,7 +87,7 @@ class StalledUlrsTest {
    */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-later-ulr-yields-to-an-earlier-one.md",
+      value = "journal/bugs/later-ulr-yields-to-an-earlier-one.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the earlier ULR].*but was: (IN_DOUBT|REFUSED)")
   void theEarlierOneIsServedAndThenCancelled() {

@@ -12,7 +12,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that is short of processors takes turns of over 0.2 s. */
 class StarvedNodeTest {
-  private static final String BUG = "journal/bug-starved-processes-fail-requests.md";
+  private static final String BUG = "journal/bugs/starved-processes-fail-requests.md";
 
   @Test
   void aShortTurnCostsNoWrite() {

@@ -15,7 +15,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class UnservedTest {
   @Test
   @ExpectedToFail(
-      value = "a reboot looks like an old disk: journal/bug-reboot-at-a-lone-site.md",
+      value = "a reboot looks like an old disk: journal/bugs/reboot-at-a-lone-site.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("the AIR after the reboot")
   void aLoneSiteAuthenticatesAfterAReboot() {
@@ -31,7 +31,7 @@ class UnservedTest {
 
   @Test
   @ExpectedToFail(
-      value = "two flushes outlast a call: journal/bug-slow-disks-at-two-sites.md",
+      value = "two flushes outlast a call: journal/bugs/slow-disks-at-two-sites.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("a ULR with slow disks")
   void registrationGoesOnWithSlowDisksAtTwoSites() {
@@ -48,7 +48,7 @@ class UnservedTest {
 
   @Test
   @ExpectedToFail(
-      value = "a returning phone waits in vain: journal/bug-slow-disk-holds-a-ulr.md",
+      value = "a returning phone waits in vain: journal/bugs/slow-disk-holds-a-ulr.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the return]")
   void aPhoneThatChangesMmeAsOneDiskHangsIsServed() {

@@ -128,7 +128,7 @@ class YieldingPurTest {
   /** The ULR takes a round trip of 50 ms, and its site dates the PUR to within one of 58. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-pur-yields-with-no-fault.md",
+      value = "journal/bugs/pur-yields-with-no-fault.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("the PUR's result.*but was: .3004")
   void aPurBesideAUlrBetweenTwoNearerSitesIsServed() {
@@ -168,7 +168,7 @@ class YieldingPurTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-pur-yields-with-no-fault.md",
+      value = "journal/bugs/pur-yields-with-no-fault.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("the PUR's result.*but was: .3004")
   void aPurBesideTwoMmesRacingUlrsIsServed() {

@@ -1,32 +1,0 @@
-# A node whose partition was rebuilt elsewhere gave stale vectors
-
-**Found by.** Two independent testers, by reading. It was shown in the simulator. A third showed it on real processes, with a node that was frozen and not stopped: cards refused 12 of 16 vectors.
-
-**How it showed.** A node died, its site was suspended, and another node rebuilt its partition and served a card. The first node then started while it could reach
-no other. The card refused all 15 of its vectors. None repeated an SQN, since the successor had started above the ceiling.
-
-**Cause.** A restart takes the other half of the site's INDs, and so had the successor.
-
-**Fix.** In part. A replica whose cluster file places it on a node that it does not hear gives no vector after a start until it has been current.
-Nor does it after a pause of half of `suspendAfterSeconds` or more, which the first fix had missed.
-
-**Cost.** A node that restarts or resumes in a split, with a move due and the new node unheard, refuses those partitions' AIRs. Earlier builds answered them. It cannot tell whether that node has rebuilt and served them, and if it has, the card refuses each vector.
-
-**What failed.** The successor waited instead: it issued nothing until the silent node had been heard, or was out of the file. That made the first node's vectors fresh with either file, and needed no refusal there.
-An independent tester then had two sites with such a rebuild, and killed the third: 42 of 80 AIRs got 4181 at two sites that could talk. A removal that was called off did the same at a lone site. That is worse than one
-resynchronisation, so it was undone. A successor that issues when no other site can would bring the stale vectors back.
-
-**Why the earlier promise cannot come back.** Release 0.6.0 and the builds just after it answered those AIRs, and rightly: they [never rebuilt beside a silent node](bug-no-rebuild-beside-a-dead-node.md), so there was no successor.
-Now there can be one. A node that restarts alone sees the same whether its target never started, or rebuilt the partition and served the card, and in the second case the card refuses its vectors.
-So one of the two nodes must hold back. The successor did, in the attempt above, and that failed more AIRs in commoner faults.
-
-Also tried on paper: the node in doubt issues on IND 31, which nobody else uses. All its MMEs would then spoil each other's vectors, and so would two sites in that state.
-
-**Tests.** `FormerHolderTest`, with `norDoesOneThatWasOnlyPaused` for the pause. `itGivesNoStaleVectorIfItsFileIsOld` and `aNodeThatRestartsAloneWithAMoveDueAuthenticates` are expected to fail.
-
-**The rest is given up, after that attempt and by this proof.** With its old file and nobody to ask, the node sees just what it sees at any restart in a split. So it must authenticate, below the ceiling and on either half of the site's INDs.
-The successor must authenticate too, above the ceiling, since the first node may have issued anything up to there. It changes halves at each restart, so both come to use one IND, and the lower SEQs are then stale.
-Keeping them apart would take 20 INDs for a site, or 15 with a flush before each new slot, and it has 10. No SQN repeats, and the node stops as soon as it reaches another site. No fix is left to try.
-
-The same holds for a node that runs on, and loses every other node but keeps its MMEs. It sees what it sees in any split while its target is down.
-Refusing there would stop those partitions in every such split of over a minute, so it authenticates. This case is known only from the code.

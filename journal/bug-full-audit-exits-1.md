@@ -1,66 +1,0 @@
-# The full audit exits 1
-
-**Found by.** Both default campaigns on a5e13817: seed 1 with agents inside the nodes, and seed 2 with separate agents. They had 108 faults and 2.9 million first transmissions.
-They ran side by side on 13 and 14 virtual cores of their own, which one sample showed 18 to 50% idle. Other work had the machine's last five.
-
-No SQN repeated, no vector was refused beyond the stated limits, nothing acknowledged was lost, and no query named a replaced MME. The seven violations are failed requests.
-
-| Violation | Inside | Separate | What the record shows | Cause |
-|---|---|---|---|---|
-| An AIR got 4181 in `moving_split` | 1 | 1 | Its site had been alone until about 60 ms before. One was for a card far ahead, and one for a subscriber just created elsewhere. | [A returning site](bug-returning-site-refuses-for-a-moment.md) |
-| A ULR got 3002 | 1 | 1 | Its own retransmission, 13 or 37 ms later at another site, got 2001. Another MME's ULR ran beside both, and stood. | The original came last, as a [copy of a superseded ULR](../docs/corner-cases.md#late-and-repeated-ulrs). The manual gives that 3002, and the audit demands more. |
-| A ULR got 3002 on lossy links, and one beside a cut | 0 | 2 | They took 1.6 and 0.63 s, in which later ULRs of the phone succeeded. | [A slow ULR yields](bug-later-ulr-yields-to-an-earlier-one.md) |
-| A PUR got 3004 | 0 | 1 | It left 28 ms before its MME's ULA from another site. | [A PUR yields](bug-pur-yields-with-no-fault.md) |
-
-The logs do not give the reason of a single refusal, so each cause is inferred from the time, the result and the code. The last two rows have marks in the audit, which are narrower than these cases. They were not widened.
-
-**State.** Open.
-
-## On a busy machine
-
-Both campaigns also ran on 3e776451: seed 2 with separate agents, and seed 1 with agents inside the nodes. They had 108 faults and 3.9 million first transmissions.
-Each had 10 virtual cores of its own, on a machine whose load was 47 to 190. The logs were kept, and the machine's pressure was sampled each second.
-
-No SQN repeated, no vector was refused beyond the stated limits, nothing acknowledged was lost, and no query named a replaced MME. All 259 violations are failed requests.
-
-| Violation | Separate | Inside | What the record, the logs and the samples show | Cause |
-|---|---|---|---|---|
-| ULRs, a NOR and HTTP calls, 8 to 22 s into the run | 2 | 29 | Every process had just started. AIRs took up to 0.9 s, and the audit itself was up to 0.8 s late. Inside, the cores were 99% busy. | [Starved processes](bug-starved-processes-fail-requests.md) |
-| 190 AIRs and 25 ULRs got 3004 at one site | 215 | 0 | It had started 11 s before, beside a dead site, and the cores were 93 to 100% busy. Of the AIRs, 161 were the hot subscriber's, as in an overload. | The same |
-| 4 ULRs and 2 writes after `kill_node` | 6 | 0 | The background load was 27 s behind after `reboot_all`, and made that up at three times its rate. The cores were 93 to 100% busy. | The same |
-| A PUT in a rolling restart got 503, and had been stored | 1 | 0 | Its site's node had started 0.4 s before, and held AIRs for 0.3 s. | The same |
-| A PUR beside a ULR got 3002 | 1 | 0 | It went round the sites, one of which had just started, and held AIRs for 0.5 s. | The same |
-| 2 PUTs that competed for a number, and a ULR | 0 | 3 | A site was starting, or had 5 s before. The cores were over 90% busy, and plain ULRs took twice their time. | The same |
-| A ULR got 3002 on lossy links | 1 | 0 | It took 0.81 s, and later ones had succeeded. | [A slow ULR yields](bug-later-ulr-yields-to-an-earlier-one.md) |
-| A ULR got 3004 beside a dead site | 0 | 1 | It waited 0.66 s beside its MME's earlier one at another site. | The same |
-
-The disk was not the cause: no second's mean write took over 2.3 ms. The logs do not give the reason of a single refusal, so each cause is inferred from the time, the result and the code.
-
-**What changed.** The audit now prints each case of an open bug under that bug's name, as an expected failure. [Its manual](../verify/audit/README.md#known-issues) says what counts, and a test ties each mark to a test that is expected to fail.
-Checked again, the two records have the last two rows as known issues, and still exit 1 for the other 257.
-
-**Why those have no mark.** A record of a starved machine looks like one of a product that has become slow. An excuse for every failure soon after a start would hide the very regressions that a rolling restart is there to find.
-
-## Earlier runs
-
-Both campaigns on f9c9d3f5 had 96 violations. No logs were kept.
-
-| Violation | Inside | Separate | Cause | State |
-|---|---|---|---|---|
-| 4181 at the one site left in a waiver | 39 | 32 | It did not hold the subscriber | The check was wrong, and is replaced |
-| SRRs got 3004 as a split moved | 16 | 0 | [A site that had been alone](bug-returning-site-refuses-for-a-moment.md) | Fixed |
-| AIRs got 3004 after a waiver | 0 | 3 | [A burst was taken for a flood](bug-burst-in-a-stall-is-taken-for-a-flood.md) | Fixed |
-| A PUR got 3004 with no fault, or in a resize | 2 | 1 | [It overlapped its MME's ULR at another site](bug-pur-yields-with-no-fault.md) | Open, and marked |
-| An RDR got 3004 as a link was cut | 1 | 0 | [It yielded to a ULR or a purge](bug-slow-report-is-refused.md) | Fixed |
-| A ULR got 3002 on lossy links | 1 | 0 | [It yielded to an earlier ULR](bug-later-ulr-yields-to-an-earlier-one.md) | Fixed within one replica. The rest is marked. |
-| A held vector was refused | 1 | 0 | [A fifth other MME](bug-fifth-mme-spoils-a-held-vector.md), whose AIR got 4181 after 0.76 s as a split healed | No fix is possible. Marked. |
-
-The marks for that PUR and that vector rest on those descriptions and on doctored records. Neither case came again.
-
-**The 4181s in a waiver.** Of 71, seventy were for ten subscribers that the audit keeps deleting. Each had a deletion under way or done when the second site crashed, and the first answer after the waiver showed it gone.
-One was for a subscriber whose creation was acknowledged 26 ms before that crash, too late for the last site to hear of the commit. That site has no keys to use. Its only other answer, 5001, would be a guess, and makes a new SIM give up.
-
-The check now excuses just those: a 4181, after two sites have crashed, for a subscriber that may have been deleted before, or whose creation at another site was acknowledged in the last 0.1 s. It ends 1 s after the waiver, or once the subscriber has been written again. Fifteen doctored records hold its edges, and eleven of them must fail.
-A planted bug made a node ask the owner before it served an often changed subscriber. In a lab's `waiver`, the check reported 21 refusals, and excused 69 others.
-
-Seed 1 on 4c8c7243, on a busy machine, had 71 failed requests. Ten were SRRs as a split moved. Another 53 came 15 to 23 s after the start, like the first row of the table at the top. None was traced.

@@ -1,26 +1,0 @@
-# Processes that are short of processors fail requests (open)
-
-**Found by.** [The full audit](bug-full-audit-exits-1.md), on 10 virtual cores of a machine whose load was 47 to 190.
-
-**How it showed.** Requests failed with no fault, in a rolling restart, and at sites that a fault had spared. All failed closed: none had a wrong answer.
-Each time, processes had just started or the background load was making up for an outage. AIRs that need no disk and no other site took up to 0.9 s, where they take about 5 ms, and the disk was not slow.
-
-**Cause.** The warm-up ends after 5 s however little it has done, and with separate agents 107 of 133 had not played one attach. So cold code met the full load. Turns then outlast the timers that are meant for faults.
-
-| A wait of | Is taken for | And so |
-|---|---|---|
-| 0.2 s on a link | A dead node | The agent repeats the call elsewhere. A write or a PUR whose repeat is refused ends in doubt, with 503 or 3002. |
-| 0.5 s for a ULR, in which a late heartbeat counts too | A straggler | It [yields to a ULR beside it](bug-later-ulr-yields-to-an-earlier-one.md). |
-| 0.5 s for a DWA, or of the agent's own | A [peer that is held up](bug-agent-pause-refuses-updates.md) | A move gets 3002. |
-| 0.1 s at a gate, for 10 s or beside one busy subscriber | An [overload](../docs/overload.md), which it is | AIRs and ULRs get 3004. |
-
-A PUT that competes for a number makes many calls in a row, so it can also outlast the audit's 3 s.
-
-The logs show the starts, and peers that were held up. They do not give the reason of each refusal, so the row of each is inferred from its code and its time.
-
-**Not tried.** A warm-up that runs to its end would keep a site out for longer just when it is needed, and would not help against a backlog. Longer timers would break the second in which registration must resume.
-The repeat of a write could succeed if its entry named the request, which changes the log's format.
-
-**Tests.** `StarvedNodeTest.norDoesALongOne` shows the first row, and is expected to fail. So are those of the two linked bugs. The last row is as designed.
-
-**State.** Open. The audit has no mark for it: its record cannot tell a starved machine from a product that has become slow.

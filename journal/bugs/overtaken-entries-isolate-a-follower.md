@@ -1,0 +1,18 @@
+# Entries that overtook each other sent a follower's calls elsewhere
+
+**Open: the fix was undone.** No request fails, and three in 1,600 lossy runs have one that is slow.
+
+**Found by** `TakeoverTest.lossAndJitterMoveNothingAndFailNoRequest` on other seeds than its own. In 3 of 1,600 tellings, a ULR or an SRR took 626 to 696 ms, against its limit of 600.
+
+**Cause.** Repeated losses silenced a link for 200 ms, so the log went through the third site and came back. Later entries overtook earlier ones. The follower rejected one append, counted as behind, and announced
+that it was isolated. Its agent then gave up calls that were about to end, and asked another site over the same lossy paths.
+
+**What was tried.** A follower that was in step and in touch counted as behind only once the gap had stayed open for three round trips. None of the same 1,600 tellings then missed the limit.
+
+**Why it was undone.** A follower that really fell behind kept its site's calls for 0.18 s longer. When one link was cut, that made ULRs half a second old, and 6 to 12 racing ones got 3004 at each cut.
+The original script for cut links showed it, and passes without the change. A slow answer is the lesser fault.
+
+**Not changed.** In 9 of those tellings, before and after, the term changes. All are [false takeovers](../takeover.md#false-takeovers) in the first 3.8 s of the run, when the loss has just begun. A link gets its extra round trip only once it has come back from a silence.
+A longer wait would delay every takeover from a dead site. So a change of the schedule has about one chance in 15 of failing this test.
+
+**Test.** `ReplicaTest.butNotWhileOvertakenEntriesMayStillCloseIt` shows the cause, and is expected to fail. Nor does a test catch the undone change: two stories of ULRs that race at a cut passed with it, and were dropped.
