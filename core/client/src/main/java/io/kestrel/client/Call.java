@@ -5,8 +5,7 @@ import static io.kestrel.codec.Invariant.check;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Maintenance;
-import io.kestrel.protocol.PeerReport;
-import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Operation;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
@@ -123,29 +122,8 @@ public abstract class Call {
     return attemptId >>> Short.SIZE;
   }
 
-  /** Whether a replica that reaches no owner can only wait or refuse. */
-  boolean needsOwner() {
-    return switch (request) {
-      case Request.Authenticate _ -> false;
-      case Request.FindNumber find -> find.fresh();
-      case Provision.Get get -> get.fresh();
-      case Provision.Scan scan -> scan.fresh();
-      default -> true;
-    };
-  }
-
-  /**
-   * Whether it waits a moment for the links of a site that is cut off. An MME's request does not,
-   * since its phone needs another site soon.
-   */
-  boolean awaitsLinks() {
-    return request instanceof Request.RouteSms
-        || (request instanceof Request.FindNumber find && find.fresh());
-  }
-
-  /** Whether it is asked again as soon as another replica is better placed to finish it. */
-  boolean followsBestReplica() {
-    return registers() || request instanceof Request.RouteSms;
+  Operation operation() {
+    return request.operation();
   }
 
   /**
@@ -157,23 +135,11 @@ public abstract class Call {
     if (!Refusal.FATE_UNKNOWN.matches(answer)) {
       return mayHappenTwice() && !(answer instanceof Answer.Refused) ? untilExpiryNanos : 0;
     }
-    if (registers()) {
-      // From then on it yields to any registration since its arrival.
-      return Math.min(arrivedNanos + timings.stragglerNanos() - nowNanos, untilExpiryNanos);
-    }
-    return changesForOperator() ? untilExpiryNanos : 0;
-  }
-
-  private boolean registers() {
-    return request instanceof Request.UpdateLocation || request instanceof Request.HeldUp;
-  }
-
-  /** A late claim or disowning only makes a rival write start again. */
-  private boolean changesForOperator() {
-    return switch (request) {
-      case Provision.ClaimNumber _, Provision.Disown _ -> false;
-      case Provision _, Maintenance _ -> request instanceof Request.Change;
-      default -> false;
+    return switch (operation().doubt) {
+      case TOLD_AT_ONCE -> 0;
+      case TOLD_ONCE_IT_YIELDS ->
+          Math.min(arrivedNanos + timings.stragglerNanos() - nowNanos, untilExpiryNanos);
+      case TOLD_ONCE_IT_EXPIRES -> untilExpiryNanos;
     };
   }
 
@@ -190,53 +156,12 @@ public abstract class Call {
     boolean doubtful =
         abandoned
             && (answer instanceof Answer.Refused || answer instanceof Answer.Forgotten)
-            && writes();
+            && operation().access == Operation.Access.WRITE;
     return doubtful ? Refusal.FATE_UNKNOWN.answer() : answer;
   }
 
   /** Whether an attempt was abandoned, and nodes cannot tell that it is a copy of this one. */
   private boolean mayHappenTwice() {
-    return abandoned
-        && request instanceof Request.Change change
-        && switch (change) {
-          case Request.RouteSms route -> route.mayStore();
-          case PeerReport _,
-              Request.Retransmitted _,
-              Provision.PutProfile _,
-              Provision.DeleteProfile _,
-              Maintenance.Cancel _,
-              Maintenance.Suspect _,
-              Maintenance.Release _,
-              Maintenance.ShareHsses _,
-              Request.RegisteredElsewhere _,
-              Maintenance.EndSuspicion _,
-              Maintenance.RaiseSurcharge _,
-              Maintenance.EndSurcharge _,
-              Maintenance.Drain _ ->
-              true;
-          case Request.UpdateLocation _,
-              Request.EnforceBar _,
-              Provision.ClaimNumber _,
-              Provision.Disown _,
-              Provision.Put _,
-              Provision.Delete _,
-              Maintenance.Forget _ ->
-              false;
-        };
-  }
-
-  private boolean writes() {
-    return switch (request) {
-      case Request.RouteSms route -> route.mayStore();
-      case Request.Authenticate _,
-          Request.FindNumber _,
-          Provision.Get _,
-          Provision.GetProfiles _,
-          Provision.Scan _,
-          Maintenance.GetSurcharge _,
-          Maintenance.GetStatus _ ->
-          false;
-      default -> true;
-    };
+    return abandoned && operation().repeat == Operation.Repeat.APPLIES_AGAIN;
   }
 }

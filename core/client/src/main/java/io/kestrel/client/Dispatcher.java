@@ -175,7 +175,7 @@ final class Dispatcher {
       return call.waitedNanos < timings.suspectNanos();
     }
     // A replica that is cut off refuses at once, and learns only later that its links are back.
-    return call.awaitsLinks()
+    return call.operation().failover.awaitsLinks
         && call.target == null
         && nowNanos - call.arrivedNanos < timings.electionNanos()
         && replicas.isCutOff(call.partition, shard.link.peer().site());

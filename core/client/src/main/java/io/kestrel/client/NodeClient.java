@@ -279,7 +279,7 @@ public final class NodeClient implements Core {
 
   /** A replica behind a stalled disk may sit on a call that another site can finish now. */
   private boolean isBetterElsewhere(Call call, ShardLink shard) {
-    if (!call.followsBestReplica()) {
+    if (!call.operation().failover.followsBestReplica) {
       return false;
     }
     ShardLink best = route(call);
@@ -293,7 +293,8 @@ public final class NodeClient implements Core {
   private @Nullable ShardLink route(Call call) {
     if (call.target == null) {
       int excludedSites = call.forbiddenSites | call.declinedSites;
-      ShardLink best = replicas.choose(call.partition, call.needsOwner(), excludedSites);
+      ShardLink best =
+          replicas.choose(call.partition, call.operation().needsOwner(), excludedSites);
       return best != null && wouldUseOldKeys(call, best) ? null : best;
     }
     for (ShardLink shard : shards) {
@@ -306,7 +307,7 @@ public final class NodeClient implements Core {
 
   /** A node that has just started takes its late links for a split, and asks nobody. */
   private boolean wouldUseOldKeys(Call call, ShardLink shard) {
-    return call.request instanceof Request.Authenticate
+    return call.operation().issuesVectors()
         && shard.contact.stampNanos() < timings.relinkNanos()
         && replicas.missesLaterKeys(call.partition, shard.link.peer().site());
   }

@@ -28,6 +28,7 @@ public final class CallBounds {
     if (request instanceof Request.Keyed keyed) {
       digits(keyed.key());
     }
+    // No default: a new request must say what its bounds are.
     switch (request) {
       case Request.Authenticate air -> {
         within("a count of vectors", air.eutranVectors(), 0, MAX_VECTORS);
@@ -61,7 +62,27 @@ public final class CallBounds {
         within("a surcharge", least.totalSeqs(), 0, Sqn.MAX_SEQ);
         within("a surcharge", least.seqs(), 0, least.totalSeqs());
       }
-      default -> {}
+      case Request.EnforceBar _,
+          Request.RegisteredElsewhere _,
+          Request.FindNumber _,
+          PeerReport.Notify _,
+          Provision.ClaimNumber _,
+          Provision.Disown _,
+          Provision.Get _,
+          Provision.PutProfile _,
+          Provision.DeleteProfile _,
+          Provision.GetProfiles _,
+          Provision.Scan _,
+          Maintenance.GetStatus _,
+          Maintenance.Forget _,
+          Maintenance.Cancel _,
+          Maintenance.Suspect _,
+          Maintenance.Release _,
+          Maintenance.ShareHsses _,
+          Maintenance.EndSuspicion _,
+          Maintenance.GetMmes _,
+          Maintenance.EndSurcharge _,
+          Maintenance.GetSurcharge _ -> {}
     }
   }
 

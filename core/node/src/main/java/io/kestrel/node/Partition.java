@@ -121,7 +121,7 @@ final class Partition implements Checkpoints.Subject {
   void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
     if (phase != Phase.RUNNING || announced.readiness() == Readiness.GONE) {
       reply.accept(Refusal.NOT_HERE.answer());
-    } else if (request instanceof Request.Authenticate && move.mayHaveASuccessor()) {
+    } else if (request.operation().issuesVectors() && move.mayHaveASuccessor()) {
       reply.accept(Refusal.NOT_HERE.answer());
     } else if (isApart() && isBetterServedElsewhere(request)) {
       reply.accept(Refusal.NOT_HERE.answer());
@@ -366,7 +366,7 @@ final class Partition implements Checkpoints.Subject {
 
   /** Even an AIR is, since the keys may have changed. */
   private boolean isBetterServedElsewhere(Request request) {
-    return (request instanceof Request.Change || request instanceof Request.Authenticate)
+    return (request instanceof Request.Change || request.operation().issuesVectors())
         && shard.neighbours.anotherSiteServes(id);
   }
 

@@ -2,7 +2,6 @@ package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
-import io.kestrel.codec.MalformedException;
 import java.util.List;
 
 /** The requests with which an operator watches and steers the cluster. */
@@ -11,16 +10,30 @@ public sealed interface Maintenance extends Request {
   record Drain(int partition, int site, boolean drained)
       implements Maintenance, Partitioned, Change {
     @Override
+    public Operation operation() {
+      return Operation.DRAIN;
+    }
+
+    static Drain decode(Decoder in) {
+      return new Drain(in.getShort(), in.getByte(), in.getBoolean());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(17).putShort(partition).putByte(site).putBoolean(drained);
+      operation().begin(out).putShort(partition).putByte(site).putBoolean(drained);
     }
   }
 
   /** Asks the shard that receives it. Answered with {@link Answer.Status}. */
   record GetStatus() implements Maintenance {
     @Override
+    public Operation operation() {
+      return Operation.GET_STATUS;
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(18);
+      operation().begin(out);
     }
   }
 
@@ -30,8 +43,17 @@ public sealed interface Maintenance extends Request {
    */
   record Forget(int partition, long hostKey) implements Maintenance, Partitioned, Change {
     @Override
+    public Operation operation() {
+      return Operation.FORGET;
+    }
+
+    static Forget decode(Decoder in) {
+      return new Forget(in.getShort(), in.getLong());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(21).putShort(partition).putLong(hostKey);
+      operation().begin(out).putShort(partition).putLong(hostKey);
     }
   }
 
@@ -42,8 +64,17 @@ public sealed interface Maintenance extends Request {
    */
   record Waive(int site, long orderId) implements Maintenance {
     @Override
+    public Operation operation() {
+      return Operation.WAIVE;
+    }
+
+    static Waive decode(Decoder in) {
+      return new Waive(in.getByte(), in.getLong());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(19).putByte(site).putLong(orderId);
+      operation().begin(out).putByte(site).putLong(orderId);
     }
   }
 
@@ -64,8 +95,17 @@ public sealed interface Maintenance extends Request {
     }
 
     @Override
+    public Operation operation() {
+      return Operation.CANCEL;
+    }
+
+    static Cancel decode(Decoder in) {
+      return new Cancel(in.getLong(), in.getAll(Host::decode));
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(40).putLong(imsi).putAll(owedTo, out::put);
+      operation().begin(out).putLong(imsi).putAll(owedTo, out::put);
     }
   }
 
@@ -87,8 +127,22 @@ public sealed interface Maintenance extends Request {
     }
 
     @Override
+    public Operation operation() {
+      return Operation.SUSPECT;
+    }
+
+    static Suspect decode(Decoder in) {
+      return new Suspect(
+          in.getShort(),
+          in.getAll(Host::decode),
+          in.getAll(ImsiRange::decode),
+          in.getAll(ImsiRange::decode));
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(41)
+      operation()
+          .begin(out)
           .putShort(partition)
           .putAll(mmes, out::put)
           .putAll(ranges, out::put)
@@ -103,8 +157,17 @@ public sealed interface Maintenance extends Request {
   record Release(int partition, List<ImsiRange> named, List<ImsiRange> routed)
       implements Maintenance, Partitioned, Change {
     @Override
+    public Operation operation() {
+      return Operation.RELEASE;
+    }
+
+    static Release decode(Decoder in) {
+      return new Release(in.getShort(), in.getAll(ImsiRange::decode), in.getAll(ImsiRange::decode));
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(45).putShort(partition).putAll(named, out::put).putAll(routed, out::put);
+      operation().begin(out).putShort(partition).putAll(named, out::put).putAll(routed, out::put);
     }
   }
 
@@ -119,24 +182,51 @@ public sealed interface Maintenance extends Request {
     }
 
     @Override
+    public Operation operation() {
+      return Operation.SHARE_HSSES;
+    }
+
+    static ShareHsses decode(Decoder in) {
+      return new ShareHsses(in.getAll(Host::decode));
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(47).putAll(names, out::put);
+      operation().begin(out).putAll(names, out::put);
     }
   }
 
   /** Undoes every {@link Suspect}. Answered with {@link Answer.Done}. */
   record EndSuspicion(int partition) implements Maintenance, Partitioned, Change {
     @Override
+    public Operation operation() {
+      return Operation.END_SUSPICION;
+    }
+
+    static EndSuspicion decode(Decoder in) {
+      return new EndSuspicion(in.getShort());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(42).putShort(partition);
+      operation().begin(out).putShort(partition);
     }
   }
 
   /** Answered with the {@link Answer.Mmes} that serve a subscriber, or may. */
   record GetMmes(int partition) implements Maintenance, Partitioned {
     @Override
+    public Operation operation() {
+      return Operation.GET_MMES;
+    }
+
+    static GetMmes decode(Decoder in) {
+      return new GetMmes(in.getShort());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(43).putShort(partition);
+      operation().begin(out).putShort(partition);
     }
   }
 
@@ -148,49 +238,51 @@ public sealed interface Maintenance extends Request {
   record RaiseSurcharge(int partition, Surcharge least, boolean liftsStored)
       implements Maintenance, Partitioned, Change {
     @Override
+    public Operation operation() {
+      return Operation.RAISE_SURCHARGE;
+    }
+
+    static RaiseSurcharge decode(Decoder in) {
+      return new RaiseSurcharge(in.getShort(), Surcharge.decode(in), in.getBoolean());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(60).putShort(partition).put(least).putBoolean(liftsStored);
+      operation().begin(out).putShort(partition).put(least).putBoolean(liftsStored);
     }
   }
 
   /** Declares that no lost subscriber will come back. Answered with {@link Answer.Done}. */
   record EndSurcharge(int partition) implements Maintenance, Partitioned, Change {
     @Override
+    public Operation operation() {
+      return Operation.END_SURCHARGE;
+    }
+
+    static EndSurcharge decode(Decoder in) {
+      return new EndSurcharge(in.getShort());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(61).putShort(partition);
+      operation().begin(out).putShort(partition);
     }
   }
 
   /** Answered with {@link Answer.Surcharged}. */
   record GetSurcharge(int partition) implements Maintenance, Partitioned {
     @Override
-    public void encode(Encoder out) {
-      out.putByte(62).putShort(partition);
+    public Operation operation() {
+      return Operation.GET_SURCHARGE;
     }
-  }
 
-  static Maintenance decode(int tag, Decoder in) {
-    return switch (tag) {
-      case 17 -> new Drain(in.getShort(), in.getByte(), in.getBoolean());
-      case 18 -> new GetStatus();
-      case 19 -> new Waive(in.getByte(), in.getLong());
-      case 21 -> new Forget(in.getShort(), in.getLong());
-      case 40 -> new Cancel(in.getLong(), in.getAll(Host::decode));
-      case 41 ->
-          new Suspect(
-              in.getShort(),
-              in.getAll(Host::decode),
-              in.getAll(ImsiRange::decode),
-              in.getAll(ImsiRange::decode));
-      case 47 -> new ShareHsses(in.getAll(Host::decode));
-      case 45 ->
-          new Release(in.getShort(), in.getAll(ImsiRange::decode), in.getAll(ImsiRange::decode));
-      case 42 -> new EndSuspicion(in.getShort());
-      case 43 -> new GetMmes(in.getShort());
-      case 60 -> new RaiseSurcharge(in.getShort(), Surcharge.decode(in), in.getBoolean());
-      case 61 -> new EndSurcharge(in.getShort());
-      case 62 -> new GetSurcharge(in.getShort());
-      default -> throw MalformedException.unknown("Maintenance", tag);
-    };
+    static GetSurcharge decode(Decoder in) {
+      return new GetSurcharge(in.getShort());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putShort(partition);
+    }
   }
 }

@@ -2,7 +2,6 @@ package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
-import io.kestrel.codec.MalformedException;
 
 /** A peer's news of a phone, which a later registration may have outdated. */
 public sealed interface PeerReport extends Request.Keyed, Request.Change {
@@ -40,8 +39,17 @@ public sealed interface PeerReport extends Request.Keyed, Request.Change {
     }
 
     @Override
+    public Operation operation() {
+      return Operation.PUR;
+    }
+
+    static Purge decode(Decoder in) {
+      return new Purge(in.getLong(), in.getLong(), in.getAdded(AGE, 0));
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(3).putLong(imsi).putLong(hostKey).putAdded(AGE, ageNanos, 0);
+      operation().begin(out).putLong(imsi).putLong(hostKey).putAdded(AGE, ageNanos, 0);
     }
   }
 
@@ -69,8 +77,25 @@ public sealed interface PeerReport extends Request.Keyed, Request.Change {
     }
 
     @Override
+    public Operation operation() {
+      return Operation.NOR;
+    }
+
+    static Notify decode(Decoder in) {
+      return new Notify(
+          in.getLong(),
+          in.getLong(),
+          in.getBoolean(),
+          in.getBoolean(),
+          in.getBoolean(),
+          in.getAdded(GATEWAY_APN, ""),
+          (int) in.getAdded(GATEWAY_CONTEXT, 0));
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(4)
+      operation()
+          .begin(out)
           .putLong(imsi)
           .putLong(hostKey)
           .putBoolean(readyForSm)
@@ -102,8 +127,24 @@ public sealed interface PeerReport extends Request.Keyed, Request.Change {
     }
 
     @Override
+    public Operation operation() {
+      return Operation.RDR;
+    }
+
+    static ReportDelivery decode(Decoder in) {
+      return new ReportDelivery(
+          in.getLong(),
+          in.getLong(),
+          ServiceCentre.decode(in),
+          in.getEnum(DeliveryCause.values()),
+          in.getBoolean(),
+          (int) in.getAdded(ABSENCE, Absence.UNEXPLAINED));
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(6)
+      operation()
+          .begin(out)
           .putLong(imsi)
           .putLong(msisdn)
           .put(centre)
@@ -111,29 +152,5 @@ public sealed interface PeerReport extends Request.Keyed, Request.Change {
           .putBoolean(singleAttempt)
           .putAdded(ABSENCE, absence, Absence.UNEXPLAINED);
     }
-  }
-
-  static PeerReport decode(int tag, Decoder in) {
-    return switch (tag) {
-      case 3 -> new Purge(in.getLong(), in.getLong(), in.getAdded(Purge.AGE, 0));
-      case 4 ->
-          new Notify(
-              in.getLong(),
-              in.getLong(),
-              in.getBoolean(),
-              in.getBoolean(),
-              in.getBoolean(),
-              in.getAdded(Notify.GATEWAY_APN, ""),
-              (int) in.getAdded(Notify.GATEWAY_CONTEXT, 0));
-      case 6 ->
-          new ReportDelivery(
-              in.getLong(),
-              in.getLong(),
-              ServiceCentre.decode(in),
-              in.getEnum(DeliveryCause.values()),
-              in.getBoolean(),
-              (int) in.getAdded(ReportDelivery.ABSENCE, Absence.UNEXPLAINED));
-      default -> throw MalformedException.unknown("PeerReport", tag);
-    };
   }
 }

@@ -2,7 +2,6 @@ package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
-import io.kestrel.codec.MalformedException;
 
 /** The requests that read and write subscribers, their numbers and profiles. */
 public sealed interface Provision extends Request {
@@ -22,8 +21,17 @@ public sealed interface Provision extends Request {
     }
 
     @Override
+    public Operation operation() {
+      return Operation.CLAIM_NUMBER;
+    }
+
+    static ClaimNumber decode(Decoder in) {
+      return new ClaimNumber(in.getLong(), in.getLong(), in.getInt());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(8).putLong(msisdn).putLong(imsi).putInt(takeOverVersion);
+      operation().begin(out).putLong(msisdn).putLong(imsi).putInt(takeOverVersion);
     }
   }
 
@@ -38,8 +46,17 @@ public sealed interface Provision extends Request {
     }
 
     @Override
+    public Operation operation() {
+      return Operation.DISOWN;
+    }
+
+    static Disown decode(Decoder in) {
+      return new Disown(in.getLong(), in.getLong());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(9).putLong(imsi).putLong(msisdn);
+      operation().begin(out).putLong(imsi).putLong(msisdn);
     }
   }
 
@@ -64,8 +81,17 @@ public sealed interface Provision extends Request {
     }
 
     @Override
+    public Operation operation() {
+      return fresh ? Operation.GET : Operation.GET_LOCALLY;
+    }
+
+    static Get decode(Decoder in) {
+      return new Get(in.getLong(), in.getBoolean(), in.getBoolean());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(10).putLong(imsi).putBoolean(fresh).putBoolean(withNotices);
+      operation().begin(out).putLong(imsi).putBoolean(fresh).putBoolean(withNotices);
     }
   }
 
@@ -87,8 +113,17 @@ public sealed interface Provision extends Request {
     }
 
     @Override
+    public Operation operation() {
+      return Operation.PUT;
+    }
+
+    static Put decode(Decoder in) {
+      return new Put(Subscriber.decode(in), in.getInt(), in.getBoolean());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(11).put(subscriber).putInt(expectedVersion).putBoolean(routedAway);
+      operation().begin(out).put(subscriber).putInt(expectedVersion).putBoolean(routedAway);
     }
   }
 
@@ -116,16 +151,39 @@ public sealed interface Provision extends Request {
     }
 
     @Override
+    public Operation operation() {
+      return Operation.DELETE;
+    }
+
+    static Delete decode(Decoder in) {
+      return new Delete(in.getLong(), in.getInt(), in.getLong(), in.getBoolean());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(12).putLong(imsi).putInt(expectedVersion).putLong(usedSeq).putBoolean(routedAway);
+      operation()
+          .begin(out)
+          .putLong(imsi)
+          .putInt(expectedVersion)
+          .putLong(usedSeq)
+          .putBoolean(routedAway);
     }
   }
 
   /** Answered with {@link Answer.Done}. Attached subscribers are then told, at a measured pace. */
   record PutProfile(int partition, Profile profile) implements Provision, Partitioned, Change {
     @Override
+    public Operation operation() {
+      return Operation.PUT_PROFILE;
+    }
+
+    static PutProfile decode(Decoder in) {
+      return new PutProfile(in.getShort(), Profile.decode(in));
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(13).putShort(partition).put(profile);
+      operation().begin(out).putShort(partition).put(profile);
     }
   }
 
@@ -141,16 +199,34 @@ public sealed interface Provision extends Request {
     }
 
     @Override
+    public Operation operation() {
+      return Operation.DELETE_PROFILE;
+    }
+
+    static DeleteProfile decode(Decoder in) {
+      return new DeleteProfile(in.getShort(), in.getString(), in.getBoolean());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(14).putShort(partition).putString(name).putBoolean(onlyCloses);
+      operation().begin(out).putShort(partition).putString(name).putBoolean(onlyCloses);
     }
   }
 
   /** Answered with {@link Answer.Profiles}. */
   record GetProfiles(int partition) implements Provision, Partitioned {
     @Override
+    public Operation operation() {
+      return Operation.GET_PROFILES;
+    }
+
+    static GetProfiles decode(Decoder in) {
+      return new GetProfiles(in.getShort());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(15).putShort(partition);
+      operation().begin(out).putShort(partition);
     }
   }
 
@@ -167,29 +243,23 @@ public sealed interface Provision extends Request {
     public static final int FULL_BYTES = 256 << 10;
 
     @Override
+    public Operation operation() {
+      return fresh ? Operation.SCAN : Operation.SCAN_LOCALLY;
+    }
+
+    static Scan decode(Decoder in) {
+      return new Scan(in.getShort(), in.getInt(), in.getInt(), in.getBoolean(), in.getBoolean());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(16)
+      operation()
+          .begin(out)
           .putShort(partition)
           .putInt(fromRow)
           .putInt(rows)
           .putBoolean(fresh)
           .putBoolean(withKeys);
     }
-  }
-
-  static Provision decode(int tag, Decoder in) {
-    return switch (tag) {
-      case 8 -> new ClaimNumber(in.getLong(), in.getLong(), in.getInt());
-      case 9 -> new Disown(in.getLong(), in.getLong());
-      case 10 -> new Get(in.getLong(), in.getBoolean(), in.getBoolean());
-      case 11 -> new Put(Subscriber.decode(in), in.getInt(), in.getBoolean());
-      case 12 -> new Delete(in.getLong(), in.getInt(), in.getLong(), in.getBoolean());
-      case 13 -> new PutProfile(in.getShort(), Profile.decode(in));
-      case 14 -> new DeleteProfile(in.getShort(), in.getString(), in.getBoolean());
-      case 15 -> new GetProfiles(in.getShort());
-      case 16 ->
-          new Scan(in.getShort(), in.getInt(), in.getInt(), in.getBoolean(), in.getBoolean());
-      default -> throw MalformedException.unknown("Provision", tag);
-    };
   }
 }

@@ -3,7 +3,6 @@ package io.kestrel.protocol;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
-import io.kestrel.codec.MalformedException;
 import java.util.List;
 
 /**
@@ -11,7 +10,7 @@ import java.util.List;
  * MSISDNs are {@link Digits}, and host keys come from {@link Hashes}.
  *
  * <p>The requests of an attach and of a text are here. The others are a {@link PeerReport}, {@link
- * Provision} or {@link Maintenance}.
+ * Provision} or {@link Maintenance}. {@link Operation} has the rules by which each is carried.
  */
 public sealed interface Request extends Encodable
     permits Request.Keyed, Request.Partitioned, Request.Change, Provision, Maintenance {
@@ -101,8 +100,19 @@ public sealed interface Request extends Encodable
     }
 
     @Override
+    public Operation operation() {
+      return Operation.AIR;
+    }
+
+    static Authenticate decode(Decoder in) {
+      return new Authenticate(
+          in.getLong(), in.getLong(), in.getInt(), in.getByte(), in.getByte(), in.getBytes());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(1)
+      operation()
+          .begin(out)
           .putLong(imsi)
           .putLong(hostKey)
           .putInt(visitedPlmn)
@@ -200,8 +210,25 @@ public sealed interface Request extends Encodable
     }
 
     @Override
+    public Operation operation() {
+      return Operation.ULR;
+    }
+
+    static UpdateLocation decode(Decoder in) {
+      return new UpdateLocation(
+          in.getLong(),
+          ServingNode.decode(in),
+          in.getLong(),
+          in.getLong(),
+          in.getBoolean(),
+          in.getInt(),
+          in.getShort());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(2)
+      operation()
+          .begin(out)
           .putLong(imsi)
           .put(mme)
           .putLong(requestKey)
@@ -220,8 +247,18 @@ public sealed interface Request extends Encodable
     }
 
     @Override
+    public Operation operation() {
+      return Operation.HELD_UP_ULR;
+    }
+
+    static HeldUp decode(Decoder in) {
+      long ageNanos = in.getLong();
+      return new HeldUp(ageNanos, (UpdateLocation) Operation.decodeOneOf(in, Operation.ULR));
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(23).putLong(ageNanos).put(update);
+      operation().begin(out).putLong(ageNanos).put(update);
     }
   }
 
@@ -236,8 +273,17 @@ public sealed interface Request extends Encodable
     }
 
     @Override
+    public Operation operation() {
+      return Operation.ENFORCE_BAR;
+    }
+
+    static EnforceBar decode(Decoder in) {
+      return new EnforceBar(in.getLong(), in.getLong());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(22).putLong(imsi).putLong(hostKey);
+      operation().begin(out).putLong(imsi).putLong(hostKey);
     }
   }
 
@@ -257,8 +303,17 @@ public sealed interface Request extends Encodable
     }
 
     @Override
+    public Operation operation() {
+      return Operation.REGISTERED_ELSEWHERE;
+    }
+
+    static RegisteredElsewhere decode(Decoder in) {
+      return new RegisteredElsewhere(in.getLong(), in.getLong(), in.getBoolean());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(46).putLong(imsi).putLong(hostKey).putBoolean(late);
+      operation().begin(out).putLong(imsi).putLong(hostKey).putBoolean(late);
     }
   }
 
@@ -287,8 +342,23 @@ public sealed interface Request extends Encodable
     }
 
     @Override
+    public Operation operation() {
+      return mayStore ? Operation.STORING_SRR : Operation.SRR;
+    }
+
+    static RouteSms decode(Decoder in) {
+      return new RouteSms(
+          in.getLong(),
+          in.getLong(),
+          in.getAll(ServiceCentre::decode),
+          in.getBoolean(),
+          in.getBoolean());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(5)
+      operation()
+          .begin(out)
           .putLong(imsi)
           .putLong(msisdn)
           .putAll(waitingCentre, out::put)
@@ -309,8 +379,17 @@ public sealed interface Request extends Encodable
     }
 
     @Override
+    public Operation operation() {
+      return fresh ? Operation.FIND_NUMBER : Operation.GUESS_NUMBER;
+    }
+
+    static FindNumber decode(Decoder in) {
+      return new FindNumber(in.getLong(), in.getBoolean());
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(7).putLong(msisdn).putBoolean(fresh);
+      operation().begin(out).putLong(msisdn).putBoolean(fresh);
     }
   }
 
@@ -333,50 +412,26 @@ public sealed interface Request extends Encodable
     }
 
     @Override
+    public Operation operation() {
+      return Operation.RETRANSMITTED_REPORT;
+    }
+
+    static Retransmitted decode(Decoder in) {
+      var report =
+          (PeerReport) Operation.decodeOneOf(in, Operation.PUR, Operation.NOR, Operation.RDR);
+      return new Retransmitted(report, in.getAdded(HELD_UP, 0));
+    }
+
+    @Override
     public void encode(Encoder out) {
-      out.putByte(20).put(original).putAdded(HELD_UP, heldUpNanos, 0);
+      operation().begin(out).put(original).putAdded(HELD_UP, heldUpNanos, 0);
     }
   }
 
+  /** This request's row in the table of operations. */
+  Operation operation();
+
   static Request decode(Decoder in) {
-    int tag = in.getByte();
-    return switch (tag) {
-      case 1 ->
-          new Authenticate(
-              in.getLong(), in.getLong(), in.getInt(), in.getByte(), in.getByte(), in.getBytes());
-      case 2 ->
-          new UpdateLocation(
-              in.getLong(),
-              ServingNode.decode(in),
-              in.getLong(),
-              in.getLong(),
-              in.getBoolean(),
-              in.getInt(),
-              in.getShort());
-      case 5 ->
-          new RouteSms(
-              in.getLong(),
-              in.getLong(),
-              in.getAll(ServiceCentre::decode),
-              in.getBoolean(),
-              in.getBoolean());
-      case 7 -> new FindNumber(in.getLong(), in.getBoolean());
-      case 20 ->
-          new Retransmitted(
-              PeerReport.decode(in.getByte(), in), in.getAdded(Retransmitted.HELD_UP, 0));
-      case 22 -> new EnforceBar(in.getLong(), in.getLong());
-      case 46 -> new RegisteredElsewhere(in.getLong(), in.getLong(), in.getBoolean());
-      case 23 -> {
-        long ageNanos = in.getLong();
-        if (decode(in) instanceof UpdateLocation update) {
-          yield new HeldUp(ageNanos, update);
-        }
-        throw new MalformedException("only a ULR is marked as held up");
-      }
-      case 3, 4, 6 -> PeerReport.decode(tag, in);
-      case 8, 9, 10, 11, 12, 13, 14, 15, 16 -> Provision.decode(tag, in);
-      case 17, 18, 19, 21, 40, 41, 42, 43, 45, 47, 60, 61, 62 -> Maintenance.decode(tag, in);
-      default -> throw MalformedException.unknown("Request", tag);
-    };
+    return Operation.decode(in);
   }
 }

@@ -1,0 +1,212 @@
+package io.kestrel.protocol;
+
+import static io.kestrel.protocol.Operation.Access.LOCAL_READ;
+import static io.kestrel.protocol.Operation.Access.READ;
+import static io.kestrel.protocol.Operation.Access.VECTORS;
+import static io.kestrel.protocol.Operation.Access.WRITE;
+import static io.kestrel.protocol.Operation.Doubt.TOLD_AT_ONCE;
+import static io.kestrel.protocol.Operation.Doubt.TOLD_ONCE_IT_EXPIRES;
+import static io.kestrel.protocol.Operation.Doubt.TOLD_ONCE_IT_YIELDS;
+import static io.kestrel.protocol.Operation.Failover.EAGER;
+import static io.kestrel.protocol.Operation.Failover.EAGER_AND_PATIENT;
+import static io.kestrel.protocol.Operation.Failover.PATIENT;
+import static io.kestrel.protocol.Operation.Failover.PLAIN;
+import static io.kestrel.protocol.Operation.Repeat.APPLIES_AGAIN;
+import static io.kestrel.protocol.Operation.Repeat.HARMLESS;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.MalformedException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules by which agents and shards carry each {@link Request}. No column has a default, so a
+ * new request does not compile until it has answered them all. A request whose rules depend on one
+ * of its fields has a row for each case, under one tag.
+ */
+@SuppressWarnings("ImmutableEnumChecker") // The decoders have no state.
+public enum Operation {
+  // S6a
+  AIR(1, VECTORS, HARMLESS, TOLD_AT_ONCE, PLAIN, Request.Authenticate::decode),
+  ULR(2, WRITE, HARMLESS, TOLD_ONCE_IT_YIELDS, EAGER, Request.UpdateLocation::decode),
+  HELD_UP_ULR(23, WRITE, HARMLESS, TOLD_ONCE_IT_YIELDS, EAGER, Request.HeldUp::decode),
+  PUR(3, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, PeerReport.Purge::decode),
+  NOR(4, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, PeerReport.Notify::decode),
+  ENFORCE_BAR(22, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Request.EnforceBar::decode),
+  RETRANSMITTED_REPORT(
+      20, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, Request.Retransmitted::decode),
+
+  // S6c
+  SRR(5, READ, HARMLESS, TOLD_AT_ONCE, EAGER_AND_PATIENT, Request.RouteSms::decode),
+  STORING_SRR(5, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, EAGER_AND_PATIENT, Request.RouteSms::decode),
+  RDR(6, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, PeerReport.ReportDelivery::decode),
+
+  // Numbers. A late claim or disowning only makes a rival write start again.
+  FIND_NUMBER(7, READ, HARMLESS, TOLD_AT_ONCE, PATIENT, Request.FindNumber::decode),
+  GUESS_NUMBER(7, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Request.FindNumber::decode),
+  CLAIM_NUMBER(8, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.ClaimNumber::decode),
+  DISOWN(9, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Disown::decode),
+
+  // Subscribers and profiles
+  GET(10, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Get::decode),
+  GET_LOCALLY(10, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Get::decode),
+  PUT(11, WRITE, HARMLESS, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.Put::decode),
+  DELETE(12, WRITE, HARMLESS, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.Delete::decode),
+  PUT_PROFILE(13, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.PutProfile::decode),
+  DELETE_PROFILE(
+      14, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.DeleteProfile::decode),
+  GET_PROFILES(15, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.GetProfiles::decode),
+  SCAN(16, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Scan::decode),
+  SCAN_LOCALLY(16, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Scan::decode),
+  CANCEL(40, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Cancel::decode),
+
+  // Migration and restores
+  REGISTERED_ELSEWHERE(
+      46, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, Request.RegisteredElsewhere::decode),
+  SUSPECT(41, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Suspect::decode),
+  END_SUSPICION(
+      42, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.EndSuspicion::decode),
+  GET_MMES(43, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.GetMmes::decode),
+  RELEASE(45, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Release::decode),
+  SHARE_HSSES(
+      47, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.ShareHsses::decode),
+  RAISE_SURCHARGE(
+      60, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.RaiseSurcharge::decode),
+  END_SURCHARGE(
+      61, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.EndSurcharge::decode),
+  GET_SURCHARGE(62, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.GetSurcharge::decode),
+
+  // The cluster
+  DRAIN(17, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Drain::decode),
+  GET_STATUS(18, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, _ -> new Maintenance.GetStatus()),
+  WAIVE(19, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.Waive::decode),
+  FORGET(21, WRITE, HARMLESS, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Forget::decode);
+
+  /** What a replica does to serve the request. */
+  public enum Access {
+    /**
+     * Its lane issues vectors, under the guards against old keys and a successor's SQNs. Only a
+     * {@link Request.Authenticate} can be sent on to another site, so only that has this access.
+     */
+    VECTORS,
+
+    /** It reads its own copy, which may be stale. */
+    LOCAL_READ,
+
+    /** It makes sure through the owner that its copy is current, and then reads. */
+    READ,
+
+    /** The request may take effect even if its answer is lost. */
+    WRITE
+  }
+
+  /** What an attempt does if it arrives after the agent has made another. */
+  public enum Repeat {
+    /** Nothing: the nodes recognise the copy, or refuse it by its version. */
+    HARMLESS,
+
+    /** It could undo what the caller does next, so the answer waits until it has expired. */
+    APPLIES_AGAIN
+  }
+
+  /** When the caller hears that the request's fate is unknown. */
+  public enum Doubt {
+    TOLD_AT_ONCE,
+
+    /** Once it is a straggler, which yields to any registration since its arrival. */
+    TOLD_ONCE_IT_YIELDS,
+
+    /** Once no node would serve it any more. */
+    TOLD_ONCE_IT_EXPIRES
+  }
+
+  /** What the agent does when the request's replica is in trouble. */
+  public enum Failover {
+    /** It asks another site if the replica declines or is lost, and refuses if there is none. */
+    PLAIN(false, false),
+
+    /** It also asks again as soon as another replica is better placed to finish the request. */
+    EAGER(true, false),
+
+    /**
+     * It also waits a moment for the links of a site that is cut off. That does not suit an MME's
+     * request, whose phone needs another site soon.
+     */
+    PATIENT(false, true),
+
+    EAGER_AND_PATIENT(true, true);
+
+    public final boolean followsBestReplica;
+    public final boolean awaitsLinks;
+
+    Failover(boolean followsBestReplica, boolean awaitsLinks) {
+      this.followsBestReplica = followsBestReplica;
+      this.awaitsLinks = awaitsLinks;
+    }
+  }
+
+  private static final @Nullable Operation[] BY_TAG = new Operation[1 << Byte.SIZE];
+
+  static {
+    for (Operation operation : values()) {
+      BY_TAG[operation.tag] = operation;
+    }
+  }
+
+  public final Access access;
+  public final Repeat repeat;
+  public final Doubt doubt;
+  public final Failover failover;
+  private final int tag;
+  private final Function<Decoder, Request> decoder;
+
+  Operation(
+      int tag,
+      Access access,
+      Repeat repeat,
+      Doubt doubt,
+      Failover failover,
+      Function<Decoder, Request> decoder) {
+    this.tag = tag;
+    this.access = access;
+    this.repeat = repeat;
+    this.doubt = doubt;
+    this.failover = failover;
+    this.decoder = decoder;
+  }
+
+  public boolean issuesVectors() {
+    return access == VECTORS;
+  }
+
+  /** Whether a replica that reaches no owner can only wait or refuse. */
+  public boolean needsOwner() {
+    return access == READ || access == WRITE;
+  }
+
+  /** Writes the tag, which the request's fields follow. */
+  Encoder begin(Encoder out) {
+    return out.putByte(tag);
+  }
+
+  static Request decode(Decoder in) {
+    int tag = in.getByte();
+    Operation operation = BY_TAG[tag];
+    if (operation == null) {
+      throw MalformedException.unknown("Request", tag);
+    }
+    return operation.decoder.apply(in);
+  }
+
+  /** Reads a request that another wraps. Wrappers cannot nest, so no message exhausts the stack. */
+  static Request decodeOneOf(Decoder in, Operation... allowed) {
+    int tag = in.getByte();
+    for (Operation operation : allowed) {
+      if (operation.tag == tag) {
+        return operation.decoder.apply(in);
+      }
+    }
+    throw MalformedException.unknown("wrapped Request", tag);
+  }
+}
