@@ -1,9 +1,11 @@
 package io.kestrel.client;
 
+import io.kestrel.codec.ClusterLevel;
 import io.kestrel.codec.Core;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Invariant;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.Link;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Contact;
@@ -37,6 +39,7 @@ public final class NodeClient implements Core {
   private final Timings timings;
   private final ReplicaMap replicas;
   private final Dispatcher dispatcher;
+  private final ClusterLevel level = new ClusterLevel(_ -> {});
   private final ListeningClock listening = new ListeningClock();
   private final List<ShardLink> shards = new ArrayList<>();
   private final IdentityHashMap<Link, ShardLink> shardsByLink = new IdentityHashMap<>();
@@ -156,6 +159,16 @@ public final class NodeClient implements Core {
     dispatcher.close();
   }
 
+  /** This thread may send anything of this level to any shard. */
+  public Level level() {
+    return level.get();
+  }
+
+  /** Finalizes an upgrade: every process that hears of the level takes it, and for good. */
+  public void raiseLevel(Level least) {
+    level.raise(least);
+  }
+
   public int inFlight() {
     return dispatcher.inFlight();
   }
@@ -184,6 +197,7 @@ public final class NodeClient implements Core {
 
   @Override
   public void onOpen(Link link) {
+    level.onOpen(link);
     ShardLink shard = new ShardLink(link, new Contact(listening, timings));
     shards.add(shard);
     shardsByLink.put(link, shard);
@@ -194,7 +208,7 @@ public final class NodeClient implements Core {
   @Override
   public void onMessage(Link link, Decoder message) {
     ShardLink shard = shardsByLink.get(link);
-    if (shard == null) {
+    if (shard == null || level.onMessage(message)) {
       return;
     }
     shard.contact.onMessage();
@@ -232,6 +246,7 @@ public final class NodeClient implements Core {
 
   @Override
   public void onClose(Link link) {
+    level.onClose(link);
     ShardLink shard = shardsByLink.remove(link);
     if (shard != null) {
       shards.remove(shard);

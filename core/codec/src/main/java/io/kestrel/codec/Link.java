@@ -10,6 +10,10 @@ public interface Link {
 
   Endpoint peer();
 
+  default Release peerRelease() {
+    return Release.CURRENT;
+  }
+
   /**
    * Encodes the message now, and writes it at the end of the turn. A link whose queue passes its
    * hard bound closes. On a closed link this does nothing.
@@ -26,4 +30,9 @@ public interface Link {
 
   /** Closes the link. {@link Core#onClose} follows as an event of its own. */
   void close();
+
+  /** Closes the link because the peer's release lacks the cluster's level. */
+  default void refuse(Level needed) {
+    close();
+  }
 }

@@ -160,6 +160,11 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
+  public void onFounding() {
+    shard.level.raise(shard.settings.release().level());
+  }
+
+  @Override
   public boolean mayReplace(long generation) {
     return shard.placement.isHere(partition.id())
         && (generation <= partition.move.releasedGeneration

@@ -1,5 +1,7 @@
 package io.kestrel.node;
 
+import io.kestrel.codec.ClusterLevel;
+import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.disk.Checkpoints;
 import io.kestrel.node.disk.GroupCommit;
@@ -27,6 +29,7 @@ final class Services {
   final ShardSettings settings;
   final Store store;
   final Context context;
+  final ClusterLevel level = new ClusterLevel(this::onRise);
   final Pace pace;
   final Memory memory = new Memory();
   final Commons commons;
@@ -74,6 +77,15 @@ final class Services {
     transfers = new Transfers(pace);
     backlog = new Backlog(context, agents);
     placement = new Placement(settings.self(), settings.topology(), neighbours);
+  }
+
+  private void onRise(Level higher) {
+    context.setLevel(higher);
+    if (store.level() != higher) {
+      store.raise(higher);
+      RecordKind.FILLER.write(0, _ -> {}, log); // So that an idle disk has it too.
+      say.accept("the cluster's feature level is now " + higher.number());
+    }
   }
 
   /** Logs what would otherwise be repeated for each partition and each try. */

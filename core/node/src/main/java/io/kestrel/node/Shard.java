@@ -59,6 +59,7 @@ public final class Shard implements Core {
     partitions = new Partitions(services, store);
     calls = new Calls(services, partitions);
     opened = store.open(partitions);
+    services.level.raise(store.level());
     opened.damage().forEach(log);
     if (store.hasAside()) {
       log.accept("the files named aside-* keep what this disk had before a repair");
@@ -136,6 +137,7 @@ public final class Shard implements Core {
 
   @Override
   public void onOpen(Link link) {
+    services.level.onOpen(link);
     if (link.peer().role() == Endpoint.Role.AGENT) {
       services.agents.onOpen(link);
       partitions.all().forEach(partition -> link.send(partition.announcedToAgents()));
@@ -153,6 +155,9 @@ public final class Shard implements Core {
 
   @Override
   public void onMessage(Link link, Decoder message) {
+    if (services.level.onMessage(message)) {
+      return;
+    }
     if (link.peer().role() == Endpoint.Role.AGENT) {
       fromAgent(link, ToNode.decode(message));
     } else {
@@ -163,6 +168,7 @@ public final class Shard implements Core {
   @Override
   public void onClose(Link link) {
     calls.serve();
+    services.level.onClose(link);
     if (link.peer().role() == Endpoint.Role.AGENT) {
       services.agents.onClose(link);
     } else {

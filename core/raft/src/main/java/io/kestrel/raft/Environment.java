@@ -64,6 +64,9 @@ public interface Environment {
   /** Whether this is a new cluster, so that an empty log may win an election. */
   boolean isFounding();
 
+  /** No site has a log, and this replica is about to begin the first. */
+  void onFounding();
+
   /**
    * Whether this replica should live here, and may take the place of the one of that generation.
    */

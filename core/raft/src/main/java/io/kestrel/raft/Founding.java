@@ -38,6 +38,7 @@ final class Founding {
         && peers.sites.stream()
             .allMatch(
                 site -> peers.rank(site) > peers.rank(peers.self) || hardState.isWaived(site))) {
+      env.onFounding();
       hardState.vote(env.random().nextLong(1, IDS) << COUNT_BITS, HardState.NOBODY);
     }
   }

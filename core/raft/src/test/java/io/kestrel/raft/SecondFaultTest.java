@@ -107,7 +107,8 @@ class SecondFaultTest {
 
   @Test
   @ExpectedToFail(
-      value = "nothing that is left knows the successor: journal/bugs/replaced-node-seeds-a-disk.md",
+      value =
+          "nothing that is left knows the successor: journal/bugs/replaced-node-seeds-a-disk.md",
       withExceptions = AssertionError.class)
   void aNewMachineDoesNotRecoverFromAProcessThatWasReplacedUnannounced() {
     trio.cutOff[C] = true;

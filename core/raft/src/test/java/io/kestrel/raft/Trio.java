@@ -376,6 +376,9 @@ final class Trio {
     }
 
     @Override
+    public void onFounding() {}
+
+    @Override
     public boolean isFounding() {
       return founder;
     }

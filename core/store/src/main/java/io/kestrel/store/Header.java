@@ -2,6 +2,7 @@ package io.kestrel.store;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.random.RandomGenerator;
@@ -35,15 +36,17 @@ record Header(
     long previousLast) {
   static final int BYTES = 68;
   private static final int MAGIC = 0x5353484b; // "KHSS"
-  static final int VERSION = 6;
+
+  /** A file's version is the {@link Level} at which it was begun. */
+  private static final int VERSION = Level.LATEST.number();
 
   /** Each version only adds kinds of record or marks, which an earlier release could not read. */
   private static final int OLDEST_VERSION = 1;
 
   static Header fresh(
-      Kind kind, Keyring keys, RandomGenerator random, long subject, long position) {
+      Level level, Kind kind, Keyring keys, RandomGenerator random, long subject, long position) {
     return new Header(
-        VERSION,
+        level.number(),
         kind,
         keys.currentId(),
         random.nextLong(),

@@ -1,5 +1,6 @@
 package io.kestrel.store;
 
+import io.kestrel.codec.Level;
 import java.io.IOException;
 import java.util.random.RandomGenerator;
 
@@ -27,10 +28,10 @@ final class Identity {
   }
 
   /** A crash may tear the file, which is harmless: the witness does not hold the id yet. */
-  static void write(Folder folder, long id) throws IOException {
+  static void write(Folder folder, Level level, long id) throws IOException {
     try (Folder.Output file = folder.create(NAME, 0)) {
       file.append(
-          new Header(Header.VERSION, Kind.IDENTITY, 0, id, 0, 0, 0, 0, 0).toBytes(), Header.BYTES);
+          new Header(level.number(), Kind.IDENTITY, 0, id, 0, 0, 0, 0, 0).toBytes(), Header.BYTES);
       file.sync();
     }
     folder.syncNames();

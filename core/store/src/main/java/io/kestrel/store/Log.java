@@ -1,6 +1,7 @@
 package io.kestrel.store;
 
 import io.kestrel.codec.Invariant;
+import io.kestrel.codec.Level;
 import io.kestrel.store.Witness.Slot;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ final class Log {
   private long writtenBytes;
   private boolean appending;
   private boolean segmentEnded;
+  private Level level = Level.OLDEST;
 
   /** Once the store is open, only the log's thread touches this. */
   private @Nullable RecordWriter writer;
@@ -68,6 +70,16 @@ final class Log {
         .id();
   }
 
+  Level level() {
+    return level;
+  }
+
+  void raise(Level least) {
+    if (!level.atLeast(least)) {
+      level = least;
+    }
+  }
+
   void endSegment() {
     segmentEnded = true;
   }
@@ -77,8 +89,9 @@ final class Log {
     appending = true;
     boolean full = segmentEnded || writtenBytes >= segmentBytes;
     segmentEnded = false;
-    boolean rekeyed = segments.getLast().header().keyId() != keys.currentId();
-    StoredFile segment = full || rekeyed ? nextSegment(lastBatch) : null;
+    Header last = segments.getLast().header();
+    boolean outdated = last.keyId() != keys.currentId() || last.version() != level.number();
+    StoredFile segment = full || outdated ? nextSegment(lastBatch) : null;
     long number = lastBatch + 1;
     worker.submit(
         () -> {
@@ -117,6 +130,7 @@ final class Log {
     Header previous = segments.isEmpty() ? null : segments.getLast().header();
     Header header =
         Header.fresh(
+                level,
                 Kind.SEGMENT,
                 keys,
                 random,

@@ -1,6 +1,7 @@
 package io.kestrel.store;
 
 import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Level;
 import io.kestrel.store.Witness.Slot;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ final class Scan {
   private final long identity;
   private final List<StoredFile> segments;
   private final List<StoredFile> snapshots;
+  private int version = Level.OLDEST.number();
   private long lastValid;
   private Tail tail = Tail.END;
 
@@ -89,6 +91,11 @@ final class Scan {
     return damage.isEmpty();
   }
 
+  /** The highest that any file was begun at. */
+  Level level() {
+    return Level.of(version);
+  }
+
   List<String> damage() {
     return List.copyOf(damage);
   }
@@ -133,6 +140,7 @@ final class Scan {
       try {
         if (kind.names(name)) {
           found.add(StoredFile.find(folder, name, keys));
+          version = Math.max(version, found.getLast().header().version());
         }
       } catch (DamagedException e) {
         damage.add(e.getMessage());

@@ -1,6 +1,7 @@
 package io.kestrel.store;
 
 import io.kestrel.codec.Invariant;
+import io.kestrel.codec.Level;
 import io.kestrel.store.Witness.Slot;
 import java.io.IOException;
 import java.util.concurrent.Executor;
@@ -66,6 +67,7 @@ public final class Store {
   public Opened open(Replay replay) {
     try {
       Scan scan = new Scan(folder, keys);
+      log.raise(scan.level());
       scan.replay(replay);
       boolean vouched = scan.isVouchedBy(witness);
       if (!vouched) {
@@ -97,9 +99,10 @@ public final class Store {
    */
   public void vouch(Runnable done) {
     long id = Identity.draw(random);
+    Level level = level();
     logWorker.submit(
         () -> {
-          Identity.write(folder, id);
+          Identity.write(folder, level, id);
           witness.set(Slot.ID, id);
         },
         done);
@@ -110,11 +113,21 @@ public final class Store {
     Invariant.check(lastBegun == null || lastBegun.isWritten(), "one snapshot at a time");
     Invariant.check(position <= log.lastBatch(), "a snapshot covers durable batches alone");
     Header header =
-        Header.fresh(Kind.SNAPSHOT, keys, random, partition, position)
+        Header.fresh(level(), Kind.SNAPSHOT, keys, random, partition, position)
             .after(log.anchor(position), position);
     StoredFile file = StoredFile.of(header, keys);
     lastBegun = new SnapshotWriter(folder, file, snapshotWorker, snapshots);
     return lastBegun;
+  }
+
+  /** The level at which files are begun. An open takes it from those that it finds. */
+  public Level level() {
+    return log.level();
+  }
+
+  /** The next batch and all later files get headers that a release without this level refuses. */
+  public void raise(Level least) {
+    log.raise(least);
   }
 
   /** See {@link Witness#note}. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.store.Witness.Slot;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -243,9 +244,25 @@ class StoreTest {
   }
 
   @Test
+  void headersStayAtTheOldestLevelUntilItIsRaisedAndThenKeepIt() throws IOException {
+    rig.append(1);
+    rig.writeSnapshot(0, Rig.batchBytes(1));
+    rig.open();
+    assertThat(rig.copy().values())
+        .allMatch(file -> file.length == 0 || file[4] == Level.OLDEST.number());
+    rig.store.raise(Level.V7);
+    rig.append(1);
+    assertThat(Files.readAllBytes(rig.segment(3))[4]).isEqualTo((byte) 7);
+    assertThat(rig.open()).isEqualTo(new Opened(true, 2, List.of()));
+    assertThat(rig.store.level()).isEqualTo(Level.V7);
+    rig.writeSnapshot(0, Rig.batchBytes(1));
+    assertThat(Files.readAllBytes(rig.snapshotFile(0))[4]).isEqualTo((byte) 7);
+  }
+
+  @Test
   void aNewerFormatIsRefused() throws IOException {
     byte[] header = Arrays.copyOf(Files.readAllBytes(rig.segment(1)), Header.BYTES - 4);
-    header[4] = Header.VERSION + 1;
+    header[4] = (byte) (Level.LATEST.number() + 1);
     CRC32C crc = new CRC32C();
     crc.update(header);
     Encoder file = new Encoder().putRaw(header, 0, header.length).putInt((int) crc.getValue());

@@ -5,6 +5,7 @@ import static io.kestrel.system.Run.hssIn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.kestrel.codec.Release;
 import io.kestrel.lab.Ports;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -20,7 +21,8 @@ class CommandLineTest {
 
   @Test
   void theLauncherPrintsTheVersion() throws Exception {
-    assertThat(Run.launched("--version").output()).matches("Kestrel HSS \\d+\\.\\d+\\.\\d+");
+    assertThat(Run.launched("--version").output())
+        .isEqualTo("Kestrel HSS " + Release.CURRENT.version());
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.kestrel.node.context;
 
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Contact;
 import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.ListeningClock;
@@ -23,6 +24,7 @@ public final class Context {
   private final long[] events = new long[Environment.Event.values().length];
   private final ListeningClock listening = new ListeningClock();
   private long nowNanos;
+  private Level level = Level.OLDEST;
 
   public Context(Endpoint self, Timings timings, RandomGenerator random) {
     this.self = self;
@@ -38,6 +40,15 @@ public final class Context {
   public void setTime(long nanos) {
     nowNanos = nanos;
     listening.advance(nanos);
+  }
+
+  /** This shard may write anything of this level, to its disk and to any link. */
+  public Level level() {
+    return level;
+  }
+
+  public void setLevel(Level level) {
+    this.level = level;
   }
 
   /** A time that stands still while this thread is paused. */

@@ -126,7 +126,7 @@ final class Dialler {
   }
 
   private Hello hello(long trunk, List<TrunkPlan.Ends> links) {
-    return Hello.of(plan.from(), plan.to(), thread.settings, trunk, links);
+    return Hello.of(plan.from(), plan.to(), thread.settings, thread.oldest, trunk, links);
   }
 
   private void onFailure(String reason) {

@@ -1,6 +1,7 @@
 package io.kestrel.transport.link;
 
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import java.util.List;
 import java.util.function.Predicate;
@@ -53,11 +54,11 @@ final class Handshake {
   }
 
   /** Takes on the links whose cores run here. A cluster file can be ahead of the process. */
-  Hello answer(Hello theirs) {
-    widens = theirs.maxVersion() >= Hello.MIN_VERSION && theirs.links().isEmpty();
+  Hello answer(Hello theirs, Level oldest) {
+    widens = theirs.maxVersion() >= Level.OLDEST.number() && theirs.links().isEmpty();
     List<TrunkPlan.Ends> links =
         theirs.links().stream().filter(ends -> isLocal.test(ends.accepting())).toList();
-    ours = Hello.of(self, theirs.from(), settings, theirs.trunk(), links);
+    ours = Hello.of(self, theirs.from(), settings, oldest, theirs.trunk(), links);
     return ours;
   }
 

@@ -4,13 +4,15 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
+import io.kestrel.codec.Release;
 import java.util.List;
 
 /**
- * The first message each way. A link speaks the highest wire version in both ranges. This layout
- * never changes, though later versions may append to it.
+ * The first message each way. This layout never changes, though later versions may append to it.
  *
+ * @param minVersion a wire version is a {@link Level}, and the two ranges must overlap
  * @param knowsPeer whether the sender's cluster file has the receiver
  * @param trunk drawn by the dialler, and the same on all connections of a trunk
  * @param links what the dialler asks a new trunk to carry, or the part of that which the other end
@@ -29,16 +31,20 @@ record Hello(
     long trunk,
     List<TrunkPlan.Ends> links,
     int replacements,
-    int peerReplacements)
+    int peerReplacements,
+    String releaseVersion)
     implements Encodable {
-  static final int MIN_VERSION = 6;
-  static final int MAX_VERSION = 6;
 
   static Hello of(
-      Endpoint from, Endpoint to, LinkSettings settings, long trunk, List<TrunkPlan.Ends> links) {
+      Endpoint from,
+      Endpoint to,
+      LinkSettings settings,
+      Level oldest,
+      long trunk,
+      List<TrunkPlan.Ends> links) {
     return new Hello(
-        MIN_VERSION,
-        MAX_VERSION,
+        oldest.number(),
+        Release.CURRENT.level().number(),
         from,
         to,
         settings.partitions(),
@@ -47,7 +53,8 @@ record Hello(
         trunk,
         links,
         settings.replacements().applyAsInt(from),
-        settings.replacements().applyAsInt(to));
+        settings.replacements().applyAsInt(to),
+        Release.CURRENT.version());
   }
 
   static Hello decode(Decoder in) {
@@ -63,7 +70,8 @@ record Hello(
         in.remaining() > 0 ? in.getLong() : 0,
         in.remaining() > 0 ? in.getAll(TrunkPlan.Ends::decode) : List.of(),
         in.remaining() > 0 ? in.getInt() : 0,
-        in.remaining() > 0 ? in.getInt() : 0);
+        in.remaining() > 0 ? in.getInt() : 0,
+        in.remaining() > 0 ? in.getString() : Release.PREVIOUS.version());
   }
 
   @Override
@@ -71,6 +79,12 @@ record Hello(
     out.putShort(minVersion).putShort(maxVersion).put(from).put(to);
     out.putInt(partitions).putLong(roundTripNanos).putBoolean(knowsPeer);
     out.putLong(trunk).putAll(links, out::put).putInt(replacements).putInt(peerReplacements);
+    out.putString(releaseVersion);
+  }
+
+  /** That of a sender whose versions overlap with ours. */
+  Release release() {
+    return Release.of(releaseVersion, maxVersion);
   }
 
   /** Throws, with the reason, unless the peer's hello is a counterpart of ours. */

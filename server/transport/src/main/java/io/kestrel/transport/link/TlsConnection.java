@@ -158,7 +158,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Strand
     Hello ours = handshake.ours();
     if (ours == null) {
       // Sent before the check, so that the dialler too can log why it was refused.
-      ours = handshake.answer(theirs);
+      ours = handshake.answer(theirs, thread.oldest);
       greet(ours);
     }
     List<TrunkPlan.Ends> links = handshake.conclude(ours, theirs);

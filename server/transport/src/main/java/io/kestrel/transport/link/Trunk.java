@@ -3,19 +3,23 @@ package io.kestrel.transport.link;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.Link;
 import io.kestrel.codec.MalformedException;
+import io.kestrel.codec.Release;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One ordered stream between two processes, which carries the batches of several links. They open
- * and close together. Only {@link #send} and {@link #closeLater} are for other threads.
+ * and close together. Only {@link #send}, {@link #closeLater} and {@link #admitOnly} are for other
+ * threads.
  */
 final class Trunk {
   final long id;
   final Endpoint peer;
+  final Release peerRelease;
   final Outbox outbox = new Outbox();
   final Strands strands;
 
@@ -34,6 +38,7 @@ final class Trunk {
     this.id = id;
     this.theirs = theirs;
     peer = theirs.from();
+    peerRelease = theirs.release();
     // A copy that is asked for then comes soon after TCP's first repair, should that be late.
     var received = new Reassembly(this::receive, thread.settings.roundTripNanos() / 3);
     strands = new Strands(far, dialler == null ? null : dialler::widen, received);
@@ -90,6 +95,10 @@ final class Trunk {
     } else if (thread.settings.isReplaced(theirs)) {
       close(Handshake.REPLACED);
     }
+  }
+
+  void admitOnly(Level oldest) {
+    thread.oldest = oldest;
   }
 
   void closeLater(@Nullable String complaint) {

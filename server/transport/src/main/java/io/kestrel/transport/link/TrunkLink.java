@@ -3,7 +3,9 @@ package io.kestrel.transport.link;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.Link;
+import io.kestrel.codec.Release;
 
 /** A core's end of one of the links on a trunk. It is used on that core's thread. */
 final class TrunkLink implements Link {
@@ -27,6 +29,11 @@ final class TrunkLink implements Link {
   @Override
   public Endpoint peer() {
     return peer;
+  }
+
+  @Override
+  public Release peerRelease() {
+    return trunk.peerRelease;
   }
 
   @Override
@@ -60,6 +67,14 @@ final class TrunkLink implements Link {
       closed = true;
       trunk.closeLater(null);
     }
+  }
+
+  @Override
+  public void refuse(Level needed) {
+    trunk.admitOnly(needed);
+    fail(
+        "it runs release %s, and the cluster has been finalized at level %d; upgrade it"
+            .formatted(peerRelease().version(), needed.number()));
   }
 
   void fail(String reason) {

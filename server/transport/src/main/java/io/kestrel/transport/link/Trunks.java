@@ -3,6 +3,7 @@ package io.kestrel.transport.link;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.transport.Reactor;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -37,6 +38,12 @@ final class Trunks {
 
   final Reactor reactor;
   final LinkSettings settings;
+
+  /**
+   * The lowest level that hellos offer. It rises when a core refuses a peer, so both ends log why.
+   */
+  volatile Level oldest = Level.OLDEST;
+
   private final Map<Endpoint, CoreLinks> cores;
   private final Pacer near;
   private final Pacer far;

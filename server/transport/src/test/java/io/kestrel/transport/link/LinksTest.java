@@ -5,15 +5,17 @@ import static io.kestrel.codec.Endpoint.Role.NODE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.codec.Core;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.Link;
 import io.kestrel.codec.MalformedException;
+import io.kestrel.codec.Release;
 import io.kestrel.transport.Reactor;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -37,7 +39,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class LinksTest {
@@ -398,11 +399,11 @@ class LinksTest {
 
   @Test
   void wireVersionsMustOverlap() {
-    Hello ours = new Hello(2, 3, SHARD, LOOP, 16, 0, true, 0, List.of(), 0, 0);
-    ours.requireMatch(new Hello(1, 2, LOOP, SHARD, 16, 0, true, 0, List.of(), 0, 0));
-    ours.requireMatch(new Hello(3, 9, LOOP, SHARD, 16, 0, true, 0, List.of(), 0, 0));
+    Hello ours = new Hello(2, 3, SHARD, LOOP, 16, 0, true, 0, List.of(), 0, 0, "");
+    ours.requireMatch(new Hello(1, 2, LOOP, SHARD, 16, 0, true, 0, List.of(), 0, 0, ""));
+    ours.requireMatch(new Hello(3, 9, LOOP, SHARD, 16, 0, true, 0, List.of(), 0, 0, ""));
     for (int version : new int[] {1, 4}) {
-      Hello theirs = new Hello(version, version, LOOP, SHARD, 16, 0, true, 0, List.of(), 0, 0);
+      Hello theirs = new Hello(version, version, LOOP, SHARD, 16, 0, true, 0, List.of(), 0, 0, "");
       assertThatThrownBy(() -> ours.requireMatch(theirs))
           .isInstanceOf(MalformedException.class)
           .hasMessageContaining("we speak 2 to 3");
@@ -410,15 +411,26 @@ class LinksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the releases have no link: journal/bugs/upgrade-refuses-ulrs.md",
-      withExceptions = AssertionError.class)
-  void theWireVersionOfTheLastReleaseIsStillSpoken() {
-    Hello ours =
-        new Hello(
-            Hello.MIN_VERSION, Hello.MAX_VERSION, SHARD, LOOP, 16, 0, true, 0, List.of(), 0, 0);
-    Hello ofTheLastRelease = new Hello(4, 4, LOOP, SHARD, 16, 0, true, 0, List.of(), 0, 0);
-    assertThatCode(() -> ours.requireMatch(ofTheLastRelease)).doesNotThrowAnyException();
+  void theLastReleaseIsSpokenToUntilTheLevelHasRisen() {
+    var settings = new LinkSettings(16, 0, () -> null, _ -> true, new Complaints(_ -> {}));
+    byte[] bytes =
+        Encoder.bytesOf(new Hello(6, 6, LOOP, SHARD, 16, 0, true, 0, List.of(), 0, 0, ""));
+    Hello old = Hello.decode(new Decoder(bytes, 0, bytes.length - Integer.BYTES));
+    assertThat(old.release()).isEqualTo(Release.PREVIOUS);
+    Hello.of(SHARD, LOOP, settings, Level.V6, 0, List.of()).requireMatch(old);
+    assertThatThrownBy(
+            () -> Hello.of(SHARD, LOOP, settings, Level.V7, 0, List.of()).requireMatch(old))
+        .hasMessageContaining("upgrade the older process");
+  }
+
+  @Test
+  void aRefusedLinkClosesAndSaysWhy() throws Exception {
+    Peer node = new Peer(SHARD);
+    Peer agent = connect(node);
+    assertThat(node.link.peerRelease()).isEqualTo(Release.CURRENT);
+    node.reactor.execute(() -> node.link.refuse(Level.V7));
+    assertThat(List.of(node.next(), agent.next())).containsOnly("close");
+    node.awaitComplaint("finalized at level 7; upgrade it");
   }
 
   @Test
