@@ -8,22 +8,18 @@ import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
 import io.kestrel.client.NodeClient;
 import io.kestrel.diameter.Avp;
-import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.ServiceCentre;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What one thread has seen of the registrations at the HSS that we replace. The Reset of a range
@@ -100,27 +96,6 @@ public final class Migration {
           new Maintenance.ShareHsses(List.copyOf(answered)),
           client.nowNanos(),
           answer -> shared = answer instanceof Answer.Mmes ? shared : 0);
-    }
-  }
-
-  static Request.@Nullable RouteSms toStore(@Nullable ServiceCentre centre, long imsi) {
-    return centre == null || imsi == Digits.NONE
-        ? null
-        : new Request.RouteSms(imsi, Digits.NONE, List.of(centre), false);
-  }
-
-  /**
-   * The old HSS cannot alert a centre once the range has moved, so we list it too. The answer does
-   * not wait for that, and one try leaves room for our own subscribers' requests.
-   */
-  void noteWait(Request.RouteSms store, Message answer) {
-    Result result = Result.orNone(answer);
-    boolean waits =
-        answer.command() == Command.SEND_ROUTING_INFO_FOR_SM
-            ? result.equals(Result.ABSENT_USER)
-            : result.isSuccess();
-    if (waits && client.inFlight() < peers.settings().limits().maxInFlight() / 2) {
-      client.call(store, client.nowNanos(), _ -> {});
     }
   }
 

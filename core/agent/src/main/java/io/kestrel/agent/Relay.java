@@ -89,11 +89,6 @@ final class Relay {
               new Request.RegisteredElsewhere(link.fields().imsi(), origin.host().key());
           migration.noteMme(origin.host());
         }
-        if (way.isByImsi()) {
-          relayed.waiting =
-              Migration.toStore(
-                  link.fields().waitingCentre(request.command()), link.fields().imsi());
-        }
         relayed.gate = admission.routeGate(route);
         relayed.place = relayed.gate.enter();
         forward(relayed, way.via());
@@ -121,7 +116,6 @@ final class Relay {
     relayed.byNumber = null;
     relayed.destinationHost = link.fields().destinationHost();
     relayed.migrating = null;
-    relayed.waiting = null;
     relayed.resends = MAX_RESENDS;
     relayed.failedHops.clear();
     if (relayed.fromHss || request.command() == Command.UPDATE_LOCATION) {
@@ -238,8 +232,6 @@ final class Relay {
   private void pass(Relayed relayed, Message answer) {
     if (relayed.migrating != null) {
       migration.noteUla(relayed.migrating, answer);
-    } else if (relayed.waiting != null) {
-      migration.noteWait(relayed.waiting, answer);
     }
     relayed
         .sender

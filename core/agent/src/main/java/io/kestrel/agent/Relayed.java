@@ -46,9 +46,6 @@ final class Relayed implements Consumer<@Nullable Message> {
   /** If it is a ULR for a range that is to move here, what its success will mean. */
   Request.@Nullable RegisteredElsewhere migrating;
 
-  /** If it is an SRR or RDR of such a range, what would put its centre on our waiting list. */
-  Request.@Nullable RouteSms waiting;
-
   /** The host keys of the relays that have said that they cannot deliver it. */
   final List<Long> failedHops = new ArrayList<>();
 

@@ -14,7 +14,6 @@ import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.ServiceCentre;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +127,6 @@ final class Router {
         String realm = link.fields().destinationRealm();
         Relayed prepared = relay.prepare(link, request);
         long number = link.fields().msisdn();
-        ServiceCentre centre = link.fields().waitingCentre(request.command());
         return new Transaction.Elsewhere() {
           @Override
           public boolean takes(long imsi) {
@@ -140,7 +138,6 @@ final class Router {
           public void forward(long imsi) {
             Route route = imsi == Digits.NONE ? first : routes.get(route(routes, realm, imsi));
             prepared.byNumber = new FormerNumbers.Question(number, imsi);
-            prepared.waiting = route.isByImsi() ? Migration.toStore(centre, imsi) : null;
             relay.forward(prepared, route.via());
           }
         };

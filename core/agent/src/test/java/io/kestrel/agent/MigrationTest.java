@@ -32,7 +32,7 @@ import io.kestrel.protocol.ToNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A range that has gone back to the old HSS. */
@@ -119,55 +119,16 @@ class MigrationTest {
   }
 
   @Test
-  void theNodesHearOfACentreThatWaitsAtTheOldHss() {
+  void aCentreThatWaitsAtTheOldHssIsNotListedHere() {
     TestPeer centre = askForTheNumber(Digits.pack(IMSI));
     old.write(old.answer(old.read(), Result.ABSENT_USER));
-    assertThat(centre.result()).as("before any node has answered").isEqualTo(Result.ABSENT_USER);
-    assertThat(rig.calls).isNotEmpty();
-    rig.reply(Refusal.CONFLICT.answer());
-    var stored = (Request.RouteSms) rig.reply(Refusal.BUSY.answer());
-    assertThat(stored.mayStore()).isTrue();
-    assertThat(stored.imsi()).isEqualTo(Digits.pack(IMSI));
-    assertThat(stored.waitingCentre().getFirst().host().name()).isEqualTo(centre.host);
-    assertThat(stored.waitingCentre().getFirst().address()).isEqualTo(Digits.pack(CENTRE));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/centres-wait-at-the-old-hss.md",
-      withExceptions = AssertionError.class)
-  void alsoIfItBeganToWaitBeforeTheImport() {
-    askForTheNumber(Digits.NONE);
-    old.write(old.answer(old.read(), Result.ABSENT_USER));
-    assertThat(rig.calls).isNotEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/served-centres-fill-the-list.md",
-      withExceptions = AssertionError.class)
-  void theNodesHearThatTheOldHssHasEndedItsWait() {
-    mme.write(mme.request(Command.NOTIFY, IMSI).putInt32(Avp.NOR_FLAGS, 1 << 6));
-    old.write(old.answer(old.read(), Result.SUCCESS));
-    assertThat(rig.calls).as("calls to the nodes").isNotEmpty();
+    assertThat(centre.result()).isEqualTo(Result.ABSENT_USER);
+    assertThat(rig.calls).isEmpty();
   }
 
   @ParameterizedTest
-  @CsvSource({"0, true, 1", "4, true, 0", "0, false, 0"})
-  void onlyAnAbsenceThatTheCentreWaitsOutIsStored(int flags, boolean absent, int calls) {
-    TestPeer centre = rig.open("smsc");
-    centre.write(
-        centre
-            .request(Command.SEND_ROUTING_INFO_FOR_SM, IMSI)
-            .putTbcd(Avp.SC_ADDRESS, CENTRE)
-            .putInt32(Avp.SRR_FLAGS, flags));
-    old.write(old.answer(old.read(), absent ? Result.ABSENT_USER : Result.SUCCESS));
-    assertThat(rig.calls).hasSize(calls);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"MEMORY_FULL, true, 1", "ABSENT, true, 1", "ABSENT, false, 0", "DELIVERED, true, 0"})
-  void aReportOfAFailedTextStoresOnlyItsCentre(DeliveryCause cause, boolean accepted, int calls) {
+  @EnumSource
+  void norIsOneThatReportsAFailedTextThere(DeliveryCause cause) {
     TestPeer centre = rig.open("smsc");
     centre.write(
         centre
@@ -181,10 +142,9 @@ class MigrationTest {
             .putInt32(Avp.SM_DELIVERY_CAUSE, cause.ordinal())
             .endGroup()
             .endGroup());
-    old.write(old.answer(old.read(), accepted ? Result.SUCCESS : Result.UNABLE_TO_COMPLY));
-    assertThat(rig.calls)
-        .hasSize(calls)
-        .allMatch(call -> call.request() instanceof Request.RouteSms);
+    old.write(old.answer(old.read(), Result.SUCCESS));
+    assertThat(centre.result()).isEqualTo(Result.SUCCESS);
+    assertThat(rig.calls).isEmpty();
   }
 
   @Test

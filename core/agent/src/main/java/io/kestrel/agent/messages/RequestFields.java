@@ -4,17 +4,14 @@ import io.kestrel.agent.messages.Names.Name;
 import io.kestrel.aka.Vector;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
-import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.Host;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.ServiceCentre;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -162,15 +159,6 @@ public final class RequestFields {
   /** For a ULR: whether it came over S6a, and not from an SGSN (TS 29.272 7.3.7). */
   public boolean isUlrOfMme() {
     return (flags & ULR_OVER_S6A) != 0;
-  }
-
-  /** For an SRR or RDR: the SMS centre that it can put on a waiting list, if any. */
-  public @Nullable ServiceCentre waitingCentre(Command command) {
-    return Handler.of(command) instanceof S6cHandler handler
-            && fault == null
-            && handler.mayWait(this)
-        ? new Host(originHost(), originRealm()).asCentre(centreAddress)
-        : null;
   }
 
   /** The DRMP (RFC 7944), or the default. */

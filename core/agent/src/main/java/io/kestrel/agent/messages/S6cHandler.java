@@ -102,23 +102,14 @@ enum S6cHandler implements Handler {
     }
   }
 
-  /** Whether the request's centre is to be alerted, if the phone turns out to be absent. */
-  boolean mayWait(RequestFields fields) {
-    return fields.has(Avp.SC_ADDRESS)
-        && switch (this) {
-          case SRR ->
-              (fields.flags & SRR_SINGLE_ATTEMPT) == 0 && !fields.has(Avp.SM_DELIVERY_NOT_INTENDED);
-          case RDR ->
-              (fields.flags & RDR_SINGLE_ATTEMPT) == 0
-                  && fields.has(Avp.MME_SM_DELIVERY_OUTCOME)
-                  && fields.deliveryCause != PeerReport.DeliveryCause.DELIVERED;
-        };
-  }
-
   /** An SRR, for whichever IMSI turns out to have the number. */
   private static LongFunction<Request> routeSms(RequestFields fields, Host centre) {
+    boolean mayWait =
+        fields.has(Avp.SC_ADDRESS)
+            && (fields.flags & SRR_SINGLE_ATTEMPT) == 0
+            && !fields.has(Avp.SM_DELIVERY_NOT_INTENDED);
     List<ServiceCentre> waiting =
-        SRR.mayWait(fields) ? List.of(centre.asCentre(fields.centreAddress)) : List.of();
+        mayWait ? List.of(centre.asCentre(fields.centreAddress)) : List.of();
     long msisdn = fields.msisdn();
     boolean priority = (fields.flags & SRR_PRIORITY) != 0;
     return imsi -> new Request.RouteSms(imsi, msisdn, waiting, priority);
