@@ -2,7 +2,7 @@ package io.kestrel.agent;
 
 import io.kestrel.agent.messages.AnswerEncoder;
 import io.kestrel.agent.messages.RequestEncoder;
-import io.kestrel.agent.messages.SubscriptionEncoder;
+import io.kestrel.agent.migration.Migration;
 import io.kestrel.agent.overload.Admission;
 import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.PeerDialler;
@@ -79,7 +79,16 @@ public final class Agent implements Core {
     this.log = new EventLog(log);
     client = new NodeClient(self.site(), topology, timings);
     traces = new Traces(wallMillis);
-    peers = new Peers(settings, client, metrics, traces, this.log, random, this::onRequest);
+    peers =
+        new Peers(
+            settings,
+            Registry.applications(),
+            client,
+            metrics,
+            traces,
+            this.log,
+            random,
+            this::onRequest);
     admission =
         new Admission(timings, settings.limits(), wallMillis, client::isReady, this::onTurn);
     byte[] origin =
@@ -87,21 +96,18 @@ public final class Agent implements Core {
             .putText(Avp.ORIGIN_HOST, settings.hssHost())
             .putText(Avp.ORIGIN_REALM, settings.realm())
             .toBytes();
-    SubscriptionEncoder subscriptions = new SubscriptionEncoder();
-    requests = new RequestEncoder(self, settings.hssHost(), origin, subscriptions, random);
+    requests = new RequestEncoder(self, settings.hssHost(), origin, random);
     Transactions transactions =
-        new Transactions(
-            peers, client, admission, new AnswerEncoder(origin, subscriptions), timings);
+        new Transactions(peers, client, admission, new AnswerEncoder(origin), timings);
     migration = new Migration(peers, client);
     client.onRetired(migration::forget);
-    client.deliverTo(new Notices(peers, client, requests, migration.unreported)::deliver);
+    client.deliverTo(new Notices(peers, client, requests, migration)::deliver);
     relay =
         new Relay(
             peers,
             transactions,
             admission,
             migration,
-            new FormerNumbers(peers, client),
             relayed -> switchboard.carry(this, relayed),
             () -> switchboard.lastRelays);
     router = new Router(peers, transactions, relay, new OtherHss(peers, client, relay));
@@ -221,7 +227,7 @@ public final class Agent implements Core {
     if (switchboard.isDrained()) {
       peers.stopRouteTargets();
     }
-    migration.unreported.poll();
+    migration.poll();
     traces.poll(nowNanos);
     log.poll(nowNanos);
     for (Reset reset : List.copyOf(resets)) {

@@ -1,7 +1,9 @@
 package io.kestrel.agent;
 
-import io.kestrel.agent.messages.Features;
+import io.kestrel.agent.app.DiameterApp;
+import io.kestrel.agent.messages.NoticeResults;
 import io.kestrel.agent.messages.RequestEncoder;
+import io.kestrel.agent.migration.Migration;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.watch.AgentMetrics;
@@ -24,18 +26,18 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the CLRs, IDRs, DSRs and ALRs that nodes ask for, and reports how each copy ended. It ends
- * no copy that may still reach its peer.
+ * Sends the notices that nodes ask for, and reports how each copy ended. It ends no copy that may
+ * still reach its peer.
  */
 final class Notices {
   private final Message view = new Message();
   private final Peers peers;
   private final NodeClient client;
   private final RequestEncoder requests;
-  private final UnreportedUlas unreported;
+  private final Migration migration;
 
-  Notices(Peers peers, NodeClient client, RequestEncoder requests, UnreportedUlas unreported) {
-    this.unreported = unreported;
+  Notices(Peers peers, NodeClient client, RequestEncoder requests, Migration migration) {
+    this.migration = migration;
     this.peers = peers;
     this.client = client;
     this.requests = requests;
@@ -43,8 +45,8 @@ final class Notices {
 
   void deliver(Link shard, ToAgent.Deliver deliver) {
     PeerLink link = peers.find(deliver.connection());
-    Application application =
-        deliver.notice() instanceof Notice.Alert ? Application.S6C : Application.S6A;
+    DiameterApp app = peers.applications().senderOf(deliver.notice());
+    Application application = app.application();
     if (belongsToOtherHss(deliver)) {
       // A withdrawal or bar stays owed: if the route is taken out again, nothing else names its
       // MME.
@@ -57,7 +59,7 @@ final class Notices {
       drop(shard, deliver);
       return;
     }
-    Copy copy = new Copy(shard, link, deliver);
+    Copy copy = new Copy(app, shard, link, deliver);
     Host target = copy.target();
     if (!link.mayDeliver(target.name(), application)) {
       copy.noteUnfit(0);
@@ -65,25 +67,13 @@ final class Notices {
       return;
     }
     boolean hasReturned =
-        deliver.notice() instanceof Notice.Cancel && unreported.has(deliver.imsi(), target.key());
+        deliver.notice() instanceof Notice.Cancel
+            && migration.hasReturned(deliver.imsi(), target.key());
     if (hasReturned || !link.takes(application) || !canSendNow(link, deliver)) {
       drop(shard, deliver);
       return;
     }
-    long imsi = deliver.imsi();
-    switch (deliver.notice()) {
-      case Notice.Cancel cancel ->
-          copy.send(requests.cancelLocation(link.nextHopByHopId(), target, imsi, cancel));
-      case Notice.Alert alert ->
-          copy.send(requests.alert(link.nextHopByHopId(), target, imsi, alert));
-      case Notice.Update update -> {
-        // The IDR first: an MME refuses to delete the APN that is still its default.
-        copy.send(requests.insertData(link.nextHopByHopId(), target, imsi, update));
-        if (update.withdrawn() != 0) {
-          copy.send(requests.deleteData(link.nextHopByHopId(), target, imsi, update));
-        }
-      }
-    }
+    app.write(deliver.notice(), deliver.imsi(), copy);
   }
 
   /** While an IMSI is routed away, its subscription is the other HSS's to change or withdraw. */
@@ -106,13 +96,6 @@ final class Notices {
     shard.send(deliver.ended(CopyOutcome.UNWRITTEN));
   }
 
-  /** Whether an IDA shows an MME that would go on serving a subscriber whom the IDR barred. */
-  private static boolean ignoresBar(Message answer, Result result) {
-    return result.isSuccess()
-        ? !Features.announceBarring(answer)
-        : NoticeResults.isLasting(result) && !result.equals(Result.USER_UNKNOWN);
-  }
-
   /**
    * Whether an update that another host has answered may wait for its MME's return. A bar may not,
    * nor one that a proxy filters out, since a cancel may get through in its place.
@@ -123,7 +106,8 @@ final class Notices {
   }
 
   /** One copy of a notice. It ends when the peer itself has answered all its requests. */
-  private final class Copy implements Consumer<@Nullable Message> {
+  private final class Copy implements Consumer<@Nullable Message>, DiameterApp.Outbox {
+    private final DiameterApp app;
     private final Link shard;
     private final PeerLink link;
     private final ToAgent.Deliver deliver;
@@ -131,7 +115,8 @@ final class Notices {
     private CopyOutcome worst = CopyOutcome.ACCEPTED;
     private int unanswered;
 
-    Copy(Link shard, PeerLink link, ToAgent.Deliver deliver) {
+    Copy(DiameterApp app, Link shard, PeerLink link, ToAgent.Deliver deliver) {
+      this.app = app;
       this.shard = shard;
       this.link = link;
       this.deliver = deliver;
@@ -142,9 +127,15 @@ final class Notices {
       return behindRelay == null ? link.peerHost() : behindRelay;
     }
 
-    void send(MessageWriter request) {
+    @Override
+    public MessageWriter begin(Command command) {
+      return requests.begin(command, link.nextHopByHopId(), target());
+    }
+
+    @Override
+    public void send(MessageWriter request) {
       unanswered++;
-      link.await(view.wrap(request.array(), 0), deliver.imsi(), this);
+      link.await(view.wrap(request.end().array(), 0), deliver.imsi(), this);
       link.sendWatched(request);
     }
 
@@ -196,20 +187,18 @@ final class Notices {
         peers.metrics().count(AgentMetrics.Event.NOTICE_REJECTED);
         link.onRefusal(target(), answer.command(), result);
       }
-      if (answer.command() == Command.INSERT_SUBSCRIBER_DATA
-          && deliver.notice() instanceof Notice.Update update
-          && update.subscription().barred()
-          && ignoresBar(answer, result)) {
-        enforceBar();
+      Request sequel = app.sequelTo(deliver.notice(), deliver.imsi(), target().key(), answer);
+      if (sequel != null) {
+        endAfter(sequel);
       } else {
         end(NoticeResults.outcome(answer.command(), result));
       }
     }
 
-    /** A cancel takes the update's place. If the call fails, the update's next copy repeats it. */
-    private void enforceBar() {
+    /** If the call fails, the notice's next copy repeats it. */
+    private void endAfter(Request sequel) {
       client.call(
-          new Request.EnforceBar(deliver.imsi(), target().key()),
+          sequel,
           client.nowNanos(),
           answer ->
               end(

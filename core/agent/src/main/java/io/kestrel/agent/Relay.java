@@ -7,6 +7,7 @@ import io.kestrel.agent.overload.Gate;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
+import io.kestrel.agent.peers.RelayListener;
 import io.kestrel.agent.peers.Ways;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
@@ -22,7 +23,6 @@ import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
-import io.kestrel.protocol.Request;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -48,8 +48,7 @@ final class Relay {
   private final Admission admission;
   private final Consumer<Relayed> carrier;
   private final Supplier<LastRelays> lastRelays;
-  private final Migration migration;
-  private final FormerNumbers formerNumbers;
+  private final RelayListener listener;
   private final OpenNotices notices = new OpenNotices();
   private int relayedBytes;
 
@@ -58,13 +57,11 @@ final class Relay {
       Peers peers,
       Transactions transactions,
       Admission admission,
-      Migration migration,
-      FormerNumbers formerNumbers,
+      RelayListener listener,
       Consumer<Relayed> carrier,
       Supplier<LastRelays> lastRelays) {
     this.lastRelays = lastRelays;
-    this.migration = migration;
-    this.formerNumbers = formerNumbers;
+    this.listener = listener;
     this.peers = peers;
     this.transactions = transactions;
     this.admission = admission;
@@ -75,20 +72,20 @@ final class Relay {
   void forwardOnRoute(PeerLink link, Origin origin, Message request, Arrival arrival, int route) {
     int maxPerSecond = origin.rule().maxRequestsPerSecond();
     switch (admission.admitToRoute(
-        origin.sender(), maxPerSecond, route, request, link.fields(), arrival)) {
+        origin.sender(),
+        maxPerSecond,
+        route,
+        link.handler().work(),
+        request,
+        link.fields(),
+        arrival)) {
       case SERVE -> {
         Route way = peers.settings().routes().get(route);
         Relayed relayed = prepare(link, request);
         if (link.isRelay()) {
           lastRelays.get().onHeard(origin.hostKey(), link.peerHost().key());
         }
-        if (request.command() == Command.UPDATE_LOCATION
-            && link.fields().isUlrOfMme()
-            && way.isByImsi()) {
-          relayed.migrating =
-              new Request.RegisteredElsewhere(link.fields().imsi(), origin.host().key());
-          migration.noteMme(origin.host());
-        }
+        relayed.watcher = listener.onRouted(link, origin, way);
         relayed.gate = admission.routeGate(route);
         relayed.place = relayed.gate.enter();
         forward(relayed, way.via());
@@ -106,6 +103,12 @@ final class Relay {
     }
   }
 
+  /** Sends a prepared request that names only a number. {@code holder} has that here, if any. */
+  void forwardByNumber(Relayed relayed, Route route, long msisdn, long holder) {
+    relayed.watcher = listener.onRoutedByNumber(msisdn, holder);
+    forward(relayed, route.via());
+  }
+
   /** Copies the request in hand as the next hop is to see it. */
   Relayed prepare(PeerLink link, Message request) {
     Relayed relayed = spare.isEmpty() ? new Relayed(this) : spare.pop();
@@ -113,9 +116,8 @@ final class Relay {
     relayed.senderHopByHopId = request.hopByHopId();
     relayed.gate = null;
     relayed.fromHss = request.command().isFromHss();
-    relayed.byNumber = null;
     relayed.destinationHost = link.fields().destinationHost();
-    relayed.migrating = null;
+    relayed.watcher = null;
     relayed.resends = MAX_RESENDS;
     relayed.failedHops.clear();
     if (relayed.fromHss || request.command() == Command.UPDATE_LOCATION) {
@@ -219,20 +221,14 @@ final class Relay {
     }
     if (answer == null) {
       fail(relayed, undeliverable);
-    } else if (relayed.byNumber != null) {
-      formerNumbers.vet(
-          relayed.byNumber, answer, kept -> pass(relayed, kept), fault -> fail(relayed, fault));
-    } else if (relayed.migrating != null && migration.hasOutlivedRoute(relayed.migrating, answer)) {
-      fail(relayed, undeliverable);
+    } else if (relayed.watcher != null) {
+      relayed.watcher.onAnswer(answer, relayed);
     } else {
       pass(relayed, answer);
     }
   }
 
-  private void pass(Relayed relayed, Message answer) {
-    if (relayed.migrating != null) {
-      migration.noteUla(relayed.migrating, answer);
-    }
+  void pass(Relayed relayed, Message answer) {
     relayed
         .sender
         .connection()
@@ -240,7 +236,7 @@ final class Relay {
     release(relayed);
   }
 
-  private void fail(Relayed relayed, DiameterException fault) {
+  void fail(Relayed relayed, DiameterException fault) {
     refuse(relayed, fault);
     release(relayed);
   }

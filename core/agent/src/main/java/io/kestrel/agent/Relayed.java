@@ -1,13 +1,15 @@
 package io.kestrel.agent;
 
+import io.kestrel.agent.messages.NoticeResults;
 import io.kestrel.agent.overload.Gate;
 import io.kestrel.agent.peers.PeerLink;
+import io.kestrel.agent.peers.RelayListener;
 import io.kestrel.diameter.Command;
+import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Hashes;
-import io.kestrel.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 // Only a record that has been prepared, and then sent, is read.
 @SuppressWarnings("NullAway.Init")
-final class Relayed implements Consumer<@Nullable Message> {
+final class Relayed implements Consumer<@Nullable Message>, RelayListener.Exit {
   /** As the next hop is to see it. */
   final MessageWriter request = new MessageWriter();
 
@@ -40,11 +42,7 @@ final class Relayed implements Consumer<@Nullable Message> {
   /** Whether it is another HSS's request to one of our peers. */
   boolean fromHss;
 
-  /** If it names no IMSI, so that only its answer shows whom it was about. */
-  FormerNumbers.@Nullable Question byNumber;
-
-  /** If it is a ULR for a range that is to move here, what its success will mean. */
-  Request.@Nullable RegisteredElsewhere migrating;
+  RelayListener.@Nullable Watcher watcher;
 
   /** The host keys of the relays that have said that they cannot deliver it. */
   final List<Long> failedHops = new ArrayList<>();
@@ -76,14 +74,24 @@ final class Relayed implements Consumer<@Nullable Message> {
       failedHops.add(nextHop.peerHost().key());
       end(null, true);
     } else if (nextHop.sequence().isEmpty()) {
-      pass(answer);
+      takeHome(answer);
     } else {
       Message kept = new Message().wrap(answer.copy(), 0);
-      nextHop.sequence().add(() -> pass(kept));
+      nextHop.sequence().add(() -> takeHome(kept));
     }
   }
 
-  private void pass(Message answer) {
+  @Override
+  public void pass(Message answer) {
+    home.pass(this, answer);
+  }
+
+  @Override
+  public void refuse(DiameterException fault) {
+    home.fail(this, fault);
+  }
+
+  private void takeHome(Message answer) {
     if (answer.command() == Command.UPDATE_LOCATION && Result.orNone(answer).isSuccess()) {
       nextHopsNotices.onUla(subject);
     }

@@ -1,9 +1,12 @@
 package io.kestrel.agent;
 
+import io.kestrel.agent.messages.NoticeResults;
 import io.kestrel.agent.messages.RequestEncoder;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
@@ -136,8 +139,12 @@ public final class Reset {
   private void send(Target target, @Nullable Host hss, Consumer<@Nullable Message> answered) {
     PeerLink link = target.link;
     MessageWriter request =
-        requests.reset(link.nextHopByHopId(), hss, target.mme, order.imsiPrefixes);
-    link.connection().send(request);
+        hss == null
+            ? requests.begin(Command.RESET, link.nextHopByHopId(), target.mme)
+            : requests.begin(Command.RESET, link.nextHopByHopId(), hss, target.mme);
+    // With no prefixes, it covers all subscribers whose ULA came from that HSS.
+    order.imsiPrefixes.forEach(prefix -> request.putText(Avp.USER_ID, prefix));
+    link.connection().send(request.end());
     link.await(new Message().wrap(request.array(), 0), Digits.NONE, answered);
   }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Router {
   private static final int NO_ROUTE = -1;
   private static final Avp[] GUARDED = {
-    Avp.ORIGIN_HOST, Avp.ORIGIN_REALM, Avp.USER_NAME, Avp.USER_IDENTIFIER, Avp.VISITED_PLMN_ID
+    Avp.ORIGIN_HOST, Avp.ORIGIN_REALM, Avp.USER_NAME, Avp.USER_IDENTIFIER
   };
 
   private final Arrival latest = new Arrival();
@@ -60,7 +60,7 @@ final class Router {
     RequestFields fields = link.fields();
     Envelope envelope = transactions.next().envelope.open(request);
     try {
-      fields.read(request, envelope);
+      link.read(request, envelope);
       if (!arrival.hasWaited()) {
         peers
             .traces()
@@ -137,8 +137,7 @@ final class Router {
           @Override
           public void forward(long imsi) {
             Route route = imsi == Digits.NONE ? first : routes.get(route(routes, realm, imsi));
-            prepared.byNumber = new FormerNumbers.Question(number, imsi);
-            relay.forward(prepared, route.via());
+            relay.forwardByNumber(prepared, route, number, imsi);
           }
         };
       }

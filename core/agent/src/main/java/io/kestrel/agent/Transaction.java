@@ -1,7 +1,7 @@
 package io.kestrel.agent;
 
-import io.kestrel.agent.messages.Asked;
-import io.kestrel.agent.messages.Handler;
+import io.kestrel.agent.app.Asked;
+import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.Origin;
@@ -72,24 +72,18 @@ final class Transaction extends Call implements Handler.Caller {
   }
 
   /** Takes the request whose fields the link holds, and whose AVPs {@link #envelope} has kept. */
-  void open(
-      PeerLink link,
-      Origin origin,
-      Handler handler,
-      Message request,
-      Arrival arrival,
-      long nowNanos) {
+  void open(PeerLink link, Origin origin, Message request, Arrival arrival, long nowNanos) {
     retry = null;
     holder = Digits.NONE;
     RequestFields fields = link.fields();
     this.link = link;
     this.origin = origin;
 
-    this.asked = Asked.of(handler, fields);
+    this.asked = link.handler().asked();
     this.subscriber = fields.subscriber();
     // Vectors are as good late as early, so an AIR's wait does not count against its call.
     this.arrivedNanos =
-        handler.work() == Handler.Work.AUTHENTICATION ? nowNanos : arrival.arrivedNanos();
+        asked.work() == Handler.Work.AUTHENTICATION ? nowNanos : arrival.arrivedNanos();
     this.retransmitted = request.isRetransmitted() || arrival.isHeldUp();
     this.heldUpNanos =
         retransmitted && !request.isRetransmitted()
@@ -100,7 +94,7 @@ final class Transaction extends Call implements Handler.Caller {
   }
 
   Command command() {
-    return asked.handler().command();
+    return asked.command();
   }
 
   @Override
@@ -143,7 +137,7 @@ final class Transaction extends Call implements Handler.Caller {
   }
 
   boolean isUpdate() {
-    return asked.handler().work() == Handler.Work.UPDATE;
+    return asked.work() == Handler.Work.UPDATE;
   }
 
   /** Busy says that nothing happened, which we cannot know of a retransmitted update. */
@@ -153,8 +147,8 @@ final class Transaction extends Call implements Handler.Caller {
 
   Result resultOf(Answer answer) {
     return answer instanceof Answer.Refused(Refusal reason)
-        ? asked.handler().resultOf(reason, busy(), fateUnknown())
-        : asked.handler().resultOf(asked, answer);
+        ? asked.resultOf(reason, busy(), fateUnknown())
+        : asked.resultOf(answer);
   }
 
   Result fateUnknown() {

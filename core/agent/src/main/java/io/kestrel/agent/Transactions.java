@@ -1,7 +1,7 @@
 package io.kestrel.agent;
 
+import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.AnswerEncoder;
-import io.kestrel.agent.messages.Handler;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.overload.Admission;
 import io.kestrel.agent.overload.Admission.Verdict;
@@ -74,8 +74,8 @@ final class Transactions {
       PeerLink link, Message request, Arrival arrival, Transaction.@Nullable Elsewhere elsewhere) {
     Command command = request.command();
     RequestFields fields = link.fields();
-    Handler handler = Handler.of(command);
-    handler.validate(fields);
+    Handler handler = link.handler();
+    handler.validate();
     Origin origin = authorise(link, command);
     if (next().envelope.heldBytes() > MAX_HELD_BYTES) {
       throw new DiameterException(Result.UNABLE_TO_COMPLY);
@@ -84,14 +84,15 @@ final class Transactions {
       client.sample(origin.hostKey(), request.endToEndId(), arrival.echoNanos());
     }
     Transaction transaction = spare.pop();
-    transaction.open(link, origin, handler, request, arrival, client.nowNanos());
+    transaction.open(link, origin, request, arrival, client.nowNanos());
     transaction.elsewhere = elsewhere;
     if (transaction.retransmitted && joinOriginal(transaction)) {
       peers.metrics().count(AgentMetrics.Event.RETRY_JOINED);
       return;
     }
     int maxPerSecond = origin.rule().maxRequestsPerSecond();
-    Verdict verdict = admission.admit(origin.sender(), maxPerSecond, request, fields, arrival);
+    Verdict verdict =
+        admission.admit(origin.sender(), maxPerSecond, handler.work(), request, fields, arrival);
     switch (verdict) {
       case SERVE -> start(transaction, fields);
       case WAIT -> {
@@ -109,8 +110,7 @@ final class Transactions {
   /** The sender of the request whose fields the link holds. Throws unless it may ask that. */
   Origin authorise(PeerLink link, Command command) {
     Origin origin = link.authorise(command.application());
-    String objection =
-        Handler.of(command).objection(link.fields(), origin.rule(), peers.settings());
+    String objection = link.handler().objection(origin.rule(), peers.settings());
     if (objection != null) {
       peers.log().add(objection);
       throw new DiameterException(Result.AUTHORIZATION_REJECTED);
@@ -137,7 +137,7 @@ final class Transactions {
   }
 
   private void start(Transaction transaction, RequestFields fields) {
-    transaction.place = admission.enter(transaction.command());
+    transaction.place = admission.enter(transaction.asked.work());
     transaction.link.begin();
     if (transaction.isUpdate()) {
       updates.put(joinKey(transaction), transaction);
@@ -145,7 +145,7 @@ final class Transactions {
     if (fields.has(Avp.RE_SYNCHRONIZATION_INFO)) {
       peers.metrics().count(AgentMetrics.Event.RESYNCHRONISATION);
     }
-    transaction.asked.handler().start(fields, peers.settings(), transaction);
+    transaction.link.handler().start(peers.settings(), transaction);
   }
 
   void call(Transaction transaction, Request request) {
@@ -192,7 +192,7 @@ final class Transactions {
 
   void finish(Transaction original, Answer answer) {
     long nowNanos = client.nowNanos();
-    admission.release(original.command(), original.place);
+    admission.release(original.asked.work(), original.place);
     if (answer instanceof Answer.Vectors) {
       admission.onVectors(nowNanos - original.arrivedNanos);
     }
@@ -246,7 +246,7 @@ final class Transactions {
       admission.putReport(out, transaction.origin.sender(), transaction.hostRouted, nowNanos);
     }
     if (answer != null && !result.isProtocolError()) {
-      answers.putBody(out, transaction.asked, answer);
+      transaction.asked.putBody(out, answer);
     }
     transaction.envelope.endAnswer(out);
     if (answer instanceof Answer.Registered) {

@@ -5,6 +5,7 @@ import static io.kestrel.agent.Rig.MS;
 import static io.kestrel.agent.TestPeer.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.agent.migration.Migration;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;

@@ -4,21 +4,35 @@ import org.jspecify.annotations.Nullable;
 
 /** The Diameter applications that we speak. */
 public enum Application {
-  BASE(0),
-  S6A(16777251),
-  S6C(16777312);
+  BASE(0, false),
+  S6A(16777251, true),
+  S6C(16777312, false);
+
+  private static final Application[] ALL = values();
 
   private final int id;
+  private final boolean doic;
 
-  Application(int id) {
+  Application(int id, boolean doic) {
     this.id = id;
+    this.doic = doic;
   }
 
   public int id() {
     return id;
   }
 
+  /** Whether its specification lists the AVPs of overload control (RFC 7683). */
+  public boolean hasDoic() {
+    return doic;
+  }
+
   public static @Nullable Application find(int id) {
-    return id == S6A.id ? S6A : id == S6C.id ? S6C : id == BASE.id ? BASE : null;
+    for (Application application : ALL) {
+      if (application.id == id) {
+        return application;
+      }
+    }
+    return null;
   }
 }

@@ -61,13 +61,14 @@ public final class Envelope {
       }
       proxyInfo.putEncoded(avps.encoded());
     } else if (avps.avp() == Avp.OC_SUPPORTED_FEATURES) {
-      offersDoic = true;
+      Application application = Application.find(applicationId);
+      offersDoic = application != null && application.hasDoic();
     }
   }
 
-  /** Whether the request had OC-Supported-Features. TS 29.338 does not list that for S6c. */
+  /** Whether the request had OC-Supported-Features, in an application that has that. */
   public boolean offersDoic() {
-    return offersDoic && applicationId == Application.S6A.id();
+    return offersDoic;
   }
 
   public int hopByHopId() {

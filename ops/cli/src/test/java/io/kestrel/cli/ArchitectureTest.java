@@ -100,6 +100,29 @@ class ArchitectureTest {
   }
 
   @Test
+  void diameterApplicationsStandApart() {
+    slices().matching("io.kestrel.agent.app.(*)..").should().notDependOnEachOther().check(PRODUCT);
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.kestrel.agent.app.*..")
+        .and()
+        .doNotHaveFullyQualifiedName("io.kestrel.agent.Registry")
+        .should()
+        .dependOnClassesThat(resideInAnyPackage("io.kestrel.agent.app.*.."))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void onlyTheAgentAndItsNoticesKnowOfMigration() {
+    noClasses()
+        .that()
+        .haveNameMatching("io\\.kestrel\\.agent\\.(?!migration\\.|Agent$|Notices).*")
+        .should()
+        .dependOnClassesThat(resideInAnyPackage("io.kestrel.agent.migration"))
+        .check(PRODUCT);
+  }
+
+  @Test
   void coresHaveNoIoThreadsClocksOrGlobalRandomness() {
     noClasses().that(resideInAnyPackage(CORES)).should(TOUCH_THE_WORLD).check(PRODUCT);
   }

@@ -3,17 +3,14 @@ package io.kestrel.agent.messages;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
-import io.kestrel.protocol.Answer;
 
-/** Writes the AVPs of our answers, behind their result. */
+/** Starts our answers. */
 public final class AnswerEncoder {
   private final byte[] origin;
-  private final SubscriptionEncoder subscriptions;
 
   /** {@code origin} is the HSS's Origin-Host and Origin-Realm. */
-  public AnswerEncoder(byte[] origin, SubscriptionEncoder subscriptions) {
+  public AnswerEncoder(byte[] origin) {
     this.origin = origin;
-    this.subscriptions = subscriptions;
   }
 
   /** Starts an answer with the AVPs that all have. A protocol error has fewer (RFC 6733 7.2). */
@@ -23,9 +20,5 @@ public final class AnswerEncoder {
       out.putNoStateMaintained();
     }
     out.putEncoded(origin);
-  }
-
-  public void putBody(MessageWriter out, Asked asked, Answer answer) {
-    asked.handler().putBody(out, asked, answer, subscriptions);
   }
 }

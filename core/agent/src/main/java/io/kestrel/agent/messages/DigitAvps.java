@@ -10,14 +10,14 @@ import io.kestrel.protocol.Digits;
 /**
  * Reads and writes {@link Digits} as text and as TBCD (TS 29.329 6.3.2), with no string in between.
  */
-final class DigitAvps {
+public final class DigitAvps {
 
   /** Of a long. */
   private static final int MAX_WIDTH = 19;
 
   private DigitAvps() {}
 
-  static long text(AvpReader avp) {
+  public static long text(AvpReader avp) {
     byte[] bytes = avp.array();
     int count = avp.dataLength();
     long packed = 1;
@@ -27,12 +27,12 @@ final class DigitAvps {
     return checked(packed, count, avp);
   }
 
-  static long tbcd(AvpReader avp) {
+  public static long tbcd(AvpReader avp) {
     long packed = Tbcd.read(avp.array(), avp.dataOffset(), avp.dataLength());
     return checked(packed, packed < 10 ? 0 : width(packed) - 1, avp);
   }
 
-  static MessageWriter putText(MessageWriter out, Avp avp, long digits) {
+  public static MessageWriter putText(MessageWriter out, Avp avp, long digits) {
     int count = width(digits) - 1;
     int start = out.reserveOctets(avp, count);
     putDecimal(out.array(), start, count, digits);
@@ -40,7 +40,7 @@ final class DigitAvps {
   }
 
   /** A prefix, and then a plain number. */
-  static MessageWriter putNumbered(MessageWriter out, Avp avp, byte[] prefix, long number) {
+  public static MessageWriter putNumbered(MessageWriter out, Avp avp, byte[] prefix, long number) {
     int count = width(number);
     int start = out.reserveOctets(avp, prefix.length + count);
     System.arraycopy(prefix, 0, out.array(), start, prefix.length);
@@ -48,7 +48,7 @@ final class DigitAvps {
     return out;
   }
 
-  static MessageWriter putTbcd(MessageWriter out, Avp avp, long digits) {
+  public static MessageWriter putTbcd(MessageWriter out, Avp avp, long digits) {
     int count = width(digits) - 1;
     int start = out.reserveOctets(avp, (count + 1) / 2);
     Tbcd.write(digits, count, out.array(), start);

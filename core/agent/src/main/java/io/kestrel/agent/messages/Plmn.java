@@ -7,9 +7,9 @@ import java.util.List;
  * Reads the three octets of a Visited-PLMN-Id. Their nibbles are MCC2 MCC1, MNC3 MCC3, MNC2 MNC1,
  * and MNC3 may be F (TS 29.272 7.3.9).
  */
-final class Plmn {
+public final class Plmn {
   /** In place of a {@linkplain #network network}: none is named. */
-  static final int NO_NETWORK = -1;
+  public static final int NO_NETWORK = -1;
 
   private static final int[] SHIFTS = {16, 20, 8, 0, 4, 12};
   private static final int FILLER = 0xf;
@@ -20,7 +20,7 @@ final class Plmn {
   private Plmn() {}
 
   /** MCC and MNC as {@link Digits}, or {@link Digits#NONE} if they are not decimal. */
-  static long digits(int plmn) {
+  public static long digits(int plmn) {
     long packed = 1;
     for (int i = 0; i < length(plmn); i++) {
       int digit = plmn >> SHIFTS[i] & 0xf;
@@ -32,23 +32,23 @@ final class Plmn {
     return packed;
   }
 
-  static boolean begins(int plmn, long imsi) {
+  public static boolean begins(int plmn, long imsi) {
     long digits = digits(plmn);
     return digits != Digits.NONE && head(imsi, length(plmn)) == digits;
   }
 
-  static boolean isOfAny(long imsi, List<String> plmns) {
+  public static boolean isOfAny(long imsi, List<String> plmns) {
     return plmns.stream().anyMatch(plmn -> head(imsi, plmn.length()) == Digits.pack(plmn));
   }
 
   /** A leading zero in the name's MNC is taken for padding, which it nearly always is. */
-  static boolean isOfRealm(long imsi, String realm) {
+  public static boolean isOfRealm(long imsi, String realm) {
     int network = networkIn(realm);
     int length = network % 1000 < 100 ? 5 : 6;
     return network != NO_NETWORK && network == network(head(imsi, length), length);
   }
 
-  static boolean isAmong(int plmn, List<String> plmns) {
+  public static boolean isAmong(int plmn, List<String> plmns) {
     long digits = digits(plmn);
     for (int i = 0; i < plmns.size() && digits != Digits.NONE; i++) {
       if (Digits.pack(plmns.get(i)) == digits) {
@@ -59,16 +59,16 @@ final class Plmn {
   }
 
   /** 1000 × MCC + MNC. A domain name pads the MNC, so it cannot tell 01 from 001. */
-  static int network(int plmn) {
+  public static int network(int plmn) {
     return network(digits(plmn), length(plmn));
   }
 
-  static int network(String plmn) {
+  public static int network(String plmn) {
     return network(Digits.pack(plmn), plmn.length());
   }
 
   /** The network in a host's or realm's name of the form of TS 23.003 19.2. */
-  static int networkIn(String name) {
+  public static int networkIn(String name) {
     int at = name.length() - NAME_TAIL.length();
     if (!name.regionMatches(true, at, NAME_TAIL, 0, 3)
         || !name.regionMatches(true, at + MCC_AT, NAME_TAIL, MCC_AT, 4)

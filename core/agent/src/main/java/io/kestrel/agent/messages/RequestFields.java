@@ -1,33 +1,35 @@
 package io.kestrel.agent.messages;
 
 import io.kestrel.agent.messages.Names.Name;
-import io.kestrel.aka.Vector;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
-import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.PeerReport;
-import io.kestrel.protocol.Request;
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The AVPs of the request in hand, read in one pass. Each connection reuses one of these, so the
- * names that a peer repeats are decoded once.
+ * The AVPs that requests of every application have, and by which they are routed. The same pass
+ * gives all others to a {@link Body}. Each connection reuses one of these, so the names that a peer
+ * repeats are decoded once.
  */
 public final class RequestFields {
-  private static final int ULR_OVER_S6A = 1 << 1;
-  private static final int MAX_MARKING_HOSTS = 4096;
+  /** Reads the AVPs of one application. */
+  public interface Body {
+    /** Forgets the last request. */
+    void open(Command command);
+
+    /** Reads the AVP at which the reader stands, or has the reader ignore it. */
+    void read(AvpReader avps);
+  }
+
   private static final int LOWEST_PRIORITY = 15;
-  private static final int MAX_APN_BYTES = 100; // TS 23.003 9.1
 
   private final EnumSet<Avp> seen = EnumSet.noneOf(Avp.class);
   private final EnumSet<Avp> faulty = EnumSet.noneOf(Avp.class);
@@ -39,54 +41,25 @@ public final class RequestFields {
   private final List<String> routeRecords = new ArrayList<>();
   private @Nullable DiameterException fault;
 
-  /** The hosts that have sent a ULR with the Initial-Attach flag. Some MMEs never set it. */
-  private final Set<String> markingAttaches = new HashSet<>();
-
   private long imsi;
   private long msisdn;
   private int priority;
-  private int eutranVectors;
-
-  final Features features = new Features();
-
-  // Each of these is meaningful only if its AVP was seen.
-  int flags;
-  int visitedPlmn;
-  int ratType;
-  int utranVectors;
-  byte[] resynchronisation = new byte[0];
-  long smsNumber;
-  int smsRegisterRequest;
-  int alertReason;
-  String apn = "";
-  int contextId;
-  int emergencyServices;
-  int absence;
-  long centreAddress;
-  int deliveryNotIntended;
-  PeerReport.DeliveryCause deliveryCause = PeerReport.DeliveryCause.ABSENT;
 
   /**
    * Reads a request. A fault in a single AVP is held back for {@link #requireValid}, since a
    * request that is only relayed is not ours to judge.
    */
-  public void read(Message request, Envelope envelope) {
+  public void read(Message request, Envelope envelope, Body body) {
     seen.clear();
     faulty.clear();
     routeRecords.clear();
     fault = null;
     imsi = Digits.NONE;
     msisdn = Digits.NONE;
-    features.clear();
-    flags = 0;
-    apn = "";
-    contextId = 0;
-    emergencyServices = 0;
-    eutranVectors = 0;
-    utranVectors = 0;
+    body.open(request.command());
     for (AvpReader avps = request.avps(); avps.next(); ) {
       try {
-        readAvp(avps, envelope);
+        readAvp(avps, envelope, body);
       } catch (DiameterException found) {
         fault = fault == null ? found : fault;
         faulty.add(avps.avp());
@@ -120,6 +93,23 @@ public final class RequestFields {
 
   public boolean has(Avp avp) {
     return seen.contains(avp);
+  }
+
+  public boolean isFaulty(Avp avp) {
+    return faulty.contains(avp);
+  }
+
+  /** Notes an AVP for {@link #has}, and returns whether it is the first of its kind. */
+  public boolean note(Avp avp) {
+    return seen.add(avp);
+  }
+
+  /** Notes the reader's AVP, and throws if the request has had one like it. */
+  public AvpReader once(AvpReader avps) {
+    if (!note(avps.avp())) {
+      throw avps.failure(Result.AVP_OCCURS_TOO_MANY_TIMES);
+    }
+    return avps;
   }
 
   public String originHost() {
@@ -156,11 +146,6 @@ public final class RequestFields {
     return imsi == Digits.NONE ? msisdn : imsi;
   }
 
-  /** For a ULR: whether it came over S6a, and not from an SGSN (TS 29.272 7.3.7). */
-  public boolean isUlrOfMme() {
-    return (flags & ULR_OVER_S6A) != 0;
-  }
-
   /** The DRMP (RFC 7944), or the default. */
   public int priorityOr(int defaultPriority) {
     return has(Avp.DRMP) && priority >= 0 && priority <= LOWEST_PRIORITY
@@ -168,33 +153,17 @@ public final class RequestFields {
         : defaultPriority;
   }
 
-  /** An AIR with neither request group gets one, and so may one whose group we cannot read. */
-  int eutranVectors() {
-    return eutranVectors + utranVectors == 0
-            || faulty.contains(Avp.REQUESTED_EUTRAN_AUTHENTICATION_INFO)
-        ? 1
-        : eutranVectors;
-  }
-
   /** The {@linkplain Plmn#networkIn network} that the Origin-Host names. */
-  int hostNetwork() {
+  public int hostNetwork() {
     return originHost.network;
   }
 
-  /** Notes a ULR's flag, and returns whether its absence shows that the ULR is for no attach. */
-  boolean rulesOutAttach(boolean initialAttach) {
-    if (initialAttach && markingAttaches.size() < MAX_MARKING_HOSTS) {
-      markingAttaches.add(originHost.text);
-    }
-    return !initialAttach && markingAttaches.contains(originHost.text);
-  }
-
-  int realmNetwork() {
+  public int realmNetwork() {
     return originRealm.network;
   }
 
   /** Checks the AVPs that every request about a subscriber needs, and those given. */
-  void requireForSubscriber(Avp[] required) {
+  public void requireForSubscriber(Avp[] required) {
     requireValid();
     require(Avp.SESSION_ID);
     require(Avp.AUTH_SESSION_STATE);
@@ -212,7 +181,7 @@ public final class RequestFields {
     }
   }
 
-  private void readAvp(AvpReader avps, Envelope envelope) {
+  private void readAvp(AvpReader avps, Envelope envelope, Body body) {
     switch (avps.avp()) {
       case SESSION_ID -> envelope.keep(once(avps));
       case PROXY_INFO -> envelope.keep(avps);
@@ -226,54 +195,12 @@ public final class RequestFields {
       case MSISDN -> msisdn = DigitAvps.tbcd(once(avps));
       case USER_IDENTIFIER -> readUserIdentifier(once(avps).group());
       case DRMP -> priority = once(avps).int32();
-      case SUPPORTED_FEATURES -> {
-        seen.add(avps.avp());
-        features.read(avps);
-      }
       case OC_SUPPORTED_FEATURES -> {
         seen.add(avps.avp());
         envelope.keep(avps);
       }
-      case ULR_FLAGS, PUR_FLAGS, NOR_FLAGS, SRR_FLAGS, RDR_FLAGS -> flags = once(avps).int32();
-      case VISITED_PLMN_ID -> visitedPlmn = once(avps).int24();
-      case RAT_TYPE -> ratType = once(avps).int32();
-      case REQUESTED_EUTRAN_AUTHENTICATION_INFO ->
-          eutranVectors = readVectorRequest(once(avps).group());
-      case REQUESTED_UTRAN_GERAN_AUTHENTICATION_INFO ->
-          utranVectors = readVectorRequest(once(avps).group());
-      case MME_NUMBER_FOR_MT_SMS -> smsNumber = DigitAvps.tbcd(once(avps));
-      case SMS_REGISTER_REQUEST -> smsRegisterRequest = once(avps).int32();
-      case ALERT_REASON -> alertReason = once(avps).int32();
-      case MIP6_AGENT_INFO -> seen.add(avps.avp());
-      case SERVICE_SELECTION -> apn = apnName(once(avps));
-      case CONTEXT_IDENTIFIER -> contextId = avps.int32();
-      case EMERGENCY_SERVICES -> emergencyServices = once(avps).int32();
-      case SC_ADDRESS -> centreAddress = DigitAvps.tbcd(once(avps));
-      case SM_DELIVERY_NOT_INTENDED -> deliveryNotIntended = once(avps).int32();
-      case SM_DELIVERY_OUTCOME -> readOutcome(once(avps).group());
-      default -> avps.ignore();
+      default -> body.read(avps);
     }
-  }
-
-  /** Fewer vectors than were asked for are allowed (TS 29.272 5.2.3.1.3). */
-  private int readVectorRequest(AvpReader members) {
-    long count = 1;
-    while (members.next()) {
-      switch (members.avp()) {
-        case NUMBER_OF_REQUESTED_VECTORS -> count = Integer.toUnsignedLong(members.int32());
-        case RE_SYNCHRONIZATION_INFO -> {
-          if (!seen.add(Avp.RE_SYNCHRONIZATION_INFO)) {
-            throw new DiameterException(Result.UNABLE_TO_COMPLY);
-          }
-          if (members.dataLength() != Vector.RESYNCHRONISATION_BYTES) {
-            throw members.failure(Result.INVALID_AVP_VALUE);
-          }
-          resynchronisation = members.octets();
-        }
-        default -> members.ignore();
-      }
-    }
-    return Math.clamp(count, 1, Request.Authenticate.MAX_VECTORS);
   }
 
   /** With two IMSIs, we might check one while the next hop acts on the other. */
@@ -293,43 +220,6 @@ public final class RequestFields {
         default -> members.ignore();
       }
     }
-  }
-
-  /** The MME stands in the MSC's place (TS 23.272 annex C), so either outcome is about it. */
-  private void readOutcome(AvpReader nodes) {
-    while (nodes.next()) {
-      if (nodes.avp() == Avp.MME_SM_DELIVERY_OUTCOME
-          || nodes.avp() == Avp.MSC_SM_DELIVERY_OUTCOME) {
-        AvpReader cause = nodes.group().require(Avp.SM_DELIVERY_CAUSE);
-        PeerReport.DeliveryCause[] causes = PeerReport.DeliveryCause.values();
-        if (cause.int32() < 0 || cause.int32() >= causes.length) {
-          throw cause.failure(Result.INVALID_AVP_VALUE);
-        }
-        deliveryCause = causes[cause.int32()];
-        AvpReader reason = nodes.group();
-        absence =
-            reason.find(Avp.ABSENT_USER_DIAGNOSTIC_SM)
-                ? (int) Math.min(Integer.toUnsignedLong(reason.int32()), Absence.UNEXPLAINED)
-                : Absence.UNEXPLAINED;
-        seen.add(Avp.MME_SM_DELIVERY_OUTCOME);
-      } else {
-        nodes.ignore();
-      }
-    }
-  }
-
-  private AvpReader once(AvpReader avps) {
-    if (!seen.add(avps.avp())) {
-      throw avps.failure(Result.AVP_OCCURS_TOO_MANY_TIMES);
-    }
-    return avps;
-  }
-
-  private static String apnName(AvpReader avps) {
-    if (avps.dataLength() > MAX_APN_BYTES) {
-      throw avps.failure(Result.INVALID_AVP_VALUE);
-    }
-    return avps.text();
   }
 
   private Name name(AvpReader avps, Name last) {

@@ -4,10 +4,10 @@ import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Refusal;
 
 /** The usual result code for each refusal of a node. */
-final class Results {
+public final class Results {
   private Results() {}
 
-  static Result of(Refusal reason, Result busy, Result fateUnknown) {
+  public static Result of(Refusal reason, Result busy, Result fateUnknown) {
     return switch (reason) {
       case BUSY, NOT_HERE, VECTORS_UNAVAILABLE, NOTICE_IN_FLIGHT, STRAGGLER -> busy;
       case FATE_UNKNOWN, OLD_COPY -> fateUnknown;

@@ -1,4 +1,4 @@
-/** Translation between S6a and S6c messages and the nodes' protocol. */
+/** The parts of a message that all applications share. */
 @NullMarked
 package io.kestrel.agent.messages;
 

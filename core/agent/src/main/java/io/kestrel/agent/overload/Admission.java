@@ -1,10 +1,9 @@
 package io.kestrel.agent.overload;
 
+import io.kestrel.agent.app.Handler.Work;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.settings.Limits;
-import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
-import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.Timings;
@@ -84,8 +83,13 @@ public final class Admission {
 
   /** Judges a request when it is read, and again if it comes back from a wait. */
   public Verdict admit(
-      Sender sender, int maxPerSecond, Message request, RequestFields fields, Arrival arrival) {
-    RequestClass kind = RequestClass.of(request.command());
+      Sender sender,
+      int maxPerSecond,
+      Work work,
+      Message request,
+      RequestFields fields,
+      Arrival arrival) {
+    RequestClass kind = RequestClass.of(work);
     Verdict verdict = arrival.verdict;
     if (verdict == null) {
       long nowNanos = arrival.readNanos;
@@ -97,8 +101,7 @@ public final class Admission {
           wanted
               ? gate(kind).offer(sender.backlog(kind.ordinal()), request, arrival, priority)
               : Verdict.REFUSE;
-      if (fields.has(Avp.OC_SUPPORTED_FEATURES)
-          && request.command().application() == Application.S6A) {
+      if (fields.has(Avp.OC_SUPPORTED_FEATURES) && request.command().application().hasDoic()) {
         sender.report.count(
             verdict == Verdict.SERVE || verdict == Verdict.WAIT, nowNanos, wallMillis);
         if (sender.report.isInForce()) {
@@ -114,6 +117,7 @@ public final class Admission {
       Sender sender,
       int maxPerSecond,
       int route,
+      Work work,
       Message request,
       RequestFields fields,
       Arrival arrival) {
@@ -124,7 +128,7 @@ public final class Admission {
       return Verdict.REFUSE;
     }
     // All classes share this gate, and an attach that is under way comes before a new one.
-    int lead = RequestClass.of(request.command()) == RequestClass.UPDATE ? UPDATE_LEAD : 0;
+    int lead = work == Work.UPDATE ? UPDATE_LEAD : 0;
     int priority = fields.priorityOr(limits.defaultPriority()) - lead;
     return routeGate(route).offer(sender.backlog(FIRST_ROUTE + route), request, arrival, priority);
   }
@@ -137,12 +141,12 @@ public final class Admission {
   }
 
   /** Takes a place for a request that is to be served. */
-  public int enter(Command command) {
-    return gate(RequestClass.of(command)).enter();
+  public int enter(Work work) {
+    return gate(RequestClass.of(work)).enter();
   }
 
-  public void release(Command command, int place) {
-    gate(RequestClass.of(command)).leave(place);
+  public void release(Work work, int place) {
+    gate(RequestClass.of(work)).leave(place);
   }
 
   /** An AIR has been served, this long after it took its place. */

@@ -1,7 +1,6 @@
 package io.kestrel.agent.overload;
 
-import io.kestrel.agent.messages.Handler;
-import io.kestrel.diameter.Command;
+import io.kestrel.agent.app.Handler;
 import io.kestrel.protocol.Timings;
 
 /**
@@ -28,8 +27,8 @@ enum RequestClass {
     this.waitingBytesEach = waitingBytesEach;
   }
 
-  static RequestClass of(Command command) {
-    return switch (Handler.of(command).work()) {
+  static RequestClass of(Handler.Work work) {
+    return switch (work) {
       case AUTHENTICATION -> AUTHENTICATION;
       case QUERY -> QUERY;
       case UPDATE -> UPDATE;

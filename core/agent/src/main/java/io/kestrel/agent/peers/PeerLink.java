@@ -1,6 +1,7 @@
 package io.kestrel.agent.peers;
 
-import io.kestrel.agent.messages.Handler;
+import io.kestrel.agent.app.DiameterApp;
+import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.settings.DialledPeer;
 import io.kestrel.agent.settings.PeerRule;
@@ -11,6 +12,7 @@ import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
+import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
@@ -19,8 +21,9 @@ import io.kestrel.diameter.peer.Peer;
 import io.kestrel.diameter.peer.RemoteNode;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
-import io.kestrel.protocol.ToNode;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -41,8 +44,10 @@ public final class PeerLink implements Peer.Handler {
   private final RelayRecord relayRecord;
   private final Sequence sequence = new Sequence();
   private final RequestFields fields = new RequestFields();
+  private final Map<Application, Handler> handlers = new EnumMap<>(Application.class);
   private final AwaitedAnswers awaited = new AwaitedAnswers();
   private final Origins origins;
+  private @Nullable Handler handler;
   private @Nullable Opened opened;
   private @Nullable Origin lastOrigin;
   private long refusalLoggedNanos;
@@ -67,6 +72,9 @@ public final class PeerLink implements Peer.Handler {
     this.connection = connection;
     this.dialled = dialled;
     expectedHost = dialled == null ? "" : dialled.host();
+    for (DiameterApp app : peers.applications().all()) {
+      handlers.put(app.application(), app.newHandler(fields));
+    }
     origins = new Origins(peers, this);
     relayRecord = new RelayRecord(peers.client(), id);
     peer = new Peer(connection, peers.localNode(), this, peers::nowNanos, random);
@@ -96,8 +104,18 @@ public final class PeerLink implements Peer.Handler {
     return opened().metrics;
   }
 
+  /** Makes this the request in hand, which {@link #fields} and {@link #handler} then hold. */
+  public void read(Message request, Envelope envelope) {
+    handler = handlers.get(request.command().application());
+    fields.read(request, envelope, handler());
+  }
+
   public RequestFields fields() {
     return fields;
+  }
+
+  public Handler handler() {
+    return Objects.requireNonNull(handler, "a request of an application has been read");
   }
 
   /**
@@ -105,7 +123,7 @@ public final class PeerLink implements Peer.Handler {
    * Only then do the nodes learn that this connection leads there.
    */
   public Origin authorise(Application application) {
-    Role role = Handler.roleFor(application);
+    Role role = peers.applications().of(application).role();
     if (!has(role)) {
       throw new DiameterException(Result.AUTHORIZATION_REJECTED);
     }
@@ -127,7 +145,7 @@ public final class PeerLink implements Peer.Handler {
 
   /** Whether the allow list lets a request for this host leave by this connection. */
   public boolean mayDeliver(String host, Application application) {
-    Role role = Handler.roleFor(application);
+    Role role = peers.applications().of(application).role();
     PeerRule rule = opened().origin.rule();
     return rule.has(role)
         && opened().remote.applications().contains(application)
@@ -423,11 +441,10 @@ public final class PeerLink implements Peer.Handler {
     // A proxy offers only what it serves (RFC 6733 2.8.2), and a wildcard may cover MMEs as well.
     boolean relay = rule.has(Role.RELAY) && (remote.relay() || !rule.isWildcard());
     Origin origin = origins.adopt(new Host(remote.host(), remote.realm()), rule, tls, relay);
-    if (!remote.applications().contains(Application.S6A)) {
-      peers.client().reaches(id, ToNode.Reaches.NO_S6A);
-    }
-    if (!remote.applications().contains(Application.S6C)) {
-      peers.client().reaches(id, ToNode.Reaches.NO_S6C);
+    for (DiameterApp app : peers.applications().all()) {
+      if (!remote.applications().contains(app.application())) {
+        peers.client().reaches(id, app.absenceKey());
+      }
     }
     var description = new AgentMetrics.OpenPeer(remote.host(), remote.realm(), relay, tls);
     opened = new Opened(remote, origin, peers.metrics().forPeer(remote.host()), description);

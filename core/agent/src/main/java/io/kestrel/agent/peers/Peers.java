@@ -1,12 +1,13 @@
 package io.kestrel.agent.peers;
 
+import io.kestrel.agent.app.Applications;
+import io.kestrel.agent.app.DiameterApp;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.DialledPeer;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.agent.watch.EventLog;
 import io.kestrel.agent.watch.Traces;
 import io.kestrel.client.NodeClient;
-import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.diameter.peer.LocalNode;
@@ -39,6 +40,7 @@ public final class Peers {
 
   private final Ways ways = new Ways();
   private final CutOff cutOff = new CutOff();
+  private final Applications applications;
   private final NodeClient client;
   private final AgentMetrics metrics;
   private final Traces traces;
@@ -51,6 +53,7 @@ public final class Peers {
 
   public Peers(
       AgentSettings settings,
+      Applications applications,
       NodeClient client,
       AgentMetrics metrics,
       Traces traces,
@@ -58,6 +61,7 @@ public final class Peers {
       RandomGenerator random,
       Requests requests) {
     this.settings = settings;
+    this.applications = applications;
     this.client = client;
     this.metrics = metrics;
     this.traces = traces;
@@ -124,6 +128,10 @@ public final class Peers {
 
   public AgentSettings settings() {
     return settings;
+  }
+
+  public Applications applications() {
+    return applications;
   }
 
   public AgentMetrics metrics() {
@@ -210,7 +218,7 @@ public final class Peers {
     return new LocalNode(
         settings.peerHost(),
         settings.realm(),
-        List.of(Application.S6A, Application.S6C),
+        applications.all().stream().map(DiameterApp::application).toList(),
         settings.limits().watchdogSeconds() * 1_000_000_000L);
   }
 

@@ -1,9 +1,9 @@
 package io.kestrel.admin.operate;
 
 import io.kestrel.admin.cluster.AgentThread;
-import io.kestrel.agent.Migration;
-import io.kestrel.agent.NoticeResults;
 import io.kestrel.agent.Reset;
+import io.kestrel.agent.messages.NoticeResults;
+import io.kestrel.agent.migration.Migration;
 import io.kestrel.api.ResetResult;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Host;

@@ -1,6 +1,7 @@
-package io.kestrel.agent;
+package io.kestrel.agent.migration;
 
 import io.kestrel.agent.peers.Peers;
+import io.kestrel.agent.peers.RelayListener;
 import io.kestrel.client.NodeClient;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
@@ -10,16 +11,12 @@ import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
-import java.util.function.Consumer;
 
 /**
  * The old HSS keeps the records of a range that has moved here. Asked for a number that such a
  * subscriber has since given up, it names that subscriber, and an MME of long ago.
  */
 final class FormerNumbers {
-  /** A number, and the routed subscriber that had it here when it was asked for, if any. */
-  record Question(long msisdn, long holder) {}
-
   private final Peers peers;
   private final NodeClient client;
 
@@ -28,12 +25,15 @@ final class FormerNumbers {
     this.client = client;
   }
 
-  /** Passes the old HSS's answer on, unless it is about a subscriber that is or was ours. */
-  void vet(
-      Question asked, Message answer, Consumer<Message> pass, Consumer<DiameterException> refuse) {
+  /**
+   * Passes the old HSS's answer on, unless it is about a subscriber that is or was ours.
+   *
+   * @param holder the routed subscriber that had the number here when it was asked for, if any
+   */
+  void vet(long msisdn, long holder, Message answer, RelayListener.Exit exit) {
     long imsi = subjectOf(answer);
-    if (imsi == Digits.NONE || imsi == asked.holder() || peers.settings().routesAway(imsi)) {
-      pass.accept(answer);
+    if (imsi == Digits.NONE || imsi == holder || peers.settings().routesAway(imsi)) {
+      exit.pass(answer);
       return;
     }
     Message kept = new Message().wrap(answer.copy(), 0);
@@ -43,13 +43,13 @@ final class FormerNumbers {
         held -> {
           switch (held) {
             // An SMS router makes its IMSIs up (TS 23.040 8.1.4).
-            case Answer.Missing missing when missing.version() == 0 -> pass.accept(kept);
+            case Answer.Missing missing when missing.version() == 0 -> exit.pass(kept);
             // It has come here since, so a repeat is served here.
-            case Answer.Found found when found.state().subscriber().msisdn() == asked.msisdn() ->
-                refuse.accept(new DiameterException(Result.UNABLE_TO_DELIVER));
+            case Answer.Found found when found.state().subscriber().msisdn() == msisdn ->
+                exit.refuse(new DiameterException(Result.UNABLE_TO_DELIVER));
             case Answer.Missing _, Answer.Found _ ->
-                refuse.accept(new DiameterException(Result.USER_UNKNOWN));
-            default -> refuse.accept(new DiameterException(Result.UNABLE_TO_DELIVER));
+                exit.refuse(new DiameterException(Result.USER_UNKNOWN));
+            default -> exit.refuse(new DiameterException(Result.UNABLE_TO_DELIVER));
           }
         });
   }

@@ -1,4 +1,4 @@
-package io.kestrel.agent;
+package io.kestrel.agent.messages;
 
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Result;
@@ -8,7 +8,7 @@ import io.kestrel.protocol.CopyOutcome;
 public final class NoticeResults {
   private NoticeResults() {}
 
-  static CopyOutcome outcome(Command command, Result result) {
+  public static CopyOutcome outcome(Command command, Result result) {
     if (isAcceptance(result)) {
       return CopyOutcome.ACCEPTED;
     }
@@ -21,7 +21,7 @@ public final class NoticeResults {
   }
 
   /** A peer that does not know the subscriber has nothing left to cancel or update. */
-  static boolean isAcceptance(Result result) {
+  public static boolean isAcceptance(Result result) {
     return result.isSuccess() || result.equals(Result.USER_UNKNOWN);
   }
 
@@ -31,7 +31,7 @@ public final class NoticeResults {
   }
 
   /** Whether the same request would fail again. */
-  static boolean isLasting(Result result) {
+  public static boolean isLasting(Result result) {
     return result.isPermanentFailure()
         || result.equals(Result.COMMAND_UNSUPPORTED)
         || result.equals(Result.APPLICATION_UNSUPPORTED);

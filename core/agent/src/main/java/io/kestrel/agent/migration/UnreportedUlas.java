@@ -1,4 +1,4 @@
-package io.kestrel.agent;
+package io.kestrel.agent.migration;
 
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.client.NodeClient;

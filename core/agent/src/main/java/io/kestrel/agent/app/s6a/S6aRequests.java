@@ -1,4 +1,4 @@
-package io.kestrel.agent.messages;
+package io.kestrel.agent.app.s6a;
 
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.diameter.Avp;
@@ -24,7 +24,7 @@ final class S6aRequests {
 
   private S6aRequests() {}
 
-  static Request authenticate(RequestFields fields, long hostKey) {
+  static Request authenticate(S6aFields fields, long hostKey) {
     return new Request.Authenticate(
         fields.imsi(),
         hostKey,
@@ -35,7 +35,7 @@ final class S6aRequests {
   }
 
   static Request updateLocation(
-      RequestFields fields,
+      S6aFields fields,
       Host mme,
       long requestKey,
       long connection,
@@ -60,12 +60,12 @@ final class S6aRequests {
   }
 
   /** A combined node's purge of its SGSN side alone is sent as from nobody, and changes nothing. */
-  static Request purge(RequestFields fields, long hostKey) {
+  static Request purge(S6aFields fields, long hostKey) {
     boolean sgsnOnly = (fields.flags & 3) == 2;
     return new PeerReport.Purge(fields.imsi(), sgsnOnly ? Hashes.hostKey("") : hostKey);
   }
 
-  static Request notification(RequestFields fields, long hostKey) {
+  static Request notification(S6aFields fields, long hostKey) {
     // TS 29.272 5.2.5.1.3: the Alert-Reason is enough, unless it is from a node's SGSN side.
     boolean ready =
         (fields.flags & NOR_READY_FOR_SM) != 0
@@ -86,7 +86,7 @@ final class S6aRequests {
    * TS 23.272 C.8.1, for a subscription with SMS, whose Network-Access-Mode is never packet only.
    * Without an SMS-Register-Request, the number alone asks (TS 29.272 5.2.1.1.3).
    */
-  private static boolean wantsSms(RequestFields fields) {
+  private static boolean wantsSms(S6aFields fields) {
     int wish = fields.has(Avp.SMS_REGISTER_REQUEST) ? fields.smsRegisterRequest : SMS_REQUIRED;
     return fields.features.mayTakeTexts()
         && (wish == SMS_REQUIRED

@@ -1,5 +1,6 @@
-package io.kestrel.agent.messages;
+package io.kestrel.agent.app.s6a;
 
+import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.diameter.Avp;
@@ -9,12 +10,12 @@ import io.kestrel.protocol.Digits;
  * The networks for which a host may have E-UTRAN vectors (TS 29.272 5.2.3.1.3). KASME is bound to
  * the network, so whoever holds it can pose as that network to the phone.
  */
-public final class ServingNetworks {
+final class ServingNetworks {
   private ServingNetworks() {}
 
   /** Whether the AIR's sender, admitted by this rule, may ask for its Visited-PLMN-Id. */
-  public static boolean allow(RequestFields air, PeerRule rule, AgentSettings settings) {
-    air.require(Avp.VISITED_PLMN_ID);
+  static boolean allow(S6aFields air, PeerRule rule, AgentSettings settings) {
+    air.common.require(Avp.VISITED_PLMN_ID);
     int visited = air.visitedPlmn;
     if (air.eutranVectors() == 0) {
       return true;
@@ -25,7 +26,7 @@ public final class ServingNetworks {
     int sender = networkOfSender(air, settings);
     if (sender == Plmn.NO_NETWORK) {
       // Its names say nothing, so the allow list vouches for it. A relay's entry does not.
-      return rule.matches(air.originHost()) || isHome(air, settings);
+      return rule.matches(air.common.originHost()) || isHome(air, settings);
     }
     return sender == Plmn.network(visited) || (isOurs(sender, settings) && isHome(air, settings));
   }
@@ -34,7 +35,7 @@ public final class ServingNetworks {
    * Whether the phone is outside its IMSI's network and homePlmns. An IMSI does not show the length
    * of its MNC, so a network that begins it is its own only if our settings name no other.
    */
-  static boolean isRoaming(RequestFields request, AgentSettings settings) {
+  static boolean isRoaming(S6aFields request, AgentSettings settings) {
     int visited = request.visitedPlmn;
     long imsi = request.imsi();
     boolean own =
@@ -51,16 +52,18 @@ public final class ServingNetworks {
   }
 
   /** For the log, which tells the operator what to list. */
-  public static String describeRefusal(RequestFields air) {
+  static String describeRefusal(S6aFields air) {
     return "Refused %s of %s vectors for network %s, which is not among its plmns"
         .formatted(
-            air.originHost(), air.originRealm(), Digits.unpack(Plmn.digits(air.visitedPlmn)));
+            air.common.originHost(),
+            air.common.originRealm(),
+            Digits.unpack(Plmn.digits(air.visitedPlmn)));
   }
 
   /** The allow list has checked the host, so another network's host cannot borrow a realm. */
-  private static int networkOfSender(RequestFields air, AgentSettings settings) {
-    int host = air.hostNetwork();
-    int realm = air.realmNetwork();
+  private static int networkOfSender(S6aFields air, AgentSettings settings) {
+    int host = air.common.hostNetwork();
+    int realm = air.common.realmNetwork();
     boolean byRealm =
         host == realm
             || host == Plmn.NO_NETWORK
@@ -68,7 +71,7 @@ public final class ServingNetworks {
     return byRealm ? realm : host;
   }
 
-  private static boolean isHome(RequestFields air, AgentSettings settings) {
+  private static boolean isHome(S6aFields air, AgentSettings settings) {
     return !isRoaming(air, settings) || isOurs(Plmn.network(air.visitedPlmn), settings);
   }
 

@@ -1,5 +1,6 @@
-package io.kestrel.agent.messages;
+package io.kestrel.agent.app.s6a;
 
+import io.kestrel.agent.messages.DigitAvps;
 import io.kestrel.codec.Decoder;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.MessageWriter;
@@ -15,7 +16,7 @@ import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** Writes Subscription-Data (TS 29.272 7.3.2). A shared profile's AVPs are encoded once. */
-public final class SubscriptionEncoder {
+final class SubscriptionEncoder {
   private static final int MAX_PROFILES = 1024;
   private static final long MAX_UNSIGNED32 = 0xffffffffL;
   private static final int ALL_PACKET_SERVICES = 1;

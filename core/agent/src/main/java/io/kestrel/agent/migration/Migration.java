@@ -1,7 +1,9 @@
-package io.kestrel.agent;
+package io.kestrel.agent.migration;
 
+import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
+import io.kestrel.agent.peers.RelayListener;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
@@ -20,12 +22,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one thread has seen of the registrations at the HSS that we replace. The Reset of a range
  * that has moved must reach their MMEs, in that HSS's name (TS 29.272 5.2.4.1.2).
  */
-public final class Migration {
+public final class Migration implements RelayListener {
   private static final int MAX_MMES = 4096;
   private static final int MAX_NAMES = 64;
 
@@ -45,40 +48,64 @@ public final class Migration {
   /** How many of those the cluster has, or is being sent. It keeps them for every agent. */
   private int shared;
 
-  final UnreportedUlas unreported;
+  private final UnreportedUlas unreported;
+  private final FormerNumbers formerNumbers;
   private final Peers peers;
   private final NodeClient client;
 
-  Migration(Peers peers, NodeClient client) {
+  public Migration(Peers peers, NodeClient client) {
     this.client = client;
     this.peers = peers;
     unreported = new UnreportedUlas(peers, client);
+    formerNumbers = new FormerNumbers(peers, client);
   }
 
-  void noteMme(Host mme) {
-    if (mmes.size() < MAX_MMES) {
-      mmes.add(mme);
+  @Override
+  public @Nullable Watcher onRouted(PeerLink link, Origin origin, Route route) {
+    if (!route.isByImsi() || !link.handler().registersSender()) {
+      return null;
     }
+    if (mmes.size() < MAX_MMES) {
+      mmes.add(origin.host());
+    }
+    var ulr = new Request.RegisteredElsewhere(link.fields().imsi(), origin.hostKey());
+    return (ula, exit) -> onUla(ulr, ula, exit);
   }
 
-  void forget(long hostKey) {
+  @Override
+  public Watcher onRoutedByNumber(long msisdn, long holder) {
+    return (answer, exit) -> formerNumbers.vet(msisdn, holder, answer, exit);
+  }
+
+  /** Whether the old HSS has registered the phone at this MME, unknown to the nodes as yet. */
+  public boolean hasReturned(long imsi, long hostKey) {
+    return unreported.has(imsi, hostKey);
+  }
+
+  public void poll() {
+    unreported.poll();
+  }
+
+  public void forget(long hostKey) {
     mmes.removeIf(mme -> mme.key() == hostKey);
     peers.open().forEach(link -> link.forgetMme(hostKey));
   }
 
-  /**
-   * Whether the old HSS has accepted a ULR of a range that has moved here since. That ULA would
-   * leave its MME unknown to us, perhaps after the range's Reset.
-   */
-  boolean hasOutlivedRoute(Request.RegisteredElsewhere ulr, Message ula) {
-    return !peers.settings().routesAway(ulr.imsi()) && Result.orNone(ula).isSuccess();
+  private void onUla(Request.RegisteredElsewhere ulr, Message ula, Exit exit) {
+    if (!Result.orNone(ula).isSuccess()) {
+      exit.pass(ula);
+    } else if (peers.settings().routesAway(ulr.imsi())) {
+      noteUla(ulr, ula);
+      exit.pass(ula);
+    } else {
+      // The range has moved here. This ULA would leave its MME unknown to us, perhaps after the
+      // range's Reset.
+      exit.refuse(new DiameterException(Result.UNABLE_TO_DELIVER));
+    }
   }
 
   /** The range may have been here before, and may come back. */
-  void noteUla(Request.RegisteredElsewhere ulr, Message ula) {
-    if (!Result.orNone(ula).isSuccess()) {
-      return;
-    }
+  private void noteUla(Request.RegisteredElsewhere ulr, Message ula) {
     unreported.report(ulr);
     if (answered.size() < MAX_NAMES) {
       try {
@@ -99,7 +126,7 @@ public final class Migration {
     }
   }
 
-  Seen seen() {
+  public Seen seen() {
     AgentSettings settings = peers.settings();
     Stream<Host> listed =
         settings.peers().stream()

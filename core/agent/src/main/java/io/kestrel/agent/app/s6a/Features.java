@@ -1,4 +1,4 @@
-package io.kestrel.agent.messages;
+package io.kestrel.agent.app.s6a;
 
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
@@ -9,7 +9,7 @@ import io.kestrel.diameter.Vendor;
 import io.kestrel.protocol.MissingFeatures;
 
 /** Supported-Features on S6a (TS 29.272 7.3.10): ours, and those of one message from an MME. */
-public final class Features {
+final class Features {
   // List 1.
   private static final int ODB_ALL_APN = 1;
   private static final int SM_MO_PP = 1 << 21;
@@ -34,7 +34,7 @@ public final class Features {
   }
 
   /** Whether the sender says that it enforces a bar. What cannot be read says nothing. */
-  public static boolean announceBarring(Message message) {
+  static boolean announceBarring(Message message) {
     Features features = new Features();
     try {
       for (AvpReader avps = message.avps(); avps.find(Avp.SUPPORTED_FEATURES); ) {

@@ -1,29 +1,88 @@
-package io.kestrel.agent.messages;
+package io.kestrel.agent.app.s6a;
 
+import io.kestrel.agent.app.Asked;
+import io.kestrel.agent.app.Handler;
+import io.kestrel.agent.messages.Results;
 import io.kestrel.aka.Vector;
 import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
 import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Subscription;
 
-/** The bodies of the answers to an MME. */
-final class S6aAnswers {
+/**
+ * The answers to one kind of request from an MME.
+ *
+ * @param features whether the request had Supported-Features
+ */
+record S6aAnswers(S6aCommand kind, boolean features, SubscriptionEncoder subscriptions)
+    implements Asked {
   private static final int SEPARATION_INDICATION = 1;
   private static final int REGISTERED_FOR_SMS = 1 << 1;
   private static final int FREEZE_M_TMSI = 1;
   private static final int ODB_ALL_APN = 2;
 
-  private S6aAnswers() {}
+  @Override
+  public Command command() {
+    return kind.command;
+  }
 
-  static void putAia(MessageWriter out, Answer answer) {
+  @Override
+  public Handler.Work work() {
+    return kind.work;
+  }
+
+  @Override
+  public Result resultOf(Answer answer) {
+    return Result.SUCCESS;
+  }
+
+  @Override
+  public Result resultOf(Refusal reason, Result busy, Result fateUnknown) {
+    return switch (kind) {
+      case AIR ->
+          Results.of(
+              reason,
+              Result.AUTHENTICATION_DATA_UNAVAILABLE,
+              Result.AUTHENTICATION_DATA_UNAVAILABLE);
+      case ULR ->
+          reason == Refusal.BARRED
+              ? Result.ROAMING_NOT_ALLOWED
+              : Results.of(reason, busy, fateUnknown);
+      // TS 29.272 5.2.1.3.3: another node's purge succeeds, with nothing frozen.
+      case PUR ->
+          reason == Refusal.NOT_SERVING_NODE
+              ? Result.SUCCESS
+              : Results.of(reason, busy, fateUnknown);
+      case NOR -> Results.of(reason, busy, fateUnknown);
+    };
+  }
+
+  @Override
+  public void putBody(MessageWriter out, Answer answer) {
+    // TS 29.272 7.3.10: a message announces the features that it uses.
+    if (features
+        || (answer instanceof Answer.Registered(Subscription told) && told.registeredForSms())) {
+      out.putEncoded(Features.OURS);
+    }
+    switch (kind) {
+      case AIR -> putAia(out, answer);
+      case ULR -> putUla(out, answer);
+      case PUR -> putPua(out, answer);
+      case NOR -> {}
+    }
+  }
+
+  private static void putAia(MessageWriter out, Answer answer) {
     if (answer instanceof Answer.Vectors vectors) {
       putVectors(out, vectors);
     }
   }
 
   /** 5420 goes without a diagnostic: "no GPRS data" has the SIM give EPS up (TS 29.272 annex A). */
-  static void putUla(MessageWriter out, Answer answer, SubscriptionEncoder subscriptions) {
+  private void putUla(MessageWriter out, Answer answer) {
     if (answer instanceof Answer.Registered(Subscription subscription)) {
       out.putInt32(
           Avp.ULA_FLAGS,
@@ -34,7 +93,7 @@ final class S6aAnswers {
     }
   }
 
-  static void putPua(MessageWriter out, Answer answer) {
+  private static void putPua(MessageWriter out, Answer answer) {
     if (answer instanceof Answer.Done) {
       out.putInt32(Avp.PUA_FLAGS, FREEZE_M_TMSI);
     } else if (Refusal.NOT_SERVING_NODE.matches(answer)) {

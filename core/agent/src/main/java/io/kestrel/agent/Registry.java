@@ -1,0 +1,16 @@
+package io.kestrel.agent;
+
+import io.kestrel.agent.app.Applications;
+import io.kestrel.agent.app.s6a.S6a;
+import io.kestrel.agent.app.s6c.S6c;
+import java.util.List;
+
+/** The only class that names an application's package. */
+final class Registry {
+  private Registry() {}
+
+  /** In the order in which our CER and CEA offer them. */
+  static Applications applications() {
+    return new Applications(List.of(new S6a(), new S6c()));
+  }
+}

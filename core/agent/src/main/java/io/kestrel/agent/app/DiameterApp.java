@@ -1,0 +1,42 @@
+package io.kestrel.agent.app;
+
+import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.settings.Role;
+import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Request;
+import org.jspecify.annotations.Nullable;
+
+/** One Diameter application, in both directions. Each agent thread has its own instance. */
+public interface DiameterApp {
+  /** Takes the requests that make up one copy of a notice. */
+  interface Outbox {
+    /** Starts a request to the notice's host, with the AVPs that all requests have. */
+    MessageWriter begin(Command command);
+
+    /** Ends the request, and sends it. */
+    void send(MessageWriter request);
+  }
+
+  Application application();
+
+  /** The role that a peer needs to send its requests, and to get its notices. */
+  Role role();
+
+  /** The key by which the shards hear that a connection lacks this application. */
+  long absenceKey();
+
+  /** For one connection. {@code fields} will hold the shared AVPs of each request in turn. */
+  Handler newHandler(RequestFields fields);
+
+  /** Whether the notice is one of this application's. */
+  boolean sends(Notice notice);
+
+  void write(Notice notice, long imsi, Outbox out);
+
+  /** What the nodes must do before the host's answer can end a notice; mostly null. */
+  @Nullable Request sequelTo(Notice notice, long imsi, long hostKey, Message answer);
+}

@@ -1,0 +1,62 @@
+package io.kestrel.agent.app;
+
+import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.settings.PeerRule;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Request;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One application's side of one connection. It reads that application's AVPs, and every method is
+ * about the request that it has read last.
+ */
+public interface Handler extends RequestFields.Body {
+  /** The admission class. */
+  enum Work {
+    /** It begins an attach, and waits for no other site. */
+    AUTHENTICATION,
+    /** It begins something else, and may be repeated freely. */
+    QUERY,
+    /** It reports a change, so that an earlier copy may have made one. */
+    UPDATE
+  }
+
+  /** The request's sender, and the way to the nodes. */
+  interface Caller {
+    Host host();
+
+    long requestKey();
+
+    /** The connection that will carry the answer. */
+    long mmeConnection();
+
+    boolean isRetransmitted();
+
+    void ask(Request request);
+
+    /** Asks about the subscriber who turns out to have the number. */
+    void askForHolder(long msisdn, LongFunction<Request> request);
+  }
+
+  /** Throws unless an HSS serves the command. */
+  Work work();
+
+  /** Throws unless the request has what its grammar demands. */
+  void validate();
+
+  /**
+   * Why a sender that has the role may still not ask this, for the log; or null if it may. A
+   * request that is routed to another HSS is held to this too, though it is not validated.
+   */
+  @Nullable String objection(PeerRule rule, AgentSettings settings);
+
+  /** Whether its success makes the sender the node that serves the subscriber. */
+  boolean registersSender();
+
+  /** The usual ones should be shared, so that a request leaves no garbage. */
+  Asked asked();
+
+  void start(AgentSettings settings, Caller caller);
+}

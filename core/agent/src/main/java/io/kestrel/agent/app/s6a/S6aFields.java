@@ -1,0 +1,135 @@
+package io.kestrel.agent.app.s6a;
+
+import io.kestrel.agent.messages.DigitAvps;
+import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.aka.Vector;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.DiameterException;
+import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Request;
+import java.util.HashSet;
+import java.util.Set;
+
+/** The S6a AVPs of one connection's request in hand. */
+final class S6aFields {
+  private static final int ULR_OVER_S6A = 1 << 1;
+  private static final int MAX_MARKING_HOSTS = 4096;
+  private static final int MAX_APN_BYTES = 100; // TS 23.003 9.1
+
+  final RequestFields common;
+  final Features features = new Features();
+
+  /** The hosts that have sent a ULR with the Initial-Attach flag. Some MMEs never set it. */
+  private final Set<String> markingAttaches = new HashSet<>();
+
+  private int eutranVectors;
+
+  // Each of these is meaningful only if its AVP was seen.
+  int flags;
+  int visitedPlmn;
+  int ratType;
+  int utranVectors;
+  byte[] resynchronisation = new byte[0];
+  long smsNumber;
+  int smsRegisterRequest;
+  int alertReason;
+  String apn = "";
+  int contextId;
+  int emergencyServices;
+
+  S6aFields(RequestFields common) {
+    this.common = common;
+  }
+
+  void clear() {
+    features.clear();
+    flags = 0;
+    apn = "";
+    contextId = 0;
+    emergencyServices = 0;
+    eutranVectors = 0;
+    utranVectors = 0;
+  }
+
+  void read(AvpReader avps) {
+    switch (avps.avp()) {
+      case SUPPORTED_FEATURES -> {
+        common.note(avps.avp());
+        features.read(avps);
+      }
+      case ULR_FLAGS, PUR_FLAGS, NOR_FLAGS -> flags = common.once(avps).int32();
+      case VISITED_PLMN_ID -> visitedPlmn = common.once(avps).int24();
+      case RAT_TYPE -> ratType = common.once(avps).int32();
+      case REQUESTED_EUTRAN_AUTHENTICATION_INFO ->
+          eutranVectors = readVectorRequest(common.once(avps).group());
+      case REQUESTED_UTRAN_GERAN_AUTHENTICATION_INFO ->
+          utranVectors = readVectorRequest(common.once(avps).group());
+      case MME_NUMBER_FOR_MT_SMS -> smsNumber = DigitAvps.tbcd(common.once(avps));
+      case SMS_REGISTER_REQUEST -> smsRegisterRequest = common.once(avps).int32();
+      case ALERT_REASON -> alertReason = common.once(avps).int32();
+      case MIP6_AGENT_INFO -> common.note(avps.avp());
+      case SERVICE_SELECTION -> apn = apnName(common.once(avps));
+      case CONTEXT_IDENTIFIER -> contextId = avps.int32();
+      case EMERGENCY_SERVICES -> emergencyServices = common.once(avps).int32();
+      default -> avps.ignore();
+    }
+  }
+
+  boolean has(Avp avp) {
+    return common.has(avp);
+  }
+
+  long imsi() {
+    return common.imsi();
+  }
+
+  /** For a ULR: whether it came over S6a, and not from an SGSN (TS 29.272 7.3.7). */
+  boolean isUlrOfMme() {
+    return (flags & ULR_OVER_S6A) != 0;
+  }
+
+  /** An AIR with neither request group gets one, and so may one whose group we cannot read. */
+  int eutranVectors() {
+    return eutranVectors + utranVectors == 0
+            || common.isFaulty(Avp.REQUESTED_EUTRAN_AUTHENTICATION_INFO)
+        ? 1
+        : eutranVectors;
+  }
+
+  /** Notes a ULR's flag, and returns whether its absence shows that the ULR is for no attach. */
+  boolean rulesOutAttach(boolean initialAttach) {
+    if (initialAttach && markingAttaches.size() < MAX_MARKING_HOSTS) {
+      markingAttaches.add(common.originHost());
+    }
+    return !initialAttach && markingAttaches.contains(common.originHost());
+  }
+
+  /** Fewer vectors than were asked for are allowed (TS 29.272 5.2.3.1.3). */
+  private int readVectorRequest(AvpReader members) {
+    long count = 1;
+    while (members.next()) {
+      switch (members.avp()) {
+        case NUMBER_OF_REQUESTED_VECTORS -> count = Integer.toUnsignedLong(members.int32());
+        case RE_SYNCHRONIZATION_INFO -> {
+          if (!common.note(Avp.RE_SYNCHRONIZATION_INFO)) {
+            throw new DiameterException(Result.UNABLE_TO_COMPLY);
+          }
+          if (members.dataLength() != Vector.RESYNCHRONISATION_BYTES) {
+            throw members.failure(Result.INVALID_AVP_VALUE);
+          }
+          resynchronisation = members.octets();
+        }
+        default -> members.ignore();
+      }
+    }
+    return Math.clamp(count, 1, Request.Authenticate.MAX_VECTORS);
+  }
+
+  private static String apnName(AvpReader avps) {
+    if (avps.dataLength() > MAX_APN_BYTES) {
+      throw avps.failure(Result.INVALID_AVP_VALUE);
+    }
+    return avps.text();
+  }
+}

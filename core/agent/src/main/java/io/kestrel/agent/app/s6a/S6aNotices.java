@@ -1,0 +1,59 @@
+package io.kestrel.agent.app.s6a;
+
+import io.kestrel.agent.app.DiameterApp.Outbox;
+import io.kestrel.agent.messages.DigitAvps;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.protocol.Notice;
+
+/** Writes the requests that an MME is owed. */
+final class S6aNotices {
+  private static final int MME_UPDATE_PROCEDURE = 0;
+  private static final int SUBSCRIPTION_WITHDRAWAL = 2;
+  private static final int CLR_OVER_S6A = 1;
+  private static final int REATTACH_REQUIRED = 1 << 1;
+  private static final int REMOVE_SMS_REGISTRATION = 1 << 6;
+
+  private S6aNotices() {}
+
+  static void cancel(Outbox out, long imsi, Notice.Cancel cancel) {
+    out.send(
+        begin(out, Command.CANCEL_LOCATION, imsi)
+            .putInt32(
+                Avp.CANCELLATION_TYPE,
+                cancel.withdrawal() ? SUBSCRIPTION_WITHDRAWAL : MME_UPDATE_PROCEDURE)
+            .putInt32(Avp.CLR_FLAGS, CLR_OVER_S6A | (cancel.reattach() ? REATTACH_REQUIRED : 0)));
+  }
+
+  /** The IDR goes first: an MME refuses to delete the APN that is still its default. */
+  static void update(
+      Outbox out, long imsi, Notice.Update update, SubscriptionEncoder subscriptions) {
+    MessageWriter idr = begin(out, Command.INSERT_SUBSCRIBER_DATA, imsi).putEncoded(Features.OURS);
+    if (update.withdrawsSms()) {
+      idr.putInt32(Avp.IDR_FLAGS, REMOVE_SMS_REGISTRATION);
+    }
+    subscriptions.put(idr, update.subscription());
+    out.send(idr);
+    if (update.withdrawn() != 0) {
+      deleteData(out, imsi, update);
+    }
+  }
+
+  private static void deleteData(Outbox out, long imsi, Notice.Update update) {
+    MessageWriter dsr =
+        begin(out, Command.DELETE_SUBSCRIBER_DATA, imsi)
+            .putEncoded(Features.OURS)
+            .putInt32(Avp.DSR_FLAGS, update.withdrawn());
+    update.withdrawnContexts().forEach(context -> dsr.putInt32(Avp.CONTEXT_IDENTIFIER, context));
+    // TS 29.272 7.3.25: only the services that are named are withdrawn.
+    if (update.withdrawsSms()) {
+      dsr.putEncoded(SubscriptionEncoder.smsCodes(update.subscription()));
+    }
+    out.send(dsr);
+  }
+
+  private static MessageWriter begin(Outbox out, Command command, long imsi) {
+    return DigitAvps.putText(out.begin(command), Avp.USER_NAME, imsi);
+  }
+}

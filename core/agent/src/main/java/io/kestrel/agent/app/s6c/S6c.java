@@ -1,0 +1,64 @@
+package io.kestrel.agent.app.s6c;
+
+import io.kestrel.agent.app.DiameterApp;
+import io.kestrel.agent.app.Handler;
+import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.settings.Role;
+import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ToNode;
+import org.jspecify.annotations.Nullable;
+
+/** Serves SRR and RDR, and sends ALR. */
+public final class S6c implements DiameterApp {
+  @Override
+  public Application application() {
+    return Application.S6C;
+  }
+
+  @Override
+  public Role role() {
+    return Role.SMS_CENTRE;
+  }
+
+  @Override
+  public long absenceKey() {
+    return ToNode.Reaches.NO_S6C;
+  }
+
+  @Override
+  public Handler newHandler(RequestFields fields) {
+    return new S6cHandler(fields);
+  }
+
+  @Override
+  public boolean sends(Notice notice) {
+    return notice instanceof Notice.Alert;
+  }
+
+  @Override
+  public void write(Notice notice, long imsi, Outbox out) {
+    var alert = (Notice.Alert) notice;
+    MessageWriter alr =
+        out.begin(Command.ALERT_SERVICE_CENTRE)
+            .putTbcd(Avp.SC_ADDRESS, Digits.unpack(alert.centreAddress()))
+            .beginGroup(Avp.USER_IDENTIFIER);
+    if (alert.msisdn() == Digits.NONE) {
+      alr.putText(Avp.USER_NAME, Digits.unpack(imsi));
+    } else {
+      alr.putTbcd(Avp.MSISDN, Digits.unpack(alert.msisdn()));
+    }
+    out.send(alr.endGroup());
+  }
+
+  @Override
+  public @Nullable Request sequelTo(Notice notice, long imsi, long hostKey, Message answer) {
+    return null;
+  }
+}

@@ -1,0 +1,66 @@
+package io.kestrel.agent.app.s6c;
+
+import io.kestrel.agent.messages.DigitAvps;
+import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Absence;
+import io.kestrel.protocol.PeerReport;
+
+/** The S6c AVPs of one connection's request in hand. */
+final class S6cFields {
+  final RequestFields common;
+
+  // Each of these is meaningful only if its AVP was seen.
+  int flags;
+  int absence;
+  long centreAddress;
+  int deliveryNotIntended;
+  PeerReport.DeliveryCause deliveryCause = PeerReport.DeliveryCause.ABSENT;
+
+  S6cFields(RequestFields common) {
+    this.common = common;
+  }
+
+  void clear() {
+    flags = 0;
+  }
+
+  void read(AvpReader avps) {
+    switch (avps.avp()) {
+      case SRR_FLAGS, RDR_FLAGS -> flags = common.once(avps).int32();
+      case SC_ADDRESS -> centreAddress = DigitAvps.tbcd(common.once(avps));
+      case SM_DELIVERY_NOT_INTENDED -> deliveryNotIntended = common.once(avps).int32();
+      case SM_DELIVERY_OUTCOME -> readOutcome(common.once(avps).group());
+      default -> avps.ignore();
+    }
+  }
+
+  boolean has(Avp avp) {
+    return common.has(avp);
+  }
+
+  /** The MME stands in the MSC's place (TS 23.272 annex C), so either outcome is about it. */
+  private void readOutcome(AvpReader nodes) {
+    while (nodes.next()) {
+      if (nodes.avp() == Avp.MME_SM_DELIVERY_OUTCOME
+          || nodes.avp() == Avp.MSC_SM_DELIVERY_OUTCOME) {
+        AvpReader cause = nodes.group().require(Avp.SM_DELIVERY_CAUSE);
+        PeerReport.DeliveryCause[] causes = PeerReport.DeliveryCause.values();
+        if (cause.int32() < 0 || cause.int32() >= causes.length) {
+          throw cause.failure(Result.INVALID_AVP_VALUE);
+        }
+        deliveryCause = causes[cause.int32()];
+        AvpReader reason = nodes.group();
+        absence =
+            reason.find(Avp.ABSENT_USER_DIAGNOSTIC_SM)
+                ? (int) Math.min(Integer.toUnsignedLong(reason.int32()), Absence.UNEXPLAINED)
+                : Absence.UNEXPLAINED;
+        common.note(Avp.MME_SM_DELIVERY_OUTCOME);
+      } else {
+        nodes.ignore();
+      }
+    }
+  }
+}

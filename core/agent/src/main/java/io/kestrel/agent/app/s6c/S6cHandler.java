@@ -1,0 +1,106 @@
+package io.kestrel.agent.app.s6c;
+
+import io.kestrel.agent.app.Asked;
+import io.kestrel.agent.app.Handler;
+import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.settings.PeerRule;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.Command;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Takes one connection's S6c requests. */
+final class S6cHandler implements Handler {
+  private static final int SRR_PRIORITY = 1 << 1;
+  private static final int SRR_SINGLE_ATTEMPT = 1 << 2;
+  private static final int RDR_SINGLE_ATTEMPT = 1;
+
+  private final S6cFields fields;
+  private Command command = Command.UNKNOWN;
+
+  S6cHandler(RequestFields common) {
+    fields = new S6cFields(common);
+  }
+
+  @Override
+  public void open(Command command) {
+    this.command = command;
+    fields.clear();
+  }
+
+  @Override
+  public void read(AvpReader avps) {
+    fields.read(avps);
+  }
+
+  @Override
+  public Work work() {
+    return S6cCommand.of(command).work;
+  }
+
+  @Override
+  public void validate() {
+    fields.common.requireForSubscriber(S6cCommand.of(command).required);
+  }
+
+  @Override
+  public @Nullable String objection(PeerRule rule, AgentSettings settings) {
+    return null;
+  }
+
+  @Override
+  public boolean registersSender() {
+    return false;
+  }
+
+  @Override
+  public Asked asked() {
+    return S6cAnswers.of(S6cCommand.of(command), fields);
+  }
+
+  @Override
+  public void start(AgentSettings settings, Caller caller) {
+    LongFunction<Request> request =
+        switch (S6cCommand.of(command)) {
+          case SRR -> routeSms(caller.host());
+          case RDR -> reportDelivery(caller.host());
+        };
+    if (fields.common.imsi() == Digits.NONE) {
+      caller.askForHolder(fields.common.msisdn(), request);
+    } else {
+      caller.ask(request.apply(fields.common.imsi()));
+    }
+  }
+
+  /** An SRR, for whichever IMSI turns out to have the number. */
+  private LongFunction<Request> routeSms(Host centre) {
+    boolean mayWait =
+        fields.has(Avp.SC_ADDRESS)
+            && (fields.flags & SRR_SINGLE_ATTEMPT) == 0
+            && !fields.has(Avp.SM_DELIVERY_NOT_INTENDED);
+    List<ServiceCentre> waiting =
+        mayWait ? List.of(centre.asCentre(fields.centreAddress)) : List.of();
+    long msisdn = fields.common.msisdn();
+    boolean priority = (fields.flags & SRR_PRIORITY) != 0;
+    return imsi -> new Request.RouteSms(imsi, msisdn, waiting, priority);
+  }
+
+  /** An RDR, for whichever IMSI turns out to have the number. */
+  private LongFunction<Request> reportDelivery(Host host) {
+    ServiceCentre centre = new ServiceCentre(host, fields.centreAddress);
+    long msisdn = fields.common.msisdn();
+    PeerReport.DeliveryCause cause = fields.deliveryCause;
+    boolean singleAttempt = (fields.flags & RDR_SINGLE_ATTEMPT) != 0;
+    int absence = fields.absence;
+    return imsi ->
+        new PeerReport.ReportDelivery(imsi, msisdn, centre, cause, singleAttempt, absence);
+  }
+}
