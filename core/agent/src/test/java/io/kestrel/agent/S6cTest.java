@@ -5,6 +5,7 @@ import static io.kestrel.agent.Rig.MS;
 import static io.kestrel.agent.TestPeer.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
@@ -51,6 +52,19 @@ class S6cTest {
     assertThat(at(sra, Avp.SERVING_NODE, Avp.MME_REALM).text()).isEqualTo("realm");
     assertThat(at(sra, Avp.SERVING_NODE, Avp.MME_NUMBER_FOR_MT_SMS).tbcd()).isEqualTo("123");
     assertThat(at(sra, Avp.MWD_STATUS).int32()).isEqualTo(4);
+  }
+
+  @Test
+  void theMmesRealmAndNumberHaveTheMBitOnS6cAlone() {
+    smsc.write(srr());
+    var mme = new ServingNode(new Host("mme", "realm"), Digits.pack("123"));
+    rig.reply(new Answer.SmsRoute(Digits.pack(IMSI), mme, 0));
+    Message sra = smsc.read();
+    for (Avp avp : List.of(Avp.MME_REALM, Avp.MME_NUMBER_FOR_MT_SMS)) {
+      assertThat(at(sra, Avp.SERVING_NODE, avp).encoded()[4] & 0xff).isEqualTo(0xc0);
+      assertThat(new MessageWriter(Application.S6A).putText(avp, "x").array()[4] & 0xff)
+          .isEqualTo(0x80);
+    }
   }
 
   @Test

@@ -6,8 +6,9 @@ import static io.kestrel.diameter.Vendor.TGPP;
 import java.util.Arrays;
 
 /**
- * The dictionary: code, vendor, type, and whether we send the M bit. It also lists optional AVPs
- * that we never read, because peers send them with M set and an unlisted one would be refused.
+ * The dictionary: code, vendor, type, and whether we send the M bit, and the applications that say
+ * the opposite of that bit (such as TS 29.338 table 5.3.3.1/2). It also lists optional AVPs that we
+ * never read, because peers send them with M set and an unlisted one would be refused.
  */
 public enum Avp {
   USER_NAME(1, IETF, Type.TEXT, true),
@@ -143,7 +144,7 @@ public enum Avp {
   PUR_FLAGS(1635, TGPP, Type.INT32, false),
   EQUIVALENT_PLMN_LIST(1637, TGPP, Type.GROUPED, false),
   CLR_FLAGS(1638, TGPP, Type.INT32, false),
-  MME_NUMBER_FOR_MT_SMS(1645, TGPP, Type.OCTETS, false),
+  MME_NUMBER_FOR_MT_SMS(1645, TGPP, Type.OCTETS, false, Application.S6C),
   SMS_REGISTER_REQUEST(1648, TGPP, Type.INT32, false),
   LOCAL_TIME_ZONE(1649, TGPP, Type.GROUPED, false),
   SGS_MME_IDENTITY(1664, TGPP, Type.TEXT, false),
@@ -158,7 +159,7 @@ public enum Avp {
   MSC_NUMBER(2403, TGPP, Type.OCTETS, true),
   GMLC_ADDRESS(2405, TGPP, Type.ADDRESS, false),
   ADDITIONAL_SERVING_NODE(2406, TGPP, Type.GROUPED, true),
-  MME_REALM(2408, TGPP, Type.IDENTITY, false),
+  MME_REALM(2408, TGPP, Type.IDENTITY, false, Application.S6C),
   SGSN_NAME(2409, TGPP, Type.IDENTITY, true),
   SGSN_REALM(2410, TGPP, Type.IDENTITY, true),
   USER_IDENTIFIER(3102, TGPP, Type.GROUPED, true),
@@ -220,11 +221,19 @@ public enum Avp {
   final Type type;
   final int flags;
 
-  Avp(int code, int vendor, Type type, boolean mandatory) {
+  /** A bit for each application's ordinal. */
+  private final int exceptions;
+
+  Avp(int code, int vendor, Type type, boolean mandatory, Application... exceptions) {
     this.code = code;
     this.vendor = vendor;
     this.type = type;
     this.flags = (vendor == IETF ? 0 : VENDOR_FLAG) | (mandatory ? MANDATORY_FLAG : 0);
+    this.exceptions = Arrays.stream(exceptions).mapToInt(each -> 1 << each.ordinal()).sum();
+  }
+
+  int flagsIn(Application application) {
+    return (exceptions >> application.ordinal() & 1) == 0 ? flags : flags ^ MANDATORY_FLAG;
   }
 
   static Avp find(int code, int vendor) {

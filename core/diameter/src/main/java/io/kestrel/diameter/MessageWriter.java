@@ -3,6 +3,7 @@ package io.kestrel.diameter;
 import io.kestrel.codec.BigEndian;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * Builds one message at a time in a buffer that it reuses. Used without a header, it builds a
@@ -13,6 +14,17 @@ public final class MessageWriter {
   private byte[] bytes = new byte[256];
   private int length;
   private int depth;
+  private Application application;
+
+  /** For messages, or for a fragment whose AVPs have their usual flags. */
+  public MessageWriter() {
+    this(Application.BASE);
+  }
+
+  /** For a fragment whose AVPs have the flags that this application gives them. */
+  public MessageWriter(Application application) {
+    this.application = application;
+  }
 
   /** Starts a request. It is proxiable unless it is of the base protocol. */
   public MessageWriter beginRequest(Command command, int hopByHopId, int endToEndId) {
@@ -41,6 +53,7 @@ public final class MessageWriter {
   MessageWriter begin(int flags, int code, int applicationId, int hopByHopId, int endToEndId) {
     length = Message.HEADER_BYTES;
     depth = 0;
+    application = Objects.requireNonNullElse(Application.find(applicationId), Application.BASE);
     BigEndian.putInt(bytes, 4, flags << 24 | code);
     BigEndian.putInt(bytes, 8, applicationId);
     BigEndian.putInt(bytes, 12, hopByHopId);
@@ -66,13 +79,13 @@ public final class MessageWriter {
   }
 
   public MessageWriter putInt32(Avp avp, int value) {
-    int at = reserve(avp.code, avp.flags, avp.vendor, 4);
+    int at = reserve(avp.code, avp.flagsIn(application), avp.vendor, 4);
     BigEndian.putInt(bytes, at, value);
     return this;
   }
 
   public MessageWriter putInt64(Avp avp, long value) {
-    int at = reserve(avp.code, avp.flags, avp.vendor, 8);
+    int at = reserve(avp.code, avp.flagsIn(application), avp.vendor, 8);
     BigEndian.putInt(bytes, at, (int) (value >>> 32));
     BigEndian.putInt(bytes, at + 4, (int) value);
     return this;
@@ -80,7 +93,7 @@ public final class MessageWriter {
 
   /** Three octets, such as a PLMN id, the first one highest. */
   public MessageWriter putInt24(Avp avp, int value) {
-    int at = reserve(avp.code, avp.flags, avp.vendor, 3);
+    int at = reserve(avp.code, avp.flagsIn(application), avp.vendor, 3);
     BigEndian.putInt(bytes, at, value << 8);
     return this;
   }
@@ -90,14 +103,14 @@ public final class MessageWriter {
   }
 
   public MessageWriter putOctets(Avp avp, byte[] data, int offset, int dataBytes) {
-    return put(avp.code, avp.flags, avp.vendor, data, offset, dataBytes);
+    return put(avp.code, avp.flagsIn(application), avp.vendor, data, offset, dataBytes);
   }
 
   /**
    * Adds an AVP whose data the caller then writes into {@link #array}, from the offset returned.
    */
   public int reserveOctets(Avp avp, int dataBytes) {
-    return reserve(avp.code, avp.flags, avp.vendor, dataBytes);
+    return reserve(avp.code, avp.flagsIn(application), avp.vendor, dataBytes);
   }
 
   public MessageWriter putText(Avp avp, String text) {
@@ -110,7 +123,7 @@ public final class MessageWriter {
 
   /** An Address (RFC 6733 4.3.1), from the 4 octets of IPv4 or the 16 of IPv6. */
   public MessageWriter putAddress(Avp avp, byte[] address) {
-    int at = reserve(avp.code, avp.flags, avp.vendor, 2 + address.length);
+    int at = reserve(avp.code, avp.flagsIn(application), avp.vendor, 2 + address.length);
     bytes[at] = 0;
     bytes[at + 1] = (byte) (address.length == 4 ? 1 : 2);
     System.arraycopy(address, 0, bytes, at + 2, address.length);
@@ -155,7 +168,7 @@ public final class MessageWriter {
 
   public MessageWriter beginGroup(Avp avp) {
     openGroups[depth++] = length;
-    reserve(avp.code, avp.flags, avp.vendor, 0);
+    reserve(avp.code, avp.flagsIn(application), avp.vendor, 0);
     return this;
   }
 
