@@ -39,7 +39,7 @@ public final class ShapeOptions {
   @Option(
       names = "--launcher",
       paramLabel = "FILE",
-      description = "Another release's bin/hss, to run the sites of a lab that it has made.")
+      description = "Another release's bin/hss, which makes the lab and runs its sites.")
   @Nullable Path launcher;
 
   @Option(names = "--nodes-per-site", paramLabel = "K", description = "Default: 1.")
@@ -114,13 +114,18 @@ public final class ShapeOptions {
             : require("--base-port", basePort, 1, HIGHEST_PORT + 1 - ports));
   }
 
-  /** An existing lab keeps its number of cores unless another is given, and its cores while up. */
-  public Hosting hosting(Lab lab) throws IOException {
-    boolean exists = lab.folder().isComplete();
-    if (launcher != null && !(exists && Files.isExecutable(launcher))) {
-      throw new LabException(
-          "--launcher needs a release's bin/hss, and the --dir of a lab it made");
+  /**
+   * An existing lab keeps its number of cores unless another is given, and its cores while up.
+   * Another release first makes a lab that is missing.
+   */
+  public Hosting hosting(Lab lab) throws IOException, InterruptedException {
+    if (launcher != null && !Files.isExecutable(launcher)) {
+      throw new LabException("--launcher needs a release's bin/hss");
     }
+    if (launcher != null && !lab.folder().isComplete()) {
+      new OtherRelease(launcher).make(lab.folder(), shape());
+    }
+    boolean exists = lab.folder().isComplete();
     Hosting last = exists ? lab.folder().hosting() : Hosting.PLAIN;
     int cores = requireNonNullElse(coresPerSite, last.coresPerSite());
     String program = launcher == null ? null : launcher.toAbsolutePath().toString();

@@ -11,5 +11,7 @@ public enum Adversary {
   /** One MME that sends as fast as {@link LoadOptions#floodRate}. */
   FLOODING_MME,
   /** One MME that goes on sending and has stopped reading. */
-  FROZEN_MME
+  FROZEN_MME,
+  /** Well-behaved MMEs whose few attaches take no part in a surge. */
+  LIGHT_MMES
 }

@@ -14,6 +14,7 @@ final class Layout {
   /** Six at each site, so that a fifth other MME can take an IND. */
   private static final int RACING_MMES = 18;
 
+  private static final int LIGHT_MMES = 12;
   private static final int LEAST_MMES = 3;
   private static final int PROVISIONED = 32;
 
@@ -37,7 +38,7 @@ final class Layout {
             case RACES -> 256;
             case PROVISIONING -> 0;
             case HOT_SUBSCRIBER -> 1;
-            case FLOODING_MME, FROZEN_MME -> 100_000;
+            case FLOODING_MME, FROZEN_MME, LIGHT_MMES -> 100_000;
           };
       int count = Math.min(wanted, subscribers.count() / 10);
       end -= count;
@@ -47,7 +48,11 @@ final class Layout {
               adversary,
               new Range(
                   FIRST_ADVERSARY_MME + slot * MME_NUMBERS_EACH,
-                  adversary == Adversary.RACES ? RACING_MMES : LEAST_MMES),
+                  switch (adversary) {
+                    case RACES -> RACING_MMES;
+                    case LIGHT_MMES -> LIGHT_MMES;
+                    default -> LEAST_MMES;
+                  }),
               adversary == Adversary.PROVISIONING
                   ? new Range(RoutingQuery.FIRST_MOVING + part * PROVISIONED, PROVISIONED)
                   : new Range(end, count)));

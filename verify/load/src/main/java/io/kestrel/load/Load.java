@@ -222,7 +222,7 @@ public final class Load implements AutoCloseable {
 
   private void tellTraffic(Consumer<Traffic> task) {
     tell(worker -> {
-      if (worker.workload instanceof Traffic traffic) {
+      if (worker.share.adversary() == null && worker.workload instanceof Traffic traffic) {
         task.accept(traffic);
       }
     });

@@ -1,12 +1,14 @@
 package io.kestrel.load;
 
 import io.kestrel.load.report.LoadReport;
+import io.kestrel.load.report.Shortfall;
 import io.kestrel.load.workload.Rates;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,6 +26,8 @@ import picocli.CommandLine.Spec;
       "It changes the test subscribers' registrations, and exits 1 on a violation."
     })
 public final class LoadCommand implements Callable<Integer> {
+  private static final Set<String> MEASURED = Set.of("steady", "stress", "after");
+
   @Spec private CommandSpec spec = CommandSpec.create();
 
   @Mixin private TargetOptions target = new TargetOptions();
@@ -103,6 +107,13 @@ public final class LoadCommand implements Callable<Integer> {
       report = load.finish();
     }
     report.print(out);
+    for (LoadReport.Phase phase : report.phases()) {
+      if (MEASURED.contains(phase.name())) {
+        Shortfall.of(phase, Shortfall.WAITS_MILLIS)
+            .ifPresent(why -> out.println(phase.name() + ": " + why));
+      }
+    }
+    out.flush();
     if (reportDir != null) {
       out.println("report: " + report.write(reportDir));
       out.flush();

@@ -3,6 +3,7 @@ package io.kestrel.load;
 import io.kestrel.check.Event;
 import io.kestrel.check.Fault;
 import io.kestrel.check.Verdict;
+import io.kestrel.load.measure.HostTime;
 import io.kestrel.load.measure.Ledger;
 import io.kestrel.load.measure.Meter;
 import io.kestrel.load.measure.Resumption;
@@ -25,7 +26,7 @@ final class Logbook {
   /** Marks this close together belong to one fault. */
   private static final long TOGETHER_NANOS = 500_000_000;
 
-  private record Start(String name, long nanos, long cpuNanos) {}
+  private record Start(String name, long nanos, long cpuNanos, HostTime host) {}
 
   private final Target target;
   private final List<Start> starts = new ArrayList<>();
@@ -38,7 +39,7 @@ final class Logbook {
   /** Begins a phase, and ends the last. The report leaves out the final one. */
   void phase(String name, long nanos) {
     Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
-    starts.add(new Start(name, nanos, cpu.toNanos()));
+    starts.add(new Start(name, nanos, cpu.toNanos(), HostTime.now()));
   }
 
   void mark(Event.Marked mark) {
@@ -92,6 +93,7 @@ final class Logbook {
         start.nanos() / 1e9,
         nanos / 1e9,
         (end.cpuNanos() - start.cpuNanos()) / nanos,
+        end.host().stolenPercentSince(start.host()),
         attaches.settledNanos(start.nanos(), end.nanos()) / 1e9,
         group(workers, null, index),
         adversaries);

@@ -17,6 +17,7 @@ import io.kestrel.load.socket.DeafConnection;
 import io.kestrel.load.workload.Flood;
 import io.kestrel.load.workload.Provisioning;
 import io.kestrel.load.workload.Races;
+import io.kestrel.load.workload.Rates;
 import io.kestrel.load.workload.Sweep;
 import io.kestrel.load.workload.Traffic;
 import io.kestrel.load.workload.Workload;
@@ -42,6 +43,7 @@ final class Worker implements Turns.Work, AutoCloseable {
   private static final long STALL_NANOS = 50_000_000;
   private static final int HOT_RATE = 10_000;
   private static final int FROZEN_RATE = 2_000;
+  private static final Rates LIGHT_RATES = new Rates(240, 240, 0);
 
   final Layout.Share share;
   final Checker checker;
@@ -115,6 +117,11 @@ final class Worker implements Turns.Work, AutoCloseable {
           case HOT_SUBSCRIBER -> Flood.ofOneSubscriber(pool, HOT_RATE);
           case FLOODING_MME -> Flood.ofOneMme(pool, options.floodRate);
           case FROZEN_MME -> Flood.ofOneMme(pool, FROZEN_RATE);
+          case LIGHT_MMES -> {
+            var light = new Traffic(pool, checker, 0);
+            light.ramp(LIGHT_RATES, 0);
+            yield light;
+          }
         };
     turns.start(name, this);
   }

@@ -5,26 +5,49 @@ import io.kestrel.lab.trial.Usage.User;
 import io.kestrel.load.measure.Kind;
 import io.kestrel.load.measure.Tally;
 import io.kestrel.load.report.LoadReport;
+import io.kestrel.load.report.Shortfall;
+import io.kestrel.load.workload.Rates;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Measures phases, and prints their stable lines of {@code phase subject name=value ...}. */
 final class BenchSummary {
   private static final double MIB = 1 << 20;
 
   private final Map<String, Usage> usage = new HashMap<>();
+  private final double lateMillis;
   private int subscribers;
+
+  BenchSummary() {
+    this(Shortfall.WAITS_MILLIS);
+  }
+
+  /** A generator that is later than this spoils a phase. */
+  BenchSummary(double lateMillis) {
+    this.lateMillis = lateMillis;
+  }
 
   /** Plays a phase, and notes what the processes used in it. */
   void measure(Trial trial, String phase, Duration time) throws InterruptedException {
+    measure(trial, phase, null, time);
+  }
+
+  /** The same at other rates, unless they are null. */
+  void measure(Trial trial, String phase, @Nullable Rates rates, Duration time)
+      throws InterruptedException {
     subscribers = trial.lab().folder().shape().subscribers();
     var used = new Usage(trial.lab());
     trial.phase(phase);
+    if (rates != null) {
+      trial.load().setRates(rates);
+    }
     trial.watch(time);
     used.sample();
     usage.put(phase, used);
@@ -60,6 +83,14 @@ final class BenchSummary {
             phase.traffic().lateness().p99Millis(),
             phase.traffic().unread().p99Millis(),
             used.wanLateMillis());
+        Optional<String> shortfall = Shortfall.of(phase, lateMillis);
+        out.printf(
+            Locale.ROOT,
+            "%s generator offered=%s stolen_percent=%.1f%n",
+            phase.name(),
+            shortfall.isEmpty() ? "yes" : "no",
+            phase.stolenPercent());
+        shortfall.ifPresent(why -> out.println(phase.name() + ": " + why));
       }
     }
     Figures.resumedSeconds(report)

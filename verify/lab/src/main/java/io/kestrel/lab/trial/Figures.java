@@ -1,9 +1,12 @@
 package io.kestrel.lab.trial;
 
 import io.kestrel.check.Fault;
+import io.kestrel.load.Adversary;
 import io.kestrel.load.measure.Kind;
 import io.kestrel.load.measure.Tally;
 import io.kestrel.load.report.LoadReport;
+import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
@@ -38,6 +41,21 @@ record Figures(LoadReport.Phase phase) {
   Tally.Summary of(Kind kind) {
     LoadReport.Requests requests = phase.traffic().requests().get(kind);
     return requests == null ? NONE : requests.all();
+  }
+
+  Tally.Summary of(Adversary adversary, Kind kind) {
+    LoadReport.Group group = phase.adversaries().get(BenchSummary.lowerCase(adversary));
+    LoadReport.Requests requests = group == null ? null : group.requests().get(kind);
+    return requests == null ? NONE : requests.all();
+  }
+
+  /** The successes in each whole second of the phase, whenever their requests were due. */
+  LongSummaryStatistics servedEachSecond(LoadReport report, List<Kind> kinds) {
+    return report.seconds().stream()
+        .filter(second -> second.second() >= phase.startSeconds())
+        .filter(second -> second.second() + 1 <= phase.startSeconds() + phase.seconds())
+        .mapToLong(second -> kinds.stream().mapToLong(second::served).sum())
+        .summaryStatistics();
   }
 
   Tally.Summary at(String site, Kind kind) {

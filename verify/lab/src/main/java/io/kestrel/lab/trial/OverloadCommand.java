@@ -1,18 +1,27 @@
 package io.kestrel.lab.trial;
 
+import io.kestrel.api.ClusterStatus;
 import io.kestrel.lab.Lab;
 import io.kestrel.lab.LabException;
+import io.kestrel.load.Adversary;
 import io.kestrel.load.LoadOptions;
 import io.kestrel.load.Target;
 import io.kestrel.load.measure.Kind;
+import io.kestrel.load.measure.Tally;
 import io.kestrel.load.report.LoadReport;
+import io.kestrel.load.report.Shortfall;
 import io.kestrel.load.workload.Rates;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,15 +35,11 @@ import picocli.CommandLine.Option;
       "A new lab has one shard and one agent thread at each site. Exits 1 on a violation."
     })
 public final class OverloadCommand implements Callable<Integer> {
-  private static final double GROWTH = 1.15;
-  private static final Duration STEP = Duration.ofSeconds(3);
   private static final Duration CALM = Duration.ofSeconds(10);
+  private static final Duration REST = Duration.ofSeconds(5);
 
-  /** The search ends when so many steps in a row serve less than this share of their rates. */
-  private static final int SHORT_STEPS = 3;
-
-  private static final double SERVED_SHARE = 0.95;
-  private static final double BEHIND_MILLIS = 100;
+  /** One overload and the calm after it, whose phases' names end in the suffix. */
+  private record Round(String suffix, String lostQuorums) {}
 
   @Mixin RateOptions load = new RateOptions();
 
@@ -42,17 +47,36 @@ public final class OverloadCommand implements Callable<Integer> {
   double factor = 3;
 
   @Option(
+      names = "--then",
+      split = ",",
+      paramLabel = "X",
+      description = "Further factors, each with a calm after it.")
+  List<BigDecimal> furtherFactors = List.of();
+
+  @Option(
       names = "--duration",
       paramLabel = "TIME",
       description = "Of the overload (default: 20s).")
   Duration duration = Duration.ofSeconds(20);
 
+  @Option(
+      names = "--kill-after",
+      paramLabel = "0",
+      description = "Kill site a before the warm-up, and overload the other two.")
+  @Nullable Duration killAfter;
+
+  @Option(
+      names = "--capacity",
+      paramLabel = "N",
+      description = "Requests a second, from an earlier run (default: search for it).")
+  @Nullable Double knownCapacity;
+
   @Mixin TrialOptions options = new TrialOptions(2_000_000);
   @Mixin LoadOptions traffic = new LoadOptions();
 
-  private final BenchSummary summary = new BenchSummary();
-  private double capacity;
-  private double attachCapacity;
+  private final BenchSummary summary = new BenchSummary(Shortfall.RATES_MILLIS);
+  private final List<Round> rounds = new ArrayList<>();
+  private Capacity capacity = new Capacity(0, 0);
 
   public OverloadCommand() {
     // With its retries, the load sends about eight times what the site serves.
@@ -62,91 +86,115 @@ public final class OverloadCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     Rates first = load.rates();
-    if (!(factor >= 1 && factor <= 20)
-        || duration.toSeconds() < 1
+    if (!isFactor(factor)
+        || !furtherFactors.stream().allMatch(further -> isFactor(further.doubleValue()))
+        || duration.toSeconds() < 2
         || first.ulr() * first.air() == 0) {
       throw new LabException(
-          "give AIRs and ULRs, a --factor from 1 to 20, and a --duration of 1s or more");
+          "give AIRs and ULRs, factors from 1 to 20, and a --duration of 2s or more");
+    }
+    if (killAfter != null && !killAfter.isZero()) {
+      throw new LabException("--kill-after can only be 0 here");
+    }
+    if (knownCapacity != null && !(knownCapacity >= 1 && knownCapacity <= 5e6)) {
+      throw new LabException("--capacity must be 1 to 5 million");
     }
     options.shape.defaultToOneThread();
-    return Trial.run(
-        options, traffic, OverloadCommand::siteAAlone, trial -> play(trial, first), this::print);
+    options.siteAStaysDead = killAfter != null;
+    traffic.adversaries.add(Adversary.LIGHT_MMES);
+    return Trial.run(options, traffic, this::target, trial -> play(trial, first), this::print);
   }
 
-  /** A generator can outrun one site. An MME retries at another site, so a stands for all three. */
-  private static Target siteAAlone(Lab lab) throws IOException {
+  private static boolean isFactor(double factor) {
+    return factor >= 1 && factor <= 20;
+  }
+
+  /** An MME retries at another site, so a site that is overloaded alone stands for all three. */
+  private Target target(Lab lab) throws IOException {
     Target all = Target.ofLab(lab.folder().root());
     Target.Site a = all.sites().getFirst();
-    return all.through(
-        all.sites().stream().map(site -> new Target.Site(site.name(), a.agents())).toList());
+    return options.siteAStaysDead
+        ? all
+        : all.through(
+            all.sites().stream().map(site -> new Target.Site(site.name(), a.agents())).toList());
   }
 
-  private void play(Trial trial, Rates first) throws InterruptedException {
+  private void play(Trial trial, Rates first) throws IOException, InterruptedException {
+    if (options.siteAStaysDead) {
+      trial.killSite("kill", false, false);
+    }
     trial.warmUp(first, load.warmUp);
-    // The first search can end early, on code that has yet to be compiled for so much load.
-    search(trial, first, "first search");
-    rest(trial, first.times(0.5 * capacity / first.total()), "first rest");
-    search(trial, first.times(capacity / first.total()), "search");
-    Rates full = first.times(capacity / first.total());
-    Rates normal = full.times(0.5);
-    rest(trial, normal, "rest");
+    capacity =
+        knownCapacity == null ? Capacity.find(trial, first) : Capacity.of(knownCapacity, first);
+    Rates full = capacity.in(first);
+    trial.phase("rest");
+    trial.load().setRates(full.times(0.5));
+    trial.watch(REST);
     summary.measure(trial, "before", CALM);
-    trial.load().setRates(full.times(factor));
-    summary.measure(trial, "overload", duration);
-    trial.load().setRates(normal);
-    summary.measure(trial, "after", CALM);
-  }
-
-  private static void rest(Trial trial, Rates rates, String phase) throws InterruptedException {
-    trial.phase(phase);
-    trial.load().setRates(rates);
-    trial.watch(CALM);
-  }
-
-  /** The capacity is the most that any step served, also beyond the first refusals. */
-  private void search(Trial trial, Rates first, String phase) throws InterruptedException {
-    trial.phase(phase);
-    int shortSteps = 0;
-    for (Rates rates = first; shortSteps < SHORT_STEPS; rates = rates.times(GROWTH)) {
-      trial.load().setRates(rates);
-      trial.watch(STEP);
-      double served = servedPerSecond(trial, Trial.REQUESTS);
-      capacity = Math.max(capacity, served);
-      attachCapacity = Math.max(attachCapacity, servedPerSecond(trial, List.of(Kind.ATTACH)));
-      shortSteps = served < SERVED_SHARE * rates.total() ? shortSteps + 1 : 0;
-    }
-    if (attachCapacity == 0) {
-      throw new LabException("no attach succeeded; start lower, with --scale");
+    playRound(trial, "", full, factor);
+    for (BigDecimal further : furtherFactors) {
+      playRound(trial, "-x" + further, full, further.doubleValue());
     }
   }
 
-  /** Over the whole seconds of the step that has just ended. */
-  private static double servedPerSecond(Trial trial, List<Kind> kinds) {
-    return trial.load().seconds().reversed().stream()
-        .limit(STEP.toSeconds() - 1)
-        .mapToLong(second -> kinds.stream().mapToLong(second::served).sum())
-        .average()
-        .orElse(0);
+  private void playRound(Trial trial, String suffix, Rates full, double times)
+      throws InterruptedException {
+    OptionalLong before = lostQuorums(trial.lab());
+    summary.measure(trial, "overload" + suffix, full.times(times), duration);
+    summary.measure(trial, "after" + suffix, full.times(0.5), CALM);
+    OptionalLong after = lostQuorums(trial.lab());
+    boolean known = before.isPresent() && after.isPresent();
+    rounds.add(
+        new Round(suffix, known ? "" + (after.getAsLong() - before.getAsLong()) : "unknown"));
+  }
+
+  /** Empty unless every shard of the living sites has answered. */
+  private OptionalLong lostQuorums(Lab lab) {
+    List<ClusterStatus.Site> living =
+        lab.status().stream()
+            .flatMap(status -> status.sites().stream().skip(options.siteAStaysDead ? 1 : 0))
+            .toList();
+    List<ClusterStatus.Shard> shards =
+        living.stream().flatMap(site -> site.shards().stream()).toList();
+    return shards.isEmpty()
+            || !living.stream().allMatch(ClusterStatus.Site::answers)
+            || !shards.stream().allMatch(ClusterStatus.Shard::reachable)
+        ? OptionalLong.empty()
+        : OptionalLong.of(shards.stream().mapToLong(s -> s.counter("quorum_lost_total")).sum());
   }
 
   private void print(LoadReport report, PrintWriter out) {
     report.print(out);
     summary.print(report, out);
-    Figures overload = Figures.named(report, "overload").orElseThrow();
-    out.printf(
-        Locale.ROOT, "capacity per_s requests=%.0f attaches=%.0f%n", capacity, attachCapacity);
+    capacity.print(out);
+    rounds.forEach(round -> print(report, round, out));
+  }
+
+  private void print(LoadReport report, Round round, PrintWriter out) {
+    Figures overload = Figures.named(report, "overload" + round.suffix()).orElseThrow();
+    Figures after = Figures.named(report, "after" + round.suffix()).orElseThrow();
+    LongSummaryStatistics attaches = overload.servedEachSecond(report, List.of(Kind.ATTACH));
     out.printf(
         Locale.ROOT,
-        "overload useful_percent requests=%.1f attaches=%.1f offered_times=%.1f%n",
-        100 * overload.served() / overload.phase().seconds() / capacity,
-        100 * overload.servedPerSecond(Kind.ATTACH) / attachCapacity,
-        overload.of(Kind.ATTACH).count() / overload.phase().seconds() / attachCapacity);
+        "%s useful_percent requests=%.1f attaches=%.1f offered_times=%.1f worst_second=%.1f%n",
+        overload.name(),
+        100 * overload.servedEachSecond(report, Trial.REQUESTS).getAverage() / capacity.requests(),
+        100 * attaches.getAverage() / capacity.attaches(),
+        overload.of(Kind.ATTACH).count() / overload.phase().seconds() / capacity.attaches(),
+        100 * attaches.getMin() / capacity.attaches());
+    printAttaches(overload, "heavy_mmes", overload.of(Kind.ATTACH), out);
+    printAttaches(overload, "light_mmes", overload.of(Adversary.LIGHT_MMES, Kind.ATTACH), out);
+    out.printf("%s quorums lost=%s%n", overload.name(), round.lostQuorums());
+    out.printf(Locale.ROOT, "%s normal_s=%.2f%n", after.name(), after.phase().settledSeconds());
+  }
+
+  private static void printAttaches(
+      Figures phase, String subject, Tally.Summary attaches, PrintWriter out) {
     out.printf(
         Locale.ROOT,
-        "after normal_s=%.2f%n",
-        Figures.named(report, "after").orElseThrow().phase().settledSeconds());
-    if (overload.phase().traffic().lateness().p99Millis() > BEHIND_MILLIS) {
-      out.println("the generator fell behind, so these figures are not the site's alone");
-    }
+        "%s attached_percent=%.1f on_time_percent=%.1f%n",
+        BenchSummary.waits(phase, subject, attaches),
+        100.0 * (attaches.count() - attaches.failed()) / Math.max(1, attaches.count()),
+        100 * attaches.onTimeShare());
   }
 }

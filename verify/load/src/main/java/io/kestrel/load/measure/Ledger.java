@@ -9,6 +9,9 @@ import org.agrona.collections.MutableLong;
 
 /** All that was measured of the requests that were due in one phase. */
 public final class Ledger {
+  /** In place of a result: every phone was busy, so the request was not made. */
+  public static final String NO_IDLE_PHONE = "no idle phone";
+
   private final int sites;
   private final Map<Kind, Tally[]> tallies = new EnumMap<>(Kind.class);
   private final Map<Kind, Map<String, MutableLong>> results = new EnumMap<>(Kind.class);

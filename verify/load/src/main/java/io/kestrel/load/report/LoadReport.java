@@ -38,6 +38,7 @@ public record LoadReport(
    * The requests that were due in one stretch of the run.
    *
    * @param cpuCores what the whole generating process used
+   * @param stolenPercent what the hypervisor took of the time in which any core had work
    * @param settledSeconds how long after its start attaches were no longer refused or held up
    */
   public record Phase(
@@ -45,6 +46,7 @@ public record LoadReport(
       double startSeconds,
       double seconds,
       double cpuCores,
+      double stolenPercent,
       double settledSeconds,
       Group traffic,
       Map<String, Group> adversaries) {}

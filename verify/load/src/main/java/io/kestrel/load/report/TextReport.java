@@ -57,12 +57,13 @@ public final class TextReport {
       out.printf(
           Locale.ROOT,
           "%n%s: %.1f s; the generator used %.2f cores, and at p99 wrote %.2f ms late"
-              + " and read %.2f ms late%n",
+              + " and read %.2f ms late; %.1f%% of the CPU time was stolen%n",
           phase.name(),
           phase.seconds(),
           phase.cpuCores(),
           phase.traffic().lateness().p99Millis(),
-          phase.traffic().unread().p99Millis());
+          phase.traffic().unread().p99Millis(),
+          phase.stolenPercent());
       out.printf(
           Locale.ROOT,
           "  %-11s %9s %9s %9s %8s %8s %8s %8s%n",

@@ -4,6 +4,7 @@ import static io.kestrel.load.procedure.HeldVectors.HOLDING;
 
 import io.kestrel.check.Checker;
 import io.kestrel.load.measure.Kind;
+import io.kestrel.load.measure.Ledger;
 import io.kestrel.load.peer.Client;
 import io.kestrel.load.procedure.Authentication;
 import io.kestrel.load.procedure.Exchange;
@@ -170,7 +171,7 @@ public final class Traffic implements Workload {
 
   /** Too few subscribers for the rate: the request is not sent, and counts as failed. */
   private void miss(Kind kind, long dueNanos) {
-    pool.meter().ledger().result(kind, "no idle phone");
+    pool.meter().ledger().result(kind, Ledger.NO_IDLE_PHONE);
     pool.meter().ended(pool.meter().ledger(), kind, 0, dueNanos, pool.nowNanos(), false, false);
   }
 }
