@@ -1,4 +1,5 @@
 # Prometheus alert rules. docs/runbook.md has an entry for each alert, and for each value of "alarm".
+# A rate needs two samples, and Prometheus takes one a minute by default.
 groups:
   - name: kestrel-hss
     rules:
@@ -18,12 +19,13 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} does not answer"}
       - alert: HssOverloaded
-        expr: rate(hss_agent_events_total{event="shed"}[1m]) > 0
+        # A longer window would take one burst for lasting overload.
+        expr: (rate(hss_agent_events_total{event="shed"}[1m]) or irate(hss_agent_events_total{event="shed"}[5m])) > 0
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} refuses requests that it has no room for"}
       - alert: HssRequestsFailing
-        expr: sum(rate(hss_requests_total{result=~"3...|4181|5012"}[2m])) / sum(rate(hss_requests_total[2m])) > 0.01
+        expr: sum(rate(hss_requests_total{result=~"3...|4181|5012"}[3m])) / sum(rate(hss_requests_total[3m])) > 0.01
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Over 1% of requests get a transient error"}

@@ -49,7 +49,7 @@
     </resources>
   </build>
   <profiles>
-    <!-- bin/hss names a folder, and gets every jar of the program in it. -->
+    <!-- bin/hss names a folder, and gets every jar of the program in it, and Netty's libraries. -->
     <profile>
       <id>launcher</id>
       <activation>
@@ -77,6 +77,20 @@
                 <configuration>
                   <includeScope>runtime</includeScope>
                   <outputDirectory>${hss.lib}</outputDirectory>
+                </configuration>
+              </execution>
+              <execution>
+                <id>natives</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>unpack-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeGroupIds>io.netty</includeGroupIds>
+                  <includeClassifiers>linux-x86_64</includeClassifiers>
+                  <includes>META-INF/native/*.so</includes>
+                  <outputDirectory>${hss.lib}</outputDirectory>
+                  <overWriteReleases>true</overWriteReleases>
                 </configuration>
               </execution>
             </executions>

@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-store</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
       <artifactId>kestrel-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>

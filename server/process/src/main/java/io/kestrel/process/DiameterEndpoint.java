@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 import io.kestrel.agent.Agent;
 import io.kestrel.agent.Switchboard;
 import io.kestrel.agent.peers.PeerDialler;
+import io.kestrel.agent.settings.DialledPeer;
 import io.kestrel.agent.settings.DialledPeer.Transport;
 import io.kestrel.config.Address;
 import io.kestrel.config.Configuration;
 import io.kestrel.config.ProcessConfig;
+import io.kestrel.diameter.peer.Connection;
+import io.kestrel.transport.HostNames;
 import io.kestrel.transport.Reactor;
 import io.kestrel.transport.diameter.DiameterListener;
 import io.kestrel.transport.diameter.DiameterSockets;
@@ -18,7 +21,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An agent's Diameter sockets: the listeners, and the dialling of peers. */
@@ -74,24 +82,51 @@ final class DiameterEndpoint implements AutoCloseable {
   }
 
   private PeerDialler dialler(Reactor reactor, DiameterSockets sockets) {
-    // Looking a name up can block, so it is done off the reactor.
-    return (peer, opened, failed) ->
-        Thread.startVirtualThread(() -> {
-          List<InetSocketAddress> addresses =
-              peer.addresses().stream()
-                  .map(host -> new InetSocketAddress(host, peer.port()))
-                  .filter(address -> !address.isUnresolved())
-                  .toList();
-          DiameterTls wanted = peer.transport() == Transport.TLS ? tls : null;
-          if (peer.transport() == Transport.TLS && wanted == null) {
-            reactor.execute(() -> failed.accept("add 'diameterTls' to this agent's file"));
-          } else if (addresses.isEmpty()) {
-            reactor.execute(() -> failed.accept("the host name is unknown"));
-          } else if (peer.transport() == Transport.SCTP) {
-            sctp.dial(addresses, reactor, opened, failed);
+    Map<String, Integer> dials = new HashMap<>();
+    return (peer, opened, failed) -> {
+      int earlierDials = dials.merge(peer.host(), 1, Integer::sum) - 1;
+      Thread.startVirtualThread(() -> {
+        List<InetSocketAddress> addresses = lookUp(peer, earlierDials);
+        DiameterTls wanted = peer.transport() == Transport.TLS ? tls : null;
+        if (peer.transport() == Transport.TLS && wanted == null) {
+          reactor.execute(() -> failed.accept("add 'diameterTls' to this agent's file"));
+        } else if (addresses.isEmpty()) {
+          reactor.execute(() -> failed.accept("the host name is unknown"));
+        } else if (peer.transport() == Transport.SCTP) {
+          sctp.dial(addresses, reactor, opened, failed);
+        } else {
+          dialInTurn(sockets, addresses, wanted, opened, failed);
+        }
+      });
+    };
+  }
+
+  /** Each dial begins at a name's next address, since one may accept and then fail the exchange. */
+  private static List<InetSocketAddress> lookUp(DialledPeer peer, int earlierDials) {
+    List<InetSocketAddress> all = new ArrayList<>();
+    for (String host : peer.addresses()) {
+      var found = new ArrayList<>(HostNames.lookUp(host, peer.port()));
+      Collections.rotate(found, -earlierDials);
+      all.addAll(found);
+    }
+    return all;
+  }
+
+  private static void dialInTurn(
+      DiameterSockets sockets,
+      List<InetSocketAddress> addresses,
+      @Nullable DiameterTls tls,
+      Function<Connection, Connection.Listener> opened,
+      Consumer<String> failed) {
+    sockets.dial(
+        addresses.getFirst(),
+        tls,
+        opened,
+        failure -> {
+          if (addresses.size() > 1) {
+            dialInTurn(sockets, addresses.subList(1, addresses.size()), tls, opened, failed);
           } else {
-            sockets.dial(
-                addresses.getFirst(), wanted, opened, e -> failed.accept("" + e.getMessage()));
+            failed.accept("" + failure.getMessage());
           }
         });
   }

@@ -13,6 +13,7 @@ import io.kestrel.protocol.Topology;
 import io.kestrel.store.Folder;
 import io.kestrel.store.Keyring;
 import io.kestrel.store.Store;
+import io.kestrel.transport.ExitStatus;
 import io.kestrel.transport.Reactor;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,9 +39,6 @@ import org.slf4j.LoggerFactory;
  */
 final class NodeProcess implements Service {
   private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
-
-  /** The exit status on which a supervisor must not start the node again. */
-  private static final int SUPERSEDED = 3;
 
   private static final long MEASURE_SECONDS = 2;
 
@@ -232,7 +230,7 @@ final class NodeProcess implements Service {
   static void onFailure(Throwable failure) {
     if (failure instanceof SupersededException) {
       LOG.error("Stopping for good: {}", failure.getMessage());
-      Runtime.getRuntime().halt(SUPERSEDED);
+      ExitStatus.SUPERSEDED.halt();
     }
     Reactor.stopProcess(failure);
   }

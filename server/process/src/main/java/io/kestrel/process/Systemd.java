@@ -25,7 +25,9 @@ final class Systemd {
     this.channel = socket.isEmpty() ? null : new EpollDomainDatagramChannel();
     if (channel != null) {
       reactors.getFirst().eventLoop().register(channel).syncUninterruptibly();
-      if (!channel.connect(new DomainSocketAddress(socket)).awaitUninterruptibly().isSuccess()) {
+      // A leading @ stands for the abstract namespace, whose names begin with a zero byte.
+      var address = new DomainSocketAddress(socket.replaceFirst("^@", "\0"));
+      if (!channel.connect(address).awaitUninterruptibly().isSuccess()) {
         throw new IOException("nothing listens at " + socket + "; leave --notify-socket out");
       }
     }

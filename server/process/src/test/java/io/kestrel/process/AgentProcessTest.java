@@ -29,8 +29,12 @@ import picocli.CommandLine;
 class AgentProcessTest {
   private static final String NEW_TOKEN = "0123456789abcdef".repeat(4);
 
+  /** Nothing listens at the name's first address. */
+  private static final String HOSTS = "127.0.0.73 twice.test\n127.0.0.1 twice.test\n";
+
   @TempDir Path root;
   private final List<ServerSocket> silentNodes = new ArrayList<>();
+  private ServerSocket relay;
   private Deployment deployment;
   private Path host;
   private Path file;
@@ -50,7 +54,15 @@ class AgentProcessTest {
   @BeforeEach
   void start() throws Exception {
     StringBuilder cluster = new StringBuilder("realm: example.org\nhssHost: hss.example.org\n");
-    cluster.append("diameter: {peers: [{host: mme.example.org, roles: [mme]}]}\nsites:\n");
+    relay = listen();
+    cluster.append(
+        """
+        diameter:
+          peers: [{host: '*.example.org', roles: [mme]}]
+          dial: [{host: dra.example.org, address: 'twice.test:%d'}]
+        sites:
+        """
+            .formatted(relay.getLocalPort()));
     for (String site : List.of("c", "b", "a")) {
       silentNodes.add(listen());
       try (ServerSocket diameter = listen();
@@ -59,7 +71,7 @@ class AgentProcessTest {
         cluster.append(
             """
             - name: %s
-              nodes: [{id: 1, host: 127.0.0.1, port: %d, shards: 1}]
+              nodes: [{id: 1, host: twice.test, port: %d, shards: 1}]
               agents: [{id: 1, host: 127.0.0.1, threads: 1, diameter: '127.0.0.1:%d', admin: '127.0.0.1:%d'}]
             """
                 .formatted(
@@ -82,6 +94,7 @@ class AgentProcessTest {
                 "--enable-native-access=ALL-UNNAMED",
                 "-XX:TieredStopAtLevel=1",
                 "-Dhss.warmUpMillis=0",
+                "-Djdk.net.hosts.file=" + Files.writeString(root.resolve("hosts"), HOSTS),
                 "-cp",
                 System.getProperty("java.class.path"),
                 Main.class.getName(),
@@ -96,6 +109,7 @@ class AgentProcessTest {
   @AfterEach
   void stop() throws Exception {
     agent.destroyForcibly().waitFor();
+    relay.close();
     for (ServerSocket node : silentNodes) {
       node.close();
     }
@@ -184,6 +198,23 @@ class AgentProcessTest {
   void aViaWithoutAHostIsRefused() throws Exception {
     Files.writeString(file, Files.readString(file).replaceAll("(?m)^via:.*$", "") + "via: {b: }");
     assertThat(awaitLine("configuration")).contains("Keeping", "use a DNS name");
+  }
+
+  @Test
+  void aPeerIsDialledAtEachAddressOfItsName() throws Exception {
+    assertIsDialled(relay);
+  }
+
+  @Test
+  void soIsANode() throws Exception {
+    assertIsDialled(silentNodes.getFirst());
+  }
+
+  private static void assertIsDialled(ServerSocket server) throws IOException {
+    server.setSoTimeout(30_000);
+    try (var call = server.accept()) {
+      assertThat(call.getInputStream().read()).isNotNegative();
+    }
   }
 
   private String awaitLine(String part) {

@@ -14,15 +14,18 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(20)
 class SystemdTest {
-  @Test
-  void theWatchdogIsFedOnlyWhileEveryReactorTurns(@TempDir Path folder) throws Exception {
-    String socket = folder.resolve("notify").toString();
+  @ParameterizedTest
+  @ValueSource(strings = {"", "@"})
+  void theWatchdogIsFedOnlyWhileEveryReactorTurns(String namespace, @TempDir Path folder)
+      throws Exception {
+    String socket = namespace + folder.resolve("notify");
     var reports = new LinkedBlockingQueue<String>();
     var thaw = new Semaphore(0);
     try (Reactor first = new Reactor("first");
@@ -38,7 +41,7 @@ class SystemdTest {
                 }
               });
       first.eventLoop().register(supervisor).sync();
-      supervisor.bind(new DomainSocketAddress(socket)).sync();
+      supervisor.bind(new DomainSocketAddress(socket.replace('@', '\0'))).sync();
 
       Systemd systemd = new Systemd(socket, List.of(first, second));
       systemd.ready();

@@ -77,10 +77,13 @@ public final class Reactor implements Executor, AutoCloseable {
     thread.start();
   }
 
-  /** Halts, since shutdown hooks would go on using state that can no longer be trusted. */
+  /** Halts, even if there is no memory left to say why. */
   public static void stopProcess(Throwable failure) {
-    LoggerFactory.getLogger(Reactor.class).error("Stopping: {}", failure.toString(), failure);
-    Runtime.getRuntime().halt(1);
+    try {
+      LoggerFactory.getLogger(Reactor.class).error("Stopping: {}", failure.toString(), failure);
+    } finally {
+      ExitStatus.of(failure).halt();
+    }
   }
 
   /** For registering channels. Queue tasks with {@link #execute}: Netty's own swallows failures. */

@@ -35,6 +35,15 @@ public interface Connection {
     return UNKNOWN_ADDRESS;
   }
 
+  /** Every address that the peer uses, of 4 or 16 octets each. None if they are unknown. */
+  default List<byte[]> remoteAddresses() {
+    return List.of();
+  }
+
+  default boolean isTls() {
+    return false;
+  }
+
   /** The DNS names in the peer's verified certificate; none without TLS. */
   default List<String> certifiedNames() {
     return List.of();

@@ -294,7 +294,7 @@ public final class Peer implements Connection.Listener {
     }
     switch (request.command()) {
       case CAPABILITIES_EXCHANGE -> {
-        RemoteNode remote = RemoteNode.read(request, local);
+        RemoteNode remote = RemoteNode.read(request, local, connection.isTls());
         // RFC 6733 5.6: a second CER is answered, and changes nothing.
         if (state == State.WAIT_CER) {
           admit(remote);
@@ -330,7 +330,7 @@ public final class Peer implements Connection.Listener {
           if (!result.isSuccess()) {
             throw new DiameterException(result);
           }
-          RemoteNode remote = RemoteNode.read(answer, local);
+          RemoteNode remote = RemoteNode.read(answer, local, connection.isTls());
           admit(remote);
           open(remote);
         }

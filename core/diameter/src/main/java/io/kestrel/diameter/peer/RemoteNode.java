@@ -19,8 +19,9 @@ import java.util.Set;
 public record RemoteNode(String host, String realm, List<Application> applications, boolean relay) {
   private static final int RELAY = 0xffffffff;
   private static final int NO_INBAND_SECURITY = 0;
+  private static final int TLS = 1;
 
-  static RemoteNode read(Message message, LocalNode local) {
+  static RemoteNode read(Message message, LocalNode local, boolean overTls) {
     String host = message.avps().require(Avp.ORIGIN_HOST).identity();
     String realm = message.avps().require(Avp.ORIGIN_REALM).identity();
     Set<Integer> offered = new HashSet<>();
@@ -38,7 +39,9 @@ public record RemoteNode(String host, String realm, List<Application> applicatio
       }
     }
     // TLS starts with the connection (RFC 6733 13.1); the older upgrade after the CEA is not done.
-    if (!security.isEmpty() && !security.contains(NO_INBAND_SECURITY)) {
+    if (!security.isEmpty()
+        && !security.contains(NO_INBAND_SECURITY)
+        && !(overTls && security.contains(TLS))) {
       throw new DiameterException(Result.NO_COMMON_SECURITY);
     }
     boolean relay = offered.contains(RELAY);

@@ -2,7 +2,6 @@ package io.kestrel.store.file;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -14,7 +13,6 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -34,7 +32,7 @@ public final class DiskFolder implements Folder, Closeable {
   public DiskFolder(Path directory, Room room) throws IOException {
     this.room = room;
     this.directory = directory.toAbsolutePath();
-    createDurably(this.directory);
+    Folders.createPrivate(this.directory);
     lock = FileChannel.open(directory.resolve(LOCK), CREATE, WRITE);
     if (!tryLock()) {
       lock.close();
@@ -74,7 +72,7 @@ public final class DiskFolder implements Folder, Closeable {
 
   @Override
   public void sync(String name) throws IOException {
-    force(directory.resolve(name));
+    Folders.sync(directory.resolve(name));
   }
 
   @Override
@@ -94,7 +92,7 @@ public final class DiskFolder implements Folder, Closeable {
 
   @Override
   public void syncNames() throws IOException {
-    force(directory);
+    Folders.sync(directory);
   }
 
   @Override
@@ -130,23 +128,6 @@ public final class DiskFolder implements Folder, Closeable {
       return lock.tryLock() != null;
     } catch (OverlappingFileLockException e) {
       return false;
-    }
-  }
-
-  private static void createDurably(Path directory) throws IOException {
-    Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDurably(parent);
-      Files.createDirectories(
-          directory,
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-      force(parent);
-    }
-  }
-
-  private static void force(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, READ)) {
-      channel.force(true);
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.kestrel.config.setup;
 
 import io.kestrel.config.ProcessConfig;
+import io.kestrel.store.file.Folders;
 import java.io.IOException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
@@ -106,7 +107,10 @@ final class Leftovers {
     PrivateFiles.createFolder(removed);
     // A name can leave the same host twice.
     Path folder = Files.createTempDirectory(removed, nameOf(processFile.resolveSibling("")) + "-");
-    return Files.move(processFile, folder.resolve(nameOf(processFile)));
+    Folders.sync(removed);
+    Path moved = Files.move(processFile, folder.resolve(nameOf(processFile)));
+    Folders.sync(folder);
+    return moved;
   }
 
   private static void deleteIfEmpty(Path folder) throws IOException {

@@ -2,6 +2,7 @@ package io.kestrel.config.setup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.store.file.Folders;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -55,9 +56,7 @@ public final class PrivateFile implements Closeable {
     out.flush();
     channel.force(true);
     Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
-    try (var folder = FileChannel.open(requireNonNull(draft.getParent()))) {
-      folder.force(true);
-    }
+    Folders.sync(requireNonNull(draft.getParent()));
   }
 
   @Override

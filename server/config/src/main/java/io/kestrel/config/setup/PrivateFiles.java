@@ -2,10 +2,9 @@ package io.kestrel.config.setup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kestrel.store.file.Folders;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 
 /** Makes files and folders that only their owner can read. */
 public final class PrivateFiles {
@@ -20,7 +19,6 @@ public final class PrivateFiles {
   }
 
   public static void createFolder(Path folder) throws IOException {
-    Files.createDirectories(
-        folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Folders.createPrivate(folder);
   }
 }

@@ -20,6 +20,8 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +55,23 @@ class DeploymentTest {
     assertThat(host.resolve("ca-key.pem")).doesNotExist();
     assertThat(host.resolve("backup.key")).doesNotExist();
     assertThat(agent().process().backupKey()).content().contains("BEGIN PUBLIC KEY");
+  }
+
+  @Test
+  void everyNewEntryIsPutOnDiskByASyncOfItsFolder() throws Exception {
+    deployment = new Deployment(dir.resolve("new/deployment"));
+    Path events = dir.resolve("syncs.jfr");
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      update();
+      recording.dump(events);
+    }
+    try (var made = Files.walk(dir.resolve("new"))) {
+      assertThat(RecordingFile.readAllEvents(events))
+          .extracting(event -> event.getString("path"))
+          .containsAll(made.map(entry -> "" + entry.getParent()).toList());
+    }
   }
 
   @Test

@@ -56,6 +56,11 @@ record Association(SctpChannel channel) implements BridgedConnection.Socket {
   }
 
   @Override
+  public List<byte[]> remoteAddresses() throws IOException {
+    return hosts(channel.getRemoteAddresses()).stream().map(InetAddress::getAddress).toList();
+  }
+
+  @Override
   public void setAbortive(boolean abortive) throws IOException {
     channel.setOption(SctpStandardSocketOptions.SO_LINGER, abortive ? 0 : -1);
   }

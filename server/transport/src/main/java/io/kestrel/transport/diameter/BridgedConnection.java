@@ -37,6 +37,8 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
   interface Socket {
     List<byte[]> localAddresses() throws IOException;
 
+    List<byte[]> remoteAddresses() throws IOException;
+
     /** Whether closing drops what is undelivered, also when the process is killed. */
     void setAbortive(boolean abortive) throws IOException;
 
@@ -52,6 +54,7 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
   private final boolean accepted;
   private final Reactor reactor;
   private final List<byte[]> localAddresses;
+  private final List<byte[]> remoteAddresses;
   private final String remoteAddress;
   private volatile @Nullable String fault;
   private volatile boolean closing;
@@ -79,6 +82,7 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
     if (localAddresses.isEmpty()) {
       throw new IOException("it closed at once");
     }
+    remoteAddresses = socket.remoteAddresses();
     remoteAddress = Addresses.remote(channel);
     lastWrite = channel.newSucceededFuture();
   }
@@ -124,6 +128,11 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
   @Override
   public List<byte[]> localAddresses() {
     return localAddresses;
+  }
+
+  @Override
+  public List<byte[]> remoteAddresses() {
+    return remoteAddresses;
   }
 
   @Override

@@ -92,6 +92,16 @@ final class SocketConnection implements Connection {
   }
 
   @Override
+  public List<byte[]> remoteAddresses() {
+    return Addresses.remotes(channel);
+  }
+
+  @Override
+  public boolean isTls() {
+    return channel.pipeline().get(SslHandler.class) != null;
+  }
+
+  @Override
   public List<String> certifiedNames() {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     return tls == null ? List.of() : DiameterTls.peerNames(tls);

@@ -1,5 +1,6 @@
 package io.kestrel.transport.link;
 
+import io.kestrel.transport.HostNames;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -52,7 +53,7 @@ final class Dialler {
       dialledNanos = thread.reactor.nowNanos();
       // A name is looked up afresh for each dial, and off the reactor, since that can block.
       Thread.startVirtualThread(() -> {
-        var found = new InetSocketAddress(plan.address().getHostString(), plan.address().getPort());
+        var found = HostNames.lookUp(plan.address().getHostString(), plan.address().getPort());
         thread.reactor.execute(() -> dial(found));
       });
     }
@@ -83,11 +84,13 @@ final class Dialler {
     }
   }
 
-  private void dial(InetSocketAddress found) {
-    resolved = found;
-    if (found.isUnresolved()) {
+  /** It keeps to the address that last gave a trunk, and takes the next after a vain dial. */
+  private void dial(List<InetSocketAddress> found) {
+    if (found.isEmpty()) {
       onFailure("the host name is unknown");
     } else {
+      int last = found.indexOf(resolved);
+      resolved = found.get(last >= 0 && vainDials == 0 ? last : (last + 1) % found.size());
       connect(this::onConnected, this::onFailure);
     }
   }

@@ -308,6 +308,7 @@ class DiameterSocketsTest {
     Echo server = accepted.take();
     server.arrivals.take();
     client.arrivals.take();
+    assertThat(List.of(server.connection.isTls(), client.connection.isTls())).containsOnly(true);
     assertThat(server.connection.certifiedNames()).containsExactly("mme.example");
     assertThat(client.connection.certifiedNames()).containsExactly("hss.example");
 
@@ -345,6 +346,7 @@ class DiameterSocketsTest {
       assertThat(hasDeliveredAll(bridged.connection)).as("it cannot tell").isFalse();
       reactor.execute(bridged.connection::reset);
       bridged.closed.acquire();
+      assertThat(bridged.connection.remoteAddresses()).containsExactly(new byte[] {127, 0, 0, 1});
       assertThat(bridged.connection.remoteAddress()).isEqualTo("127.0.0.1");
       assertThatThrownBy(() -> read(peer)).isInstanceOf(IOException.class);
     } finally {
@@ -357,6 +359,11 @@ class DiameterSocketsTest {
     @Override
     public List<byte[]> localAddresses() {
       return List.of(Addresses.local(channel));
+    }
+
+    @Override
+    public List<byte[]> remoteAddresses() {
+      return Addresses.remotes(channel);
     }
 
     @Override

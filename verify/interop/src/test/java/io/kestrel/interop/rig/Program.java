@@ -17,6 +17,7 @@ public enum Program {
   FREEDIAMETER("freeDiameterd", "freediameterd"),
   OPENSSL("openssl", "openssl"),
   OSMO_AUC_GEN("osmo-auc-gen", "libosmocore-utils"),
+  PROMTOOL("promtool", "prometheus"),
   TSHARK("tshark", "tshark", "text2pcap");
 
   final String command;
@@ -34,7 +35,7 @@ public enum Program {
   }
 
   /** Runs the words, split at spaces, and then the rest. Returns the output of a success. */
-  static String run(String words, Object... rest) throws IOException, InterruptedException {
+  public static String run(String words, Object... rest) throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of(words.split(" ", -1)));
     Stream.of(rest).forEach(argument -> command.add(argument.toString()));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
