@@ -154,6 +154,15 @@ public final class Decoder {
     return value;
   }
 
+  /** The same for a value of any layout. */
+  public <T> T getAdded(int field, Function<Decoder, T> read, T absent) {
+    int tail = position;
+    int length = seekAdded(field);
+    T value = length < 0 ? absent : read.apply(new Decoder(bytes, position, length));
+    position = tail;
+    return value;
+  }
+
   public void skip(int length) {
     take(length);
   }

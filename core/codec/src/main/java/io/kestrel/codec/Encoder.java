@@ -133,11 +133,12 @@ public final class Encoder {
 
   /** The same for text. */
   public Encoder putAdded(int field, String value, String absent) {
-    if (!value.equals(absent)) {
-      byte[] text = value.getBytes(UTF_8);
-      putByte(field).putVarLong(text.length).putRaw(text, 0, text.length);
-    }
-    return this;
+    return value.equals(absent) ? this : putAdded(field, value.getBytes(UTF_8));
+  }
+
+  /** The same for bytes, which are always written. */
+  public Encoder putAdded(int field, byte[] value) {
+    return putByte(field).putVarLong(value.length).putRaw(value, 0, value.length);
   }
 
   public int size() {

@@ -12,6 +12,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Running;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One thread of a node. It owns a set of partitions outright, so nothing here takes a lock. */
@@ -124,7 +126,14 @@ public final class Shard implements Core {
     return new Answer.Status(
         partitions.all().stream().map(Partition::status).toList(),
         counters,
-        services.neighbours.reachable());
+        services.neighbours.reachable(),
+        context.level(),
+        Stream.concat(
+                Stream.of(new Running(context.self, services.settings.release())),
+                services.level.links().stream()
+                    .map(link -> new Running(link.peer(), link.peerRelease())))
+            .distinct()
+            .toList());
   }
 
   @Override

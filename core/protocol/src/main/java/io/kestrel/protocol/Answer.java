@@ -4,6 +4,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import java.util.List;
 
@@ -169,16 +170,33 @@ public sealed interface Answer extends Encodable {
     }
   }
 
-  /** A shard, and the other shards that it hears. */
-  record Status(List<ReplicaStatus> replicas, List<Counter> counters, List<Endpoint> reachable)
+  /**
+   * A shard, and the other shards that it hears.
+   *
+   * @param running its own process, and each that it has a link with; none from release 0.7.0
+   */
+  record Status(
+      List<ReplicaStatus> replicas,
+      List<Counter> counters,
+      List<Endpoint> reachable,
+      Level level,
+      List<Running> running)
       implements Answer {
+    private static final int LEVEL = 1;
+    private static final int RUNNING = 2;
+
+    public Status(List<ReplicaStatus> replicas, List<Counter> counters, List<Endpoint> reachable) {
+      this(replicas, counters, reachable, Level.LATEST, List.of());
+    }
 
     @Override
     public void encode(Encoder out) {
       out.putByte(13)
           .putAll(replicas, out::putSized)
           .putAll(counters, out::put)
-          .putAll(reachable, out::put);
+          .putAll(reachable, out::put)
+          .putAdded(LEVEL, level.number(), Level.V6.number())
+          .putAdded(RUNNING, Encoder.bytesOf(list -> list.putAll(running, list::put)));
     }
   }
 
@@ -232,7 +250,9 @@ public sealed interface Answer extends Encodable {
           new Status(
               in.getAll(each -> ReplicaStatus.decode(each.getSized())),
               in.getAll(Counter::decode),
-              in.getAll(Endpoint::decode));
+              in.getAll(Endpoint::decode),
+              Level.of((int) in.getAdded(Status.LEVEL, Level.V6.number())),
+              in.getAdded(Status.RUNNING, list -> list.getAll(Running::decode), List.of()));
       case 14 -> new Forgotten(in.getInt());
       case 30 -> new Mmes(in.getAll(Host::decode));
       case 60 -> new Surcharged(Surcharge.decode(in));
