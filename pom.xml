@@ -21,6 +21,7 @@
     <module>core/store</module>
     <module>core/protocol</module>
     <module>core/raft</module>
+    <module>core/state</module>
     <module>core/node</module>
     <module>core/client</module>
     <module>core/agent</module>

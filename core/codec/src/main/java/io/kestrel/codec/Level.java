@@ -47,4 +47,9 @@ public enum Level {
   public boolean atLeast(Level other) {
     return number >= other.number;
   }
+
+  /** A writer at this level calls it before it writes something that came with a later one. */
+  public void require(Level needed) {
+    Invariant.check(atLeast(needed), "nothing is written before the cluster has its level");
+  }
 }

@@ -50,7 +50,7 @@ final class Calls {
     this.shard = shard;
     context = shard.context;
     this.partitions = partitions;
-    lookahead = shard.commons.lookahead;
+    lookahead = shard.tables.lookahead;
   }
 
   void add(Link link, ToNode.Call call, int partition) {

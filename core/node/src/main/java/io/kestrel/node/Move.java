@@ -4,12 +4,12 @@ import io.kestrel.node.lane.Lane;
 import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.node.procedure.Chore;
-import io.kestrel.node.state.Command;
-import io.kestrel.node.state.PartitionLog;
-import io.kestrel.node.state.PartitionState;
+import io.kestrel.node.procedure.PartitionLog;
 import io.kestrel.protocol.Answer;
 import io.kestrel.raft.Bequest;
 import io.kestrel.raft.Replica;
+import io.kestrel.state.PartitionState;
+import io.kestrel.state.entry.Command;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

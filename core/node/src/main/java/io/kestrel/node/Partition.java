@@ -14,12 +14,9 @@ import io.kestrel.node.notice.Deliveries;
 import io.kestrel.node.procedure.Authentication;
 import io.kestrel.node.procedure.Chore;
 import io.kestrel.node.procedure.KeyWatch;
+import io.kestrel.node.procedure.PartitionLog;
 import io.kestrel.node.procedure.Procedures;
-import io.kestrel.node.state.Command;
-import io.kestrel.node.state.PartitionLog;
-import io.kestrel.node.state.PartitionMachine;
-import io.kestrel.node.state.PartitionState;
-import io.kestrel.node.state.SubscriberTable;
+import io.kestrel.node.procedure.Timeline;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
@@ -31,6 +28,10 @@ import io.kestrel.protocol.ToAgent;
 import io.kestrel.raft.Hearing;
 import io.kestrel.raft.Replica;
 import io.kestrel.raft.StateMachine;
+import io.kestrel.state.PartitionMachine;
+import io.kestrel.state.PartitionState;
+import io.kestrel.state.entry.Command;
+import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.store.Lookahead;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -49,6 +50,7 @@ final class Partition implements Checkpoints.Subject {
   private final int id;
   private final Services shard;
   private final Context context;
+  private final Timeline timeline;
   private final KeyWatch keys;
   private final Procedures procedures;
   private final Chore laneChore;
@@ -70,9 +72,10 @@ final class Partition implements Checkpoints.Subject {
 
     PartitionEnvironment env = new PartitionEnvironment(this, shard);
     deliveries = new Deliveries(id, context, shard.agents, shard.backlog);
-    machine = new PartitionMachine(context, shard.commons, deliveries);
+    timeline = new Timeline(context);
+    machine = new PartitionMachine(shard.tables, timeline, deliveries);
     replica = new Replica<>(id, context.site(), shard.pace, env, machine);
-    log = new PartitionLog(context, replica, machine);
+    log = new PartitionLog(context, replica, machine, timeline, shard.tables);
     lane = new Lane(context, shard.memory, env);
     keys = new KeyWatch(context, log, this::checkKeys);
     var authentication =
@@ -83,7 +86,7 @@ final class Partition implements Checkpoints.Subject {
             shard.vectors,
             replica::waiver,
             () -> shard.neighbours.anotherSiteRuns(id));
-    procedures = new Procedures(context, log, lane, authentication, keys, deliveries);
+    procedures = new Procedures(context, log, lane, authentication, keys, deliveries::routeOf);
     laneChore = new Chore(context, log);
     sweepChore = new Chore(context, log);
 
@@ -136,7 +139,7 @@ final class Partition implements Checkpoints.Subject {
 
   void tick() {
     replica.tick();
-    machine.tick(replica.appliedIndex(), servingSites());
+    timeline.tick(replica.appliedIndex(), servingSites());
     watchOwner();
     if (!shard.neighbours.anotherSiteRuns(id)) {
       replica.tellFarPeer();
@@ -385,6 +388,7 @@ final class Partition implements Checkpoints.Subject {
 
   private void doChores() {
     PartitionState state = log.state();
+    context.level().require(state.level());
     lane.coverRows(state.subscribers.size());
     if (isRecovering() && lane.isOpen()) {
       enter(Phase.RUNNING);
@@ -405,7 +409,8 @@ final class Partition implements Checkpoints.Subject {
     if (report != null) {
       laneChore.submit(report);
     }
-    if (state.isSweeping() && replica.owner() == context.site()) {
+    // Any entry raises the partition's level, and one that finds nothing to sweep does no more.
+    if ((state.eps.isSweeping() || state.level() != context.level()) && log.isOwner()) {
       sweepChore.submit(new Command.Sweep());
     }
   }

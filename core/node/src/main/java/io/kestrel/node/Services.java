@@ -10,11 +10,11 @@ import io.kestrel.node.link.Detours;
 import io.kestrel.node.link.Neighbours;
 import io.kestrel.node.notice.Backlog;
 import io.kestrel.node.procedure.VectorMaker;
-import io.kestrel.node.state.Commons;
-import io.kestrel.node.state.Epochs;
 import io.kestrel.protocol.Timings;
 import io.kestrel.raft.Pace;
 import io.kestrel.raft.Transfers;
+import io.kestrel.state.table.Epochs;
+import io.kestrel.state.table.ShardTables;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Store;
 import java.util.ArrayList;
@@ -32,7 +32,7 @@ final class Services {
   final ClusterLevel level = new ClusterLevel(this::onRise);
   final Pace pace;
   final Memory memory = new Memory();
-  final Commons commons;
+  final ShardTables tables;
   final Applies applies;
   final VectorMaker vectors;
   final GroupCommit log;
@@ -65,8 +65,8 @@ final class Services {
             timings.callNanos(),
             tuning.windowEntries(),
             tuning.retainedEntries());
-    commons = new Commons(memory, new Epochs.Rules(tuning.windowSeqs(), tuning.ceilingEpochs()));
-    applies = new Applies(commons.lookahead);
+    tables = new ShardTables(memory, new Epochs.Rules(tuning.windowSeqs(), tuning.ceilingEpochs()));
+    applies = new Applies(tables.lookahead);
     vectors = new VectorMaker(random);
     agents = new Agents(context);
     neighbours = new Neighbours(context, settings.topology().partitions());

@@ -8,7 +8,7 @@ import java.util.List;
 public sealed interface Maintenance extends Request {
   /** Moves ownership away from a site, or lets it return. Answered with {@link Answer.Done}. */
   record Drain(int partition, int site, boolean drained)
-      implements Maintenance, Partitioned, Change {
+      implements Maintenance, Partitioned, CommonChange {
     @Override
     public Operation operation() {
       return Operation.DRAIN;
@@ -41,7 +41,7 @@ public sealed interface Maintenance extends Request {
    * Drops every notice that is owed to a retired peer, and its places on waiting lists. Answered
    * with {@link Answer.Forgotten}.
    */
-  record Forget(int partition, long hostKey) implements Maintenance, Partitioned, Change {
+  record Forget(int partition, long hostKey) implements Maintenance, Partitioned, EpsChange {
     @Override
     public Operation operation() {
       return Operation.FORGET;
@@ -84,7 +84,7 @@ public sealed interface Maintenance extends Request {
    * @param owedTo if any, it only renews a lost cluster's debt to these MMEs, also for a deleted
    *     IMSI, and the answer names no others
    */
-  record Cancel(long imsi, List<Host> owedTo) implements Maintenance, Keyed, Change {
+  record Cancel(long imsi, List<Host> owedTo) implements Maintenance, Keyed, EpsChange {
     public Cancel(long imsi) {
       this(imsi, List.of());
     }
@@ -117,7 +117,7 @@ public sealed interface Maintenance extends Request {
    * @param routed what another HSS has now, and whose earlier cut-offs must therefore wait
    */
   record Suspect(int partition, List<Host> mmes, List<ImsiRange> ranges, List<ImsiRange> routed)
-      implements Maintenance, Partitioned, Change {
+      implements Maintenance, Partitioned, EpsChange {
     public Suspect(int partition, List<Host> mmes, List<ImsiRange> ranges) {
       this(partition, mmes, ranges, List.of());
     }
@@ -155,7 +155,7 @@ public sealed interface Maintenance extends Request {
    * Answered with {@link Answer.Done}.
    */
   record Release(int partition, List<ImsiRange> named, List<ImsiRange> routed)
-      implements Maintenance, Partitioned, Change {
+      implements Maintenance, Partitioned, EpsChange {
     @Override
     public Operation operation() {
       return Operation.RELEASE;
@@ -175,7 +175,7 @@ public sealed interface Maintenance extends Request {
    * Adds names of the HSS that we replace. Answered with an {@link Answer.Mmes} that lists them
    * all.
    */
-  record ShareHsses(List<Host> names) implements Maintenance, Partitioned, Change {
+  record ShareHsses(List<Host> names) implements Maintenance, Partitioned, EpsChange {
     @Override
     public int partition() {
       return 0;
@@ -197,7 +197,7 @@ public sealed interface Maintenance extends Request {
   }
 
   /** Undoes every {@link Suspect}. Answered with {@link Answer.Done}. */
-  record EndSuspicion(int partition) implements Maintenance, Partitioned, Change {
+  record EndSuspicion(int partition) implements Maintenance, Partitioned, EpsChange {
     @Override
     public Operation operation() {
       return Operation.END_SUSPICION;
@@ -236,7 +236,7 @@ public sealed interface Maintenance extends Request {
    * @param liftsStored whether the subscribers that are already stored rise by as much
    */
   record RaiseSurcharge(int partition, Surcharge least, boolean liftsStored)
-      implements Maintenance, Partitioned, Change {
+      implements Maintenance, Partitioned, CommonChange {
     @Override
     public Operation operation() {
       return Operation.RAISE_SURCHARGE;
@@ -253,7 +253,7 @@ public sealed interface Maintenance extends Request {
   }
 
   /** Declares that no lost subscriber will come back. Answered with {@link Answer.Done}. */
-  record EndSurcharge(int partition) implements Maintenance, Partitioned, Change {
+  record EndSurcharge(int partition) implements Maintenance, Partitioned, CommonChange {
     @Override
     public Operation operation() {
       return Operation.END_SURCHARGE;

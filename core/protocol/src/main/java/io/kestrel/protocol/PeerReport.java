@@ -4,7 +4,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 
 /** A peer's news of a phone, which a later registration may have outdated. */
-public sealed interface PeerReport extends Request.Keyed, Request.Change {
+public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
   /** Whether a late copy could do harm. */
   default boolean mayUndoLaterNews() {
     return switch (this) {

@@ -14,7 +14,7 @@ public sealed interface Provision extends Request {
    * version.
    */
   record ClaimNumber(long msisdn, long imsi, int takeOverVersion)
-      implements Provision, Keyed, Change {
+      implements Provision, Keyed, CommonChange {
     @Override
     public long key() {
       return msisdn;
@@ -39,7 +39,7 @@ public sealed interface Provision extends Request {
    * Raises a record's version to show that it lacks the number. Answered with {@link Answer.Done},
    * or refused as a conflict if it has the number.
    */
-  record Disown(long imsi, long msisdn) implements Provision, Keyed, Change {
+  record Disown(long imsi, long msisdn) implements Provision, Keyed, EpsChange {
     @Override
     public long key() {
       return imsi;
@@ -102,7 +102,7 @@ public sealed interface Provision extends Request {
    * @param routedAway whether a route gives the IMSI to another HSS, which serves its phone
    */
   record Put(Subscriber subscriber, int expectedVersion, boolean routedAway)
-      implements Provision, Keyed, Change {
+      implements Provision, Keyed, EpsChange {
     public Put(Subscriber subscriber, int expectedVersion) {
       this(subscriber, expectedVersion, false);
     }
@@ -134,7 +134,7 @@ public sealed interface Provision extends Request {
    *     and cancels at no MME.
    */
   record Delete(long imsi, int expectedVersion, long usedSeq, boolean routedAway)
-      implements Provision, Keyed, Change {
+      implements Provision, Keyed, EpsChange {
     public static final long NO_SEQ = -1;
 
     public Delete(long imsi, int expectedVersion, long usedSeq) {
@@ -171,7 +171,7 @@ public sealed interface Provision extends Request {
   }
 
   /** Answered with {@link Answer.Done}. Attached subscribers are then told, at a measured pace. */
-  record PutProfile(int partition, Profile profile) implements Provision, Partitioned, Change {
+  record PutProfile(int partition, Profile profile) implements Provision, Partitioned, EpsChange {
     @Override
     public Operation operation() {
       return Operation.PUT_PROFILE;
@@ -193,7 +193,7 @@ public sealed interface Provision extends Request {
    * @param onlyCloses keeps the copy, but lets no subscriber take it until it is put again
    */
   record DeleteProfile(int partition, String name, boolean onlyCloses)
-      implements Provision, Partitioned, Change {
+      implements Provision, Partitioned, EpsChange {
     public DeleteProfile(int partition, String name) {
       this(partition, name, false);
     }

@@ -54,27 +54,33 @@ public sealed interface Request extends Encodable
   }
 
   /** A request that a replica can apply. No other may enter the log. */
-  sealed interface Change extends Request
+  sealed interface Change extends Request permits CommonChange, EpsChange {}
+
+  /** A change to what all applications share. */
+  sealed interface CommonChange extends Change
+      permits Provision.ClaimNumber,
+          Maintenance.Drain,
+          Maintenance.RaiseSurcharge,
+          Maintenance.EndSurcharge {}
+
+  /** A change that the rules of S6a and S6c apply. */
+  sealed interface EpsChange extends Change
       permits UpdateLocation,
           EnforceBar,
           RegisteredElsewhere,
           RouteSms,
           Retransmitted,
           PeerReport,
-          Provision.ClaimNumber,
           Provision.Disown,
           Provision.Put,
           Provision.Delete,
           Provision.PutProfile,
           Provision.DeleteProfile,
-          Maintenance.Drain,
           Maintenance.Forget,
           Maintenance.Cancel,
           Maintenance.ShareHsses,
           Maintenance.Release,
           Maintenance.Suspect,
-          Maintenance.RaiseSurcharge,
-          Maintenance.EndSurcharge,
           Maintenance.EndSuspicion {}
 
   /**
@@ -139,7 +145,7 @@ public sealed interface Request extends Encodable
       boolean retransmitted,
       int ratRestriction,
       int flags)
-      implements Keyed, Change {
+      implements Keyed, EpsChange {
     public static final int ROAMING = 1;
 
     /** The MME has not announced that it enforces bars. */
@@ -266,7 +272,7 @@ public sealed interface Request extends Encodable
    * Cancels a barred subscriber at an MME that would go on serving it (TS 29.272 7.3.10). Answered
    * with {@link Answer.Done}, or refused as a conflict if the subscriber is not barred.
    */
-  record EnforceBar(long imsi, long hostKey) implements Keyed, Change {
+  record EnforceBar(long imsi, long hostKey) implements Keyed, EpsChange {
     @Override
     public long key() {
       return imsi;
@@ -292,7 +298,7 @@ public sealed interface Request extends Encodable
    *
    * @param late whether the phone may have registered here since
    */
-  record RegisteredElsewhere(long imsi, long hostKey, boolean late) implements Keyed, Change {
+  record RegisteredElsewhere(long imsi, long hostKey, boolean late) implements Keyed, EpsChange {
     public RegisteredElsewhere(long imsi, long hostKey) {
       this(imsi, hostKey, false);
     }
@@ -327,7 +333,7 @@ public sealed interface Request extends Encodable
    */
   record RouteSms(
       long imsi, long msisdn, List<ServiceCentre> waitingCentre, boolean priority, boolean mayStore)
-      implements Keyed, Change {
+      implements Keyed, EpsChange {
     public RouteSms(long imsi, long msisdn, List<ServiceCentre> waitingCentre, boolean priority) {
       this(imsi, msisdn, waitingCentre, priority, false);
     }
@@ -398,7 +404,7 @@ public sealed interface Request extends Encodable
    *
    * @param heldUpNanos if it has no T flag, its greatest age at arrival; else 0. No log has it.
    */
-  record Retransmitted(PeerReport original, long heldUpNanos) implements Keyed, Change {
+  record Retransmitted(PeerReport original, long heldUpNanos) implements Keyed, EpsChange {
     /** No report has a field of this number. */
     private static final int HELD_UP = 16;
 

@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -32,7 +33,17 @@ class ArchitectureTest {
           .importPackages("io.kestrel");
 
   private static final String[] CORES =
-      packages("codec", "aka", "diameter", "protocol", "raft", "node", "client", "agent", "check");
+      packages(
+          "codec",
+          "aka",
+          "diameter",
+          "protocol",
+          "raft",
+          "state",
+          "node",
+          "client",
+          "agent",
+          "check");
 
   private static final Pattern OUTSIDE_WORLD =
       Pattern.compile(
@@ -88,12 +99,13 @@ class ArchitectureTest {
   @Test
   void nodesKnowNoDiameterAndServersKnowNoLab() {
     noClasses()
-        .that(resideInAnyPackage(packages("node", "raft", "store")))
+        .that(resideInAnyPackage(packages("node", "state", "raft", "store")))
         .should()
         .dependOnClassesThat(resideInAnyPackage(packages("diameter", "agent")))
         .check(PRODUCT);
     noClasses()
-        .that(resideInAnyPackage(packages("process", "admin", "transport", "node", "agent")))
+        .that(
+            resideInAnyPackage(packages("process", "admin", "transport", "state", "node", "agent")))
         .should()
         .dependOnClassesThat(resideInAnyPackage(packages("check", "load", "lab", "simulator")))
         .check(PRODUCT);
@@ -109,6 +121,28 @@ class ArchitectureTest {
         .doNotHaveFullyQualifiedName("io.kestrel.agent.Registry")
         .should()
         .dependOnClassesThat(resideInAnyPackage("io.kestrel.agent.app.*.."))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void thePartsOfTheStateStandApart() {
+    String[] machinery = packages("state.entry", "state.table", "state.notice", "state.part");
+    // The machine at the top knows every part. Any other package of the module is an application.
+    slices()
+        .matching("io.kestrel.state.(*)..")
+        .should()
+        .notDependOnEachOther()
+        .ignoreDependency(alwaysTrue(), resideInAnyPackage(machinery))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void theStateTakesNoPartInReplication() {
+    noClasses()
+        .that(resideInAnyPackage(packages("state")))
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("io\\.kestrel\\.raft\\.(?!StateMachine|Overlap).*")
         .check(PRODUCT);
   }
 

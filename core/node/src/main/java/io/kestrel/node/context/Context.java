@@ -7,6 +7,7 @@ import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.ListeningClock;
 import io.kestrel.protocol.Timings;
 import io.kestrel.raft.Environment;
+import io.kestrel.state.table.PeerKeys;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;

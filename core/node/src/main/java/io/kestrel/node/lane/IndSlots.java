@@ -2,7 +2,7 @@ package io.kestrel.node.lane;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
-import io.kestrel.node.context.PeerKeys;
+import io.kestrel.state.table.PeerKeys;
 import io.kestrel.store.Rows;
 import org.agrona.collections.Long2LongHashMap;
 

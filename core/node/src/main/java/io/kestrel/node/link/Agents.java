@@ -3,13 +3,13 @@ package io.kestrel.node.link;
 import io.kestrel.codec.Link;
 import io.kestrel.codec.PeerClock;
 import io.kestrel.node.context.Context;
-import io.kestrel.node.state.Carrier;
-import io.kestrel.node.state.Owed;
 import io.kestrel.protocol.Contact;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
+import io.kestrel.state.notice.Carrier;
+import io.kestrel.state.notice.Owed;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +31,7 @@ public final class Agents {
   private static final long RETURN_NANOS = 5_000_000_000L;
 
   /** The peer that led to a host, and when its connection ended. */
-  private record Departure(long peerKey, long nanos) {}
+  private record Disconnection(long peerKey, long nanos) {}
 
   private final class Agent {
     final Link link;
@@ -150,7 +150,7 @@ public final class Agents {
   /** The peers that have carried other hosts, and so may lead anywhere after a reconnection. */
   private final LongHashSet relays = new LongHashSet();
 
-  private final Long2ObjectHashMap<Departure> departures = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<Disconnection> disconnections = new Long2ObjectHashMap<>();
   private long linksOpened;
   private long lastMiss;
 
@@ -292,7 +292,7 @@ public final class Agents {
     if (seen != null && !seen.hasMissed(hostKey)) {
       return seen;
     }
-    Departure left = seen == null ? departures.get(hostKey) : null;
+    Disconnection left = seen == null ? disconnections.get(hostKey) : null;
     if (left != null) {
       List<Route> same =
           routesWith(left.peerKey).stream()
@@ -371,12 +371,12 @@ public final class Agents {
     byConnection.remove(route.connection);
     byId.remove(route.id);
     route.agent.routes.remove(route);
-    if (departures.size() > MAX_REMEMBERED) {
-      departures.clear();
+    if (disconnections.size() > MAX_REMEMBERED) {
+      disconnections.clear();
     }
-    var departure = new Departure(route.peerKey, context.nowNanos());
+    var disconnection = new Disconnection(route.peerKey, context.nowNanos());
     route.hostKeys.forEachLong(hostKey -> {
-      departures.put(hostKey, departure);
+      disconnections.put(hostKey, disconnection);
       List<Route> routes = byHost.get(hostKey);
       routes.remove(route);
       if (routes.isEmpty()) {

@@ -2,7 +2,7 @@ package io.kestrel.node.notice;
 
 import io.kestrel.node.context.Context;
 import io.kestrel.node.link.Agents;
-import io.kestrel.node.state.Owed;
+import io.kestrel.state.notice.Owed;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;

@@ -3,18 +3,18 @@ package io.kestrel.node.notice;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.link.Agents;
-import io.kestrel.node.state.Carrier;
-import io.kestrel.node.state.NoticeTable;
-import io.kestrel.node.state.Owed;
-import io.kestrel.node.state.OwedNotices;
-import io.kestrel.node.state.PartitionLog;
-import io.kestrel.node.state.Settlement;
-import io.kestrel.node.state.SubscriberTable;
+import io.kestrel.node.procedure.PartitionLog;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.state.entry.Settlement;
+import io.kestrel.state.notice.Carrier;
+import io.kestrel.state.notice.NoticeTable;
+import io.kestrel.state.notice.Owed;
+import io.kestrel.state.notice.OwedNotices;
+import io.kestrel.state.table.SubscriberTable;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -153,7 +153,9 @@ public final class Deliveries implements OwedNotices.Listener {
         context.nowNanos() + leftNanos,
         table.imsi(row),
         table.target(row),
-        table.kind(row) == Owed.Kind.CANCEL ? CANCEL : log.state().records.notice(table.read(row)));
+        table.kind(row) == Owed.Kind.CANCEL
+            ? CANCEL
+            : log.state().eps.records.notice(table.read(row)));
   }
 
   @Override
@@ -284,7 +286,9 @@ public final class Deliveries implements OwedNotices.Listener {
     }
     int subscriber = log().state().subscribers.find(table().imsi(row));
     ServingNode winner =
-        subscriber == SubscriberTable.NO_ROW ? null : log().state().registrations.mme(subscriber);
+        subscriber == SubscriberTable.NO_ROW
+            ? null
+            : log().state().eps.registrations.mme(subscriber);
     return winner != null && route.straysTo(winner.host().key(), hostKey);
   }
 

@@ -1,12 +1,12 @@
 package io.kestrel.node.notice;
 
 import io.kestrel.node.context.Context;
-import io.kestrel.node.state.Command;
-import io.kestrel.node.state.PartitionLog;
-import io.kestrel.node.state.Settlement;
+import io.kestrel.node.procedure.PartitionLog;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Timings;
+import io.kestrel.state.entry.Command;
+import io.kestrel.state.entry.Settlement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,14 +4,13 @@ import io.kestrel.aka.Sqn;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.lane.Lane;
-import io.kestrel.node.state.Command;
-import io.kestrel.node.state.Epochs;
-import io.kestrel.node.state.PartitionLog;
-import io.kestrel.node.state.PartitionState;
-import io.kestrel.node.state.SubscriberTable;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.state.PartitionState;
+import io.kestrel.state.entry.Command;
+import io.kestrel.state.table.Epochs;
+import io.kestrel.state.table.SubscriberTable;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -114,7 +113,7 @@ public final class Authentication {
     int row = state.subscribers.find(call.request.imsi());
     if (row == SubscriberTable.NO_ROW) {
       await(call, () -> askOwner(call));
-    } else if (state.profileOf(row).apns().isEmpty()) {
+    } else if (state.eps.profileOf(row).apns().isEmpty()) {
       call.reply.accept(Refusal.NO_EPS_SUBSCRIPTION.answer());
     } else if (lane.isOpen()) {
       issue(call, state, row);

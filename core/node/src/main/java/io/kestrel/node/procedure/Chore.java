@@ -1,8 +1,7 @@
 package io.kestrel.node.procedure;
 
 import io.kestrel.node.context.Context;
-import io.kestrel.node.state.Command;
-import io.kestrel.node.state.PartitionLog;
+import io.kestrel.state.entry.Command;
 
 /** A command that a replica submits of its own accord: one at a time, and not too often. */
 public final class Chore {

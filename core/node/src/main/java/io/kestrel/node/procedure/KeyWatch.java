@@ -2,7 +2,6 @@ package io.kestrel.node.procedure;
 
 import io.kestrel.node.context.Context;
 import io.kestrel.node.link.KeyCheck;
-import io.kestrel.node.state.PartitionLog;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 

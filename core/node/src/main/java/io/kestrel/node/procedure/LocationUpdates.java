@@ -2,18 +2,16 @@ package io.kestrel.node.procedure;
 
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
-import io.kestrel.node.state.Carrier;
-import io.kestrel.node.state.Command;
-import io.kestrel.node.state.Overtakings;
-import io.kestrel.node.state.PartitionLog;
-import io.kestrel.node.state.PartitionState;
-import io.kestrel.node.state.Registrations;
-import io.kestrel.node.state.Submission;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscription;
+import io.kestrel.state.PartitionState;
+import io.kestrel.state.entry.Command;
+import io.kestrel.state.eps.Overtakings;
+import io.kestrel.state.eps.Registrations;
+import io.kestrel.state.notice.Carrier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -64,7 +62,7 @@ final class LocationUpdates {
         new Update(
             late ? request.asRetransmitted() : request, route, heldUpIndex, arrivedNanos, reply);
     if (leastAgeNanos > context.timings.failoverNanos()
-        && !log.state().registrations.applied.wasAppliedAfter(0, request)) {
+        && !log.state().eps.registrations.applied.wasAppliedAfter(0, request)) {
       update.refuse(Refusal.OLD_COPY); // What has followed it may be too old to be protected.
     } else {
       update.submit();
@@ -142,7 +140,7 @@ final class LocationUpdates {
 
     void submit() {
       gaveWay = isOvertaken();
-      submit(!log.state().registrations.holds(request.mme()));
+      submit(!log.state().eps.registrations.holds(request.mme()));
     }
 
     private void submit(boolean withNames) {
@@ -218,7 +216,7 @@ final class LocationUpdates {
 
     /** It need not yield to requests that were here before it arrived, and shared its delay. */
     private boolean datesItselfLater() {
-      Registrations registrations = log.state().registrations;
+      Registrations registrations = log.state().eps.registrations;
       if (request.retransmitted() || suspect || registrations.isRefusedAsOldSim(request)) {
         return false;
       }
@@ -238,7 +236,7 @@ final class LocationUpdates {
           || context.nanosSince(arrivedNanos) > context.timings.blockedNanos()) {
         return false;
       }
-      long index = log.state().registrations.indexIfOnlyReported(request.imsi(), blockedIndex);
+      long index = log.state().eps.registrations.indexIfOnlyReported(request.imsi(), blockedIndex);
       if (index <= blockedIndex) {
         return false;
       }
@@ -250,22 +248,26 @@ final class LocationUpdates {
     private boolean succeededEarlier() {
       return request.isRepeated()
           && !request.retransmitted()
-          && log.state().registrations.applied.wasAppliedAfter(log.indexAt(arrivedNanos), request);
+          && log.state()
+              .eps
+              .registrations
+              .applied
+              .wasAppliedAfter(log.indexAt(arrivedNanos), request);
     }
 
     private Subscription subscription() {
       PartitionState state = log.state();
       if (gaveWay) {
         context.count(Stat.UPDATES_OVERTAKEN);
-        return state.registrations.subscriptionOfOvertaken(request);
+        return state.eps.registrations.subscriptionOfOvertaken(request);
       }
-      return state.records.subscription(state.subscribers.find(request.imsi()));
+      return state.eps.records.subscription(state.subscribers.find(request.imsi()));
     }
 
     private void block() {
       PartitionState state = log.state();
       suspect |= state.notices.insists(request.imsi(), request.mme().host().key());
-      if (state.registrations.isRefusedAsOldSim(request)) {
+      if (state.eps.registrations.isRefusedAsOldSim(request)) {
         refuse(Refusal.NOTICE_IN_FLIGHT);
         return;
       }
@@ -276,7 +278,7 @@ final class LocationUpdates {
       // A retransmission may have taken effect before, so its place in the order is not known.
       if ((overtaking == null || gaveWay) && !request.retransmitted()) {
         stopWatching();
-        overtaking = log.state().registrations.overtakings.watch(request);
+        overtaking = log.state().eps.registrations.overtakings.watch(request);
       }
       blocked.add(this);
     }

@@ -3,20 +3,19 @@ package io.kestrel.node.procedure;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.lane.Lane;
 import io.kestrel.node.link.KeyCheck;
-import io.kestrel.node.notice.Deliveries;
-import io.kestrel.node.state.Command;
-import io.kestrel.node.state.PartitionLog;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.state.entry.Command;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
 /** Takes each request of one partition to the lane, through the log, or through a query. */
@@ -28,7 +27,10 @@ public final class Procedures {
   private final PartitionLog log;
   private final Authentication authentication;
   private final KeyWatch keys;
-  private final Deliveries deliveries;
+
+  /** From a Diameter connection to its route. */
+  private final LongUnaryOperator routes;
+
   private final LocationUpdates updates;
   private final SmsRouting routing;
   private final IntToLongFunction nextSeq;
@@ -40,12 +42,12 @@ public final class Procedures {
       Lane lane,
       Authentication authentication,
       KeyWatch keys,
-      Deliveries deliveries) {
+      LongUnaryOperator routes) {
     this.context = context;
     this.log = log;
     this.authentication = authentication;
     this.keys = keys;
-    this.deliveries = deliveries;
+    this.routes = routes;
     updates = new LocationUpdates(context, log);
     routing = new SmsRouting(context, log);
     nextSeq = row -> lane.shownSeq(row, log.state().subscribers.offset(row), log.state().epochs);
@@ -66,11 +68,12 @@ public final class Procedures {
       case Request.FindNumber find ->
           read(find.fresh(), arrivedNanos, reply, () -> log.state().numbers.find(find.msisdn()));
       case Provision.Get get ->
-          read(get.fresh(), arrivedNanos, reply, () -> log.state().records.get(get, nextSeq));
+          read(get.fresh(), arrivedNanos, reply, () -> log.state().eps.records.get(get, nextSeq));
       case Provision.Scan scan ->
-          read(scan.fresh(), arrivedNanos, reply, () -> log.state().records.scan(scan, nextSeq));
+          read(
+              scan.fresh(), arrivedNanos, reply, () -> log.state().eps.records.scan(scan, nextSeq));
       case Maintenance.GetMmes _ ->
-          read(true, arrivedNanos, reply, () -> log.state().records.mmes());
+          read(true, arrivedNanos, reply, () -> log.state().eps.records.mmes());
       case Maintenance.GetSurcharge _ ->
           read(
               true,
@@ -78,7 +81,7 @@ public final class Procedures {
               reply,
               () -> new Answer.Surcharged(log.state().epochs.surcharge()));
       case Provision.GetProfiles _ ->
-          read(true, arrivedNanos, reply, () -> log.state().records.profileCopies());
+          read(true, arrivedNanos, reply, () -> log.state().eps.records.profileCopies());
       case Provision.Put put ->
           provision(put, put.subscriber().keys().length > 0, arrivedNanos, reply);
       case Provision.Delete delete -> provision(delete, true, arrivedNanos, reply);
@@ -119,7 +122,7 @@ public final class Procedures {
     log.query(
         arrivedNanos,
         current -> {
-          if (current && !log.state().departures.concerns(ulr.imsi())) {
+          if (current && !log.state().eps.rollbacks.concerns(ulr.imsi())) {
             reply.accept(Answer.DONE);
           } else {
             change(ulr, arrivedNanos, reply);
@@ -140,7 +143,7 @@ public final class Procedures {
   private void register(
       Request.UpdateLocation request, long sentIndex, long arrivedNanos, Consumer<Answer> reply) {
     updates.serve(
-        request, deliveries.routeOf(request.connection()), sentIndex, arrivedNanos, reply);
+        request, routes.applyAsLong(request.connection()), sentIndex, arrivedNanos, reply);
   }
 
   private void authenticate(

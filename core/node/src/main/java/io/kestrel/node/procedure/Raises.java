@@ -2,9 +2,8 @@ package io.kestrel.node.procedure;
 
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
-import io.kestrel.node.state.Command;
-import io.kestrel.node.state.PartitionLog;
 import io.kestrel.protocol.Answer;
+import io.kestrel.state.entry.Command;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;

@@ -1,13 +1,11 @@
 package io.kestrel.node.procedure;
 
 import io.kestrel.node.context.Context;
-import io.kestrel.node.state.Command;
-import io.kestrel.node.state.MessageWaiting;
-import io.kestrel.node.state.PartitionLog;
-import io.kestrel.node.state.Read;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.state.entry.Command;
+import io.kestrel.state.eps.MessageWaiting;
 import java.util.function.Consumer;
 
 /**
@@ -28,7 +26,7 @@ final class SmsRouting {
       log.submit(new Command.Call(context.site(), request), arrivedNanos, reply);
       return;
     }
-    if (MessageWaiting.mustStore(request, log.state().messageWaiting.route(request))) {
+    if (MessageWaiting.mustStore(request, log.state().eps.messageWaiting.route(request))) {
       reply.accept(Refusal.CONFLICT.answer());
       return;
     }
@@ -43,7 +41,7 @@ final class SmsRouting {
           @Override
           protected void onResult(boolean current) {
             Answer answer =
-                current ? log.state().messageWaiting.route(request) : Refusal.BUSY.answer();
+                current ? log.state().eps.messageWaiting.route(request) : Refusal.BUSY.answer();
             boolean writes = MessageWaiting.mustStore(request, answer);
             reply.accept(writes ? Refusal.CONFLICT.answer() : answer);
           }

@@ -3,10 +3,10 @@ package io.kestrel.node.procedure;
 import io.kestrel.aka.AuthenticationCentre;
 import io.kestrel.aka.Sqn;
 import io.kestrel.aka.Vector;
-import io.kestrel.node.state.SubscriberTable;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.state.table.SubscriberTable;
 import java.util.random.RandomGenerator;
 
 /** Makes the vectors of one AIR at a time, for all of a shard's partitions. */

@@ -1,8 +1,8 @@
 package io.kestrel.node.procedure;
 
 import io.kestrel.aka.Sqn;
-import io.kestrel.node.state.SubscriberTable;
 import io.kestrel.protocol.Surcharge;
+import io.kestrel.state.table.SubscriberTable;
 
 /**
  * The SEQs on the spare IND, which bring up a card that is more than Δ behind. Their high bits

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
-import io.kestrel.node.context.PeerKeys;
+import io.kestrel.state.table.PeerKeys;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
 import java.util.ArrayList;

@@ -1,0 +1,225 @@
+package io.kestrel.node.procedure;
+
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
+import io.kestrel.node.context.Context;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.raft.Query;
+import io.kestrel.raft.Replica;
+import io.kestrel.state.PartitionMachine;
+import io.kestrel.state.PartitionState;
+import io.kestrel.state.entry.Command;
+import io.kestrel.state.table.ShardTables;
+import java.util.function.Consumer;
+
+/** A partition's state, with the two ways to it through the owner: a change and a current read. */
+public final class PartitionLog {
+
+  private final Replica<Answer> replica;
+  private final PartitionMachine machine;
+  private final Timeline timeline;
+  private final ShardTables tables;
+  private final Context context;
+  private final Purges purges;
+  private final LateReports reports;
+  private boolean refusing = true;
+  private boolean betterElsewhere;
+  private boolean everCurrent;
+  private boolean refreshing;
+  private long currentNanos;
+
+  public PartitionLog(
+      Context context,
+      Replica<Answer> replica,
+      PartitionMachine machine,
+      Timeline timeline,
+      ShardTables tables) {
+    this.timeline = timeline;
+    this.tables = tables;
+    this.context = context;
+    this.replica = replica;
+    this.machine = machine;
+    purges = new Purges(context, this, replica);
+    reports = new LateReports(context, this);
+  }
+
+  /** The local copy, which may be stale. */
+  public PartitionState state() {
+    return machine.state();
+  }
+
+  /**
+   * How long ago the state last held every change that had been committed anywhere. Each query and
+   * each change of our own shows that for the moment at which it began.
+   */
+  public long stalenessNanos() {
+    return everCurrent ? context.nanosSince(currentNanos) : Long.MAX_VALUE;
+  }
+
+  public boolean wasEverCurrent() {
+    return everCurrent;
+  }
+
+  /** Keeps the staleness low in a partition that is idle at this site. */
+  public void keepCurrent(long withinNanos) {
+    if (!refreshing && !refusing && stalenessNanos() > withinNanos) {
+      refreshing = true;
+      query(context.nowNanos(), _ -> refreshing = false);
+    }
+  }
+
+  public boolean isOwner() {
+    return replica.owner() == context.site();
+  }
+
+  /** No ULA or notice of an entry up to here can still be on its way. */
+  public long quietIndex() {
+    return timeline.quietIndex();
+  }
+
+  /** An entry that was committed by the given time, or 0. */
+  public long indexAt(long nanos) {
+    return timeline.indexAt(nanos);
+  }
+
+  public long appliedIndex() {
+    return replica.appliedIndex();
+  }
+
+  /** Every site that is in touch has the entries up to here. */
+  public long everywhereIndex() {
+    return replica.everywhereIndex();
+  }
+
+  /** All three sites have applied the entries up to here. */
+  public long unanimousIndex() {
+    return replica.unanimousIndex();
+  }
+
+  /** While no owner can be expected, everything that needs one fails at once. */
+  public void setRefusing(boolean refuse) {
+    refusing = refuse;
+    if (refuse && !replica.isIdle()) {
+      replica.failAll();
+    }
+  }
+
+  public void setBetterElsewhere(boolean better) {
+    betterElsewhere = better;
+  }
+
+  /**
+   * Whether this replica would wait for its disk or its catching up, and another site would not.
+   */
+  public boolean isBetterElsewhere() {
+    return betterElsewhere;
+  }
+
+  /**
+   * Commits a command. {@code done} gets its result while the state is still as the command left
+   * it, or else BUSY or FATE_UNKNOWN.
+   */
+  public void submit(Command command, long bornNanos, Consumer<Answer> done) {
+    long sentIndex =
+        command
+                    instanceof
+                    Command.Call(int _, Request.Retransmitted(PeerReport.Purge _, long ageNanos))
+                && ageNanos > 0
+            ? indexAt(bornNanos - ageNanos)
+            : 0;
+    submit(submission(command, bornNanos, done), 0, sentIndex);
+  }
+
+  /** The same for a PUR, which must not undo a registration that followed it. */
+  public void purge(PeerReport.Purge request, long arrivedNanos, Consumer<Answer> done) {
+    purges.serve(request, arrivedNanos, done);
+  }
+
+  /** The same for a NOR or an RDR, which may have been held up for so long before it arrived. */
+  public void report(
+      PeerReport request, long heldUpNanos, long arrivedNanos, Consumer<Answer> done) {
+    reports.serve(request, heldUpNanos, arrivedNanos, done);
+  }
+
+  /**
+   * The same for a request whose age is better known.
+   *
+   * @param arrivalIndex it counts as having arrived after this entry
+   * @param sentIndex even as a retransmission, it was sent after this entry
+   */
+  public void submit(Submission submission, long arrivalIndex, long sentIndex) {
+    if (refusing) {
+      submission.onResult(Refusal.BUSY.answer());
+      return;
+    }
+    submission.arrivalIndex = arrivalIndex;
+    // An owner that has lately started cannot tell what is old.
+    submission.sentIndex = Math.max(sentIndex, timeline.retransmissionIndex());
+    submission.onAsked(context.nowNanos());
+    replica.propose(submission);
+  }
+
+  public void query(long bornNanos, Query query) {
+    read(
+        bornNanos,
+        new Read(this) {
+          @Override
+          protected void onResult(boolean current) {
+            query.onDone(current);
+          }
+        });
+  }
+
+  public void read(long bornNanos, Read read) {
+    if (refusing) {
+      read.onResult(false);
+    } else {
+      read.askedNanos = context.nowNanos();
+      replica.query(read, bornNanos);
+    }
+  }
+
+  /** Has what an SRR reads fetched with the rows of the next entries. */
+  public void expectSrr(long imsi) {
+    state().subscribers.expectSrr(imsi, tables.lookahead);
+  }
+
+  private Submission submission(Command command, long bornNanos, Consumer<Answer> done) {
+    return new Submission(this, command.needsDurableCommit(), bornNanos) {
+      @Override
+      protected Command command() {
+        return command;
+      }
+
+      @Override
+      protected void onResult(Answer result) {
+        done.accept(result);
+      }
+    };
+  }
+
+  /** The level at which this replica writes its commands. */
+  Level level() {
+    return context.level();
+  }
+
+  Encoder scratch() {
+    return tables.scratch;
+  }
+
+  /** A command of ours has just been applied. */
+  void onApplied(long firstAskedNanos, long askedNanos) {
+    wasCurrentAt(askedNanos);
+    state().eps.recent.keepIfAt(appliedIndex(), firstAskedNanos, context.nowNanos());
+  }
+
+  void wasCurrentAt(long nanos) {
+    if (!everCurrent || nanos - currentNanos > 0) {
+      everCurrent = true;
+      currentNanos = nanos;
+    }
+  }
+}

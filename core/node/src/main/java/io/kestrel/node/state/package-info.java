@@ -1,5 +1,0 @@
-/** A partition's replicated state, and the commands that change it. All of it is deterministic. */
-@NullMarked
-package io.kestrel.node.state;
-
-import org.jspecify.annotations.NullMarked;

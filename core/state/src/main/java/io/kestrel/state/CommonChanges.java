@@ -1,0 +1,63 @@
+package io.kestrel.state;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Surcharge;
+import org.jspecify.annotations.Nullable;
+
+/** The changes that belong to no application: what they do, and their bytes in the log. */
+final class CommonChanges {
+  private CommonChanges() {}
+
+  static Answer apply(PartitionState state, Request.CommonChange change) {
+    switch (change) {
+      case Provision.ClaimNumber claim -> {
+        return state.numbers.claim(claim);
+      }
+      case Maintenance.RaiseSurcharge raise ->
+          state.epochs.raiseSurcharge(raise.least(), raise.liftsStored());
+      case Maintenance.EndSurcharge _ -> state.epochs.endSurcharge();
+      case Maintenance.Drain drain ->
+          state.drainedSites =
+              state.drainedSites & ~(1 << drain.site()) | (drain.drained() ? 1 << drain.site() : 0);
+    }
+    return Answer.DONE;
+  }
+
+  static Encoder write(Request.CommonChange change, Encoder out) {
+    return switch (change) {
+      case Provision.ClaimNumber claim ->
+          out.putByte(8)
+              .putLong(claim.msisdn())
+              .putLong(claim.imsi())
+              .putInt(claim.takeOverVersion());
+      case Maintenance.Drain drain ->
+          out.putByte(17)
+              .putShort(drain.partition())
+              .putByte(drain.site())
+              .putBoolean(drain.drained());
+      case Maintenance.RaiseSurcharge raise ->
+          out.putByte(60)
+              .putShort(raise.partition())
+              .put(raise.least())
+              .putBoolean(raise.liftsStored());
+      case Maintenance.EndSurcharge end -> out.putByte(61).putShort(end.partition());
+    };
+  }
+
+  /** Returns null if the tag is an application's. */
+  static Request.@Nullable CommonChange read(int tag, Decoder in) {
+    return switch (tag) {
+      case 8 -> new Provision.ClaimNumber(in.getLong(), in.getLong(), in.getInt());
+      case 17 -> new Maintenance.Drain(in.getShort(), in.getByte(), in.getBoolean());
+      case 60 ->
+          new Maintenance.RaiseSurcharge(in.getShort(), Surcharge.decode(in), in.getBoolean());
+      case 61 -> new Maintenance.EndSurcharge(in.getShort());
+      default -> null;
+    };
+  }
+}

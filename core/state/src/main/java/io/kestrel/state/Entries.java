@@ -1,0 +1,133 @@
+package io.kestrel.state;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
+import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Request;
+import io.kestrel.raft.Overlap;
+import io.kestrel.state.entry.Command;
+import io.kestrel.state.entry.Settlement;
+import java.util.List;
+
+/**
+ * The bytes of a command in the log, which follow its {@link EntryTimes}. From level 7 on, the
+ * first byte is the level at which the rest was written. No tag is that high, so a release that
+ * lacks the level cannot read the entry. A layout never changes within a level.
+ */
+public final class Entries {
+  private static final int LEVEL_MARK = 0x80;
+
+  private Entries() {}
+
+  public static Encoder write(Command command, Level level, Encoder out) {
+    if (level.atLeast(Level.V7)) {
+      out.putByte(LEVEL_MARK | level.number());
+    }
+    return switch (command) {
+      case Command.Call call ->
+          Parts.write(call.request(), level, out.putByte(1).putByte(call.site()));
+      case Command.Register ulr ->
+          out.putByte((ulr.flags() & Request.UpdateLocation.NO_ATTACH) != 0 ? 22 : 10)
+              .putByte(ulr.site())
+              .putLong(ulr.imsi())
+              .putLong(ulr.mmeFingerprint())
+              .putLong(ulr.requestKey())
+              .putLong(ulr.route())
+              .putBoolean(ulr.retransmitted())
+              .putInt(ulr.ratRestriction())
+              .putByte(ulr.flags());
+      case Command.Overtaken late ->
+          Parts.write(late.request(), level, out.putByte(21).putByte(late.site()));
+      case Command.Settle settle -> out.putByte(20).putByte(settle.site()).put(settle.batch());
+      case Command.EndDebts debts ->
+          out.putByte(11).putAll(debts.notices(), one -> out.putLong(one.imsi()).putLong(one.id()));
+      case Command.RaiseOffset raise -> out.putByte(3).putLong(raise.imsi()).putLong(raise.seq());
+      case Command.Walk walk ->
+          out.putByte(61).putLong(walk.imsi()).putByte(walk.vectors()).putLong(walk.waiver());
+      case Command.ReportEpoch report ->
+          out.putByte(5).putByte(report.site()).putLong(report.epoch()).putInt(report.restarts());
+      case Command.RecoverLane lane ->
+          out.putByte(60)
+              .putByte(lane.site())
+              .putInt(lane.restarts())
+              .putLong(lane.waiver())
+              .putLong(lane.id())
+              .put(lane.overlap());
+      case Command.Sweep _ -> out.putByte(7);
+      case Command.BeginMove move -> out.putByte(8).putByte(move.site());
+      case Command.EndMove move -> out.putByte(9).putByte(move.site());
+    };
+  }
+
+  /** The level of the layout that follows. All that came before level 7 count as one. */
+  public static Level readLevel(Decoder in) {
+    boolean marked = in.remaining() > 0 && (in.array()[in.position()] & LEVEL_MARK) != 0;
+    return marked ? Level.of(in.getByte() & ~LEVEL_MARK) : Level.V6;
+  }
+
+  public static Command read(Decoder in, Level level) {
+    int tag = in.getByte();
+    return switch (tag) {
+      case 1 -> new Command.Call(in.getByte(), Parts.read(in, level));
+      case 3 -> new Command.RaiseOffset(in.getLong(), in.getLong());
+      case 5 -> new Command.ReportEpoch(in.getByte(), in.getLong(), in.getInt());
+      case 7 -> new Command.Sweep();
+      case 8 -> new Command.BeginMove(in.getByte());
+      case 9 -> new Command.EndMove(in.getByte());
+      case 10, 22 ->
+          new Command.Register(
+              in.getByte(),
+              in.getLong(),
+              in.getLong(),
+              in.getLong(),
+              in.getLong(),
+              in.getBoolean(),
+              in.getInt(),
+              in.getByte() | (tag == 22 ? Request.UpdateLocation.NO_ATTACH : 0));
+      case 20 -> new Command.Settle(in.getByte(), Settlement.decode(in));
+      case 21 ->
+          new Command.Overtaken(in.getByte(), (Request.UpdateLocation) Parts.read(in, level));
+      case 60 ->
+          new Command.RecoverLane(
+              in.getByte(), in.getInt(), in.getLong(), in.getLong(), Overlap.decode(in));
+      case 61 -> new Command.Walk(in.getLong(), in.getByte(), in.getLong());
+      default -> readEarlier(tag, in);
+    };
+  }
+
+  /** The IMSI of an encoded command, if it is a {@link Command.Register}. */
+  static long registeringImsi(Decoder in) {
+    int tag = in.getByte();
+    tag = tag < LEVEL_MARK ? tag : in.getByte();
+    if (tag != 10 && tag != 22) {
+      return Digits.NONE;
+    }
+    in.skip(1);
+    return in.getLong();
+  }
+
+  /** The tags that only logs of formats up to 5 have. */
+  private static Command readEarlier(int tag, Decoder in) {
+    return switch (tag) {
+      case 2 -> new Command.EndDebts(List.of(readAnswered(in)));
+      case 11 -> new Command.EndDebts(in.getAll(Entries::readAnswered));
+      case 4 -> new Command.Walk(in.getLong(), in.getByte(), Command.RecoverLane.NO_WAIVER);
+      case 12 ->
+          new Command.RecoverLane(
+              in.getByte(), in.getInt(), in.getLong(), Command.RecoverLane.NO_ID);
+      case 6 ->
+          new Command.RecoverLane(
+              in.getByte(),
+              in.getInt(),
+              in.getBoolean() ? Command.RecoverLane.SOME_WAIVER : Command.RecoverLane.NO_WAIVER,
+              Command.RecoverLane.NO_ID);
+      default -> throw MalformedException.unknown("Command", tag);
+    };
+  }
+
+  private static Command.EndDebts.Answered readAnswered(Decoder in) {
+    return new Command.EndDebts.Answered(in.getLong(), in.getLong());
+  }
+}

@@ -1,0 +1,188 @@
+package io.kestrel.state;
+
+import static io.kestrel.codec.Level.V6;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Level;
+import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.raft.StateMachine;
+import io.kestrel.state.entry.Applying;
+import io.kestrel.state.entry.Command;
+import io.kestrel.state.entry.Dating;
+import io.kestrel.state.entry.EntryTimes;
+import io.kestrel.state.notice.OwedNotices;
+import io.kestrel.state.table.ShardTables;
+import io.kestrel.state.table.SubscriberTable;
+
+/** Applies the log's commands to a partition's state. */
+public final class PartitionMachine implements StateMachine<Answer> {
+  private static final int MAX_EARLIER_WALKS = 0xffff;
+
+  private final ShardTables tables;
+  private final Dating dating;
+  private final OwedNotices.Listener listener;
+  private final Applying entry = new Applying();
+  private PartitionState state;
+
+  public PartitionMachine(ShardTables tables, Dating dating, OwedNotices.Listener listener) {
+    this.tables = tables;
+    this.dating = dating;
+    this.listener = listener;
+    state = new PartitionState(tables, listener);
+  }
+
+  /** The state as of the last applied entry. A snapshot can replace it, so do not keep it. */
+  public PartitionState state() {
+    return state;
+  }
+
+  public void close() {
+    state.close();
+  }
+
+  @Override
+  public void order(byte[] bytes, int commandOffset, long bornNanos) {
+    dating.timesOf(bornNanos).writeInto(bytes, commandOffset);
+  }
+
+  @Override
+  public void expect(Decoder command) {
+    EntryTimes.skip(command);
+    long imsi = Entries.registeringImsi(command);
+    if (imsi != Digits.NONE) {
+      state.subscribers.expectUlr(imsi, tables.lookahead);
+    }
+  }
+
+  @Override
+  public Answer apply(long index, Decoder in) {
+    Command command = begin(index, in);
+    state.notices.beginEntry(entry);
+    state.eps.registrations.detachUnheeded(entry);
+    dating.learn(entry, command);
+    Answer result = execute(command);
+    state.notices.endEntry(entry);
+    if (command instanceof Command.Call call
+        && entry.since(V6)
+        && mayEndKeys(call.request(), result)) {
+      state.keysIndex = index;
+    }
+    return result;
+  }
+
+  private Answer execute(Command command) {
+    switch (command) {
+      case Command.Call call -> {
+        return Parts.apply(state, entry, call.request());
+      }
+      case Command.Register register -> {
+        return state.eps.registrations.register(entry, register);
+      }
+      case Command.Overtaken late -> {
+        return state.eps.registrations.updateOvertaken(entry, late.request());
+      }
+      case Command.Walk walk -> {
+        return walk(walk);
+      }
+      case Command.Settle settle -> {
+        state.notices.settle(entry, settle.batch());
+        state.eps.registrations.detachUnheeded(entry);
+      }
+      case Command.EndDebts debts ->
+          debts.notices().forEach(one -> state.notices.remove(one.imsi(), one.id()));
+      case Command.RaiseOffset raise ->
+          state.subscribers.raiseOffset(
+              state.subscribers.findOrAdd(raise.imsi()), state.epochs.offsetFor(raise.seq()));
+      case Command.ReportEpoch report -> state.epochs.report(report);
+      case Command.RecoverLane lane -> {
+        state.eps.passLostVersions(() -> state.epochs.recover(lane));
+        endMove(lane.site());
+      }
+      case Command.Sweep _ -> state.eps.sweep(entry);
+      case Command.BeginMove move ->
+          state.movingSite =
+              state.movingSite == PartitionState.NO_SITE ? move.site() : state.movingSite;
+      case Command.EndMove move -> endMove(move.site());
+    }
+    return Answer.DONE;
+  }
+
+  @Override
+  public Source snapshot() {
+    return new Snapshot(state);
+  }
+
+  @Override
+  public Sink restore() {
+    PartitionState fresh = new PartitionState(tables, listener);
+    return new Sink() {
+      @Override
+      public void accept(Decoder chunk) {
+        CommonChunks.load(fresh, chunk);
+      }
+
+      @Override
+      public Source snapshot() {
+        return new Snapshot(fresh);
+      }
+
+      @Override
+      public void install() {
+        state.close();
+        state = fresh;
+        listener.onReplaced();
+      }
+
+      @Override
+      public void abort() {
+        fresh.close();
+      }
+    };
+  }
+
+  private static boolean mayEndKeys(Request.Change request, Answer result) {
+    return request instanceof Provision.Put put
+        ? put.subscriber().keys().length > 0
+            && result instanceof Answer.Stored stored
+            && !stored.created()
+        : request instanceof Provision.Delete && result instanceof Answer.Done;
+  }
+
+  /** A link survives a malformed message. A replica must not go on past an entry it cannot read. */
+  private Command begin(long index, Decoder in) {
+    try {
+      Level ordered = EntryTimes.read(in, entry);
+      Level written = Entries.readLevel(in);
+      Command command = Entries.read(in, written);
+      if (written.atLeast(state.level)) {
+        state.level = written;
+      }
+      entry.begin(index, command.site(), state.level.atLeast(Level.V7) ? state.level : ordered);
+      return command;
+    } catch (MalformedException unreadable) {
+      throw new IllegalStateException("this version cannot read log entry " + index, unreadable);
+    }
+  }
+
+  private Answer walk(Command.Walk walk) {
+    state.eps.passLostVersions(() -> state.epochs.coverWaiver(walk.waiver()));
+    int most = entry.since(V6) ? SubscriberTable.MAX_WALKS : MAX_EARLIER_WALKS;
+    int row = state.subscribers.find(walk.imsi());
+    if (row == SubscriberTable.NO_ROW || state.subscribers.walks(row) + walk.vectors() > most) {
+      return Refusal.VECTORS_UNAVAILABLE.answer();
+    }
+    state.subscribers.setWalks(row, state.subscribers.walks(row) + walk.vectors());
+    return Answer.DONE;
+  }
+
+  private void endMove(int site) {
+    if (state.movingSite == site) {
+      state.movingSite = PartitionState.NO_SITE;
+    }
+  }
+}

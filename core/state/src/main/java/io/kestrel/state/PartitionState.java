@@ -1,0 +1,77 @@
+package io.kestrel.state;
+
+import io.kestrel.codec.Level;
+import io.kestrel.state.entry.Command;
+import io.kestrel.state.eps.EpsPart;
+import io.kestrel.state.notice.OwedNotices;
+import io.kestrel.state.table.Epochs;
+import io.kestrel.state.table.NumberDirectory;
+import io.kestrel.state.table.ShardTables;
+import io.kestrel.state.table.SubscriberTable;
+
+/** Everything that the three replicas of a partition agree on. */
+public final class PartitionState {
+  public static final int NO_SITE = Command.NO_SITE;
+
+  public final SubscriberTable subscribers;
+  public final NumberDirectory numbers;
+  public final Epochs epochs;
+  public final OwedNotices notices;
+  public final EpsPart eps;
+  Level level = Level.OLDEST;
+  int drainedSites;
+  int movingSite = NO_SITE;
+  long keysIndex;
+
+  PartitionState(ShardTables tables, OwedNotices.Listener listener) {
+    subscribers = new SubscriberTable(tables.memory);
+    numbers = new NumberDirectory(tables.memory);
+    epochs = new Epochs(tables.rules);
+    notices = new OwedNotices(tables, listener);
+    eps = new EpsPart(tables, subscribers, epochs, notices);
+  }
+
+  /** The highest level of any entry so far. Later entries are applied by its rules. */
+  public Level level() {
+    return level;
+  }
+
+  public int provisioned() {
+    return subscribers.provisioned;
+  }
+
+  /** A bit for each site that should own nothing. */
+  public int drainedSites() {
+    return drainedSites;
+  }
+
+  /** The site that may move its replica to another node, or {@link #NO_SITE}. */
+  public int movingSite() {
+    return movingSite;
+  }
+
+  /** The last entry that deleted a subscriber or wrote keys over a stored one's, or 0. */
+  public long keysIndex() {
+    return keysIndex;
+  }
+
+  public long bytes() {
+    return subscribers.rows.bytes()
+        + subscribers.index.bytes()
+        + subscribers.extras.rows.bytes()
+        + subscribers.extras.index.bytes()
+        + numbers.rows.bytes()
+        + numbers.index.bytes()
+        + notices.bytes();
+  }
+
+  void close() {
+    subscribers.index.close();
+    subscribers.rows.close();
+    subscribers.extras.index.close();
+    subscribers.extras.rows.close();
+    numbers.index.close();
+    numbers.rows.close();
+    notices.close();
+  }
+}

@@ -1,0 +1,49 @@
+package io.kestrel.state;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
+import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Request;
+import io.kestrel.state.entry.Applying;
+import io.kestrel.state.eps.EpsChanges;
+import io.kestrel.state.part.Part;
+import java.util.List;
+
+/** The registry of the applications' parts: whose a change is, in the state and in the log. */
+final class Parts {
+  private static final List<Part.Reader> READERS =
+      List.of(EpsChanges::read, (tag, in, _) -> CommonChanges.read(tag, in));
+
+  private Parts() {}
+
+  static List<Part<?>> of(PartitionState state) {
+    return List.of(state.eps);
+  }
+
+  static Answer apply(PartitionState state, Applying entry, Request.Change change) {
+    return switch (change) {
+      case Request.CommonChange common -> CommonChanges.apply(state, common);
+      case Request.EpsChange eps -> state.eps.apply(entry, eps);
+    };
+  }
+
+  static Encoder write(Request.Change change, Level level, Encoder out) {
+    return switch (change) {
+      case Request.CommonChange common -> CommonChanges.write(common, out);
+      case Request.EpsChange eps -> EpsChanges.write(eps, level, out);
+    };
+  }
+
+  static Request.Change read(Decoder in, Level level) {
+    int tag = in.getByte();
+    for (int i = 0; i < READERS.size(); i++) {
+      Request.Change change = READERS.get(i).read(tag, in, level);
+      if (change != null) {
+        return change;
+      }
+    }
+    throw MalformedException.unknown("change", tag);
+  }
+}

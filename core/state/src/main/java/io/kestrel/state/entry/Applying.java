@@ -1,0 +1,82 @@
+package io.kestrel.state.entry;
+
+import io.kestrel.codec.Level;
+
+/**
+ * The entry that a replica is applying. One object serves every entry of a partition, so no rule
+ * may keep it. {@link EntryTimes} explains the times.
+ */
+public final class Applying {
+  private long index;
+  private int site;
+  private Level level = Level.OLDEST;
+  long arrivalIndex;
+  boolean stale;
+  long retransmissionIndex;
+  long quietIndex;
+  long expiredIndex;
+  int servingSites;
+
+  /** Call it once {@link EntryTimes#read} has filled in the times. */
+  public void begin(long entryIndex, int proposingSite, Level rules) {
+    index = entryIndex;
+    site = proposingSite;
+    level = rules;
+  }
+
+  public long index() {
+    return index;
+  }
+
+  /** The site that took the request, or {@link Command#NO_SITE}. */
+  public int site() {
+    return site;
+  }
+
+  /**
+   * Whether the rules that came with a level apply. An entry is always replayed by the rules under
+   * which it was first applied.
+   */
+  public boolean since(Level first) {
+    return level.atLeast(first);
+  }
+
+  public long arrivalIndex() {
+    return arrivalIndex;
+  }
+
+  public boolean stale() {
+    return stale;
+  }
+
+  public long retransmissionIndex() {
+    return retransmissionIndex;
+  }
+
+  public long quietIndex() {
+    return quietIndex;
+  }
+
+  public long expiredIndex() {
+    return expiredIndex;
+  }
+
+  public int servingSites() {
+    return servingSites;
+  }
+
+  public boolean serves(int someSite) {
+    return (servingSites & 1 << someSite) != 0;
+  }
+
+  /** The request may not undo what was done after this entry. */
+  public long stragglerIndex() {
+    return stale ? arrivalIndex : Long.MAX_VALUE;
+  }
+
+  /** From here on, the request may be as old as any retransmission. */
+  public void ageAsRetransmission() {
+    arrivalIndex = Math.min(arrivalIndex, retransmissionIndex);
+    stale = true;
+  }
+}

@@ -1,0 +1,145 @@
+package io.kestrel.state.entry;
+
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.raft.Overlap;
+import java.util.List;
+
+/** What an entry of the ownership log does. */
+public sealed interface Command {
+  int NO_SITE = -1;
+
+  /** The site that it speaks for, if any. */
+  default int site() {
+    return NO_SITE;
+  }
+
+  /** Whether a lane may act on it, and so must still know of it after a restart. */
+  default boolean needsDurableCommit() {
+    return true;
+  }
+
+  /** A caller's change, taken at a site. */
+  record Call(int site, Request.Change request) implements Command {
+    @Override
+    public boolean needsDurableCommit() {
+      return request instanceof Provision.Put
+          || request instanceof Provision.Delete
+          || request instanceof Provision.PutProfile
+          || request instanceof Provision.DeleteProfile
+          || request instanceof Maintenance.RaiseSurcharge;
+    }
+  }
+
+  /**
+   * A ULR from an MME that other subscribers of the partition have too, so that a fingerprint can
+   * stand for its names. It is refused as a conflict if none has that MME any more.
+   */
+  record Register(
+      int site,
+      long imsi,
+      long mmeFingerprint,
+      long requestKey,
+      long route,
+      boolean retransmitted,
+      int ratRestriction,
+      int flags)
+      implements Command {
+    public Register(int site, Request.UpdateLocation ulr, long route) {
+      this(
+          site,
+          ulr.imsi(),
+          ulr.mme().fingerprint(),
+          ulr.requestKey(),
+          route,
+          ulr.retransmitted(),
+          ulr.ratRestriction(),
+          ulr.flags());
+    }
+
+    public Request.UpdateLocation from(ServingNode mme) {
+      return new Request.UpdateLocation(
+          imsi, mme, requestKey, route, retransmitted, ratRestriction, flags);
+    }
+
+    @Override
+    public boolean needsDurableCommit() {
+      return false;
+    }
+  }
+
+  /**
+   * A ULR that had to wait, while another took effect. It keeps its place ahead of that one, so it
+   * succeeds and is cancelled.
+   */
+  record Overtaken(int site, Request.UpdateLocation request) implements Command {
+
+    @Override
+    public boolean needsDurableCommit() {
+      return false;
+    }
+  }
+
+  /** A site's evidence on the copies of notices, and its claims to send more. */
+  record Settle(int site, Settlement batch) implements Command {
+    @Override
+    public boolean needsDurableCommit() {
+      return false;
+    }
+  }
+
+  /** These notices were answered. Only logs of formats 1 to 4 have it. */
+  record EndDebts(List<Answered> notices) implements Command {
+    /** One subscriber's notice. */
+    public record Answered(long imsi, long id) {}
+
+    @Override
+    public boolean needsDurableCommit() {
+      return false;
+    }
+  }
+
+  /** Moves a subscriber's window up to start at this SEQ, unless it is higher already. */
+  record RaiseOffset(long imsi, long seq) implements Command {}
+
+  /**
+   * Reserves SEQs on the spare IND for a card that is far behind. It names the waivers so far,
+   * since one may have set the count of walks back.
+   */
+  record Walk(long imsi, int vectors, long waiver) implements Command {}
+
+  /** A lane has taken an epoch by itself. */
+  record ReportEpoch(int site, long epoch, int restarts) implements Command {}
+
+  /** A lane that may have forgotten its epoch starts above the ceiling. */
+  record RecoverLane(int site, int restarts, long waiver, long id, Overlap overlap)
+      implements Command {
+    /** Before format 6, each copy of a recovery counted. */
+    public static final long NO_ID = 0;
+
+    public static final long NO_WAIVER = 0;
+
+    /** Format 1 does not say which. */
+    public static final long SOME_WAIVER = -1;
+
+    public RecoverLane(int site, int restarts, long waiver, long id) {
+      this(site, restarts, waiver, id, Overlap.NONE);
+    }
+  }
+
+  /** Tells the MMEs of a few more subscribers that their profile has changed. */
+  record Sweep() implements Command {
+    @Override
+    public boolean needsDurableCommit() {
+      return false;
+    }
+  }
+
+  /** Only one site at a time may give up its copy to move the partition to another node. */
+  record BeginMove(int site) implements Command {}
+
+  /** The move was called off. */
+  record EndMove(int site) implements Command {}
+}

@@ -1,0 +1,12 @@
+package io.kestrel.state.entry;
+
+/**
+ * A replica's knowledge of time. Only what it writes into an entry reaches the replicated state.
+ */
+public interface Dating {
+  /** The times for a command that this replica, as the owner, is about to append. */
+  EntryTimes timesOf(long bornNanos);
+
+  /** Shows the times that an owner wrote, before their entry is applied. */
+  void learn(Applying entry, Command command);
+}

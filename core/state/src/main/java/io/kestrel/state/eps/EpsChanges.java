@@ -1,0 +1,180 @@
+package io.kestrel.state.eps;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
+import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.Absence;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsiRange;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.Subscriber;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bytes of this part's changes in the log. They are apart from those on a link, which may
+ * change with a release. A field that came with a level is written and read only from that level
+ * on.
+ */
+public final class EpsChanges {
+  private EpsChanges() {}
+
+  public static Encoder write(Request.EpsChange change, Level level, Encoder out) {
+    return switch (change) {
+      case Request.UpdateLocation ulr ->
+          out.putByte(ulr.isNoAttach() ? 72 : 2)
+              .putLong(ulr.imsi())
+              .put(ulr.mme())
+              .putLong(ulr.requestKey())
+              .putLong(ulr.connection())
+              .putBoolean(ulr.retransmitted())
+              .putInt(ulr.ratRestriction())
+              .putByte(ulr.flags());
+      case PeerReport.Purge pur -> out.putByte(3).putLong(pur.imsi()).putLong(pur.hostKey());
+      case Request.RouteSms srr ->
+          out.putByte(5)
+              .putLong(srr.imsi())
+              .putLong(srr.msisdn())
+              .putAll(srr.waitingCentre(), out::put)
+              .putBoolean(srr.priority());
+
+      case Provision.Disown disown ->
+          out.putByte(9).putLong(disown.imsi()).putLong(disown.msisdn());
+      case Provision.Put put ->
+          out.putByte(put.routedAway() ? 48 : 11)
+              .put(put.subscriber())
+              .putInt(put.expectedVersion());
+      case Provision.Delete(long imsi, int version, long usedSeq, boolean routedAway)
+          when usedSeq != Provision.Delete.NO_SEQ || routedAway ->
+          out.putByte(routedAway ? 49 : 70).putLong(imsi).putInt(version).putLong(usedSeq);
+      case Provision.Delete delete ->
+          out.putByte(12).putLong(delete.imsi()).putInt(delete.expectedVersion());
+      case Provision.PutProfile put -> out.putByte(13).putShort(put.partition()).put(put.profile());
+      case Provision.DeleteProfile delete ->
+          out.putByte(delete.onlyCloses() ? 77 : 14)
+              .putShort(delete.partition())
+              .putString(delete.name());
+
+      case Request.Retransmitted copy -> write(copy.original(), level, out.putByte(20));
+      case Maintenance.Forget forget ->
+          out.putByte(21).putShort(forget.partition()).putLong(forget.hostKey());
+      case Request.EnforceBar bar -> out.putByte(22).putLong(bar.imsi()).putLong(bar.hostKey());
+      case Maintenance.Cancel cancel when !cancel.owedTo().isEmpty() ->
+          out.putByte(76).putLong(cancel.imsi()).putAll(cancel.owedTo(), out::put);
+      case Maintenance.Cancel cancel -> out.putByte(40).putLong(cancel.imsi());
+      case Maintenance.ShareHsses share -> out.putByte(47).putAll(share.names(), out::put);
+      case Maintenance.Release release ->
+          out.putByte(45)
+              .putShort(release.partition())
+              .putAll(release.named(), out::put)
+              .putAll(release.routed(), out::put);
+      case Request.RegisteredElsewhere ulr ->
+          out.putByte(ulr.late() ? 71 : 46).putLong(ulr.imsi()).putLong(ulr.hostKey());
+      case Maintenance.Suspect suspect when !suspect.ranges().isEmpty() ->
+          out.putByte(44)
+              .putShort(suspect.partition())
+              .putAll(suspect.mmes(), out::put)
+              .putAll(suspect.ranges(), out::put)
+              .putAll(suspect.routed(), out::put);
+      case Maintenance.Suspect suspect ->
+          out.putByte(41).putShort(suspect.partition()).putAll(suspect.mmes(), out::put);
+      case Maintenance.EndSuspicion end -> out.putByte(42).putShort(end.partition());
+
+      case PeerReport.Notify nor ->
+          out.putByte(50)
+              .putLong(nor.imsi())
+              .putLong(nor.hostKey())
+              .putBoolean(nor.readyForSm())
+              .putBoolean(nor.memoryAvailable())
+              .putBoolean(nor.removeSmsRegistration())
+              .putString(nor.gatewayApn())
+              .putInt(nor.gatewayContext());
+      case PeerReport.ReportDelivery rdr ->
+          out.putByte(51)
+              .putLong(rdr.imsi())
+              .putLong(rdr.msisdn())
+              .put(rdr.centre())
+              .putEnum(rdr.cause())
+              .putBoolean(rdr.singleAttempt())
+              .putByte(rdr.absence());
+    };
+  }
+
+  /** Returns null if the tag is not this part's. */
+  public static Request.@Nullable EpsChange read(int tag, Decoder in, Level level) {
+    return switch (tag) {
+      case 2, 72 ->
+          new Request.UpdateLocation(
+              in.getLong(),
+              ServingNode.decode(in),
+              in.getLong(),
+              in.getLong(),
+              in.getBoolean(),
+              in.getInt(),
+              in.getByte() | (tag == 72 ? Request.UpdateLocation.NO_ATTACH : 0));
+      case 5 ->
+          new Request.RouteSms(
+              in.getLong(), in.getLong(), in.getAll(ServiceCentre::decode), in.getBoolean());
+
+      case 9 -> new Provision.Disown(in.getLong(), in.getLong());
+      case 11, 48 -> new Provision.Put(Subscriber.decode(in), in.getInt(), tag == 48);
+      case 12 -> new Provision.Delete(in.getLong(), in.getInt());
+      case 49, 70 -> new Provision.Delete(in.getLong(), in.getInt(), in.getLong(), tag == 49);
+      case 13 -> new Provision.PutProfile(in.getShort(), Profile.decode(in));
+      case 14, 77 -> new Provision.DeleteProfile(in.getShort(), in.getString(), tag == 77);
+
+      case 20 -> new Request.Retransmitted(readReport(in.getByte(), in));
+      case 21 -> new Maintenance.Forget(in.getShort(), in.getLong());
+      case 22 -> new Request.EnforceBar(in.getLong(), in.getLong());
+      case 40 -> new Maintenance.Cancel(in.getLong());
+      case 76 -> new Maintenance.Cancel(in.getLong(), in.getAll(Host::decode));
+      case 41 -> new Maintenance.Suspect(in.getShort(), in.getAll(Host::decode));
+      case 42 -> new Maintenance.EndSuspicion(in.getShort());
+      case 44 ->
+          new Maintenance.Suspect(
+              in.getShort(),
+              in.getAll(Host::decode),
+              in.getAll(ImsiRange::decode),
+              in.getAll(ImsiRange::decode));
+      case 45 ->
+          new Maintenance.Release(
+              in.getShort(), in.getAll(ImsiRange::decode), in.getAll(ImsiRange::decode));
+      case 46, 71 -> new Request.RegisteredElsewhere(in.getLong(), in.getLong(), tag == 71);
+      case 47 -> new Maintenance.ShareHsses(in.getAll(Host::decode));
+
+      case 3, 4, 6, 50, 51 -> readReport(tag, in);
+      default -> null;
+    };
+  }
+
+  /** Logs before format 5 have tags 4 and 6, without the last fields. */
+  private static PeerReport readReport(int tag, Decoder in) {
+    return switch (tag) {
+      case 3 -> new PeerReport.Purge(in.getLong(), in.getLong());
+      case 4, 50 ->
+          new PeerReport.Notify(
+              in.getLong(),
+              in.getLong(),
+              in.getBoolean(),
+              in.getBoolean(),
+              in.getBoolean(),
+              tag == 4 ? "" : in.getString(),
+              tag == 4 ? 0 : in.getInt());
+      case 6, 51 ->
+          new PeerReport.ReportDelivery(
+              in.getLong(),
+              in.getLong(),
+              ServiceCentre.decode(in),
+              in.getEnum(PeerReport.DeliveryCause.values()),
+              in.getBoolean(),
+              tag == 6 ? Absence.UNEXPLAINED : in.getByte());
+      default -> throw MalformedException.unknown("change", tag);
+    };
+  }
+}

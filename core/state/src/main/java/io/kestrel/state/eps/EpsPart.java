@@ -1,0 +1,189 @@
+package io.kestrel.state.eps;
+
+import static io.kestrel.codec.Level.V6;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.state.entry.Applying;
+import io.kestrel.state.notice.OwedNotices;
+import io.kestrel.state.part.Chunks;
+import io.kestrel.state.part.Part;
+import io.kestrel.state.table.Catalogue;
+import io.kestrel.state.table.Epochs;
+import io.kestrel.state.table.PeerKeys;
+import io.kestrel.state.table.ShardTables;
+import io.kestrel.state.table.SubscriberTable;
+
+/** What a partition holds for S6a and S6c, and the way from each change to its rule. */
+public final class EpsPart implements Part<Request.EpsChange> {
+  // With the longest names, both catalogues and the profiles still fit one message of a transfer.
+  static final int MAX_CENTRES = 8192;
+
+  // The kinds of its chunks.
+  private static final int UNLOCATED = 6;
+  private static final int REQUESTS = 14;
+  private static final int SWEEP_ENDS = 15;
+  private static final int UNLOCATED_SCOPE = 16;
+  private static final int FORMER_HSSES = 17;
+  private static final int AWAITED_NUMBERS = 18;
+  private static final int CLOSED_PROFILES = 19;
+  private static final int RETIRED_MMES = 21;
+
+  public final Registrations registrations = new Registrations(this);
+  public final MessageWaiting messageWaiting = new MessageWaiting(this);
+  public final Records records = new Records(this);
+  public final Rollbacks rollbacks = new Rollbacks(this);
+  public final RecentRegistrations recent = new RecentRegistrations();
+  final SubscriberTable subscribers;
+  final Epochs epochs;
+  final OwedNotices notices;
+  final Provisioner provisioner = new Provisioner(this);
+  final FormerHsses formerHsses = new FormerHsses();
+  final RetiredMmes retiredMmes = new RetiredMmes();
+  final Unlocated unlocated = new Unlocated(this);
+  final SmsRegistrations smsRegistrations = new SmsRegistrations(this);
+  final Profiles profiles;
+  final Catalogue<ServingNode> mmes;
+  final Catalogue<ServiceCentre> centres =
+      new Catalogue<>(
+          MAX_CENTRES,
+          centre -> centre.host().fingerprint() + centre.address(),
+          centre -> centre,
+          new PeerKeys());
+
+  public EpsPart(
+      ShardTables tables, SubscriberTable subscribers, Epochs epochs, OwedNotices notices) {
+    this.subscribers = subscribers;
+    this.epochs = epochs;
+    this.notices = notices;
+    profiles = new Profiles(tables);
+    mmes =
+        new Catalogue<>(
+            ShardTables.MAX_MMES, ServingNode::fingerprint, tables::share, tables.mmeKeys);
+  }
+
+  public boolean isSweeping() {
+    return profiles.sweepRow != Profiles.NONE;
+  }
+
+  public Profile profileOf(int row) {
+    return profiles.get(subscribers.profile(row)).profile;
+  }
+
+  @Override
+  public Answer apply(Applying entry, Request.EpsChange change) {
+    return switch (change) {
+      case Request.UpdateLocation update -> registrations.updateLocation(entry, update);
+      case PeerReport.Purge purge -> registrations.purge(entry, purge);
+      case Request.EnforceBar bar -> registrations.enforceBar(entry, bar);
+      case PeerReport.Notify notify -> registrations.notify(entry, notify);
+      case Request.RouteSms route -> messageWaiting.routeOrStore(entry, route);
+      case PeerReport.ReportDelivery report -> messageWaiting.reportDelivery(entry, report);
+      case Request.Retransmitted copy -> {
+        entry.ageAsRetransmission();
+        yield apply(entry, copy.original());
+      }
+      case Maintenance.Forget forget -> forget(entry, forget.hostKey());
+      case Maintenance.Cancel cancel -> provisioner.cancel(entry, cancel);
+      case Maintenance.Suspect suspect -> unlocated.suspect(entry, suspect);
+      case Maintenance.ShareHsses share -> formerHsses.add(share.names());
+      case Maintenance.Release release -> rollbacks.release(entry, release);
+      case Request.RegisteredElsewhere ulr -> rollbacks.onRegistered(entry, ulr);
+      case Maintenance.EndSuspicion _ -> unlocated.end();
+      case Provision.Disown disown -> provisioner.disown(entry, disown);
+      case Provision.Put put -> provisioner.put(entry, put);
+      case Provision.Delete delete -> provisioner.delete(entry, delete);
+      case Provision.PutProfile put -> provisioner.putProfile(entry, put.profile());
+      case Provision.DeleteProfile delete -> profiles.delete(delete.name(), delete.onlyCloses());
+    };
+  }
+
+  public void sweep(Applying entry) {
+    provisioner.sweep(entry);
+  }
+
+  /** Runs what may cover a waiver. If it does, every version passes those that were lost. */
+  public void passLostVersions(Runnable mayCoverWaiver) {
+    provisioner.passLostVersions(mayCoverWaiver);
+  }
+
+  @Override
+  public void save(Chunks chunks) {
+    chunks.add(UNLOCATED, unlocated::save);
+    chunks.add(
+        REQUESTS,
+        out -> {
+          registrations.applied.earlier.save(out);
+          registrations.denied.save(out);
+        });
+    chunks.add(UNLOCATED_SCOPE, unlocated::saveScope);
+    chunks.add(FORMER_HSSES, formerHsses::save);
+    chunks.add(RETIRED_MMES, retiredMmes::save);
+    chunks.add(CLOSED_PROFILES, profiles::saveClosed);
+    chunks.add(SWEEP_ENDS, profiles::saveEnds);
+    chunks.addAll(AWAITED_NUMBERS, messageWaiting.awaitedNumbers.all());
+  }
+
+  @Override
+  public boolean load(int kind, Decoder in) {
+    switch (kind) {
+      case UNLOCATED -> unlocated.load(in);
+      case REQUESTS -> {
+        registrations.applied.earlier.load(in);
+        registrations.denied.load(in);
+      }
+      case UNLOCATED_SCOPE -> unlocated.loadScope(in);
+      case RETIRED_MMES -> retiredMmes.load(in);
+      case CLOSED_PROFILES -> profiles.loadClosed(in);
+      case SWEEP_ENDS -> profiles.loadEnds(in);
+      case FORMER_HSSES -> formerHsses.load(in);
+      case AWAITED_NUMBERS ->
+          in.getAll(AwaitedNumbers.Awaited::decode).forEach(messageWaiting.awaitedNumbers::add);
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The format puts these at the end of the snapshot's common head. */
+  public void saveHead(Encoder out) {
+    profiles.save(out);
+    mmes.save(out);
+    centres.save(out);
+  }
+
+  public void loadHead(Decoder in) {
+    profiles.load(in);
+    mmes.load(in, ServingNode::decode);
+    centres.load(in, ServiceCentre::decode);
+  }
+
+  @Override
+  public void onRowsLoaded(int firstRow) {
+    for (int row = firstRow; row < subscribers.size(); row++) {
+      mmes.hold(subscribers.mme(row));
+      for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
+        centres.hold(subscribers.waiting(row, place));
+      }
+    }
+  }
+
+  private Answer forget(Applying entry, long hostKey) {
+    unlocated.forget(hostKey);
+    int places = 0;
+    if (entry.since(V6)) {
+      retiredMmes.add(hostKey, records.namedMmes());
+      places = messageWaiting.forget(hostKey);
+    }
+    return new Answer.Forgotten(places + notices.forget(hostKey, entry));
+  }
+}

@@ -1,0 +1,343 @@
+package io.kestrel.state.eps;
+
+import static io.kestrel.codec.Level.V5;
+import static io.kestrel.codec.Level.V6;
+
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.state.entry.Applying;
+import io.kestrel.state.notice.Owed;
+import io.kestrel.state.notice.Withdrawn;
+import io.kestrel.state.table.SubscriberTable;
+import io.kestrel.state.table.SubscriberTable.Flag;
+import java.util.List;
+
+/** The operator's changes to subscribers. */
+final class Provisioner {
+  private static final int SWEEP_ROWS = 4096;
+
+  /** With a step every 100 ms in 256 partitions, MMEs get about 10,000 updates a second. */
+  private static final int SWEEP_UPDATES = 4;
+
+  /** Each restore or waiver raises the total surcharge by at least twice this. */
+  private static final long LIFE_SEQS = 1 << 23;
+
+  private static final int LIVES = 10_000;
+
+  private final EpsPart state;
+
+  Provisioner(EpsPart state) {
+    this.state = state;
+  }
+
+  Answer put(Applying entry, Provision.Put request) {
+    SubscriberTable table = state.subscribers;
+    Subscriber wanted = request.subscriber();
+    int profile = state.profiles.find(wanted.profile());
+    boolean created = table.find(wanted.imsi()) == SubscriberTable.NO_ROW;
+    if (state.records.version(wanted.imsi()) != request.expectedVersion()) {
+      return Refusal.CONFLICT.answer();
+    }
+    if (profile == Profiles.NONE || state.profiles.get(profile).closed) {
+      return Refusal.UNKNOWN_PROFILE.answer();
+    }
+    if (wanted.keys().length != Subscriber.KEYS_BYTES && (created || wanted.keys().length != 0)) {
+      return Refusal.KEYS_MISSING.answer();
+    }
+    int row = table.findOrAdd(wanted.imsi());
+    if (created) {
+      // A subscriber that the backup lacks may be attached all the same.
+      if (entry.since(V6)
+          && (wanted.barred() || state.profiles.get(profile).profile.apns().isEmpty())
+          && state.unlocated.isUnlocated(row, entry)) {
+        if (!cutOff(row, entry, request.routedAway())) {
+          return Refusal.BUSY.answer();
+        }
+      }
+      create(row, profile, wanted);
+    } else if (entry.since(V5) && endsService(row, profile, wanted)) {
+      if (!cutOff(row, entry, request.routedAway())) {
+        return Refusal.BUSY.answer();
+      }
+      if (!request.routedAway() && !wanted.keepsKeysOf(state.records.subscriber(row, true))) {
+        retireSim(row, entry);
+      }
+      change(row, entry, profile, wanted);
+    } else {
+      change(row, entry, profile, wanted);
+    }
+    state.messageWaiting.onNumberGiven(row, entry);
+    if (request.routedAway()) {
+      state.unlocated.onCopied(row, created);
+    }
+    table.raiseOffset(row, state.epochs.offsetAfter(wanted.seq()));
+    return new Answer.Stored(table.version(row), created);
+  }
+
+  Answer delete(Applying entry, Provision.Delete request) {
+    return request.usedSeq() == Provision.Delete.NO_SEQ
+        ? remove(entry, request)
+        : bury(entry, request);
+  }
+
+  private Answer bury(Applying entry, Provision.Delete request) {
+    SubscriberTable table = state.subscribers;
+    int row = table.findOrAdd(request.imsi());
+    if (table.has(row, Flag.PROVISIONED)) {
+      Answer outcome = remove(entry, request);
+      if (outcome instanceof Answer.Refused) {
+        return outcome;
+      }
+    } else {
+      table.raiseVersion(row);
+    }
+    table.raiseOffset(row, state.epochs.offsetAfter(request.usedSeq()));
+    return Answer.DONE;
+  }
+
+  private Answer remove(Applying entry, Provision.Delete request) {
+    SubscriberTable table = state.subscribers;
+    int row = table.find(request.imsi());
+    if (row == SubscriberTable.NO_ROW) {
+      return entry.since(V6)
+          ? deleteAbsent(table.findOrAdd(request.imsi()), entry, request.routedAway())
+          : Refusal.USER_UNKNOWN.answer();
+    }
+    if (table.version(row) != request.expectedVersion()) {
+      return Refusal.CONFLICT.answer();
+    }
+    if (!cutOff(row, entry, request.routedAway())) {
+      return Refusal.BUSY.answer();
+    }
+    retireSim(row, entry);
+    state.registrations.withdraw(row, entry); // Also where none served it, for stragglers.
+    state.messageWaiting.onNumberLost(row, entry);
+    state.messageWaiting.onDeleted(row, entry);
+    for (Owed owed : state.notices.of(request.imsi())) {
+      if (owed.kind() == Owed.Kind.ALERT) {
+        state.notices.remove(owed.imsi(), owed.id());
+      }
+    }
+    state.subscribers.provisioned--;
+    state.profiles.get(table.profile(row)).subscribers--;
+    table.set(row, Flag.PROVISIONED, false);
+    write(
+        row,
+        0,
+        new Subscriber(
+            request.imsi(),
+            Digits.NONE,
+            new byte[Subscriber.KEYS_BYTES],
+            0,
+            0,
+            "",
+            false,
+            List.of()));
+    return Answer.DONE;
+  }
+
+  /** A subscriber that the backup or the import lacks may be attached all the same. */
+  private Answer deleteAbsent(int row, Applying entry, boolean routedAway) {
+    if (!cutOff(row, entry, routedAway)) {
+      return Refusal.BUSY.answer();
+    }
+    state.subscribers.raiseVersion(row); // This voids a creation that is still on its way.
+    if (state.unlocated.isUnlocated(row, entry)) {
+      state.unlocated.revoke(row, entry);
+    }
+    return Refusal.USER_UNKNOWN.answer();
+  }
+
+  Answer cancel(Applying entry, Maintenance.Cancel request) {
+    if (!request.owedTo().isEmpty()) {
+      return renew(state.subscribers.findOrAdd(request.imsi()), entry, request.owedTo());
+    }
+    int row = state.subscribers.find(request.imsi());
+    if (row == SubscriberTable.NO_ROW) {
+      return Refusal.USER_UNKNOWN.answer();
+    }
+    if (!cutOff(row, entry, false)) {
+      return Refusal.BUSY.answer();
+    }
+    state.unlocated.revoke(row, entry);
+    return new Answer.Mmes(state.registrations.withdrawalsOwed(row));
+  }
+
+  /** It needs no limit: the lost cluster owed as many. */
+  private Answer renew(int row, Applying entry, List<Host> mmes) {
+    if (state.unlocated.isUnlocated(row, entry)) {
+      state.unlocated.cutOff(row, entry);
+      for (Host mme : mmes) {
+        if (state.registrations.withdrawalsOwed(row).stream()
+            .noneMatch(told -> told.key() == mme.key())) {
+          state.registrations.withdrawAt(row, entry, mme);
+        }
+      }
+      state.unlocated.revoke(row, entry);
+    }
+    // A restore renews each MME's debts in turn, so the whole list would be sent once for each.
+    return new Answer.Mmes(
+        state.registrations.withdrawalsOwed(row).stream()
+            .filter(told -> mmes.stream().anyMatch(mme -> mme.key() == told.key()))
+            .toList());
+  }
+
+  /** Once it is cut off. A ULR needs no vector, so the old SIM's must not excuse its MME. */
+  private void retireSim(int row, Applying entry) {
+    if (entry.since(V6)) {
+      state.unlocated.revoke(row, entry);
+      state.notices.insist(state.subscribers.imsi(row));
+    }
+  }
+
+  /** Returns false, and changes nothing, if too many notices are owed. */
+  private boolean cutOff(int row, Applying entry, boolean routedAway) {
+    if (routedAway && state.registrations.mme(row) == null) {
+      state.unlocated.defer(row, entry); // Agents would hold back each of its cancels.
+      state.unlocated.onCopied(row, false);
+    } else if (state.unlocated.hasRoomToCancel(row, entry)) {
+      state.registrations.cutOff(row, entry);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  Answer putProfile(Applying entry, Profile profile) {
+    if (entry.since(V5) && profile.sms()) {
+      state.smsRegistrations.dropUnconfirmedOf(profile.name());
+    }
+    return state.profiles.put(profile, entry);
+  }
+
+  Answer disown(Applying entry, Provision.Disown request) {
+    int row = state.subscribers.findOrAdd(request.imsi());
+    if (state.subscribers.msisdn(row) == request.msisdn()) {
+      return Refusal.CONFLICT.answer();
+    }
+    state.subscribers.raiseVersion(row);
+    state.messageWaiting.onNumberTaken(row, entry, request.msisdn());
+    return Answer.DONE;
+  }
+
+  /** Runs what may cover a waiver. If it does, every version passes those that were lost. */
+  void passLostVersions(Runnable mayCoverWaiver) {
+    int before = firstVersion();
+    mayCoverWaiver.run();
+    int first = firstVersion();
+    if (first != before) {
+      for (int row = 0; row < state.subscribers.size(); row++) {
+        state.subscribers.raiseVersionTo(row, first);
+      }
+    }
+  }
+
+  private int firstVersion() {
+    long life = state.epochs.surcharge().totalSeqs() / LIFE_SEQS % LIVES;
+    return (int) life * Provision.VERSIONS_OF_A_LIFE;
+  }
+
+  void sweep(Applying entry) {
+    Profiles profiles = state.profiles;
+    SubscriberTable table = state.subscribers;
+    if (!state.isSweeping()) {
+      return;
+    }
+    int end = Math.min(table.size(), profiles.sweepRow + SWEEP_ROWS);
+    for (int updates = 0; profiles.sweepRow < end && updates < SWEEP_UPDATES; profiles.sweepRow++) {
+      Withdrawn change = profiles.changeAtSweep(table.profile(profiles.sweepRow));
+      if (change != null && state.registrations.update(profiles.sweepRow, entry, change)) {
+        updates++;
+      }
+    }
+    profiles.endStep(table.size(), entry);
+  }
+
+  /**
+   * An MME never checks the keys of an attached phone, so new ones must detach the old SIM. A
+   * restriction goes to a known MME as an update, but one that was lost track of is cancelled.
+   */
+  private boolean endsService(int row, int profile, Subscriber wanted) {
+    Subscriber before = state.records.subscriber(row, true);
+    if (!wanted.keepsKeysOf(before)) {
+      return true;
+    }
+    Profile to = state.profiles.get(profile).profile;
+    Profile from = state.profileOf(row);
+    boolean restricts =
+        (wanted.barred() && !before.barred())
+            || (to.apns().isEmpty() && !from.apns().isEmpty())
+            || (from.roaming() && !to.roaming());
+    return restricts && state.registrations.mme(row) == null;
+  }
+
+  private void create(int row, int profile, Subscriber wanted) {
+    SubscriberTable table = state.subscribers;
+    if (table.hasOffset(row)) {
+      table.raiseOffset(row, table.offset(row) + state.epochs.windowSeqs());
+    }
+    table.raiseVersionTo(row, firstVersion());
+    state.subscribers.provisioned++;
+    state.profiles.get(profile).subscribers++;
+    table.set(row, Flag.PROVISIONED, true);
+    write(row, profile, wanted);
+  }
+
+  private void change(int row, Applying entry, int profile, Subscriber wanted) {
+    Subscriber before = state.records.subscriber(row, true);
+    boolean sameService = wanted.hasServiceOf(before);
+    if (wanted.changesNothingIn(before)) {
+      if (entry.since(V6)) {
+        // This voids an earlier write on the same version that is still on its way.
+        state.subscribers.raiseVersion(row);
+      }
+      return;
+    }
+    if (entry.since(V6) && !wanted.keepsKeysOf(before)) {
+      state.subscribers.set(row, Flag.MEMORY_FULL, false); // A new card never reports free memory.
+    }
+    if (before.msisdn() != wanted.msisdn()) {
+      state.messageWaiting.onNumberLost(row, entry);
+    }
+    Profiles.Slot from = state.profiles.get(state.subscribers.profile(row));
+    Profiles.Slot to = state.profiles.get(profile);
+    if (entry.since(V5)) {
+      state.smsRegistrations.dropUnconfirmed(row);
+    }
+    from.subscribers--;
+    to.subscribers++;
+    write(row, profile, wanted);
+    if (!sameService) {
+      Withdrawn withdrawn =
+          Withdrawn.between(from.profile, to.profile, entry)
+              .and(new Withdrawn(before.msisdn() == Digits.NONE ? 0 : Withdrawn.MSISDN, List.of()));
+      // The sweep of the old profile may not have come by yet.
+      state.registrations.update(
+          row, entry, from.change == null ? withdrawn : withdrawn.and(from.change));
+    }
+  }
+
+  private void write(int row, int profile, Subscriber wanted) {
+    SubscriberTable table = state.subscribers;
+    if (wanted.keys().length > 0) {
+      table.setKeys(row, wanted.keys());
+    }
+    table.setAmf(row, wanted.amf());
+    table.setMsisdn(row, wanted.msisdn());
+    table.setProfile(row, profile);
+    table.set(row, Flag.BARRED, wanted.barred());
+    if (!wanted.staticAddresses().isEmpty()) {
+      state.subscribers.staticAddresses.put(wanted.imsi(), wanted.staticAddresses());
+    } else if (table.has(row, Flag.STATIC_ADDRESSES)) {
+      state.subscribers.staticAddresses.remove(wanted.imsi());
+    }
+    table.set(row, Flag.STATIC_ADDRESSES, !wanted.staticAddresses().isEmpty());
+    table.raiseVersion(row);
+  }
+}

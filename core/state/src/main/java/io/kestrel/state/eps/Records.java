@@ -1,0 +1,210 @@
+package io.kestrel.state.eps;
+
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.MissingFeatures;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.StaticAddress;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
+import io.kestrel.protocol.Subscription;
+import io.kestrel.protocol.Uncancelled;
+import io.kestrel.state.notice.Owed;
+import io.kestrel.state.notice.Withdrawn;
+import io.kestrel.state.table.SubscriberTable;
+import io.kestrel.state.table.SubscriberTable.Flag;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
+
+/** Turns rows into the records that callers get. It changes nothing. */
+public final class Records {
+  private static final byte[] NO_KEYS = {};
+
+  /** What an owed cancel counts for in a page. It takes 8, but finding it holds the shard up. */
+  private static final int DEBT_BYTES = 64;
+
+  private final EpsPart state;
+
+  Records(EpsPart state) {
+    this.state = state;
+  }
+
+  public Subscription subscription(int row) {
+    SubscriberTable table = state.subscribers;
+    Profiles.Slot slot = state.profiles.get(table.profile(row));
+    boolean sms = state.smsRegistrations.isConfirmed(row, state.registrations.mme(row));
+    return new Subscription(
+        table.msisdn(row),
+        table.has(row, Flag.BARRED),
+        sms,
+        slot.encoded,
+        staticAddresses(row),
+        table.missingFeatures(row));
+  }
+
+  /** What to send for a notice that is still owed, from the subscription as it is now. */
+  public Notice notice(Owed owed) {
+    return switch (owed.kind()) {
+      case CANCEL -> new Notice.Cancel(false);
+      case WITHDRAWAL -> new Notice.Cancel(true, mayAttach(owed.imsi()));
+      case ALERT ->
+          new Notice.Alert(
+              owed.imsi() < 0
+                  ? Owed.subjectOf(owed.imsi())
+                  : state.subscribers.msisdn(state.subscribers.find(owed.imsi())),
+              owed.centreAddress());
+      case UPDATE -> {
+        int row = state.subscribers.find(owed.imsi());
+        Subscription now = subscription(row);
+        // TS 29.272 7.3.10: an MME without that feature keeps the number until its next ULA.
+        boolean keepsMsisdn =
+            now.msisdn() != Digits.NONE || now.misses(MissingFeatures.REMOVAL_OF_MSISDN);
+        Withdrawn gone =
+            owed.withdrawn().absentFrom(state.profileOf(row), now.registeredForSms(), keepsMsisdn);
+        yield new Notice.Update(now, gone.flags(), gone.contexts());
+      }
+    };
+  }
+
+  public Answer get(Provision.Get get, IntToLongFunction nextSeq) {
+    int row = state.subscribers.find(get.imsi());
+    return row == SubscriberTable.NO_ROW
+        ? new Answer.Missing(version(get.imsi()))
+        : new Answer.Found(describe(row, true, get.withNotices(), nextSeq));
+  }
+
+  public Answer.Page scan(Provision.Scan scan, IntToLongFunction nextSeq) {
+    SubscriberTable table = state.subscribers;
+    int from = Math.clamp(scan.fromRow(), 0, table.size());
+    int end = Math.min(table.size(), from + Math.clamp(scan.rows(), 1, Provision.Scan.MAX_ROWS));
+    List<SubscriberState> found = new ArrayList<>();
+    List<Subscriber> deleted = new ArrayList<>();
+    Map<Host, List<Long>> uncancelled = new LinkedHashMap<>();
+    var measured = new Encoder();
+    int row = from;
+    for (int bytes = 0; row < end && bytes < Provision.Scan.FULL_BYTES; row++) {
+      measured.clear();
+      for (Host mme : mmesThatServeWrongly(row)) {
+        uncancelled.computeIfAbsent(mme, _ -> new ArrayList<>()).add(table.imsi(row));
+        bytes += DEBT_BYTES;
+      }
+      if (table.has(row, Flag.PROVISIONED)) {
+        found.add(describe(row, scan.withKeys(), !scan.withKeys(), nextSeq));
+        measured.putSized(found.getLast());
+      } else if (table.hasOffset(row)) {
+        deleted.add(subscriber(row, false));
+        measured.put(deleted.getLast());
+      }
+      bytes += measured.size();
+    }
+    return new Answer.Page(
+        found,
+        deleted,
+        uncancelled.entrySet().stream()
+            .map(at -> new Uncancelled(at.getKey(), at.getValue()))
+            .toList(),
+        row == table.size() ? -1 : row);
+  }
+
+  public List<Profile> profiles() {
+    return state.profiles.all();
+  }
+
+  public Answer.Profiles profileCopies() {
+    return new Answer.Profiles(profiles(), state.profiles.inUse(), state.profiles.closed());
+  }
+
+  public Answer.Mmes mmes() {
+    Stream<Host> serving = namedMmes().filter(mme -> !state.retiredMmes.has(mme));
+    return new Answer.Mmes(
+        Stream.concat(serving, state.unlocated.mmes().stream()).distinct().toList());
+  }
+
+  Stream<Host> namedMmes() {
+    return state.mmes.held().map(ServingNode::host);
+  }
+
+  int version(long imsi) {
+    int row = state.subscribers.index.find(imsi);
+    return row == SubscriberTable.NO_ROW ? 0 : state.subscribers.version(row);
+  }
+
+  Subscriber subscriber(int row, boolean withKeys) {
+    SubscriberTable table = state.subscribers;
+    byte[] keys = withKeys ? new byte[Subscriber.KEYS_BYTES] : NO_KEYS;
+    if (withKeys) {
+      table.readKeys(row, keys);
+    }
+    return new Subscriber(
+        table.imsi(row),
+        table.msisdn(row),
+        keys,
+        table.amf(row),
+        state.epochs.boundFor(table.offset(row)),
+        state.profileOf(row).name(),
+        table.has(row, Flag.BARRED),
+        staticAddresses(row));
+  }
+
+  /** An MME that was merely replaced no longer has the phone, so it is not among them. */
+  private List<Host> mmesThatServeWrongly(int row) {
+    List<Owed> owed = state.notices.of(state.subscribers.imsi(row));
+    if (owed.isEmpty()) {
+      return List.of();
+    }
+    boolean barred = state.subscribers.has(row, Flag.BARRED);
+    return owed.stream()
+        .filter(
+            one -> one.kind() == Owed.Kind.WITHDRAWAL || (barred && one.kind() == Owed.Kind.UPDATE))
+        .map(Owed::target)
+        .toList();
+  }
+
+  /** Without a call to attach again, a withdrawn phone may stay off until it is restarted. */
+  private boolean mayAttach(long imsi) {
+    int row = state.subscribers.find(imsi);
+    return row != SubscriberTable.NO_ROW
+        && !state.subscribers.has(row, Flag.BARRED)
+        && !state.profileOf(row).apns().isEmpty();
+  }
+
+  private SubscriberState describe(
+      int row, boolean withKeys, boolean withNotices, IntToLongFunction nextSeq) {
+    SubscriberTable table = state.subscribers;
+    ServingNode mme = state.registrations.mme(row);
+    List<Host> owed =
+        withNotices
+            ? state.notices.of(table.imsi(row)).stream().map(Owed::target).toList()
+            : List.of();
+    return new SubscriberState(
+        subscriber(row, withKeys),
+        table.version(row),
+        mme == null ? List.of() : List.of(shown(row, mme)),
+        table.registeredIndex(row),
+        table.has(row, Flag.PURGED),
+        nextSeq.applyAsLong(row),
+        owed,
+        state.messageWaiting.waiting(row));
+  }
+
+  private ServingNode shown(int row, ServingNode mme) {
+    return state.smsRegistrations.isConfirmed(row, mme)
+        ? mme
+        : new ServingNode(mme.host(), Digits.NONE);
+  }
+
+  private List<StaticAddress> staticAddresses(int row) {
+    return state.subscribers.has(row, Flag.STATIC_ADDRESSES)
+        ? state.subscribers.staticAddresses.getOrDefault(state.subscribers.imsi(row), List.of())
+        : List.of();
+  }
+}

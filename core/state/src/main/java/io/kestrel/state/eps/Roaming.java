@@ -1,0 +1,44 @@
+package io.kestrel.state.eps;
+
+import static io.kestrel.codec.Level.V6;
+
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.state.entry.Applying;
+import io.kestrel.state.notice.Withdrawn;
+import io.kestrel.state.table.SubscriberTable;
+import io.kestrel.state.table.SubscriberTable.Flag;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Whether a registered phone is in another network. */
+final class Roaming {
+  /** TS 23.003 19.2. */
+  private static final Pattern REALM =
+      Pattern.compile(
+          "(?:.*\\.)?mnc(\\d{3})\\.mcc(\\d{3})\\.3gppnetwork\\.org", Pattern.CASE_INSENSITIVE);
+
+  private Roaming() {}
+
+  /**
+   * Releases up to 0.6.0 did not store it, so for an earlier ULR the MME's realm counts too. If
+   * that names no network, a new ban has the phone attach again, and its ULR tells.
+   */
+  static boolean isAbroad(EpsPart state, int row, Host mme, Withdrawn change, Applying entry) {
+    SubscriberTable table = state.subscribers;
+    if (table.has(row, Flag.ROAMING) || !entry.since(V6) || table.hasTraits(row)) {
+      return table.has(row, Flag.ROAMING);
+    }
+    Matcher realm = REALM.matcher(mme.realm());
+    return realm.matches() ? isForeign(realm, table.imsi(row)) : change.hasRoaming();
+  }
+
+  private static boolean isForeign(Matcher realm, long imsi) {
+    String digits = Digits.unpack(imsi);
+    String mnc = realm.group(1);
+    String mcc = realm.group(2);
+    // A realm pads an MNC of two digits with a 0.
+    return !digits.startsWith(mcc + mnc)
+        && !(mnc.startsWith("0") && digits.startsWith(mcc + mnc.substring(1)));
+  }
+}

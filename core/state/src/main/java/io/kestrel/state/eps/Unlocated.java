@@ -1,0 +1,307 @@
+package io.kestrel.state.eps;
+
+import static io.kestrel.codec.Level.V6;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsiRange;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.state.entry.Applying;
+import io.kestrel.state.notice.Carrier;
+import io.kestrel.state.notice.Owed;
+import io.kestrel.state.notice.Withdrawn;
+import io.kestrel.state.table.ShardTables;
+import io.kestrel.state.table.SubscriberTable.Flag;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The subscribers whose registration was lost, as in a restore, and the MMEs that may still serve
+ * them. A Reset does not mend that: an MME may refuse it, and otherwise waits for the phone's next
+ * radio contact (TS 29.272 5.2.4.1.2). So such a subscriber is cancelled at all these MMEs, which
+ * answer with success if they do not know it (5.2.1.2.2).
+ */
+final class Unlocated {
+  /** One change can owe a notice to every MME. Beyond this many, it waits for their answers. */
+  static final int MAX_NOTICES = 100_000;
+
+  private static final int MAX_RANGES = 1024;
+
+  private final EpsPart state;
+  private final Map<Long, Host> mmes = new TreeMap<>();
+
+  /** Whose registrations may be lost: everyone's, or those of these ranges. */
+  private boolean everyone;
+
+  private final Set<ImsiRange> ranges = new LinkedHashSet<>();
+
+  /** The rows that were cut off meanwhile, of which an MME that is named later must hear too. */
+  private BitSet cutOff = new BitSet();
+
+  /**
+   * The rows that were cut off with no registration and no suspicion, as before a range's Reset.
+   */
+  private BitSet unheard = new BitSet();
+
+  /**
+   * Of both, those whose SIM is to lose its service whatever the record says now. A ULR does not
+   * say which SIM it is for, so it excuses no MME from hearing of these.
+   */
+  private BitSet revoked = new BitSet();
+
+  /** The rows that another HSS has had, until the Reset of their range. */
+  private BitSet routed = new BitSet();
+
+  /** Before format 6, later rows counted as added after the loss. */
+  private int rows;
+
+  Unlocated(EpsPart state) {
+    this.state = state;
+  }
+
+  /** From now on, these MMEs may serve any subscriber of the ranges that has not registered. */
+  Answer suspect(Applying entry, Maintenance.Suspect suspect) {
+    List<Host> more = suspect.mmes();
+    if (mmes.size() + more.stream().filter(mme -> !mmes.containsKey(mme.key())).count()
+        > ShardTables.MAX_MMES) {
+      return Refusal.CONFLICT.answer();
+    }
+    ranges.addAll(suspect.ranges());
+    rows = state.subscribers.size();
+    // An earlier entry must leave what a snapshot of its release is read as.
+    everyone |=
+        entry.since(V6) ? suspect.ranges().isEmpty() || ranges.size() > MAX_RANGES : rows > 0;
+    if (everyone) {
+      ranges.clear();
+    }
+    for (Host mme : more) {
+      if (!list(mme, entry)) {
+        return Refusal.BUSY.answer();
+      }
+    }
+    return cancelUnheard(entry, suspect);
+  }
+
+  /**
+   * The first ULR for a revoked row lists its MME, whose withdrawal then holds it back. Returns
+   * false if there is no room for that.
+   */
+  boolean tellBeforeUlr(int row, Applying entry, Host mme) {
+    // A SIM that no other HSS has had is attached nowhere, unless we have lost track of it.
+    if (!revoked.get(row)
+        || state.registrations.hasRegistered(row)
+        || !(cutOff.get(row) || routed.get(row))) {
+      return true;
+    }
+    return (cutOff.get(row) || cancelEverywhere(row, entry))
+        && (mmes.containsKey(mme.key())
+            || (mmes.size() < ShardTables.MAX_MMES && list(mme, entry)));
+  }
+
+  /** Returns false if too many notices are owed to tell the MME what it has missed. */
+  private boolean list(Host mme, Applying entry) {
+    if (!mmes.containsKey(mme.key())) {
+      int[] untold =
+          cutOff.stream()
+              .filter(row -> revoked.get(row) || !state.registrations.hasRegistered(row))
+              .toArray();
+      if (untold.length > 0 && state.notices.size() >= MAX_NOTICES) {
+        return false;
+      }
+      for (int row : untold) {
+        tell(mme, row, entry);
+      }
+    }
+    mmes.put(mme.key(), mme);
+    return true;
+  }
+
+  /** A range is ours before its Reset, while its phones are still attached by the old HSS. */
+  private Answer cancelUnheard(Applying entry, Maintenance.Suspect reset) {
+    for (int row = unheard.nextSetBit(0); row >= 0; row = unheard.nextSetBit(row + 1)) {
+      if (takesOver(reset, row)) {
+        if (state.registrations.hasRegistered(row) || !(revoked.get(row) || isOutOfService(row))) {
+          revoked.clear(row);
+          unheard.clear(row);
+        } else if (!cancelEverywhere(row, entry)) {
+          return Refusal.BUSY.answer();
+        }
+      }
+    }
+    for (int row = routed.nextSetBit(0); row >= 0; row = routed.nextSetBit(row + 1)) {
+      routed.set(row, !takesOver(reset, row));
+    }
+    return Answer.DONE;
+  }
+
+  private boolean takesOver(Maintenance.Suspect reset, int row) {
+    long imsi = state.subscribers.imsi(row);
+    return ImsiRange.anyHas(reset.ranges(), imsi) && !ImsiRange.anyHas(reset.routed(), imsi);
+  }
+
+  private boolean cancelEverywhere(int row, Applying entry) {
+    if (!mmes.isEmpty() && state.notices.size() >= MAX_NOTICES) {
+      return false;
+    }
+    unheard.clear(row);
+    cutOff.set(row);
+    mmes().forEach(mme -> tell(mme, row, entry));
+    return true;
+  }
+
+  private boolean isOutOfService(int row) {
+    return state.subscribers.has(row, Flag.BARRED) || !state.subscribers.has(row, Flag.PROVISIONED);
+  }
+
+  /** A registration that was acknowledged stays, so its own MME is not told. */
+  private void tell(Host mme, int row, Applying entry) {
+    ServingNode serving = state.registrations.mme(row);
+    long imsi = state.subscribers.imsi(row);
+    if (!state.registrations.hasRegistered(row)) {
+      state.registrations.withdrawAt(row, entry, mme);
+    } else if ((serving != null && serving.host().key() == mme.key())
+        || state.notices.of(imsi).stream().anyMatch(owed -> isCancelAt(mme, owed))) {
+      return;
+    } else {
+      // The row's own carrier leads to another MME.
+      long carrier = Carrier.of(Carrier.ANY_ROUTE, Carrier.site(state.subscribers.carrier(row)));
+      state.notices.owe(imsi, Owed.Kind.WITHDRAWAL, mme, carrier, 0, Withdrawn.NOTHING);
+    }
+    if (revoked.get(row)) {
+      state.notices.insist(imsi, mme.key());
+    }
+  }
+
+  private static boolean isCancelAt(Host mme, Owed owed) {
+    return owed.kind() != Owed.Kind.ALERT && owed.target().key() == mme.key();
+  }
+
+  /** Call it once the row is cut off. */
+  void revoke(int row, Applying entry) {
+    if (entry.since(V6) && !state.registrations.hasRegistered(row)) {
+      revoked.set(row);
+      state.notices.insist(state.subscribers.imsi(row));
+    }
+  }
+
+  /**
+   * While another HSS has the row, a write only copies what that HSS has enforced itself.
+   *
+   * @param afresh whether the copy replaces all that we knew, our own revocation included
+   */
+  void onCopied(int row, boolean afresh) {
+    routed.set(row);
+    if (afresh && !cutOff.get(row)) {
+      revoked.clear(row);
+    }
+  }
+
+  Answer end() {
+    mmes.clear();
+    endScope();
+    return Answer.DONE;
+  }
+
+  private void endScope() {
+    everyone = false;
+    ranges.clear();
+    revoked.andNot(cutOff);
+    cutOff.clear();
+    rows = 0;
+  }
+
+  /** Another HSS has this range. The MMEs stay, since its Reset may have to be repeated. */
+  void endWithin(ImsiRange range) {
+    if (ranges.removeIf(range::covers) && ranges.isEmpty()) {
+      endScope();
+    }
+  }
+
+  /** Another HSS has this row, so its phone may be served rightly until its range returns. */
+  void acquit(int row) {
+    cutOff.clear(row);
+    if (isOutOfService(row)) {
+      unheard.set(row);
+    }
+    onCopied(row, true);
+  }
+
+  void forget(long hostKey) {
+    mmes.remove(hostKey);
+  }
+
+  Collection<Host> mmes() {
+    return mmes.values();
+  }
+
+  /** Notes that a subscriber with no known MME is cut off, and returns the MMEs to tell. */
+  Collection<Host> cutOff(int row, Applying entry) {
+    if (!isUnlocated(row, entry)) {
+      defer(row, entry);
+      return List.of();
+    }
+    unheard.clear(row);
+    cutOff.set(row, entry.since(V6));
+    return mmes();
+  }
+
+  /** Leaves a cut-off to the Reset of the row's range. */
+  void defer(int row, Applying entry) {
+    if (entry.since(V6) && !state.registrations.hasRegistered(row)) {
+      unheard.set(row);
+    }
+  }
+
+  boolean hasRoomToCancel(int row, Applying entry) {
+    return mmes.isEmpty() || !isUnlocated(row, entry) || state.notices.size() < MAX_NOTICES;
+  }
+
+  void save(Encoder out) {
+    out.putInt(rows).putAll(mmes(), out::put);
+  }
+
+  void load(Decoder in) {
+    rows = in.getInt();
+    in.getAll(Host::decode).forEach(mme -> mmes.put(mme.key(), mme));
+    everyone = rows > 0;
+  }
+
+  /** What format 6 added. */
+  void saveScope(Encoder out) {
+    out.putBoolean(everyone).putAll(ranges, out::put);
+    for (BitSet set : List.of(cutOff, unheard, revoked, routed)) {
+      out.putAll(Arrays.stream(set.toLongArray()).boxed().toList(), out::putLong);
+    }
+  }
+
+  void loadScope(Decoder in) {
+    everyone = in.getBoolean();
+    ranges.addAll(in.getAll(ImsiRange::decode));
+    cutOff = rowsIn(in);
+    unheard = rowsIn(in);
+    revoked = rowsIn(in);
+    routed = rowsIn(in);
+  }
+
+  private static BitSet rowsIn(Decoder in) {
+    return BitSet.valueOf(in.getAll(Decoder::getLong).stream().mapToLong(bits -> bits).toArray());
+  }
+
+  boolean isUnlocated(int row, Applying entry) {
+    if (!entry.since(V6)) {
+      return row < rows && state.subscribers.registeredIndex(row) == 0;
+    }
+    return (everyone || ImsiRange.anyHas(ranges, state.subscribers.imsi(row)))
+        && !state.registrations.hasRegistered(row);
+  }
+}

@@ -1,0 +1,112 @@
+package io.kestrel.state.notice;
+
+/**
+ * The copies of notices that may still reach their peers, in a ring by id. Ids rise with the log,
+ * so the first copy is also the first to expire.
+ */
+final class LiveCopies {
+  /** It is behind every ULA to its peer, and says all that is owed. */
+  static final int FINAL = 1;
+
+  /** More has become owed since it was authorised. */
+  static final int OUTDATED = 1 << 1;
+
+  /** A ULR has had to wait for it. */
+  static final int AWAITED = 1 << 2;
+
+  /** A replica claimed it, so it is a repeat or has waited. */
+  static final int CLAIMED = 1 << 3;
+
+  /** A relay had no way to its peer, whose silence thus shows nothing. */
+  static final int UNDELIVERED = 1 << 4;
+
+  /** Its MME has registered the subscriber anew since, so its end says nothing against that. */
+  static final int FOLLOWED = 1 << 5;
+
+  private static final int CARRIER = 0;
+  private static final int INDEX = 1;
+  private static final int ROW_AND_FLAGS = 2;
+  private static final int WORDS = 3;
+  private static final int FLAG_BITS = 8;
+  private static final int LEAST_SLOTS = 16;
+  private static final int USUAL_SLOTS = 1024;
+
+  private long[] words = new long[LEAST_SLOTS * WORDS];
+  private int slots = LEAST_SLOTS;
+  private long firstId;
+  private long endId;
+
+  boolean isEmpty() {
+    return firstId == endId;
+  }
+
+  long firstId() {
+    return firstId;
+  }
+
+  long endId() {
+    return endId;
+  }
+
+  /** The row of a copy's notice, or {@link NoticeTable#NONE} if that copy is not live. */
+  int row(long id) {
+    return id < firstId || id >= endId
+        ? NoticeTable.NONE
+        : (int) (words[at(id) + ROW_AND_FLAGS] >>> FLAG_BITS);
+  }
+
+  long carrier(long id) {
+    return words[at(id) + CARRIER];
+  }
+
+  /** The entry that authorised it. */
+  long index(long id) {
+    return words[at(id) + INDEX];
+  }
+
+  int flags(long id) {
+    return (int) words[at(id) + ROW_AND_FLAGS] & (1 << FLAG_BITS) - 1;
+  }
+
+  void setFlags(long id, int flags) {
+    words[at(id) + ROW_AND_FLAGS] = (long) row(id) << FLAG_BITS | flags;
+  }
+
+  /** The id must be above all earlier ones. */
+  void add(long id, int row, long carrier, long index, int flags) {
+    if (isEmpty()) {
+      firstId = id;
+      endId = id;
+    }
+    while (id - firstId >= slots) {
+      resize(2 * slots);
+    }
+    endId = id + 1;
+    words[at(id) + CARRIER] = carrier;
+    words[at(id) + INDEX] = index;
+    words[at(id) + ROW_AND_FLAGS] = (long) row << FLAG_BITS | flags;
+  }
+
+  void remove(long id) {
+    words[at(id) + ROW_AND_FLAGS] = 0;
+    while (!isEmpty() && row(firstId) == NoticeTable.NONE) {
+      firstId++;
+    }
+    if (slots > USUAL_SLOTS && endId - firstId < slots / 8) {
+      resize(slots / 2);
+    }
+  }
+
+  private void resize(int newSlots) {
+    long[] moved = new long[newSlots * WORDS];
+    for (long id = firstId; id < endId; id++) {
+      System.arraycopy(words, at(id), moved, ((int) id & newSlots - 1) * WORDS, WORDS);
+    }
+    words = moved;
+    slots = newSlots;
+  }
+
+  private int at(long id) {
+    return ((int) id & slots - 1) * WORDS;
+  }
+}

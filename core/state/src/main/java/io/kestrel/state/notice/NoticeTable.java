@@ -1,0 +1,298 @@
+package io.kestrel.state.notice;
+
+import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.store.Memory;
+import io.kestrel.store.Rows;
+import java.util.Arrays;
+import java.util.Objects;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The notices of a partition, chained by IMSI. MMEs that die with their site are owed millions, so
+ * they are rows off the heap. Rows count from 1, and each replica numbers them for itself.
+ *
+ * <pre>
+ *  0 IMSI   8 id   16 carrier   24 answer index   32 SMS centre   40 next row   44 kind, debt
+ * 46 failures, wear
+ * </pre>
+ */
+public final class NoticeTable {
+  public static final int NONE = 0;
+
+  private static final int ID = 8;
+  private static final int CARRIER = 16;
+  private static final int ANSWER_INDEX = 24;
+  private static final int CENTRE = 32;
+  private static final int NEXT = 40;
+  private static final int KIND = 44;
+  private static final int FAILURES = 46;
+  private static final int ROW_BYTES = 48;
+  private static final int OWED = 1 << 8;
+  private static final int INSISTENT = 1 << 9;
+  private static final int HELD = 1 << 10;
+  private static final int LEAST_BUCKETS = 64;
+
+  /** A table that has grown past this gives its memory back when it is empty. */
+  private static final int USUAL_BUCKETS = 4096;
+
+  private static final Owed.Kind[] KINDS = Owed.Kind.values();
+
+  private final Int2ObjectHashMap<Withdrawn> withdrawn = new Int2ObjectHashMap<>();
+  private final Rows rows;
+  private int[] buckets = new int[LEAST_BUCKETS];
+
+  /** Null in a free row. */
+  private @Nullable Host[] targets = new Host[LEAST_BUCKETS + 1];
+
+  private int firstFree = NONE;
+  private int size;
+
+  NoticeTable(Memory memory) {
+    rows = new Rows(ROW_BYTES, memory);
+  }
+
+  /** No row has this number, or a higher one. */
+  public int end() {
+    return rows.size();
+  }
+
+  /** False for a free row, and for one that is kept only for its live copy. */
+  public boolean isOwed(int row) {
+    return row < rows.size() && (rows.getShort(row, KIND) & OWED) != 0;
+  }
+
+  public long imsi(int row) {
+    return rows.getLong(row, 0);
+  }
+
+  /** New with each copy and each debt, and the same at every replica. */
+  public long id(int row) {
+    return rows.getLong(row, ID);
+  }
+
+  public Owed.Kind kind(int row) {
+    return KINDS[rows.getShort(row, KIND) & OWED - 1];
+  }
+
+  public Host target(int row) {
+    return Objects.requireNonNull(targets[row]);
+  }
+
+  public long carrier(int row) {
+    return rows.getLong(row, CARRIER);
+  }
+
+  /** This replica's own count, for its back-off. */
+  public int failures(int row) {
+    return rows.getShort(row, FAILURES) & 0xff;
+  }
+
+  /** The same, weighted, for its choice of a route. It wraps. */
+  public int wear(int row) {
+    return rows.getShort(row, FAILURES) >> Byte.SIZE & 0xff;
+  }
+
+  /** Counts one, and sets the wear. */
+  public void addFailure(int row, int wear) {
+    rows.putShort(row, FAILURES, Math.min(failures(row) + 1, 0xff) | (wear & 0xff) << Byte.SIZE);
+  }
+
+  /** This replica's own note that the last copy was held back by a route. A new debt clears it. */
+  public boolean isHeld(int row) {
+    return (rows.getShort(row, KIND) & HELD) != 0;
+  }
+
+  public void setHeld(int row, boolean held) {
+    rows.putShort(row, KIND, rows.getShort(row, KIND) & ~HELD | (held ? HELD : 0));
+  }
+
+  public Owed read(int row) {
+    return new Owed(
+        id(row),
+        imsi(row),
+        kind(row),
+        target(row),
+        carrier(row),
+        answerIndex(row),
+        isInsistent(row),
+        withdrawn.getOrDefault(row, Withdrawn.NOTHING),
+        centreAddress(row));
+  }
+
+  int size() {
+    return size;
+  }
+
+  boolean isUsed(int row) {
+    return targets[row] != null;
+  }
+
+  public long answerIndex(int row) {
+    return rows.getLong(row, ANSWER_INDEX);
+  }
+
+  long centreAddress(int row) {
+    return rows.getLong(row, CENTRE);
+  }
+
+  /** A subscriber's first row, or {@link #NONE}. */
+  int first(long imsi) {
+    return seek(buckets[bucketOf(imsi)], imsi);
+  }
+
+  /** The same subscriber's next row, or {@link #NONE}. */
+  int after(int row) {
+    return seek(next(row), imsi(row));
+  }
+
+  int findAlert(long imsi, ServiceCentre centre, boolean byHost) {
+    int row = first(imsi);
+    while (row != NONE
+        && (kind(row) != Owed.Kind.ALERT
+            || centreAddress(row) != centre.address()
+            || (byHost && target(row).key() != centre.host().key()))) {
+      row = after(row);
+    }
+    return row;
+  }
+
+  int findForMme(long imsi, long hostKey) {
+    int row = first(imsi);
+    while (row != NONE && (kind(row) == Owed.Kind.ALERT || target(row).key() != hostKey)) {
+      row = after(row);
+    }
+    return row;
+  }
+
+  /** A row with no debt and no id. */
+  int add(long imsi, Host target, long centreAddress) {
+    if (++size > buckets.length) {
+      grow();
+    }
+    int row = firstFree;
+    if (row == NONE) {
+      rows.growTo(1);
+      row = rows.append();
+    } else {
+      firstFree = next(row);
+    }
+    targets[row] = target;
+    rows.putLong(row, 0, imsi);
+    rows.putLong(row, CENTRE, centreAddress);
+    setId(row, 0);
+    link(row);
+    return row;
+  }
+
+  void setId(int row, long id) {
+    rows.putLong(row, ID, id);
+  }
+
+  void setCarrier(int row, long carrier) {
+    rows.putLong(row, CARRIER, carrier);
+  }
+
+  public boolean isInsistent(int row) {
+    return (rows.getShort(row, KIND) & INSISTENT) != 0;
+  }
+
+  /** Of a notice that is owed. It lasts when another debt takes this one's place. */
+  void setInsistent(int row, boolean insistent) {
+    rows.putShort(row, KIND, kind(row).ordinal() | OWED | (insistent ? INSISTENT : 0));
+  }
+
+  void setDebt(
+      int row, Owed.Kind kind, Host target, long carrier, long answerIndex, Withdrawn gone) {
+    boolean insistent = isInsistent(row);
+    clearDebt(row);
+    targets[row] = target;
+    setCarrier(row, carrier);
+    rows.putLong(row, ANSWER_INDEX, answerIndex);
+    rows.putShort(row, KIND, kind.ordinal() | OWED | (insistent ? INSISTENT : 0));
+    rows.putShort(row, FAILURES, 0);
+    if (kind == Owed.Kind.UPDATE) {
+      withdrawn.put(row, gone);
+    }
+  }
+
+  /** Of an update that is owed. */
+  int silences(int row) {
+    return withdrawn.get(row).silences();
+  }
+
+  void setSilences(int row, int count) {
+    withdrawn.put(row, withdrawn.get(row).withSilences(count));
+  }
+
+  void clearDebt(int row) {
+    if (kind(row) == Owed.Kind.UPDATE) {
+      withdrawn.remove(row);
+    }
+    rows.putShort(row, KIND, kind(row).ordinal());
+  }
+
+  void remove(int row) {
+    clearDebt(row);
+    int bucket = bucketOf(imsi(row));
+    if (buckets[bucket] == row) {
+      buckets[bucket] = next(row);
+    } else {
+      int before = buckets[bucket];
+      while (next(before) != row) {
+        before = next(before);
+      }
+      rows.putInt(before, NEXT, next(row));
+    }
+    targets[row] = null;
+    rows.putInt(row, NEXT, firstFree);
+    firstFree = row;
+    if (--size == 0 && buckets.length > USUAL_BUCKETS) {
+      close();
+    }
+  }
+
+  long bytes() {
+    return rows.bytes();
+  }
+
+  void close() {
+    rows.close();
+    buckets = new int[LEAST_BUCKETS];
+    targets = new Host[LEAST_BUCKETS + 1];
+    firstFree = NONE;
+  }
+
+  private int seek(int from, long imsi) {
+    int row = from;
+    while (row != NONE && imsi(row) != imsi) {
+      row = next(row);
+    }
+    return row;
+  }
+
+  /** The table grows only when no row is free. */
+  private void grow() {
+    buckets = new int[2 * buckets.length];
+    targets = Arrays.copyOf(targets, buckets.length + 1);
+    for (int row = 1; row < rows.size(); row++) {
+      link(row);
+    }
+  }
+
+  private void link(int row) {
+    int bucket = bucketOf(imsi(row));
+    rows.putInt(row, NEXT, buckets[bucket]);
+    buckets[bucket] = row;
+  }
+
+  private int next(int row) {
+    return rows.getInt(row, NEXT);
+  }
+
+  private int bucketOf(long imsi) {
+    return (int) Hashes.mix(imsi) & buckets.length - 1;
+  }
+}

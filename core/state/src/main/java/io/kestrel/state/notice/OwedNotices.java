@@ -1,0 +1,522 @@
+package io.kestrel.state.notice;
+
+import static io.kestrel.codec.Endpoint.SITES;
+import static io.kestrel.codec.Level.V5;
+import static io.kestrel.codec.Level.V6;
+import static io.kestrel.state.notice.NoticeTable.NONE;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.state.entry.Applying;
+import io.kestrel.state.entry.Settlement;
+import io.kestrel.state.table.ShardTables;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayQueue;
+
+/**
+ * What is owed to peers, and the order in which they may hear it. An MME believes the last thing
+ * that it heard, so:
+ *
+ * <ol>
+ *   <li>A subscriber has one notice for each peer, with at most one live copy. An entry authorises
+ *       the copy, and it is sent as that entry is applied, or never.
+ *   <li>A copy ends by evidence, which is its peer's answer or that it was never written. Without
+ *       any, it ends when its entry is quiet.
+ *   <li>A ULR takes no effect while its MME has a live copy that its ULA could overtake.
+ *   <li>An answer ends the debt only if its copy was final.
+ *   <li>An update that its MME will not take gives way to a cancel, of the registration that the
+ *       copy was sent to.
+ * </ol>
+ */
+public final class OwedNotices {
+  /** Hears of each change as it is applied. */
+  public interface Listener {
+    /**
+     * A copy is authorised, and its entry is wholly applied.
+     *
+     * @param anyRoute whether another route of the carrier's site will do, if that one has gone
+     */
+    void onCopy(int row, long carrier, boolean anyRoute);
+
+    /**
+     * The notice has no live copy, and waits for a claim.
+     *
+     * @param awaited whether a ULR has waited for the last copy, and should come before the next
+     */
+    void onWaiting(int row, CopyOutcome last, boolean awaited);
+
+    /** A peer has accepted a copy that was claimed, or has rejected any copy. */
+    void onAnswered(int row, long carrier, CopyOutcome outcome);
+
+    /** A ULR must wait for the end of a copy. */
+    void onAwaited(long carrier);
+
+    /** Any notice may have come or gone. */
+    void onReplaced();
+  }
+
+  /** A live copy in a snapshot. Its notice has the same id. */
+  public record SavedCopy(long imsi, long id, long carrier, long index, int flags, boolean owed)
+      implements Encodable {
+    public static SavedCopy decode(Decoder in) {
+      return new SavedCopy(
+          in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getByte(), in.getBoolean());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putLong(imsi).putLong(id).putLong(carrier).putLong(index).putByte(flags).putBoolean(owed);
+    }
+  }
+
+  /** The table's own order differs at a replica that has loaded a snapshot. */
+  private static final Comparator<Owed> ORDER =
+      Comparator.comparingLong((Owed owed) -> owed.target().key())
+          .thenComparing(Owed::kind)
+          .thenComparingLong(Owed::centreAddress);
+
+  /** A fault can cost a copy or two. An MME that leaves this many unanswered takes no updates. */
+  private static final int MAX_SILENCES = 3;
+
+  public final NoticeTable table;
+
+  /** The IMSIs whose updates are to give way in this entry. */
+  public final LongArrayQueue unheeded = new LongArrayQueue();
+
+  private final LiveCopies copies = new LiveCopies();
+
+  /** The rows that get a copy at the end of this entry. */
+  private final IntArrayList due = new IntArrayList();
+
+  private final ShardTables tables;
+  private final Listener listener;
+  public long lastId;
+
+  /** The last ULA of any notice that was forgotten. Its MME may be alive after all. */
+  public long forgottenIndex;
+
+  public OwedNotices(ShardTables tables, Listener listener) {
+    this.tables = tables;
+    this.listener = listener;
+    table = new NoticeTable(tables.memory);
+  }
+
+  /** The notices that are owed, or of which a copy may still arrive. */
+  public int size() {
+    return table.size();
+  }
+
+  /** A subscriber's debts. It is a copy, so a caller may walk it while it adds and removes. */
+  public List<Owed> of(long imsi) {
+    int first = table.first(imsi);
+    if (first == NONE) {
+      return List.of();
+    }
+    List<Owed> found = new ArrayList<>();
+    for (int row = first; row != NONE; row = table.after(row)) {
+      if (table.isOwed(row)) {
+        found.add(table.read(row));
+      }
+    }
+    found.sort(ORDER);
+    return found;
+  }
+
+  /** Whether the row is owed, and has no live copy. */
+  public boolean isWaiting(int row) {
+    return table.isOwed(row) && !isLive(row);
+  }
+
+  /** The row of the notice that has this id, or {@link NoticeTable#NONE}. */
+  public int find(long imsi, long id) {
+    int row = table.first(imsi);
+    while (row != NONE && table.id(row) != id) {
+      row = table.after(row);
+    }
+    return row;
+  }
+
+  /** Whether a ULA by this site and route could overtake a live copy, or an insistent debt. */
+  public boolean blocks(long imsi, long hostKey, long route, int site) {
+    int row = table.findForMme(imsi, hostKey);
+    return row != NONE
+        && (table.isInsistent(row)
+            || (isLive(row)
+                && !Carrier.keepOrder(copies.carrier(table.id(row)), Carrier.of(route, site))));
+  }
+
+  /** Whether the next entry with this horizon would end a copy. */
+  public boolean hasCopyUpTo(long quietIndex) {
+    return !copies.isEmpty() && copies.index(copies.firstId()) <= quietIndex;
+  }
+
+  /** Whether a site carries any live copy. It looks at them all. */
+  public boolean hasCopyAt(int site) {
+    for (long id = copies.firstId(); id < copies.endId(); id++) {
+      if (copies.row(id) != NONE && Carrier.site(copies.carrier(id)) == site) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Has each cancel that is owed for this subscriber hold back the ULRs of its MME. */
+  public void insist(long imsi) {
+    for (Owed owed : of(imsi)) {
+      if (owed.kind() == Owed.Kind.CANCEL || owed.kind() == Owed.Kind.WITHDRAWAL) {
+        int row = table.findForMme(imsi, owed.target().key());
+        table.setInsistent(row, true);
+        if (!isLive(row)) {
+          onDebt(row); // It may rest for minutes, in which a new SIM would be refused there.
+        }
+      }
+    }
+  }
+
+  /** The same for one MME, which is owed a cancel. */
+  public void insist(long imsi, long hostKey) {
+    table.setInsistent(table.findForMme(imsi, hostKey), true);
+  }
+
+  /** Whether only a further copy can end the wait of the MME's ULRs, and none is under way. */
+  public boolean needsCopy(long imsi, long hostKey) {
+    return insists(imsi, hostKey) && !isLive(table.findForMme(imsi, hostKey));
+  }
+
+  /** Whether the MME may still serve a SIM that was revoked, whose ULR looks like a new SIM's. */
+  public boolean insists(long imsi, long hostKey) {
+    int row = table.findForMme(imsi, hostKey);
+    return row != NONE && table.isInsistent(row);
+  }
+
+  /** Whether another MME has yet to accept the withdrawal of a SIM that was revoked. */
+  public boolean insistsOnWithdrawalElsewhere(long imsi, long hostKey) {
+    for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
+      if (table.isInsistent(row)
+          && table.kind(row) == Owed.Kind.WITHDRAWAL
+          && table.target(row).key() != hostKey) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Notes that a ULR waits for the copy that {@link #blocks} it. The next copy takes that ULR's
+   * way, so that it does not block the phone's next attempt.
+   */
+  public void await(Request.UpdateLocation ulr, int site, Applying entry) {
+    int row = table.findForMme(ulr.imsi(), ulr.mme().host().key());
+    if (entry.since(V6) && table.carrier(row) != Carrier.of(ulr.connection(), site)) {
+      // The last ULA went another way, so this one must not count as keeping order with it.
+      table.setCarrier(row, Carrier.of(ulr.connection() | Carrier.RELAYED, site));
+    }
+    if (!isLive(row)) {
+      onDebt(row);
+      listener.onAwaited(table.carrier(row));
+      return;
+    }
+    long id = table.id(row);
+    copies.setFlags(id, copies.flags(id) | LiveCopies.AWAITED);
+    listener.onAwaited(copies.carrier(id));
+  }
+
+  /** Replaces what the MME was owed for this subscriber. */
+  public void owe(
+      long imsi, Owed.Kind kind, Host mme, long carrier, long answerIndex, Withdrawn gone) {
+    int row = table.findForMme(imsi, mme.key());
+    boolean isNew = row == NONE;
+    row = isNew ? table.add(imsi, mme, Digits.NONE) : row;
+    table.setDebt(row, kind, mme, carrier, answerIndex, gone);
+    if (isNew) {
+      due.addInt(row); // One entry can add very many.
+    } else {
+      onDebt(row);
+    }
+  }
+
+  /**
+   * An answer that tells the centre to wait may still be on its way, through any site. So no copy
+   * is final until this entry is quiet.
+   */
+  public void oweAlert(long imsi, ServiceCentre centre, int site, Applying entry) {
+    int row = table.findAlert(imsi, centre, entry.since(V6));
+    row = row == NONE ? table.add(imsi, centre.host(), centre.address()) : row;
+    long carrier = Carrier.of(Carrier.ANY_ROUTE, site);
+    long answerIndex = entry.since(V6) ? entry.index() : 0;
+    table.setDebt(row, Owed.Kind.ALERT, centre.host(), carrier, answerIndex, Withdrawn.NOTHING);
+    onDebt(row);
+  }
+
+  /** Whether the centre is owed an alert whose last copy has yet to be sent. */
+  public boolean willRepeatAlert(long imsi, ServiceCentre centre) {
+    int row = table.findAlert(imsi, centre, true);
+    return row != NONE
+        && table.isOwed(row)
+        && (!isLive(row) || (copies.flags(table.id(row)) & LiveCopies.FINAL) == 0);
+  }
+
+  /** Lets an alert that this entry has made owed rest first, as after a copy that had ended so. */
+  public void holdAlert(long imsi, ServiceCentre centre, CopyOutcome asAfter) {
+    int row = table.findAlert(imsi, centre, true);
+    if (due.removeInt(row)) {
+      leaveToClaim(row, asAfter);
+    }
+  }
+
+  /** Lets a cancel that this entry has made owed rest first, as it does when a ULR has waited. */
+  public void holdForUlr(long imsi, long hostKey) {
+    int row = table.findForMme(imsi, hostKey);
+    if (due.removeInt(row)) {
+      table.setId(row, ++lastId);
+      listener.onWaiting(row, CopyOutcome.UNWRITTEN, true);
+    }
+  }
+
+  /**
+   * The MME has registered the subscriber anew, so nothing is owed to it. Returns whether its
+   * earlier ULA may still be on its way by another carrier.
+   */
+  public boolean onReturn(long imsi, long hostKey, long carrier, long quietIndex) {
+    int row = table.findForMme(imsi, hostKey);
+    if (row == NONE || !table.isOwed(row)) {
+      return forgottenIndex > quietIndex;
+    }
+    boolean elsewhere = table.answerIndex(row) > quietIndex && table.carrier(row) != carrier;
+    clear(row);
+    return elsewhere;
+  }
+
+  /**
+   * The serving MME has registered the subscriber again. An update stays owed: a ULA can be lost.
+   */
+  public void onRenewed(long imsi, long hostKey) {
+    int row = table.findForMme(imsi, hostKey);
+    if (row != NONE && isLive(row)) {
+      copies.setFlags(table.id(row), copies.flags(table.id(row)) | LiveCopies.FOLLOWED);
+    }
+  }
+
+  /** Ends a debt. Its live copy stays. */
+  public void remove(long imsi, long id) {
+    int row = find(imsi, id);
+    if (row != NONE) {
+      clear(row);
+    }
+  }
+
+  /**
+   * Drops all that is owed to a peer that will never return, and says how many notices that was.
+   */
+  public int forget(long hostKey, Applying entry) {
+    int dropped = 0;
+    for (int row = 1; row < table.end(); row++) {
+      if (table.isOwed(row) && table.target(row).key() == hostKey) {
+        if (entry.since(V5)) {
+          forgottenIndex = Math.max(forgottenIndex, table.answerIndex(row));
+        }
+        clear(row);
+        dropped++;
+      }
+    }
+    listener.onReplaced();
+    return dropped;
+  }
+
+  public void settle(Applying entry, Settlement batch) {
+    for (int i = 0; i < batch.ends(); i++) {
+      end(batch.copyId(i, lastId), batch.outcome(i), entry);
+    }
+    for (Settlement.Claim claim : batch.claims) {
+      int row = find(claim.imsi(), claim.id());
+      if (row != NONE && isWaiting(row)) {
+        authorise(row, Carrier.of(claim.route(), entry.site()), entry, LiveCopies.CLAIMED);
+      }
+    }
+  }
+
+  /** Ends the copies whose time is up. */
+  public void beginEntry(Applying entry) {
+    while (hasCopyUpTo(entry.quietIndex())) {
+      end(copies.firstId(), CopyOutcome.UNANSWERED, entry);
+    }
+  }
+
+  /** Authorises a copy for each new debt. */
+  public void endEntry(Applying entry) {
+    for (int i = 0; i < due.size(); i++) {
+      int row = due.getInt(i);
+      // The ULA of this very entry has yet to leave. And an earlier format names no serving site.
+      if ((table.answerIndex(row) == entry.index() && table.kind(row) != Owed.Kind.ALERT)
+          || entry.servingSites() == 0) {
+        leaveToClaim(row, CopyOutcome.UNWRITTEN);
+      } else {
+        authorise(row, firstCarrier(row, entry), entry, 0);
+      }
+    }
+    due.clear();
+  }
+
+  public long bytes() {
+    return table.bytes();
+  }
+
+  public void close() {
+    table.close();
+  }
+
+  /** Every row, for a snapshot. */
+  public List<Owed> all() {
+    List<Owed> all = new ArrayList<>(table.size());
+    for (int row = 1; row < table.end(); row++) {
+      if (table.isUsed(row)) {
+        all.add(table.read(row));
+      }
+    }
+    return all;
+  }
+
+  public List<SavedCopy> savedCopies() {
+    List<SavedCopy> saved = new ArrayList<>();
+    for (long id = copies.firstId(); id < copies.endId(); id++) {
+      int row = copies.row(id);
+      if (row != NONE) {
+        saved.add(
+            new SavedCopy(
+                table.imsi(row),
+                id,
+                copies.carrier(id),
+                copies.index(id),
+                copies.flags(id),
+                table.isOwed(row)));
+      }
+    }
+    return saved;
+  }
+
+  public void load(Owed notice) {
+    Host target = tables.share(new ServingNode(notice.target(), Digits.NONE)).host();
+    int row = table.add(notice.imsi(), target, notice.centreAddress());
+    table.setId(row, notice.id());
+    table.setDebt(
+        row, notice.kind(), target, notice.carrier(), notice.answerIndex(), notice.withdrawn());
+    table.setInsistent(row, notice.insistent());
+  }
+
+  public void load(SavedCopy copy) {
+    int row = find(copy.imsi(), copy.id());
+    copies.add(copy.id(), row, copy.carrier(), copy.index(), copy.flags());
+    if (!copy.owed()) {
+      table.clearDebt(row);
+    }
+  }
+
+  private void leaveToClaim(int row, CopyOutcome asAfter) {
+    table.setId(row, ++lastId);
+    listener.onWaiting(row, asAfter, false);
+  }
+
+  private void onDebt(int row) {
+    if (isLive(row)) {
+      long id = table.id(row);
+      copies.setFlags(id, copies.flags(id) & ~LiveCopies.FINAL | LiveCopies.OUTDATED);
+    } else if (!due.containsInt(row)) {
+      due.addInt(row);
+    }
+  }
+
+  private void clear(int row) {
+    if (isLive(row)) {
+      table.clearDebt(row);
+    } else {
+      due.removeInt(row);
+      table.remove(row);
+    }
+  }
+
+  /** The way of the peer's last ULA. If that site does not serve, the other two share its work. */
+  private long firstCarrier(int row, Applying entry) {
+    long carrier = table.carrier(row);
+    int site = Carrier.site(carrier);
+    if (entry.serves(site)) {
+      return carrier;
+    }
+    int step = 1 + (int) (lastId & 1);
+    do {
+      site = (site + step) % SITES;
+    } while (!entry.serves(site));
+    return Carrier.of(Carrier.ANY_ROUTE, site);
+  }
+
+  private void authorise(int row, long carrier, Applying entry, int flags) {
+    boolean quiet = table.answerIndex(row) <= entry.quietIndex();
+    boolean behind = Carrier.keepOrder(table.carrier(row), carrier);
+    table.setId(row, ++lastId);
+    copies.add(
+        lastId, row, carrier, entry.index(), flags | (quiet || behind ? LiveCopies.FINAL : 0));
+    listener.onCopy(row, carrier, quiet || !behind);
+  }
+
+  private void end(long id, CopyOutcome outcome, Applying entry) {
+    int row = copies.row(id);
+    if (row == NONE) {
+      return;
+    }
+    int flags = copies.flags(id);
+    if (outcome == CopyOutcome.UNDELIVERED) {
+      copies.setFlags(id, flags | LiveCopies.UNDELIVERED);
+      return;
+    }
+    long carrier = copies.carrier(id);
+    copies.remove(id);
+    if (outcome == CopyOutcome.REJECTED
+        || (outcome == CopyOutcome.ACCEPTED && (flags & LiveCopies.CLAIMED) != 0)) {
+      listener.onAnswered(row, carrier, outcome);
+    }
+    if (entry.since(V6) && table.isOwed(row) && table.kind(row) == Owed.Kind.UPDATE) {
+      boolean away = outcome == CopyOutcome.UNANSWERED && (flags & LiveCopies.UNDELIVERED) != 0;
+      if ((flags & LiveCopies.FOLLOWED) == 0 || outcome == CopyOutcome.ACCEPTED) {
+        judgeUpdate(row, away ? CopyOutcome.UNWRITTEN : outcome, (flags & LiveCopies.FINAL) != 0);
+      } else {
+        flags &= ~LiveCopies.FINAL; // The next copy asks for the new registration.
+      }
+    }
+    boolean awaited = (flags & LiveCopies.AWAITED) != 0;
+    boolean outdated = (flags & LiveCopies.OUTDATED) != 0;
+    if (table.isInsistent(row) && outcome == CopyOutcome.ACCEPTED && !outdated) {
+      table.setInsistent(row, false);
+    }
+    if (!table.isOwed(row) || (outcome.endsDebt() && (flags & LiveCopies.FINAL) != 0)) {
+      table.remove(row);
+    } else if (outdated && !awaited) {
+      due.addInt(row);
+    } else {
+      // An answer to an outdated copy says nothing of the new debt, which was never written.
+      listener.onWaiting(
+          row, outdated && outcome.endsDebt() ? CopyOutcome.UNWRITTEN : outcome, awaited);
+    }
+  }
+
+  private void judgeUpdate(int row, CopyOutcome outcome, boolean isFinal) {
+    if (outcome != CopyOutcome.UNWRITTEN && outcome != CopyOutcome.HELD) {
+      table.setSilences(row, outcome == CopyOutcome.UNANSWERED ? table.silences(row) + 1 : 0);
+    }
+    if (table.silences(row) >= MAX_SILENCES || (outcome == CopyOutcome.REJECTED && isFinal)) {
+      unheeded.addLong(table.imsi(row));
+    }
+  }
+
+  private boolean isLive(int row) {
+    return copies.row(table.id(row)) == row;
+  }
+}

@@ -1,0 +1,33 @@
+package io.kestrel.state.part;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Level;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Request;
+import io.kestrel.state.entry.Applying;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One application's share of a partition's state. It owns the log's tags for its changes, and the
+ * kinds of its chunks in a snapshot. It knows no other part.
+ *
+ * @param <C> the changes that it applies
+ */
+public interface Part<C extends Request.Change> {
+  /** Reads the changes of one part from the log. */
+  interface Reader {
+    /** Returns null, and reads nothing, if the tag is another part's. */
+    Request.@Nullable Change read(int tag, Decoder in, Level level);
+  }
+
+  /** Every replica must reach the same state and answer. */
+  Answer apply(Applying entry, C change);
+
+  void save(Chunks out);
+
+  /** Returns false, and reads nothing, if the kind of chunk is another's. */
+  boolean load(int kind, Decoder in);
+
+  /** The subscribers' rows from this one on have just been loaded, and are still in the cache. */
+  void onRowsLoaded(int firstRow);
+}

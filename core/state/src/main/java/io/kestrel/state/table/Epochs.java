@@ -1,0 +1,203 @@
+package io.kestrel.state.table;
+
+import static io.kestrel.codec.Endpoint.SITES;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Surcharge;
+import io.kestrel.raft.Overlap;
+import io.kestrel.state.entry.Command;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * The partition's epoch and ceiling. A subscriber's window of SEQs starts at its offset plus epoch
+ * times the window size. No lane ever passes the ceiling, and both values only rise.
+ */
+public final class Epochs {
+  /**
+   * Covers what a waived site may have committed unseen. A restore's step must cover it in turn.
+   */
+  private static final long WAIVER_EPOCHS = 1024;
+
+  /**
+   * The constants of a cluster's lanes, which never change.
+   *
+   * @param windowSeqs the SEQs of one epoch; at least 32
+   * @param headroom how far the ceiling is above the epoch; more than 3
+   */
+  public record Rules(long windowSeqs, int headroom) {}
+
+  private final Rules rules;
+  private final int[] restarts = new int[SITES];
+
+  /** The id of each site's last recovery. */
+  private final long[] recoveries = new long[SITES];
+
+  /** The generation under which each site was last recovering when a loss was covered. */
+  private final long[] coveredGenerations = new long[SITES];
+
+  /** And the one under which it last recovered. */
+  private final long[] recoveredGenerations = new long[SITES];
+
+  private long epoch;
+  private Surcharge surcharge = Surcharge.NONE;
+
+  /** A waived site commits nothing more, so one jump covers it however many recoveries follow. */
+  public long coveredWaiver;
+
+  public Epochs(Rules rules) {
+    this.rules = rules;
+  }
+
+  public long windowSeqs() {
+    return rules.windowSeqs();
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  public long ceiling() {
+    return epoch + rules.headroom();
+  }
+
+  /** Kept here so that a lane's count outlives its disk. */
+  public int restarts(int site) {
+    return restarts[site];
+  }
+
+  public boolean hasRecovered(int site, long recoveryId) {
+    return recoveries[site] == recoveryId;
+  }
+
+  public Surcharge surcharge() {
+    return surcharge;
+  }
+
+  /** The offset for a write that names this SEQ as used. Lost history may have gone on from it. */
+  public long offsetAfter(long usedSeq) {
+    return offsetFor(usedSeq + surcharge.seqs() + 1);
+  }
+
+  /** The offset whose window starts at this SEQ now. Any lane's window is then at least as high. */
+  public long offsetFor(long seq) {
+    return seq - epoch * rules.windowSeqs();
+  }
+
+  /** A SEQ that no lane has passed. */
+  public long boundFor(long offset) {
+    return offset + (ceiling() + 1) * rules.windowSeqs();
+  }
+
+  public void report(Command.ReportEpoch report) {
+    epoch = Math.max(epoch, report.epoch());
+    restarts[report.site()] = Math.max(restarts[report.site()], report.restarts());
+  }
+
+  /** A copy of the site's last recovery spends no more of the cards' range. */
+  public void recover(Command.RecoverLane lane) {
+    boolean named = lane.id() != Command.RecoverLane.NO_ID;
+    if (named) {
+      coverLoss(lane.waiver(), lane.overlap());
+      recoveredGenerations[lane.site()] =
+          Math.max(
+              recoveredGenerations[lane.site()], lane.overlap().generations().get(lane.site()));
+    } else if (wasNewBeforeFormat6(lane.waiver())) {
+      coveredWaiver = lane.waiver();
+      epoch += WAIVER_EPOCHS;
+    }
+    if (!named || !hasRecovered(lane.site(), lane.id())) {
+      recoveries[lane.site()] = lane.id();
+      epoch = ceiling() + 1;
+      restarts[lane.site()] = Math.max(restarts[lane.site()], lane.restarts()) + 1;
+    }
+  }
+
+  /** Passes what a waived site may have issued, also to subscribers that were lost with it. */
+  public void coverWaiver(long waiver) {
+    if (isNew(waiver)) {
+      coveredWaiver = waiver;
+      passLostHistory();
+    }
+  }
+
+  /** Two lost disks count as a waiver. Recoveries that overlap jump once between them. */
+  private void coverLoss(long waiver, Overlap overlap) {
+    int[] sites =
+        IntStream.range(0, SITES).filter(s -> overlap.generations().get(s) != 0).toArray();
+    if (isNew(waiver)) {
+      coverWaiver(waiver);
+    } else if (!overlap.mayHaveLost()) {
+      return;
+    } else if (isFounded()
+        && Arrays.stream(sites).noneMatch(s -> isCovered(s, overlap.generations().get(s)))) {
+      passLostHistory();
+    }
+    Arrays.stream(sites).forEach(s -> coveredGenerations[s] = overlap.generations().get(s));
+  }
+
+  /** A recovery that has yet to end takes a new generation at each restart. */
+  private boolean isCovered(int site, long generation) {
+    return coveredGenerations[site] == generation
+        || coveredGenerations[site] > recoveredGenerations[site];
+  }
+
+  /** At a founding all disks are empty, and nothing is lost. */
+  private boolean isFounded() {
+    return Arrays.stream(restarts).allMatch(count -> count > 0);
+  }
+
+  private void passLostHistory() {
+    epoch += WAIVER_EPOCHS;
+    surcharge = surcharge.plus(WAIVER_EPOCHS * rules.windowSeqs());
+  }
+
+  public void raiseSurcharge(Surcharge least, boolean liftsStored) {
+    Surcharge raised = surcharge.max(least);
+    if (liftsStored) {
+      epoch += Math.ceilDiv(raised.seqs() - surcharge.seqs(), rules.windowSeqs());
+    }
+    surcharge = raised;
+  }
+
+  public void endSurcharge() {
+    surcharge = surcharge.ended();
+  }
+
+  /** What format 6 added. */
+  public void saveRecoveries(Encoder out) {
+    out.put(surcharge);
+    Arrays.stream(recoveries).forEach(out::putLong);
+    Arrays.stream(coveredGenerations).forEach(out::putLong);
+    Arrays.stream(recoveredGenerations).forEach(out::putLong);
+  }
+
+  public void loadRecoveries(Decoder in) {
+    surcharge = Surcharge.decode(in);
+    Arrays.setAll(recoveries, _ -> in.getLong());
+    Arrays.setAll(coveredGenerations, _ -> in.getLong());
+    Arrays.setAll(recoveredGenerations, _ -> in.getLong());
+  }
+
+  public void save(Encoder out) {
+    out.putLong(epoch);
+    Arrays.stream(restarts).forEach(out::putInt);
+  }
+
+  public void load(Decoder in) {
+    epoch = in.getLong();
+    Arrays.setAll(restarts, _ -> in.getInt());
+  }
+
+  /** Whether no jump has covered this waiver yet. */
+  public boolean isNew(long waiver) {
+    return waiver > Math.max(coveredWaiver, Command.RecoverLane.NO_WAIVER);
+  }
+
+  /** Those entries name only a waiver in force, so their names do not rise. */
+  private boolean wasNewBeforeFormat6(long waiver) {
+    return waiver == Command.RecoverLane.SOME_WAIVER
+        || (waiver != Command.RecoverLane.NO_WAIVER && waiver != coveredWaiver);
+  }
+}

@@ -1,0 +1,376 @@
+package io.kestrel.state.table;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.protocol.Absence;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.StaticAddress;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.store.Column;
+import io.kestrel.store.KeyIndex;
+import io.kestrel.store.Lookahead;
+import io.kestrel.store.Memory;
+import io.kestrel.store.Rows;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The subscribers of a partition, off the heap. A row is never removed or moved, so it has one
+ * number at every site. What an AIR reads comes first, then what an SRR reads.
+ */
+public final class SubscriberTable {
+  public static final int NO_ROW = -1;
+  public static final int MAX_WAITING = 4;
+  public static final int MAX_REQUESTS = 3;
+  public static final int MAX_WALKS = (1 << Extras.WALKS.bits() + Extras.MORE_WALKS.bits()) - 1;
+
+  /** Ids are reused, and the bytes allowed hold fewer than 6,300 of the shortest profiles. */
+  private static final int PROFILE_BITS = 13;
+
+  /** The bits of a row's flags. */
+  public enum Flag {
+    /** Clear in a tombstone. */
+    PROVISIONED,
+    BARRED,
+    PURGED,
+    /** MNRF (TS 23.040 3.2.6). */
+    NOT_REACHABLE,
+    /** MCEF. */
+    MEMORY_FULL,
+    STATIC_ADDRESSES,
+    /** The last ULR came from another network. */
+    ROAMING,
+    /** It has a row among the {@link Extras}. */
+    EXTRAS
+  }
+
+  private static final Column IMSI = Column.at(0, Digits.BITS);
+  private static final Column FLAGS = IMSI.next(Flag.values().length);
+  private static final Column MISSING_FEATURES = FLAGS.next(4);
+  private static final Column SMS_DENIED = MISSING_FEATURES.next(1);
+  private static final int KEYS = SMS_DENIED.end();
+  private static final Column OFFSET = Column.at((KEYS + Subscriber.KEYS_BYTES) * Byte.SIZE, 46);
+  private static final Column AMF = OFFSET.next(16);
+  private static final Column PROFILE = AMF.next(PROFILE_BITS);
+  private static final Column MSISDN = PROFILE.next(Digits.BITS);
+  private static final Column ABSENCE = MSISDN.next(8);
+  private static final Column MME = ABSENCE.next(Catalogue.ID_BITS);
+  private static final Column FIRST_WAITING = MME.next(Catalogue.ID_BITS);
+  private static final Column VERSION = FIRST_WAITING.next(32);
+  private static final Column REGISTERED = VERSION.next(44);
+
+  // Before format 6 these two were the top of that index, and 0.
+  private static final Column HAS_TRAITS = REGISTERED.next(1);
+  private static final Column IGNORES_BARS = HAS_TRAITS.next(1);
+  private static final int CARRIER = IGNORES_BARS.end();
+
+  /** The keys of the last three ULRs, newest first. */
+  private static final int REQUESTS = CARRIER + Long.BYTES;
+
+  private static final int ROW_BYTES = REQUESTS + MAX_REQUESTS * Long.BYTES;
+
+  /** An offset is a SEQ less some windows, so it may be negative. The lowest stands for none. */
+  private static final long NO_OFFSET = -1L << OFFSET.bits() - 1;
+
+  /** The low bits of a ULR's key give way to those of the index of the registration before it. */
+  private static final long INDEX_MASK = (1 << 20) - 1;
+
+  public final Rows rows;
+  public final KeyIndex index;
+  public final Extras extras;
+
+  /** By IMSI, for the rows that have the flag. */
+  public final Map<Long, List<StaticAddress>> staticAddresses = new HashMap<>();
+
+  /** How many rows are no tombstones. */
+  public int provisioned;
+
+  public SubscriberTable(Memory memory) {
+    rows = new Rows(ROW_BYTES, memory);
+    index = new KeyIndex(rows, IMSI, memory);
+    extras = new Extras(memory);
+  }
+
+  public int size() {
+    return rows.size();
+  }
+
+  /** The row of a provisioned subscriber, or {@link #NO_ROW}. */
+  public int find(long imsi) {
+    int row = index.find(imsi);
+    return row != NO_ROW && has(row, Flag.PROVISIONED) ? row : NO_ROW;
+  }
+
+  /** Adds what an AIR reads of a subscriber's row, and the same row of the lane's table. */
+  public void expectAir(long imsi, Rows lane, Lookahead lookahead) {
+    lookahead.add(index, imsi, PROFILE.end(), lane);
+  }
+
+  public void expectSrr(long imsi, Lookahead lookahead) {
+    lookahead.add(index, imsi, FIRST_WAITING.end(), null);
+  }
+
+  public void expectUlr(long imsi, Lookahead lookahead) {
+    lookahead.add(index, imsi, ROW_BYTES, null);
+  }
+
+  /** The row of an IMSI, which is added as a tombstone of version 0 if there is none. */
+  public int findOrAdd(long imsi) {
+    int row = index.find(imsi);
+    return row == NO_ROW ? index.add(imsi) : row;
+  }
+
+  public long imsi(int row) {
+    return rows.get(row, IMSI);
+  }
+
+  public void readKeys(int row, byte[] into) {
+    rows.getBytes(row, KEYS, into, Subscriber.KEYS_BYTES);
+  }
+
+  /** Tells two sites' keys apart. */
+  public long keysFingerprint(int row) {
+    long hash = 0;
+    for (int at = 0; at < Subscriber.KEYS_BYTES; at += Long.BYTES) {
+      hash = Hashes.mix(hash + rows.getLong(row, KEYS + at));
+    }
+    return hash;
+  }
+
+  public void setKeys(int row, byte[] keys) {
+    rows.putBytes(row, KEYS, keys);
+  }
+
+  public long offset(int row) {
+    return rows.get(row, OFFSET) + NO_OFFSET;
+  }
+
+  /** Whether the IMSI was ever provisioned. */
+  public boolean hasOffset(int row) {
+    return offset(row) != NO_OFFSET;
+  }
+
+  /** Nothing lowers an offset. */
+  public void raiseOffset(int row, long offset) {
+    rows.put(row, OFFSET, Math.clamp(offset, offset(row), ~NO_OFFSET) - NO_OFFSET);
+  }
+
+  public int amf(int row) {
+    return (int) rows.get(row, AMF);
+  }
+
+  public void setAmf(int row, int amf) {
+    rows.put(row, AMF, amf);
+  }
+
+  public boolean has(int row, Flag flag) {
+    return (rows.get(row, FLAGS) & 1 << flag.ordinal()) != 0;
+  }
+
+  public void set(int row, Flag flag, boolean value) {
+    long others = rows.get(row, FLAGS) & ~(1 << flag.ordinal());
+    rows.put(row, FLAGS, value ? others | 1 << flag.ordinal() : others);
+  }
+
+  public int profile(int row) {
+    return (int) rows.get(row, PROFILE);
+  }
+
+  public void setProfile(int row, int id) {
+    rows.put(row, PROFILE, id);
+  }
+
+  /** How many SEQs were ever reserved on the spare IND. */
+  public int walks(int row) {
+    return extra(row, Extras.MORE_WALKS) << Extras.WALKS.bits() | extra(row, Extras.WALKS);
+  }
+
+  public void setWalks(int row, int walks) {
+    setExtra(row, Extras.WALKS, walks % (1 << Extras.WALKS.bits()));
+    setExtra(row, Extras.MORE_WALKS, walks >> Extras.WALKS.bits());
+  }
+
+  public long msisdn(int row) {
+    return rows.get(row, MSISDN);
+  }
+
+  public void setMsisdn(int row, long msisdn) {
+    rows.put(row, MSISDN, msisdn);
+  }
+
+  public int version(int row) {
+    return (int) rows.get(row, VERSION);
+  }
+
+  public void raiseVersionTo(int row, int least) {
+    rows.put(row, VERSION, Math.max(version(row), least));
+  }
+
+  public void raiseVersion(int row) {
+    rows.put(row, VERSION, version(row) + 1);
+  }
+
+  public int mme(int row) {
+    return (int) rows.get(row, MME);
+  }
+
+  public void setMme(int row, int id) {
+    rows.put(row, MME, id);
+  }
+
+  public int missingFeatures(int row) {
+    return (int) rows.get(row, MISSING_FEATURES);
+  }
+
+  public void setMissingFeatures(int row, int features) {
+    rows.put(row, MISSING_FEATURES, features);
+  }
+
+  /** Whether the last ULR surely left its mark of roaming, and its MME's way with bars. */
+  public boolean hasTraits(int row) {
+    return rows.get(row, HAS_TRAITS) != 0;
+  }
+
+  public boolean ignoresBars(int row) {
+    return rows.get(row, IGNORES_BARS) != 0;
+  }
+
+  public void setTraits(int row, boolean ignoresBars) {
+    rows.put(row, HAS_TRAITS, 1);
+    rows.put(row, IGNORES_BARS, ignoresBars ? 1 : 0);
+  }
+
+  /** Whether the MME's number for SMS does not count. */
+  public boolean isSmsDenied(int row) {
+    return rows.get(row, SMS_DENIED) != 0;
+  }
+
+  public void setSmsDenied(int row, boolean denied) {
+    rows.put(row, SMS_DENIED, denied ? 1 : 0);
+  }
+
+  /** The {@link Absence} that was last reported: MNRR (TS 23.040 3.2.6). A new row has none. */
+  public int absence(int row) {
+    return (int) rows.get(row, ABSENCE) ^ Absence.UNEXPLAINED;
+  }
+
+  public void setAbsence(int row, int absence) {
+    rows.put(row, ABSENCE, absence ^ Absence.UNEXPLAINED);
+  }
+
+  public long carrier(int row) {
+    return rows.getLong(row, CARRIER);
+  }
+
+  public void setCarrier(int row, long carrier) {
+    rows.putLong(row, CARRIER, carrier);
+  }
+
+  /** The last entry that changed the registration, or reported the phone reachable. */
+  public long registeredIndex(int row) {
+    return rows.get(row, REGISTERED);
+  }
+
+  public void setRegisteredIndex(int row, long logIndex) {
+    rows.put(row, REGISTERED, logIndex);
+  }
+
+  /** How many ULRs have come after this one, or -1 if it is not remembered. */
+  public int requestAge(int row, long requestKey) {
+    for (int at = REQUESTS; at < ROW_BYTES; at += Long.BYTES) {
+      if (((rows.getLong(row, at) ^ requestKey) & ~INDEX_MASK) == 0) {
+        return (at - REQUESTS) / Long.BYTES;
+      }
+    }
+    return -1;
+  }
+
+  /** The ULR of this age was applied no later than this entry. */
+  public long requestIndex(int row, int age) {
+    long last = registeredIndex(row);
+    return age == 0
+        ? last
+        : last - (last - rows.getLong(row, REQUESTS + (age - 1) * Long.BYTES) & INDEX_MASK);
+  }
+
+  /** No ULR that has been forgotten was applied after this entry. */
+  public long forgottenIndex(int row) {
+    return requestIndex(row, MAX_REQUESTS);
+  }
+
+  /** The key that the next ULR will push out, or 0. */
+  public long oldestRequest(int row) {
+    return storedPart(rows.getLong(row, ROW_BYTES - Long.BYTES));
+  }
+
+  public static long storedPart(long requestKey) {
+    return requestKey & ~INDEX_MASK;
+  }
+
+  /** Call it before the registration's index is set. */
+  public void rememberRequest(int row, long requestKey) {
+    for (int at = ROW_BYTES - Long.BYTES; at > REQUESTS; at -= Long.BYTES) {
+      rows.putLong(row, at, rows.getLong(row, at - Long.BYTES));
+    }
+    rows.putLong(row, REQUESTS, requestKey & ~INDEX_MASK | registeredIndex(row) & INDEX_MASK);
+  }
+
+  /** Remembers a ULR as the one before the latest. */
+  public void rememberEarlierRequest(int row, long requestKey) {
+    long latest = rows.getLong(row, REQUESTS);
+    rows.putLong(row, REQUESTS, requestKey & ~INDEX_MASK | latest & INDEX_MASK);
+    rememberRequest(row, latest);
+  }
+
+  public void forgetRequests(int row) {
+    rows.putBytes(row, REQUESTS, new byte[ROW_BYTES - REQUESTS]);
+  }
+
+  /** The id of a waiting SMS centre, or 0. */
+  public int waiting(int row, int place) {
+    return place == 0 ? (int) rows.get(row, FIRST_WAITING) : extra(row, Extras.waiting(place));
+  }
+
+  public void setWaiting(int row, int place, int id) {
+    if (place == 0) {
+      rows.put(row, FIRST_WAITING, id);
+    } else {
+      setExtra(row, Extras.waiting(place), id);
+    }
+  }
+
+  /** Adds rows of formats 1 to 4, which had 120 bytes. */
+  public void loadEarlier(Decoder page) {
+    while (page.remaining() > 0) {
+      int row = index.add(page.getLong());
+      setKeys(row, page.getRaw(Subscriber.KEYS_BYTES));
+      raiseOffset(row, page.getLong());
+      setAmf(row, page.getShort());
+      rows.put(row, FLAGS, page.getShort());
+      setProfile(row, page.getShort());
+      setWalks(row, page.getShort());
+      setMsisdn(row, page.getLong());
+      rows.put(row, VERSION, page.getInt());
+      setMme(row, page.getShort());
+      page.skip(Short.BYTES);
+      setCarrier(row, page.getLong());
+      setRegisteredIndex(row, page.getLong());
+      rows.putBytes(row, REQUESTS, page.getRaw(ROW_BYTES - REQUESTS));
+      for (int place = 0; place < MAX_WAITING; place++) {
+        setWaiting(row, place, page.getShort());
+      }
+    }
+  }
+
+  private int extra(int row, Column column) {
+    return has(row, Flag.EXTRAS) ? extras.get(row, column) : 0;
+  }
+
+  private void setExtra(int row, Column column, int value) {
+    if (value != extra(row, column)) {
+      set(row, Flag.EXTRAS, true);
+      extras.put(row, column, value);
+    }
+  }
+}

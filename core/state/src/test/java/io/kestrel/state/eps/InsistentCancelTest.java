@@ -1,0 +1,219 @@
+package io.kestrel.state.eps;
+
+import static io.kestrel.protocol.Request.UpdateLocation.NO_ATTACH;
+import static io.kestrel.state.eps.Phones.FIRST;
+import static io.kestrel.state.eps.Phones.SECOND;
+import static io.kestrel.state.eps.Phones.imsi;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsiRange;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.state.notice.Owed;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A revoked SIM's ULR is held back until its MME has accepted the cancel. */
+class InsistentCancelTest {
+  private static final List<ImsiRange> RANGE = List.of(ImsiRange.of("00101", "00101"));
+
+  private final Phones phones = new Phones();
+
+  @Test
+  void whenARestoreHasRenewedThatCancel() {
+    phones.add(1);
+    phones.call(new Maintenance.Suspect(0, List.of(FIRST, SECOND), List.of()));
+    phones.call(new Maintenance.Cancel(imsi(1), List.of(FIRST)));
+    phones.answer(1, CopyOutcome.UNWRITTEN);
+    assertHeldBackUntilAnswered();
+  }
+
+  @Test
+  void whenTheSimWasJustSwappedByADeletionBeforeItsRangesReset() {
+    importUnderRoute();
+    phones.delete(1);
+    phones.add(1);
+    assertHeldBackUntilAnswered();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whenAResetThatCoveredItsRangeWasFinishedWhileThatWasRouted(boolean withPrefix) {
+    importUnderRoute();
+    List<ImsiRange> named = withPrefix ? RANGE : List.of();
+    phones.call(new Maintenance.Suspect(0, List.of(FIRST), named, named));
+    phones.call(new Maintenance.EndSuspicion(0));
+    writeNewKeys();
+    assertHeldBackUntilAnswered();
+  }
+
+  @Test
+  void butNotOnceItsOwnResetIsFinished() {
+    importUnderRoute();
+    phones.call(new Maintenance.Suspect(0, List.of(FIRST), RANGE));
+    phones.call(new Maintenance.EndSuspicion(0));
+    writeNewKeys();
+    assertThat(ulr(FIRST)).isEqualTo(Answer.DONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whenTheSimWasRegisteredThere(boolean byDeletion) {
+    phones.add(1);
+    phones.registerAtOnce(1, FIRST, 0);
+    if (byDeletion) {
+      phones.delete(1);
+    }
+    writeNewKeys();
+    phones.answer(1, CopyOutcome.UNWRITTEN);
+    phones.reload();
+    assertHeldBackUntilAnswered();
+  }
+
+  @Test
+  void whenThatMmeHadYetToHearThatTheSimHadLeft() {
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    phones.register(1, SECOND, 0);
+    phones.answer(1, CopyOutcome.UNWRITTEN);
+    writeNewKeys();
+    assertThat(ulr(FIRST)).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
+  }
+
+  @Test
+  void theAnswerToAnEarlierUpdateIsNoAnswerToIt() {
+    phones.putProfile("other", 1, true, true);
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    phones.put(1, "other", false);
+    writeNewKeys();
+    assertThat(ulr(FIRST)).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
+    phones.answer(1, CopyOutcome.ACCEPTED);
+    assertThat(phones.state().notices.needsCopy(imsi(1), FIRST.key())).isTrue();
+    assertThat(ulr(FIRST)).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
+    assertThat(phones.state().notices.hasCopyUpTo(Long.MAX_VALUE)).as("sent at once").isTrue();
+    assertHeldBackUntilAnswered();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it looks like the new SIM's attach: journal/bugs/reset-comes-before-a-cancel.md",
+      withExceptions = AssertionError.class)
+  void theOldSimDoesNotEscapeToAnotherMme() {
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    writeNewKeys();
+    phones.answer(1, CopyOutcome.UNWRITTEN);
+    assertThat(ulr(SECOND)).isNotEqualTo(Answer.DONE);
+  }
+
+  @Test
+  void theOldSimDoesNotMoveThereWithoutAnAttach() {
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    writeNewKeys();
+    assertThat(phones.call(request(1, SECOND, NO_ATTACH)))
+        .isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
+    phones.answer(1, CopyOutcome.ACCEPTED);
+    phones.register(1, SECOND, NO_ATTACH);
+  }
+
+  @Test
+  void aPhoneThatWasOnlyCancelledMayMove() {
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    phones.call(new Maintenance.Cancel(imsi(1)));
+    assertThat(phones.call(request(1, SECOND, NO_ATTACH))).isEqualTo(Answer.DONE);
+  }
+
+  @Test
+  void soMayOneThatCanHaveAttachedUnseen() {
+    phones.add(1);
+    phones.call(new Maintenance.Suspect(0, List.of(FIRST, SECOND), List.of()));
+    phones.call(new Maintenance.Cancel(imsi(1), List.of(FIRST)));
+    assertThat(phones.call(request(1, SECOND, NO_ATTACH))).isEqualTo(Answer.DONE);
+  }
+
+  @Test
+  void aCancelThatWasRestingIsSentAsTheKeysChange() {
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    phones.register(1, SECOND, 0);
+    phones.answer(1, CopyOutcome.REFUSED);
+    writeNewKeys();
+    assertThat(phones.targets(1)).contains(FIRST);
+    assertThat(phones.state().notices.needsCopy(imsi(1), FIRST.key())).isFalse();
+  }
+
+  @Test
+  void lateWordOfAUlrAtTheOtherHssExcusesNoMme() {
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    phones.register(1, SECOND, 0);
+    writeNewKeys();
+    phones.answer(1, CopyOutcome.UNWRITTEN);
+    phones.call(new Request.RegisteredElsewhere(imsi(1), FIRST.key(), true));
+    assertThat(phones.owed(1))
+        .filteredOn(owed -> owed.target().equals(FIRST))
+        .extracting(Owed::kind, Owed::insistent)
+        .containsExactly(tuple(Owed.Kind.WITHDRAWAL, true));
+  }
+
+  @Test
+  void aRefusedUlrIsRememberedHoweverManyOthersWere() {
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    writeNewKeys();
+    phones.register(1, SECOND, 0);
+    for (int other = 0; other < DeniedRequests.CAPACITY; other++) {
+      phones.call(request(2 + other, FIRST, 0).repeated());
+    }
+    assertThat(ulr(FIRST)).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
+    phones.answer(1, CopyOutcome.ACCEPTED);
+    assertThat(ulr(FIRST)).isEqualTo(Refusal.OLD_COPY.answer());
+    phones.register(1, FIRST, 0);
+  }
+
+  private void importUnderRoute() {
+    byte[] keys = new byte[Subscriber.KEYS_BYTES];
+    var copy = new Subscriber(imsi(1), Digits.NONE, keys, 0, 0, "default", false, List.of());
+    phones.call(new Provision.Put(copy, 0, true));
+  }
+
+  private void writeNewKeys() {
+    byte[] keys = new byte[Subscriber.KEYS_BYTES];
+    keys[0] = 1;
+    var wanted = new Subscriber(imsi(1), Digits.NONE, keys, 0, 0, "default", false, List.of());
+    assertThat(phones.call(new Provision.Put(wanted, phones.state().eps.records.version(imsi(1)))))
+        .isInstanceOf(Answer.Stored.class);
+  }
+
+  private Answer ulr(Host host) {
+    return phones.call(request(1, host, 0));
+  }
+
+  private static Request.UpdateLocation request(int phone, Host host, int flags) {
+    var mme = new ServingNode(host, Digits.NONE);
+    return new Request.UpdateLocation(imsi(phone), mme, -1, 2, false, 0, flags);
+  }
+
+  private void assertHeldBackUntilAnswered() {
+    assertThat(ulr(FIRST)).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
+    assertThat(phones.targets(1)).containsExactly(FIRST);
+
+    phones.answer(1, CopyOutcome.ACCEPTED);
+    phones.register(1, FIRST, 0);
+  }
+}

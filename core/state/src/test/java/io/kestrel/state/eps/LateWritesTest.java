@@ -1,0 +1,125 @@
+package io.kestrel.state.eps;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Level;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Surcharge;
+import io.kestrel.state.Logged;
+import io.kestrel.state.PartitionMachine;
+import io.kestrel.state.entry.Command;
+import io.kestrel.state.entry.EntryTimes;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A write whose agent has died may still be on its way, and each later write must void it. */
+class LateWritesTest {
+  private static final long IMSI = Digits.pack("001010000000001");
+  private static final Subscriber ALICE =
+      new Subscriber(
+          IMSI, Digits.NONE, new byte[Subscriber.KEYS_BYTES], 0, 0, "default", false, List.of());
+
+  private final PartitionMachine machine = Logged.newMachine();
+  private long index;
+
+  @Test
+  void aPutThatChangesNothingVoidsALateDeletion() {
+    call(new Provision.Put(ALICE, 0));
+    assertThat(call(new Provision.Put(ALICE, 1))).isEqualTo(new Answer.Stored(2, false));
+    assertThat(call(new Provision.Delete(IMSI, 1))).isEqualTo(Refusal.CONFLICT.answer());
+  }
+
+  @Test
+  void aDeletionThatFindsNobodyVoidsALateCreation() {
+    assertThat(call(new Provision.Delete(IMSI, 0))).isEqualTo(Refusal.USER_UNKNOWN.answer());
+    assertThat(call(new Provision.Put(ALICE, 0))).isEqualTo(Refusal.CONFLICT.answer());
+    assertThat(machine.state().provisioned()).isZero();
+  }
+
+  @Test
+  void aVersionFromBeforeARestoreMatchesNoRestoredRecord() {
+    call(new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(1 << 25), false));
+    assertThat(call(new Provision.Put(ALICE, 0))).isEqualTo(new Answer.Stored(400_001, true));
+    assertThat(call(new Provision.Delete(IMSI, 1))).isEqualTo(Refusal.CONFLICT.answer());
+    assertThat(machine.state().eps.records.profileCopies().inUse()).containsExactly("default");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/etag-recurs-after-a-restore.md",
+      withExceptions = AssertionError.class)
+  void norOneFromALostClusterWithTwoWaivers() {
+    Surcharge waivers = Surcharge.NONE.plus(1 << 24).plus(1 << 24);
+    Surcharge restore = Surcharge.NONE.plus((1 << 25) + 2_000_000);
+    assertThat(firstWriteAfter(restore)).isNotEqualTo(firstWriteAfter(waivers));
+  }
+
+  private static Answer firstWriteAfter(Surcharge surcharge) {
+    var cluster = new LateWritesTest();
+    cluster.call(new Maintenance.RaiseSurcharge(0, surcharge, false));
+    return cluster.call(new Provision.Put(ALICE, 0));
+  }
+
+  @Test
+  void aTombstoneKeepsItsSeqWhetherOrNotItFindsASubscriber() {
+    assertThat(call(new Provision.Delete(IMSI, 0, 5_000_000))).isEqualTo(Answer.DONE);
+    assertThat(call(new Provision.Put(ALICE, 0))).isEqualTo(Refusal.CONFLICT.answer());
+    call(new Provision.Put(ALICE, 1));
+    assertThat(machine.state().subscribers.offset(0)).isGreaterThan(5_000_000);
+    assertThat(call(new Provision.Delete(IMSI, 1, 9_000_000))).isEqualTo(Refusal.CONFLICT.answer());
+    assertThat(call(new Provision.Delete(IMSI, 2, 9_000_000))).isEqualTo(Answer.DONE);
+    assertThat(machine.state().subscribers.offset(0)).isGreaterThan(9_000_000);
+    assertThat(machine.state().provisioned()).isZero();
+  }
+
+  @Test
+  void aClosedProfileStaysButTakesNobodyUntilItIsPutAgain() {
+    var gold = new Profile("gold", 1, 1, 0, true, true, 0, List.of());
+    var taker = new Subscriber(IMSI, Digits.NONE, ALICE.keys(), 0, 0, "gold", false, List.of());
+    var close = new Provision.DeleteProfile(0, "gold", true);
+    call(new Provision.PutProfile(0, gold));
+    assertThat(call(close)).isEqualTo(Answer.DONE);
+    assertThat(machine.state().eps.records.profileCopies())
+        .isEqualTo(new Answer.Profiles(List.of(Profile.DEFAULT, gold), List.of(), List.of("gold")));
+    assertThat(call(new Provision.Put(taker, 0))).isEqualTo(Refusal.UNKNOWN_PROFILE.answer());
+    call(new Provision.PutProfile(0, gold));
+    assertThat(call(new Provision.Put(taker, 0))).isInstanceOf(Answer.Stored.class);
+    assertThat(call(close)).isEqualTo(Refusal.CONFLICT.answer());
+  }
+
+  @Test
+  void entriesOfEarlierReleasesReplayAsTheyWereApplied() {
+    callAsEarlier(new Provision.Delete(IMSI, 0));
+    callAsEarlier(new Provision.Put(ALICE, 0));
+    assertThat(callAsEarlier(new Provision.Put(ALICE, 1))).isEqualTo(new Answer.Stored(1, false));
+  }
+
+  /** A lone site reads the profile to decide on a vector, also after a restart. */
+  @Test
+  void aProfileChangeOutlastsARestart() {
+    assertThat(
+            List.of(
+                new Provision.PutProfile(0, Profile.DEFAULT), new Provision.DeleteProfile(0, "")))
+        .allMatch(change -> new Command.Call(0, change).needsDurableCommit());
+  }
+
+  private Answer call(Request.Change request) {
+    byte[] entry = Logged.proposal(new Command.Call(0, request), Level.V6);
+    new EntryTimes(index, false, index, index).writeInto(entry, 0);
+    return machine.apply(++index, new Decoder(entry));
+  }
+
+  private Answer callAsEarlier(Request.Change request) {
+    byte[] entry = Logged.earlierEntry(index, false, true, new Command.Call(0, request));
+    return machine.apply(++index, new Decoder(entry));
+  }
+}

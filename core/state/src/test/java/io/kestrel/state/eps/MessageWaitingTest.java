@@ -1,0 +1,331 @@
+package io.kestrel.state.eps;
+
+import static io.kestrel.protocol.PeerReport.DeliveryCause.ABSENT;
+import static io.kestrel.protocol.PeerReport.DeliveryCause.MEMORY_FULL;
+import static io.kestrel.state.eps.OnePhone.CENTRE;
+import static io.kestrel.state.eps.OnePhone.FIRST;
+import static io.kestrel.state.eps.OnePhone.IMSI;
+import static io.kestrel.state.eps.OnePhone.NUMBER;
+import static io.kestrel.state.eps.OnePhone.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.state.notice.Owed;
+import io.kestrel.state.table.SubscriberTable;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** No phone is left absent that can be reached, and no centre is left waiting for it. */
+class MessageWaitingTest {
+  private static final ServiceCentre TWIN = new ServiceCentre(new Host("twin", "realm"), NUMBER);
+
+  private final OnePhone phone = new OnePhone();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"moves", "attaches again", "answers its MME", "was cancelled"})
+  void aReportThatThePhoneHasOvertakenHoldsNoTextBack(String how) {
+    phone.register(FIRST);
+    phone.waitLong();
+    switch (how) {
+      case "moves" -> phone.register(SECOND);
+      case "attaches again" -> phone.register(FIRST);
+      case "answers its MME" -> notifyReady(false);
+      default -> {
+        phone.put(NUMBER, 1);
+        phone.acceptNotices();
+        phone.register(FIRST);
+      }
+    }
+    phone.reload();
+    phone.report(CENTRE, ABSENT);
+    phone.report(TWIN, ABSENT);
+    assertThat(phone.route()).isInstanceOf(Answer.SmsRoute.class);
+    assertThat(alerted()).containsExactlyInAnyOrder(CENTRE.host(), TWIN.host());
+  }
+
+  @Test
+  void aReportThatASimsFirstAttachHasOvertakenHoldsNoTextBack() {
+    phone.register(FIRST);
+    phone.report(CENTRE, ABSENT);
+    assertThat(phone.route()).isInstanceOf(Answer.SmsRoute.class);
+  }
+
+  @Test
+  void aPhoneThatIsAbsentAfterAMoveIsBelievedToBeOnceTheMoveIsOld() {
+    phone.register(SECOND);
+    phone.register(FIRST);
+    phone.report(CENTRE, ABSENT);
+    assertThat(alerted()).containsExactly(CENTRE.host());
+    phone.owed().forEach(owed -> phone.state().notices.remove(IMSI, owed.id()));
+    phone.report(CENTRE, ABSENT);
+    assertThat(alerted()).containsExactly(CENTRE.host());
+
+    settle();
+    phone.report(CENTRE, ABSENT);
+    assertThat(phone.route()).isInstanceOf(Answer.Absent.class);
+    assertThat(alerted()).isEmpty();
+    notifyReady(false);
+    assertThat(alerted()).containsExactly(CENTRE.host());
+  }
+
+  @Test
+  void aFullMemoryIsDoubtedOnlyAfterTheMmeHasReportedRoom() {
+    phone.register(SECOND);
+    phone.register(FIRST);
+    phone.report(CENTRE, MEMORY_FULL);
+    assertThat(alerted()).isEmpty();
+    notifyReady(true);
+    phone.report(TWIN, MEMORY_FULL);
+    assertThat(alerted()).containsExactlyInAnyOrder(CENTRE.host(), TWIN.host());
+  }
+
+  @Test
+  void eachHostOfOneAddressIsAlerted() {
+    askToWait(CENTRE);
+    askToWait(TWIN);
+    phone.register(FIRST);
+    assertThat(alerted()).containsExactlyInAnyOrder(CENTRE.host(), TWIN.host());
+  }
+
+  @Test
+  void aFullListStillTakesTheLatestHostOfAnAddress() {
+    IntStream.range(0, SubscriberTable.MAX_WAITING)
+        .forEach(i -> askToWait(new ServiceCentre(new Host("retired" + i, "realm"), NUMBER)));
+    askToWait(CENTRE);
+    phone.register(FIRST);
+    assertThat(alerted()).contains(CENTRE.host());
+  }
+
+  @Test
+  void anAlertIsOwedUntilNoAnswerCanBeBehindIt() {
+    askToWait(CENTRE);
+    phone.register(FIRST);
+    phone.acceptNotices();
+    assertThat(alerted()).containsExactly(CENTRE.host());
+    settle();
+    assertThat(alerted()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCentreIsAlertedWhenItsNumberGoesToAnotherSubscriber(boolean deleted) {
+    askToWait(CENTRE);
+    if (deleted) {
+      phone.delete();
+    } else {
+      phone.put(Digits.NONE, 0);
+    }
+    assertThat(phone.call(new Provision.Disown(IMSI, NUMBER))).isEqualTo(Answer.DONE);
+    phone.reload();
+    assertThat(phone.state().notices.all())
+        .map(phone.state().eps.records::notice)
+        .containsExactly(new Notice.Alert(NUMBER, CENTRE.address()));
+  }
+
+  @Test
+  void aCentreWaitsThroughADeletionOfItsSubscriber() {
+    askToWait(CENTRE);
+    phone.delete();
+    phone.put(NUMBER, 1);
+    phone.register(FIRST);
+    assertThat(alerted()).containsExactly(CENTRE.host());
+  }
+
+  /** A snapshot does not keep the order in which notices entered the table. */
+  @Test
+  void alertsForALostNumberGetTheirIdsWhateverTheTablesOrder() {
+    List<Integer> order = List.of(0, 1, 2);
+    assertThat(alertsForTheLostNumber(order))
+        .hasSize(3)
+        .isEqualTo(alertsForTheLostNumber(order.reversed()));
+  }
+
+  private static List<Host> alertsForTheLostNumber(List<Integer> centres) {
+    OnePhone replica = new OnePhone();
+    for (int i : centres) {
+      replica.report(new ServiceCentre(new Host("smsc" + i, "realm"), NUMBER + i), ABSENT);
+    }
+    replica.register(FIRST);
+    replica.delete();
+    return replica.state().notices.of(Owed.subjectOf(NUMBER)).stream()
+        .sorted(Comparator.comparingLong(Owed::id))
+        .map(Owed::target)
+        .toList();
+  }
+
+  @Test
+  void aNewSimHasRoomForTexts() {
+    phone.register(FIRST);
+    phone.report(CENTRE, MEMORY_FULL);
+    phone.put(NUMBER, 1);
+    phone.acceptNotices();
+    phone.register(FIRST);
+    assertThat(alerted()).containsExactly(CENTRE.host());
+  }
+
+  @Test
+  void aCentreThatIsForgottenWaitsNoLonger() {
+    phone.report(CENTRE, ABSENT);
+    phone.report(TWIN, ABSENT);
+    assertThat(phone.call(new Maintenance.Forget(0, CENTRE.host().key())))
+        .isEqualTo(new Answer.Forgotten(1));
+    phone.register(FIRST);
+    assertThat(alerted()).containsExactly(TWIN.host());
+  }
+
+  @Test
+  void itsPlaceGoesToAnotherHostOfItsAddress() {
+    awaitAnotherPhone();
+    leaveThePlaceToTheTwin();
+    phone.call(new Maintenance.Forget(0, TWIN.host().key()));
+    phone.register(FIRST);
+    assertThat(alerted()).contains(CENTRE.host());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/forget-drops-a-shared-address.md",
+      withExceptions = AssertionError.class)
+  void alsoIfThatWaitsForNoOtherPhone() {
+    leaveThePlaceToTheTwin();
+    phone.call(new Maintenance.Forget(0, TWIN.host().key()));
+    phone.register(FIRST);
+    assertThat(alerted()).contains(CENTRE.host());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/forget-drops-a-shared-address.md",
+      withExceptions = AssertionError.class)
+  void soDoesAnAlertThatIsAlreadyOwed() {
+    awaitAnotherPhone();
+    leaveThePlaceToTheTwin();
+    phone.register(FIRST);
+    phone.call(new Maintenance.Forget(0, TWIN.host().key()));
+    assertThat(alerted()).contains(CENTRE.host());
+  }
+
+  private void awaitAnotherPhone() {
+    long other = Digits.pack("001010000000002");
+    var keys = new byte[Subscriber.KEYS_BYTES];
+    String profile = Profile.DEFAULT.name();
+    phone.call(
+        new Provision.Put(
+            new Subscriber(other, Digits.NONE, keys, 0, 0, profile, false, List.of()), 0));
+    phone.call(new Request.RouteSms(other, Digits.NONE, List.of(CENTRE), false));
+  }
+
+  private void leaveThePlaceToTheTwin() {
+    askToWait(CENTRE);
+    askToWait(TWIN);
+    for (int i = 1; i < SubscriberTable.MAX_WAITING; i++) {
+      askToWait(new ServiceCentre(new Host("other" + i, "realm"), Digits.pack("99" + i)));
+    }
+    phone.reload();
+  }
+
+  @Test
+  void aForgottenCentreWaitsForNoNumberThatNobodyHas() {
+    askToWait(CENTRE);
+    askToWait(TWIN);
+    phone.put(Digits.NONE, 0);
+    phone.call(new Maintenance.Forget(0, CENTRE.host().key()));
+    phone.call(new Provision.Disown(IMSI, NUMBER));
+    assertThat(phone.state().notices.of(Owed.subjectOf(NUMBER)))
+        .extracting(Owed::target)
+        .containsExactly(TWIN.host());
+  }
+
+  @Test
+  void oneCentresHostsKeepNoOtherOffTheList() {
+    IntStream.range(0, SubscriberTable.MAX_WAITING)
+        .forEach(i -> askToWait(new ServiceCentre(new Host("front" + i, "realm"), IMSI)));
+    askToWait(CENTRE);
+    phone.register(FIRST);
+    assertThat(alerted()).contains(CENTRE.host()).hasSize(SubscriberTable.MAX_WAITING);
+  }
+
+  @Test
+  void aSubscriberWithNoNumberIsStillAwaitedWhenItsOldOneIsTaken() {
+    askToWait(CENTRE);
+    phone.put(Digits.NONE, 0);
+    phone.call(new Provision.Disown(IMSI, NUMBER));
+    phone.register(FIRST);
+    assertThat(alerted()).containsExactly(CENTRE.host());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAlertThatIsOwedKeepsItsNumber(boolean deleted) {
+    askToWait(CENTRE);
+    phone.register(FIRST);
+    if (deleted) {
+      phone.delete();
+    } else {
+      phone.put(Digits.pack("4488"), 0);
+    }
+    assertThat(notices()).contains(new Notice.Alert(NUMBER, CENTRE.address()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCentreIsAlertedForItsNumberAfterTheImsiHasAttachedWithAnother(boolean getsItBack) {
+    askToWait(CENTRE);
+    phone.put(Digits.pack("4488"), 0);
+    phone.register(FIRST);
+    settle();
+    phone.reload();
+    if (getsItBack) {
+      phone.put(NUMBER, 0);
+    } else {
+      phone.call(new Provision.Disown(IMSI, NUMBER));
+    }
+    assertThat(notices()).contains(new Notice.Alert(NUMBER, CENTRE.address()));
+  }
+
+  private List<Notice> notices() {
+    return LongStream.of(IMSI, Owed.subjectOf(NUMBER))
+        .boxed()
+        .flatMap(subject -> phone.state().notices.of(subject).stream())
+        .map(phone.state().eps.records::notice)
+        .toList();
+  }
+
+  private void settle() {
+    phone.waitLong();
+    phone.acceptNotices();
+  }
+
+  private void askToWait(ServiceCentre centre) {
+    assertThat(phone.call(new Request.RouteSms(IMSI, NUMBER, List.of(centre), false)))
+        .isInstanceOfSatisfying(
+            Answer.Absent.class, absent -> assertThat(absent.centreStored()).isTrue());
+  }
+
+  private void notifyReady(boolean memoryAvailable) {
+    phone.call(new PeerReport.Notify(IMSI, FIRST.key(), true, memoryAvailable, false, "", 0));
+  }
+
+  private List<Host> alerted() {
+    return phone.owed().stream()
+        .filter(owed -> owed.kind() == Owed.Kind.ALERT)
+        .map(Owed::target)
+        .toList();
+  }
+}

@@ -1,0 +1,221 @@
+package io.kestrel.state.eps;
+
+import io.kestrel.protocol.Absence;
+import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsiRange;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.StaticAddress;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Surcharge;
+import io.kestrel.raft.Overlap;
+import io.kestrel.state.PartitionState;
+import io.kestrel.state.entry.Command;
+import io.kestrel.state.entry.Settlement;
+import io.kestrel.state.notice.Owed;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Commands of every kind, on so few subscribers, numbers and peers that they keep meeting. */
+final class RandomCommands {
+  static final List<Long> NUMBERS = fourFrom("447700900001");
+  private static final List<Long> IMSIS = fourFrom("001010000000001");
+  private static final List<Host> MMES = hosts("mme1", "mme2", "MME2", "mme3", "mme4");
+  private static final List<Host> CENTRES = hosts("smsc1", "smsc2", "smsc3");
+  private static final List<String> PROFILES = List.of("default", "gold", "iot");
+
+  private final SplittableRandom random;
+  private final PartitionState state;
+
+  /** The state supplies the versions and ids without which most commands would be refused. */
+  RandomCommands(SplittableRandom random, PartitionState state) {
+    this.random = random;
+    this.state = state;
+  }
+
+  Command next() {
+    return switch (random.nextInt(20)) {
+      case 0, 1, 2 -> new Command.Settle(site(), settlement());
+      case 3 -> {
+        Request.UpdateLocation ulr = ulr();
+        yield new Command.Register(site(), ulr, ulr.connection());
+      }
+      case 4 -> random.nextBoolean() ? new Command.Overtaken(site(), ulr()) : new Command.Sweep();
+      case 5 -> rarely() ? ofALane() : new Command.Sweep();
+      default -> new Command.Call(site(), change());
+    };
+  }
+
+  private Command ofALane() {
+    return switch (random.nextInt(6)) {
+      case 0 -> new Command.RaiseOffset(imsi(), random.nextLong(1L << 30));
+      case 1 -> new Command.Walk(imsi(), 1, random.nextInt(3));
+      case 2 -> new Command.ReportEpoch(site(), state.epochs.epoch() + 1, random.nextInt(3));
+      case 3 ->
+          new Command.RecoverLane(site(), 0, random.nextInt(3), random.nextInt(1, 9), overlap());
+      case 4 -> new Command.BeginMove(site());
+      default -> new Command.EndMove(site());
+    };
+  }
+
+  private Overlap overlap() {
+    return new Overlap(random.longs(3, 0, 4).boxed().toList(), random.nextBoolean());
+  }
+
+  private Request.Change change() {
+    long imsi = imsi();
+    return switch (random.nextInt(16)) {
+      case 0, 1, 2 -> ulr();
+      case 3, 4, 5, 6 -> report();
+      case 7 -> new Request.Retransmitted(report());
+      case 8, 9 -> new Request.RouteSms(imsi, Digits.NONE, List.of(centre()), rarely(), true);
+      case 10, 11 ->
+          new Provision.Put(
+              subscriber(imsi), state.eps.records.version(imsi), random.nextInt(4) == 0);
+      case 12 ->
+          new Provision.Delete(
+              imsi,
+              state.eps.records.version(imsi),
+              rarely() ? random.nextInt(1 << 20) : Provision.Delete.NO_SEQ);
+      case 13 -> new Provision.Disown(imsi, oneOf(NUMBERS));
+      default -> rareChange(imsi);
+    };
+  }
+
+  private Request.Change rareChange(long imsi) {
+    return switch (random.nextInt(16)) {
+      case 0 -> new Request.EnforceBar(imsi, oneOf(MMES).key());
+      case 1 -> new Request.RegisteredElsewhere(imsi, oneOf(MMES).key(), random.nextBoolean());
+      case 2 -> new Provision.ClaimNumber(oneOf(NUMBERS), imsi, random.nextInt(4));
+      case 3 -> new Provision.DeleteProfile(0, oneOf(PROFILES), random.nextBoolean());
+      case 4 -> new Maintenance.Cancel(imsi, random.nextBoolean() ? List.of() : someOf(MMES));
+      case 5 -> new Maintenance.Forget(0, oneOf(rarely() ? CENTRES : MMES).key());
+      case 6 -> new Maintenance.Suspect(0, someOf(MMES), ranges());
+      case 7 -> new Maintenance.EndSuspicion(0);
+      case 8 -> new Maintenance.Release(0, ranges(), ranges());
+      case 9 -> new Maintenance.ShareHsses(someOf(hosts("old1", "old2")));
+      case 10 -> new Maintenance.Drain(0, site(), random.nextBoolean());
+      case 11 -> new Maintenance.EndSurcharge(0);
+      case 12 ->
+          new Maintenance.RaiseSurcharge(
+              0, Surcharge.NONE.plus(random.nextLong(1L << 28)), random.nextBoolean());
+      default -> new Provision.PutProfile(0, profile());
+    };
+  }
+
+  private Request.UpdateLocation ulr() {
+    var mme = new ServingNode(oneOf(MMES), rarely() ? Digits.NONE : NUMBERS.getFirst());
+    int flags = rarely() ? random.nextInt(1 << 9) : 0;
+    return new Request.UpdateLocation(
+        imsi(),
+        mme,
+        Hashes.mix(random.nextLong(1, 200)),
+        route(),
+        rarely(),
+        rarely() ? 1 : 0,
+        flags);
+  }
+
+  private PeerReport report() {
+    long mme = oneOf(MMES).key();
+    return switch (random.nextInt(5)) {
+      case 0 -> new PeerReport.Purge(imsi(), mme);
+      case 1 -> new PeerReport.Notify(imsi(), mme, random.nextBoolean(), rarely(), rarely(), "", 0);
+      default ->
+          new PeerReport.ReportDelivery(
+              imsi(),
+              Digits.NONE,
+              centre(),
+              oneOf(List.of(PeerReport.DeliveryCause.values())),
+              rarely(),
+              Absence.UNEXPLAINED);
+    };
+  }
+
+  private Settlement settlement() {
+    var batch = new Settlement(0);
+    for (Owed notice : someOf(state.notices.all())) {
+      if (state.notices.isWaiting(state.notices.find(notice.imsi(), notice.id())) && !rarely()) {
+        batch.claims.add(new Settlement.Claim(notice.imsi(), notice.id(), route()));
+      } else {
+        batch.addEnd(notice.id(), oneOf(List.of(CopyOutcome.values())));
+      }
+    }
+    return batch;
+  }
+
+  private Subscriber subscriber(long imsi) {
+    byte[] keys = new byte[Subscriber.KEYS_BYTES];
+    Arrays.fill(keys, (byte) (rarely() ? 1 : 0));
+    return new Subscriber(
+        imsi,
+        rarely() ? Digits.NONE : oneOf(NUMBERS),
+        keys,
+        0,
+        rarely() ? random.nextLong(1L << 30) : 0,
+        oneOf(PROFILES),
+        rarely(),
+        rarely() ? List.of(new StaticAddress("apn1", "10.0.0.1")) : List.of());
+  }
+
+  private Profile profile() {
+    List<Apn> apns =
+        someOf(List.of(1, 2, 3)).stream()
+            .map(id -> new Apn(id, "apn" + id, 2, 9, 8, false, true, 1000, 1000))
+            .toList();
+    return new Profile(
+        oneOf(PROFILES), 1000, 1000, rarely() ? 1 : 0, !rarely(), !rarely(), 0, apns);
+  }
+
+  private List<ImsiRange> ranges() {
+    return someOf(IMSIS).stream().map(imsi -> new ImsiRange(imsi, imsi + 1)).toList();
+  }
+
+  private ServiceCentre centre() {
+    return new ServiceCentre(oneOf(CENTRES), oneOf(NUMBERS.subList(0, 2)));
+  }
+
+  private long imsi() {
+    return oneOf(IMSIS);
+  }
+
+  private int site() {
+    return random.nextInt(3);
+  }
+
+  private long route() {
+    return random.nextLong(2, 6);
+  }
+
+  private boolean rarely() {
+    return random.nextInt(6) == 0;
+  }
+
+  private <T> T oneOf(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  private <T> List<T> someOf(List<T> choices) {
+    return choices.stream().filter(_ -> random.nextBoolean()).toList();
+  }
+
+  private static List<Long> fourFrom(String first) {
+    return LongStream.range(0, 4).map(step -> Digits.pack(first) + step).boxed().toList();
+  }
+
+  private static List<Host> hosts(String... names) {
+    return Stream.of(names).map(name -> new Host(name, "realm")).toList();
+  }
+}

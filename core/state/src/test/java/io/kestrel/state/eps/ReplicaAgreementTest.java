@@ -1,0 +1,137 @@
+package io.kestrel.state.eps;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Request;
+import io.kestrel.state.Logged;
+import io.kestrel.state.PartitionMachine;
+import io.kestrel.state.PartitionState;
+import io.kestrel.state.Snapshots;
+import io.kestrel.state.entry.Command;
+import io.kestrel.state.entry.EntryTimes;
+import io.kestrel.state.notice.Owed;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A replica that keeps coming back from a snapshot agrees with one that applied every entry. */
+class ReplicaAgreementTest {
+  private static final int SEEDS = 150;
+  private static final int ENTRIES = 600;
+
+  private final Set<Class<?>> tried = new HashSet<>();
+
+  @Test
+  void bothGiveTheSameAnswersAndHoldTheSameState() {
+    IntStream.range(0, SEEDS).forEach(this::applyToBoth);
+    assertThat(kindsOf(Request.Change.class))
+        .as("RandomCommands makes every kind of change")
+        .isSubsetOf(tried);
+  }
+
+  private void applyToBoth(int seed) {
+    var random = new SplittableRandom(seed);
+    PartitionMachine steady = Logged.newMachine();
+    PartitionMachine rebuilt = Logged.newMachine();
+    var commands = new RandomCommands(random, steady.state());
+    for (long index = 1; index <= ENTRIES; index++) {
+      if (random.nextInt(20) == 0) {
+        Snapshots.copy(random.nextBoolean() ? steady : rebuilt, rebuilt);
+      }
+      Command command = commands.next();
+      if (command instanceof Command.Call call) {
+        tried.add(call.request().getClass());
+      }
+      byte[] entry = entry(random, index, command);
+      assertThat(apply(rebuilt, index, entry))
+          .as("seed %d, entry %d: %s", seed, index, command)
+          .isEqualTo(apply(steady, index, entry));
+    }
+    steady.close();
+    rebuilt.close();
+  }
+
+  private static byte[] entry(SplittableRandom random, long index, Command command) {
+    byte[] entry = Logged.proposal(command);
+    long arrival = Math.max(0, index - 1 - (random.nextBoolean() ? 0 : random.nextInt(10)));
+    new EntryTimes(
+            arrival,
+            random.nextBoolean(),
+            Math.max(0, index - 60),
+            Math.max(0, index - 30),
+            Math.max(0, index - 120),
+            random.nextInt(1, 8))
+        .writeInto(entry, 0);
+    return entry;
+  }
+
+  /** Returns the answer, and all that can be seen of the state after it. */
+  private static List<Object> apply(PartitionMachine machine, long index, byte[] entry) {
+    Object answer = machine.apply(index, new Decoder(entry));
+    PartitionState state = machine.state();
+    var scan = new Provision.Scan(0, 0, Provision.Scan.MAX_ROWS, false, true);
+    var listing = new Provision.Scan(0, 0, Provision.Scan.MAX_ROWS, false, false);
+    List<Owed> notices =
+        state.notices.all().stream().sorted(Comparator.comparingLong(Owed::id)).toList();
+    return List.of(
+        answer,
+        hex(state.eps.records.scan(scan, state.subscribers::walks)),
+        hex(state.eps.records.scan(listing, state.subscribers::walks)),
+        state.eps.records.profiles(),
+        state.eps.records.mmes(),
+        RandomCommands.NUMBERS.stream().map(state.numbers::find).toList(),
+        notices,
+        notices.stream().flatMap(each -> messageFor(state, each)).toList(),
+        state.notices.savedCopies(),
+        state.eps.messageWaiting.awaitedNumbers.all(),
+        state.eps.profiles.closed(),
+        fieldsOf(state.epochs),
+        state.notices.lastId,
+        List.of(
+            state.provisioned(), state.drainedSites(), state.movingSite(), state.eps.isSweeping()));
+  }
+
+  /** A debt whose message cannot be made would stop each node that tried to send it. */
+  private static Stream<String> messageFor(PartitionState state, Owed notice) {
+    return state.notices.table.isOwed(state.notices.find(notice.imsi(), notice.id()))
+        ? Stream.of(hex(state.eps.records.notice(notice)))
+        : Stream.empty();
+  }
+
+  /** Not by what a snapshot writes, which may leave a field out. */
+  private static List<String> fieldsOf(Object owner) {
+    List<String> values = new ArrayList<>();
+    for (Field field : owner.getClass().getDeclaredFields()) {
+      field.setAccessible(true);
+      try {
+        values.add(field.getName() + Arrays.deepToString(new Object[] {field.get(owner)}));
+      } catch (IllegalAccessException e) {
+        throw new LinkageError(e.getMessage(), e);
+      }
+    }
+    return values;
+  }
+
+  private static String hex(Encodable value) {
+    return HexFormat.of().formatHex(Encoder.bytesOf(value));
+  }
+
+  private static Stream<Class<?>> kindsOf(Class<?> type) {
+    return type.isSealed()
+        ? Stream.of(type.getPermittedSubclasses()).flatMap(ReplicaAgreementTest::kindsOf)
+        : Stream.of(type);
+  }
+}

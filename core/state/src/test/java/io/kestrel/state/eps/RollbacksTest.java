@@ -1,0 +1,143 @@
+package io.kestrel.state.eps;
+
+import static io.kestrel.state.eps.Phones.FIRST;
+import static io.kestrel.state.eps.Phones.SECOND;
+import static io.kestrel.state.eps.Phones.imsi;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsiRange;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A phone goes back to the other HSS, by a Reset of its range or by its own ULR there. */
+class RollbacksTest {
+  private static final int PHONE = 10;
+  private static final List<ImsiRange> RANGE = List.of(ImsiRange.of("00101", "00101"));
+  private static final ServiceCentre CENTRE =
+      new ServiceCentre(new Host("smsc", "realm"), Digits.pack("4477"));
+
+  private final Phones phones = new Phones();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCentreIsAlertedThoughThePhoneNeverRegisteredHere(boolean byReset) {
+    phones.add(PHONE);
+    leaveACentreWaiting();
+    assertThat(phones.state().eps.rollbacks.concerns(imsi(PHONE))).isTrue();
+    goBack(byReset);
+    assertThat(phones.notices(PHONE))
+        .containsExactly(new Notice.Alert(Digits.NONE, CENTRE.address()));
+    phones.answer(PHONE, CopyOutcome.UNANSWERED);
+    phones.answer(PHONE, CopyOutcome.ACCEPTED);
+    assertThat(phones.state().eps.rollbacks.concerns(imsi(PHONE))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theCentreOfADeletedSubscriberWaitsForTheNextOne(boolean byReset) {
+    phones.add(PHONE);
+    phones.register(PHONE, FIRST, 0);
+    phones.call(new PeerReport.Purge(imsi(PHONE), FIRST.key()));
+    leaveACentreWaiting();
+    phones.delete(PHONE);
+    goBack(byReset);
+    assertThat(phones.targets(PHONE)).doesNotContain(CENTRE.host());
+    phones.add(PHONE);
+    phones.register(PHONE, FIRST, 0);
+    assertThat(phones.targets(PHONE)).contains(CENTRE.host());
+  }
+
+  @Test
+  void theMmesOfARangeThatWentBackAreKnownUntilTheOperatorIsDone() {
+    phones.add(PHONE);
+    phones.register(PHONE, FIRST, 0);
+    phones.call(new Maintenance.Suspect(0, List.of(FIRST), RANGE));
+    goBack(true);
+    assertThat(phones.state().eps.records.mmes().hosts()).containsExactly(FIRST);
+    phones.call(new Maintenance.EndSuspicion(0));
+    assertThat(phones.state().eps.records.mmes().hosts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBarFromBeforeItWentBackCancelsThePhoneWhenItsRangeReturns(boolean byReset) {
+    phones.add(PHONE);
+    phones.register(PHONE, FIRST, 0);
+    phones.bar(PHONE);
+    goBack(byReset);
+    phones.call(new Maintenance.Suspect(0, List.of(SECOND), RANGE));
+    assertThat(phones.targets(PHONE)).contains(SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWaitingCentreDoesNotEndACancelThatAwaitsTheReset(boolean waits) {
+    phones.add(PHONE);
+    phones.call(new Maintenance.Cancel(imsi(PHONE)));
+    if (waits) {
+      leaveACentreWaiting();
+    }
+    // The second finds the alert still owed.
+    for (int ulr = 0; ulr < 2 && phones.state().eps.rollbacks.concerns(imsi(PHONE)); ulr++) {
+      goBack(false);
+    }
+    phones.call(new Maintenance.Suspect(0, List.of(SECOND), RANGE));
+    assertThat(phones.targets(PHONE)).contains(SECOND);
+  }
+
+  @Test
+  void aPhoneThatLeavesAndReturnsInAStallIsNotCancelled() {
+    phones.add(PHONE);
+    phones.register(PHONE, FIRST, 0);
+    phones.stall();
+    phones.call(new Request.RegisteredElsewhere(imsi(PHONE), SECOND.key()));
+    assertThat(phones.targets(PHONE)).containsExactly(FIRST);
+    phones.call(new Request.RegisteredElsewhere(imsi(PHONE), FIRST.key()));
+    assertThat(phones.owed(PHONE)).isEmpty();
+  }
+
+  @Test
+  void theCancelHasNoCopyYetWhenWordOfAQuickReturnComes() {
+    phones.add(PHONE);
+    phones.register(PHONE, FIRST, 0);
+    phones.call(new Request.RegisteredElsewhere(imsi(PHONE), SECOND.key()));
+    assertThat(phones.targets(PHONE)).containsExactly(FIRST);
+    assertThat(phones.state().notices.savedCopies()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void wordThatIsOvertakenEndsNoLaterRegistrationHere(boolean stale) {
+    phones.add(PHONE);
+    if (stale) {
+      phones.stall();
+    } else {
+      phones.arriveNow();
+    }
+    phones.register(PHONE, FIRST, 0);
+    phones.call(new Request.RegisteredElsewhere(imsi(PHONE), SECOND.key()));
+    assertThat(phones.owed(PHONE)).isEmpty();
+    assertThat(phones.state().eps.registrations.hasRegistered(0)).isTrue();
+  }
+
+  private void leaveACentreWaiting() {
+    phones.call(new Request.RouteSms(imsi(PHONE), Digits.NONE, List.of(CENTRE), false, true));
+  }
+
+  private void goBack(boolean byReset) {
+    phones.call(
+        byReset
+            ? new Maintenance.Release(0, RANGE, RANGE)
+            : new Request.RegisteredElsewhere(imsi(PHONE), SECOND.key()));
+  }
+}

@@ -1,0 +1,388 @@
+package io.kestrel.state.eps;
+
+import static io.kestrel.state.eps.Phones.FIRST;
+import static io.kestrel.state.eps.Phones.SECOND;
+import static io.kestrel.state.eps.Phones.imsi;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Absence;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsiRange;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.state.notice.Carrier;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A phone that we have lost track of is cut off at every MME that may have it. */
+class UnlocatedTest {
+  private static final ServiceCentre CENTRE =
+      new ServiceCentre(new Host("smsc", "realm"), Digits.pack("4477"));
+
+  /** It has the phones 10 to 19. */
+  private static final List<ImsiRange> RANGE =
+      List.of(ImsiRange.of("00101000000001", "00101000000001"));
+
+  private final Phones phones = new Phones();
+
+  @Test
+  void onlyAUlrLocatesAPhone() {
+    phones.add(1);
+    phones.add(2);
+    phones.delete(2);
+    phones.add(4);
+    suspect(List.of(), FIRST, SECOND);
+    report(1, PeerReport.DeliveryCause.DELIVERED);
+    phones.add(2);
+    phones.add(3);
+    phones.register(4, FIRST, 0);
+    phones.reload();
+    for (int phone = 1; phone <= 3; phone++) {
+      phones.bar(phone);
+      assertThat(phones.targets(phone)).containsExactlyInAnyOrder(FIRST, SECOND);
+    }
+    phones.delete(4);
+    assertThat(phones.targets(4)).containsExactly(FIRST);
+  }
+
+  @Test
+  void anMmeThatIsNamedLaterHearsOfThoseWhoWereCutOffMeanwhile() {
+    List.of(1, 2, 3, 4).forEach(phones::add);
+    suspect(List.of());
+    phones.bar(1);
+    phones.delete(2);
+    phones.bar(3);
+    phones.register(3, SECOND, 0);
+    phones.reload();
+    suspect(List.of(), FIRST);
+    assertThat(phones.targets(1)).containsExactly(FIRST);
+    assertThat(phones.targets(2)).containsExactly(FIRST);
+    assertThat(phones.targets(3)).isEmpty();
+    assertThat(phones.targets(4)).isEmpty();
+
+    phones.answer(1, CopyOutcome.ACCEPTED);
+    suspect(List.of(), FIRST, SECOND);
+    assertThat(phones.targets(1)).containsExactly(SECOND);
+  }
+
+  @Test
+  void theResetOfARangeLeavesOtherSimsAlone() {
+    List.of(9, 10, 19, 20).forEach(phones::add);
+    suspect(RANGE, FIRST);
+    phones.reload();
+    List.of(9, 10, 19, 20).forEach(phones::delete);
+    assertThat(List.of(9, 10, 19, 20))
+        .filteredOn(phone -> !phones.owed(phone).isEmpty())
+        .containsExactly(10, 19);
+  }
+
+  @Test
+  void theResetOfARangeCancelsThoseWhoWereBarredOrDeletedBeforeIt() {
+    List.of(9, 10, 11, 12, 13, 14).forEach(phones::add);
+    List.of(9, 10, 12, 13).forEach(phones::bar);
+    phones.delete(11);
+    phones.add(12);
+    phones.register(13, SECOND, 0);
+    phones.reload();
+    suspect(RANGE, FIRST);
+    suspect(RANGE, FIRST, SECOND);
+    assertThat(phones.targets(10)).containsExactlyInAnyOrder(FIRST, SECOND);
+    assertThat(phones.targets(11)).containsExactlyInAnyOrder(FIRST, SECOND);
+    assertThat(List.of(9, 12, 13, 14)).allMatch(phone -> phones.owed(phone).isEmpty());
+
+    phones.answer(10, CopyOutcome.ACCEPTED);
+    suspect(RANGE, FIRST, SECOND);
+    assertThat(phones.owed(10)).isEmpty();
+  }
+
+  @Test
+  void theResetOfARangeCancelsThoseWhoGotNewKeysBeforeIt() {
+    List.of(10, 11, 12).forEach(phones::add);
+    writeKeys(10, 1, false);
+    phones.call(new Maintenance.Cancel(imsi(11)));
+    phones.delete(12);
+    writeKeys(12, 1, false);
+    deleteAbsent(13);
+    phones.reload();
+    suspect(RANGE, FIRST);
+    assertThat(List.of(10, 11, 12, 13))
+        .allSatisfy(phone -> assertThat(phones.targets(phone)).containsExactly(FIRST));
+  }
+
+  @Test
+  void butNotThoseWhoseKeysAnImportCorrectedOrThatNoOtherHssHasHad() {
+    List.of(10, 11, 12).forEach(phones::add);
+    writeKeys(10, 1, true);
+    phones.delete(11);
+    writeKeys(11, 1, true);
+    writeKeys(12, 1, false);
+    phones.register(12, FIRST, 0);
+    deleteAbsent(13);
+    phones.add(13);
+    suspect(RANGE, FIRST, SECOND);
+    assertThat(List.of(10, 11, 12, 13)).allMatch(phone -> phones.owed(phone).isEmpty());
+  }
+
+  @Test
+  void anImportUndoesNeitherACancelNorASwap() {
+    List.of(10, 11).forEach(phone -> writeKeys(phone, 0, true));
+    phones.call(new Maintenance.Cancel(imsi(10)));
+    writeKeys(11, 1, false);
+    writeKeys(10, 0, true);
+    writeKeys(11, 1, true);
+    suspect(RANGE, FIRST);
+    assertThat(List.of(10, 11))
+        .allSatisfy(phone -> assertThat(phones.targets(phone)).containsExactly(FIRST));
+  }
+
+  @Test
+  void aUlrBeforeTheResetOfItsRangeDoesNotHideAReplacedSim() {
+    writeKeys(10, 0, true);
+    writeKeys(10, 1, false);
+    assertHeldBack(10, SECOND);
+    phones.answer(10, CopyOutcome.ACCEPTED);
+    phones.register(10, SECOND, 0);
+    phones.reload();
+    suspect(RANGE, FIRST, SECOND);
+    assertThat(phones.targets(10)).containsExactly(FIRST);
+    assertThat(phones.route(10)).isInstanceOf(Answer.SmsRoute.class);
+  }
+
+  @Test
+  void aUlrAtTheOtherHssEndsTheRegistrationAndCancelsTheMmeThatWasLeft() {
+    phones.add(10);
+    phones.register(10, FIRST, 0);
+    phones.call(new Request.RegisteredElsewhere(imsi(10), SECOND.key()));
+    assertThat(phones.route(10)).isInstanceOf(Answer.Absent.class);
+    assertThat(phones.notices(10)).containsExactly(new Notice.Cancel(false));
+    assertThat(phones.targets(10)).containsExactly(FIRST);
+
+    phones.call(new Request.RegisteredElsewhere(imsi(10), FIRST.key()));
+    assertThat(phones.owed(10)).isEmpty();
+    suspect(RANGE, FIRST, SECOND);
+    phones.delete(10);
+    assertThat(phones.targets(10)).containsExactlyInAnyOrder(FIRST, SECOND);
+  }
+
+  @Test
+  void lateWordOfSuchAUlrOnlySparesItsMme() {
+    phones.add(10);
+    phones.register(10, FIRST, 0);
+    phones.register(10, SECOND, 0);
+    phones.call(new Request.RegisteredElsewhere(imsi(10), FIRST.key(), true));
+    assertThat(phones.owed(10)).isEmpty();
+    assertThat(phones.route(10)).isInstanceOf(Answer.SmsRoute.class);
+  }
+
+  @Test
+  void nothingIsOwedForARoutedRangeUntilItsOwnReset() {
+    phones.add(11);
+    suspect(List.of(), FIRST);
+    var barred =
+        new Subscriber(imsi(10), Digits.NONE, new byte[32], 0, 0, "default", true, List.of());
+    phones.call(new Provision.Put(barred, 0, true));
+    int version = phones.state().eps.records.version(imsi(11));
+    phones.call(new Provision.Delete(imsi(11), version, Provision.Delete.NO_SEQ, true));
+    phones.call(new Maintenance.Suspect(0, List.of(FIRST), RANGE, RANGE));
+    assertThat(phones.state().notices.size()).isZero();
+
+    suspect(RANGE, FIRST);
+    assertThat(List.of(10, 11))
+        .allSatisfy(phone -> assertThat(phones.targets(phone)).containsExactly(FIRST));
+  }
+
+  @Test
+  void aRangeThatGoesBackKeepsNoRegistrationAndNoWaitingCentre() {
+    for (int phone : List.of(10, 11, 20)) {
+      phones.add(phone);
+      phones.register(phone, FIRST, 0);
+    }
+    report(11, PeerReport.DeliveryCause.MEMORY_FULL);
+    suspect(RANGE, FIRST);
+    phones.call(new Maintenance.Release(0, List.of(ImsiRange.of("00101", "00101")), RANGE));
+    assertThat(phones.route(10)).isInstanceOf(Answer.Absent.class);
+    assertThat(phones.targets(11)).containsExactly(CENTRE.host());
+    assertThat(phones.route(20)).isInstanceOf(Answer.SmsRoute.class);
+    phones.delete(10);
+    assertThat(phones.owed(10)).isEmpty();
+  }
+
+  @Test
+  void aWithdrawalThatWasHeldBackEndsOnceTheOtherHssHasThePhone() {
+    for (int phone : List.of(10, 11, 20)) {
+      phones.add(phone);
+      phones.register(phone, FIRST, 0);
+      phones.delete(phone);
+      phones.answer(phone, CopyOutcome.UNWRITTEN);
+    }
+    phones.call(new Request.RegisteredElsewhere(imsi(10), SECOND.key()));
+    assertThat(phones.owed(10)).isEmpty();
+    assertThat(phones.targets(11)).containsExactly(FIRST);
+    phones.call(new Maintenance.Release(0, RANGE, RANGE));
+    assertThat(phones.owed(11)).isEmpty();
+    assertThat(phones.targets(20)).containsExactly(FIRST);
+  }
+
+  @Test
+  void aSubscriberThatIsAddedAsBarredIsCancelled() {
+    suspect(RANGE, FIRST);
+    phones.bar(10);
+    phones.add(11);
+    phones.bar(20);
+    phones.reload();
+    suspect(RANGE, FIRST, SECOND);
+    assertThat(phones.targets(10)).containsExactlyInAnyOrder(FIRST, SECOND);
+    assertThat(List.of(11, 20)).allMatch(phone -> phones.owed(phone).isEmpty());
+  }
+
+  @Test
+  void deletingASubscriberThatTheBackupLacksCancelsIt() {
+    suspect(List.of(), FIRST);
+    deleteAbsent(1);
+    assertThat(phones.targets(1)).containsExactly(FIRST);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it looks like a new SIM: journal/bugs/added-as-barred-keeps-service.md",
+      withExceptions = AssertionError.class)
+  void addingSuchASubscriberWithOtherKeysThanItsSimHasCancelsIt() {
+    suspect(List.of(), FIRST);
+    writeKeys(1, 1, false);
+    assertThat(phones.targets(1)).containsExactly(FIRST);
+  }
+
+  @Test
+  void newSubscribersAreAddedWhileEveryMmeIsAway() {
+    suspect(
+        List.of(),
+        IntStream.range(0, 200).mapToObj(i -> new Host("mme" + i, "realm")).toArray(Host[]::new));
+    for (int phone = 0; phone < 1000; phone++) {
+      writeKeys(phone, 1, false);
+    }
+  }
+
+  @Test
+  void aCancelForNewKeysOutlastsAUlrOfTheOldSim() {
+    endACancelThatAUlrAwaited(CopyOutcome.ACCEPTED);
+    phones.register(1, FIRST, 0);
+    assertThat(phones.owed(1)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"UNANSWERED", "REFUSED"})
+  void suchACancelThatWasLostOrRefusedStaysOwed(CopyOutcome end) {
+    endACancelThatAUlrAwaited(end);
+    assertHeldBack(1, FIRST);
+    phones.answer(1, CopyOutcome.ACCEPTED);
+    phones.register(1, FIRST, 0);
+  }
+
+  @Test
+  void theOperatorCanLetTheNewSimInAtAnMmeThatTakesNoCancel() {
+    endACancelThatAUlrAwaited(CopyOutcome.REFUSED);
+    phones.call(new Maintenance.EndSuspicion(0));
+    phones.call(new Maintenance.Forget(0, FIRST.key()));
+    phones.register(1, FIRST, 0);
+  }
+
+  private void endACancelThatAUlrAwaited(CopyOutcome end) {
+    phones.add(1);
+    suspect(List.of(), FIRST);
+    phones.bar(1);
+    writeKeys(1, 1, false);
+    phones.answer(1, CopyOutcome.UNWRITTEN);
+    phones.reload();
+    assertHeldBack(1, FIRST);
+    assertThat(phones.state().notices.hasCopyUpTo(Long.MAX_VALUE)).as("sent at once").isTrue();
+    assertHeldBack(1, FIRST);
+    phones.answer(1, end);
+  }
+
+  @Test
+  void theNewSimStaysAtAnMmeThatHasTakenTheCancel() {
+    phones.add(1);
+    suspect(List.of(), FIRST);
+    writeKeys(1, 1, false);
+    phones.answer(1, CopyOutcome.ACCEPTED);
+    phones.register(1, FIRST, 0);
+    suspect(List.of(), FIRST);
+    assertThat(phones.owed(1)).isEmpty();
+
+    suspect(List.of(), FIRST, SECOND);
+    assertThat(phones.owed(1))
+        .singleElement()
+        .satisfies(owed -> {
+          assertThat(owed.target()).isEqualTo(SECOND);
+          assertThat(Carrier.route(owed.carrier())).isEqualTo(Carrier.ANY_ROUTE);
+        });
+    assertThat(phones.route(1)).isInstanceOf(Answer.SmsRoute.class);
+  }
+
+  @Test
+  void anMmeThatNoResetHasFoundGetsTheCancelBeforeItsUlrCounts() {
+    phones.add(1);
+    suspect(List.of());
+    writeKeys(1, 1, false);
+    assertHeldBack(1, FIRST);
+    phones.answer(1, CopyOutcome.ACCEPTED);
+    phones.register(1, FIRST, 0);
+    suspect(List.of(), FIRST);
+    assertThat(phones.owed(1)).isEmpty();
+  }
+
+  @Test
+  void theNamesOfTheOldHssAreKeptForEveryAgent() {
+    phones.call(new Maintenance.ShareHsses(List.of(FIRST)));
+    phones.reload();
+    assertThat(phones.call(new Maintenance.ShareHsses(List.of(SECOND))))
+        .isEqualTo(new Answer.Mmes(List.of(FIRST, SECOND)));
+  }
+
+  private void assertHeldBack(int phone, Host host) {
+    var mme = new ServingNode(host, Digits.NONE);
+    assertThat(phones.call(new Request.UpdateLocation(imsi(phone), mme, -1, 2, false, 0, 0)))
+        .isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
+    assertThat(phones.notices(phone)).containsExactly(new Notice.Cancel(true, true));
+    assertThat(phones.route(phone)).isInstanceOf(Answer.Absent.class);
+  }
+
+  private void writeKeys(int phone, int firstByte, boolean routedAway) {
+    byte[] keys = new byte[Subscriber.KEYS_BYTES];
+    keys[0] = (byte) firstByte;
+    var wanted = new Subscriber(imsi(phone), Digits.NONE, keys, 0, 0, "default", false, List.of());
+    int version = phones.state().eps.records.version(imsi(phone));
+    assertThat(phones.call(new Provision.Put(wanted, version, routedAway)))
+        .isInstanceOf(Answer.Stored.class);
+  }
+
+  private void deleteAbsent(int phone) {
+    assertThat(phones.call(new Provision.Delete(imsi(phone), 0)))
+        .isEqualTo(Refusal.USER_UNKNOWN.answer());
+  }
+
+  private void suspect(List<ImsiRange> ranges, Host... mmes) {
+    assertThat(phones.call(new Maintenance.Suspect(0, List.of(mmes), ranges)))
+        .isEqualTo(Answer.DONE);
+  }
+
+  private void report(int phone, PeerReport.DeliveryCause cause) {
+    phones.call(
+        new PeerReport.ReportDelivery(
+            imsi(phone), Digits.NONE, CENTRE, cause, false, Absence.UNEXPLAINED));
+  }
+}

@@ -1,0 +1,178 @@
+package io.kestrel.state.eps;
+
+import static io.kestrel.state.eps.Phones.FIRST;
+import static io.kestrel.state.eps.Phones.imsi;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Request;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A change of subscription takes effect at every kind of MME. */
+class UpdatesTest {
+  private static final Notice ATTACH_AGAIN = new Notice.Cancel(true, true);
+
+  private final Phones phones = new Phones();
+
+  @BeforeEach
+  void provision() {
+    phones.putProfile("other", 1, true, true);
+    phones.putProfile("home", 1, false, true);
+    phones.putProfile("data", 1, true, false);
+    phones.add(1);
+  }
+
+  @Test
+  void aBarCancelsAtOnceWhereTheUlrPromisedNoEnforcement() {
+    phones.register(1, FIRST, Request.UpdateLocation.IGNORES_BARS);
+    phones.reload();
+    phones.bar(1);
+    assertThat(phones.notices(1)).containsExactly(new Notice.Cancel(true, false));
+  }
+
+  @Test
+  void aBarIsAnUpdateWhereTheLastUlrPromisedIt() {
+    phones.register(1, FIRST, Request.UpdateLocation.IGNORES_BARS);
+    phones.register(1, FIRST, 0);
+    phones.bar(1);
+    assertThat(phones.notices(1)).singleElement().isInstanceOf(Notice.Update.class);
+  }
+
+  @Test
+  void aRejectedUpdateGivesWayToACancel() {
+    phones.register(1, FIRST, 0);
+    phones.put(1, "other", false);
+    phones.answer(1, CopyOutcome.REJECTED);
+    assertThat(phones.notices(1)).containsExactly(ATTACH_AGAIN);
+    assertThat(phones.route(1)).isInstanceOf(Answer.Absent.class);
+  }
+
+  @Test
+  void soDoesOneThatGetsNoAnswerThreeTimesHoweverOftenItIsRenewed() {
+    phones.register(1, FIRST, 0);
+    for (String profile : List.of("other", "home", "other")) {
+      phones.put(1, profile, false);
+      assertThat(phones.notices(1)).singleElement().isInstanceOf(Notice.Update.class);
+      phones.answer(1, CopyOutcome.UNANSWERED);
+      phones.reload();
+    }
+    assertThat(phones.notices(1)).containsExactly(ATTACH_AGAIN);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REJECTED", "UNANSWERED"})
+  void aCopyCountsOnlyAgainstTheRegistrationThatItWasSentTo(CopyOutcome end) {
+    phones.register(1, FIRST, 0);
+    phones.put(1, "other", false);
+    phones.answer(1, CopyOutcome.UNANSWERED);
+    phones.answer(1, CopyOutcome.UNANSWERED);
+    phones.send(1);
+    phones.registerAtOnce(1, FIRST, 0);
+    phones.reload();
+    phones.answer(1, end);
+    assertThat(phones.route(1)).isInstanceOf(Answer.SmsRoute.class);
+    assertThat(phones.notices(1)).singleElement().isInstanceOf(Notice.Update.class);
+
+    phones.answer(1, end);
+    assertThat(phones.notices(1)).containsExactly(ATTACH_AGAIN);
+  }
+
+  @Test
+  void anMmeThatIsAwayOrBusyKeepsItsPhone() {
+    phones.register(1, FIRST, 0);
+    phones.put(1, "other", false);
+    for (int round = 0; round < 5; round++) {
+      phones.answer(1, CopyOutcome.UNWRITTEN);
+      phones.answer(1, CopyOutcome.UNANSWERED);
+      phones.answer(1, CopyOutcome.REFUSED);
+    }
+    assertThat(phones.notices(1)).singleElement().isInstanceOf(Notice.Update.class);
+  }
+
+  @Test
+  void soDoesOneToWhichItsRelayHasNoWay() {
+    phones.register(1, FIRST, 0);
+    phones.put(1, "other", false);
+    for (int round = 0; round < 5; round++) {
+      phones.answer(1, CopyOutcome.UNDELIVERED);
+      phones.reload();
+      assertThat(phones.state().notices.hasCopyUpTo(Long.MAX_VALUE)).isTrue();
+      phones.answer(1, CopyOutcome.UNANSWERED);
+    }
+    assertThat(phones.notices(1)).singleElement().isInstanceOf(Notice.Update.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, epc.mnc410.mcc310.3gppnetwork.org, true",
+    "true, epc.mnc001.mcc001.3gppnetwork.org, false",
+    "true, example.org, true",
+    "false, example.org, false",
+    "false, epc.mnc410.mcc310.3gppnetwork.org, false"
+  })
+  void aBanReachesARoamerFromBeforeTheUpgrade(boolean earlier, String realm, boolean detached) {
+    phones.earlierRelease = earlier;
+    phones.register(1, new Host("mme", realm), 0);
+    phones.earlierRelease = false;
+    phones.put(1, "home", false);
+    assertThat(phones.notices(1).contains(ATTACH_AGAIN)).isEqualTo(detached);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a dead MME looks like an absent one: journal/bugs/dead-mmes-leave-their-notices.md",
+      withExceptions = AssertionError.class)
+  void whatIsOwedForOnePhoneDoesNotGrowWithTheMmesThatHaveDied() {
+    var roamer = new Phones();
+    roamer.add(1);
+    for (int life = 0; life < 200; life++) {
+      roamer.register(1, new Host("mme-" + life, FIRST.realm()), 0);
+    }
+    assertThat(roamer.targets(1)).hasSizeLessThan(100);
+  }
+
+  @Test
+  void aBanReachesSuchARoamerWhoseRealmNamesNoNetwork() {
+    phones.earlierRelease = true;
+    phones.register(1, new Host("mme", "example.org"), Request.UpdateLocation.ROAMING);
+    phones.earlierRelease = false;
+    phones.put(1, "home", false);
+    assertThat(phones.notices(1)).containsExactly(ATTACH_AGAIN);
+  }
+
+  @Test
+  void onlyANewBanDetachesSuchAPhone() {
+    phones.put(1, "home", false);
+    phones.add(2);
+    phones.earlierRelease = true;
+    phones.register(1, new Host("mme", "example.org"), 0);
+    phones.register(2, new Host("mme", "example.org"), 0);
+    phones.earlierRelease = false;
+    phones.putProfile("home", 2, false, true);
+    phones.putProfile("default", 1, false, true);
+    phones.reload();
+    phones.sweep();
+    assertThat(phones.notices(1)).singleElement().isInstanceOf(Notice.Update.class);
+    assertThat(phones.notices(2)).containsExactly(ATTACH_AGAIN);
+  }
+
+  @Test
+  void anMmeThatGaveUpTextsStillHearsThatTheyAreWithdrawn() {
+    phones.register(1, FIRST, 0);
+    for (int copy = 0; copy < 2; copy++) {
+      phones.call(new PeerReport.Notify(imsi(1), FIRST.key(), false, false, true, "", 0));
+    }
+    phones.put(1, "data", false);
+    assertThat(((Notice.Update) phones.notices(1).getFirst()).withdrawsSms()).isTrue();
+  }
+}
