@@ -110,7 +110,12 @@ public final class Agent implements Core {
             migration,
             relayed -> switchboard.carry(this, relayed),
             () -> switchboard.lastRelays);
-    router = new Router(peers, transactions, relay, new OtherHss(peers, client, relay));
+    router =
+        new Router(
+            peers,
+            transactions,
+            relay,
+            new OtherHss(peers, client, relay, () -> switchboard.realms));
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.kestrel.agent;
 
+import io.kestrel.agent.border.RealmRights;
+import io.kestrel.agent.messages.DigitAvps;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
@@ -8,6 +10,7 @@ import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
 import io.kestrel.client.NodeClient;
 import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
@@ -17,17 +20,28 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Lets another HSS speak to our peers, but only of the subscribers that are routed to it. */
+/** Lets another HSS speak to our peers, but only of the IMSIs or realm that are routed to it. */
 final class OtherHss {
   private final Peers peers;
   private final NodeClient client;
   private final Relay relay;
+  private final Supplier<RealmRights> realms;
 
-  OtherHss(Peers peers, NodeClient client, Relay relay) {
+  OtherHss(Peers peers, NodeClient client, Relay relay, Supplier<RealmRights> realms) {
+    this.realms = realms;
     this.peers = peers;
     this.client = client;
     this.relay = relay;
+  }
+
+  /** Hears of the request in hand as it takes a route. */
+  void onRouted(PeerLink link, Route route) {
+    if (!route.isByImsi() && link.handler().registersSender()) {
+      realms.get().onUlr(link.fields().imsi(), route);
+    }
   }
 
   /** Relays the CLR, IDR, DSR, RSR or ALR whose fields the link holds, or throws. */
@@ -36,12 +50,32 @@ final class OtherHss {
     if (!link.has(Role.HSS) || fields.destinationHost().isEmpty()) {
       throw new DiameterException(Result.COMMAND_UNSUPPORTED);
     }
-    fields.requireSound(Avp.ORIGIN_HOST, Avp.DESTINATION_HOST, Avp.USER_NAME, Avp.USER_IDENTIFIER);
+    fields.requireSound(
+        Avp.ORIGIN_HOST,
+        Avp.ORIGIN_REALM,
+        Avp.DESTINATION_HOST,
+        Avp.USER_NAME,
+        Avp.USER_IDENTIFIER);
     if (request.command() != Command.RESET && request.command() != Command.ALERT_SERVICE_CENTRE) {
       fields.require(Avp.USER_NAME);
     }
-    authorise(mayUseName(link, fields.originHost()));
-    boolean mayBeOurs = fields.imsi() != Digits.NONE && !routeOf(link, fields).isByImsi();
+    Route route = routeOf(link, fields);
+    if (route == null
+        || !route.leadsTo(link.host())
+        || !mayUseName(link, fields.originHost())
+        || !(route.isByImsi() || isOfRealm(route, fields, request))) {
+      peers
+          .log()
+          .add(
+              "Refused a %s from %s, as %s of %s: no route gives it those subscribers"
+                  .formatted(
+                      request.command().abbreviation(),
+                      link.host(),
+                      fields.originHost(),
+                      fields.originRealm()));
+      throw new DiameterException(Result.AUTHORIZATION_REJECTED);
+    }
+    boolean mayBeOurs = fields.imsi() != Digits.NONE && !route.isByImsi();
     Relayed relayed = relay.prepare(link, Router.proxiable(request));
     List<String> target = List.of(fields.destinationHost());
     if (mayBeOurs) {
@@ -60,13 +94,34 @@ final class OtherHss {
             .anyMatch(route -> route.isByImsi() && route.leadsTo(link.host()));
   }
 
-  /** Throws unless a route gives the IMSI to this peer. That of a realm names no IMSIs. */
-  private Route routeOf(PeerLink link, RequestFields fields) {
-    return peers.settings().routes().stream()
+  /**
+   * The route of the IMSI, or else that of the Origin-Realm. An RSR, or an ALR for a number, may
+   * also come from any HSS that has some of our IMSIs.
+   */
+  private @Nullable Route routeOf(PeerLink link, RequestFields fields) {
+    List<Route> routes = peers.settings().routes();
+    return routes.stream()
         .filter(each -> each.matches(fields.originRealm(), fields.imsi()))
         .reduce((first, next) -> next.isByImsi() && !first.isByImsi() ? next : first)
-        .filter(route -> route.leadsTo(link.host()))
-        .orElseThrow(() -> new DiameterException(Result.AUTHORIZATION_REJECTED));
+        .or(() ->
+            routes.stream()
+                .filter(each ->
+                    fields.imsi() == Digits.NONE && each.isByImsi() && each.leadsTo(link.host()))
+                .findFirst())
+        .orElse(null);
+  }
+
+  private boolean isOfRealm(Route route, RequestFields fields, Message request) {
+    AgentSettings settings = peers.settings();
+    if (request.command() == Command.RESET) {
+      for (AvpReader prefixes = request.avps(); prefixes.find(Avp.USER_ID); ) {
+        if (!realms.get().hasImsi(route, DigitAvps.text(prefixes), settings)) {
+          return false;
+        }
+      }
+      return RealmRights.hasHost(route, fields.originHost());
+    }
+    return fields.imsi() == Digits.NONE || realms.get().hasImsi(route, fields.imsi(), settings);
   }
 
   /** Any replica can tell. What the HSS sends next waits, or a ULA would overtake this CLR. */
@@ -89,12 +144,6 @@ final class OtherHss {
       case Answer.Found _ ->
           relay.refuse(relayed, new DiameterException(Result.AUTHORIZATION_REJECTED));
       default -> relay.refuse(relayed, new DiameterException(Result.UNABLE_TO_DELIVER));
-    }
-  }
-
-  private static void authorise(boolean allowed) {
-    if (!allowed) {
-      throw new DiameterException(Result.AUTHORIZATION_REJECTED);
     }
   }
 }

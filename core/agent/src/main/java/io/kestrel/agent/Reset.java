@@ -47,14 +47,22 @@ public final class Reset {
     }
   }
 
-  /** The worst result of one MME's RSRs: its own, or a relay's word that it has no way. */
-  public record Outcome(Host mme, Optional<Result> result) {
+  /**
+   * The worst result of one MME's RSRs: its own, or a relay's word that it has no way.
+   *
+   * @param mayBeProxy whether the host may be no MME at all, and so must not be listed as one
+   */
+  public record Outcome(Host mme, Optional<Result> result, boolean mayBeProxy) {
     public boolean isConfirmed() {
       return result.filter(Result::isSuccess).isPresent();
     }
   }
 
-  private record Target(PeerLink link, Host mme) {}
+  private record Target(PeerLink link, Host mme) {
+    Outcome outcome(Optional<Result> result) {
+      return new Outcome(mme, result, link.mayBeProxy(mme));
+    }
+  }
 
   private final ArrayDeque<Target> targets = new ArrayDeque<>();
   private final List<Outcome> outcomes = new ArrayList<>();
@@ -90,7 +98,7 @@ public final class Reset {
     List<Host> mmes = new ArrayList<>();
     for (PeerLink link : peers.open()) {
       link.mmes().stream()
-          .filter(mme -> link.mayDeliver(mme.name(), Application.S6A))
+          .filter(mme -> link.mayDeliver(mme.name(), Application.S6A) && !link.mayBeProxy(mme))
           .forEach(mmes::add);
     }
     return mmes;
@@ -115,14 +123,19 @@ public final class Reset {
   private void send(Target target) {
     PeerLink link = target.link;
     if (!link.takes(Application.S6A) || !link.mayDeliver(target.mme.name(), Application.S6A)) {
-      note(new Outcome(target.mme, Optional.empty()));
+      note(target.outcome(Optional.empty()));
       return;
     }
     open++;
     List<Outcome> parts = new ArrayList<>();
     Consumer<@Nullable Message> collect =
         answer -> {
-          parts.add(new Outcome(target.mme, resultOf(target, answer)));
+          Optional<Result> result = resultOf(target, answer);
+          // A proxy has no phones to reset, and can only answer with a protocol error.
+          if (link.mayBeProxy(target.mme) && result.filter(Reset::isOfApplication).isPresent()) {
+            link.notePeerIsMme();
+          }
+          parts.add(target.outcome(result));
           if (parts.size() > formerHsses.size()) {
             open--;
             note(
@@ -156,7 +169,14 @@ public final class Reset {
                 NoticeResults.isUndelivered(result) || target.link.isWordOf(target.mme, answer));
   }
 
+  private static boolean isOfApplication(Result result) {
+    return !result.isProtocolError() && !result.equals(Result.NONE);
+  }
+
   private void note(Outcome outcome) {
+    if (outcome.mayBeProxy && outcome.result.filter(NoticeResults::isUndelivered).isPresent()) {
+      return; // It has said that it is not the host of its own name.
+    }
     outcomes.add(outcome);
     if (outcome.isConfirmed()) {
       confirmed.add(outcome.mme.key());

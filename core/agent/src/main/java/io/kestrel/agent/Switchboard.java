@@ -1,5 +1,6 @@
 package io.kestrel.agent;
 
+import io.kestrel.agent.border.RealmRights;
 import io.kestrel.agent.peers.Ways;
 import io.kestrel.protocol.Hashes;
 import java.util.List;
@@ -16,6 +17,7 @@ public final class Switchboard {
   private static final Ways.Kind[] KINDS = Ways.Kind.values();
 
   final LastRelays lastRelays = new LastRelays();
+  final RealmRights realms = new RealmRights();
   private final List<Line> lines;
 
   public Switchboard(List<Line> lines) {

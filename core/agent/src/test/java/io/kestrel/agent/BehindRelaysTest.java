@@ -176,6 +176,19 @@ class BehindRelaysTest {
     assertThat(mme.inbox).extracting(Message::command).containsExactly(Command.RESET);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPeerThatMayBeAProxyIsAnMmeOnceItHasAnsweredAsOne(boolean isMme) {
+    rig.agent.reconfigure(AgentSettings.of(Rig.HSS, Rig.REALM, List.of(RELAY, Rig.ANYONE)));
+    TestPeer idle = rig.open("idle");
+    assertThat(rig.agent.connectedMmes()).isEmpty();
+    List<Reset.Outcome> outcomes = reset();
+    idle.write(idle.answer(idle.read(), isMme ? Result.SUCCESS : Result.UNABLE_TO_DELIVER));
+    rig.advance(100 * MS);
+    assertThat(outcomes).hasSize(isMme ? 1 : 0).noneMatch(Reset.Outcome::mayBeProxy);
+    assertThat(rig.agent.connectedMmes()).hasSize(isMme ? 1 : 0);
+  }
+
   @Test
   void anMmeWhoseRsaHasNoResultIsReported() {
     TestPeer mme = rig.open("mme1");

@@ -49,7 +49,8 @@ class RoutedGuardsTest {
   private static final List<PeerRule> RULES =
       List.of(
           PeerRule.of("old.epc.example", Role.HSS),
-          PeerRule.of("partner.epc.example", Role.HSS),
+          PeerRule.of("partner.epc.example", Role.HSS)
+              .limitedTo(List.of("310260", "20801", "00101"), 0),
           PeerRule.of("hub.epc.example", Role.RELAY, Role.SMS_CENTRE),
           PeerRule.of("dra.epc.example", Role.RELAY, Role.MME),
           PeerRule.of("dra2.epc.example", Role.RELAY, Role.MME),
@@ -242,7 +243,7 @@ class RoutedGuardsTest {
   void routedRequestsAreHeldToTheirSendersRate() {
     TestPeer guest = rig.open("guest");
     for (int i = 0; i < 10; i++) {
-      guest.write(guest.ulr(OLD_IMSI));
+      guest.write(guest.ulr(OLD_IMSI, 0x130014, 1004, 0x22));
     }
     assertThat(old.inbox).hasSize(2);
   }

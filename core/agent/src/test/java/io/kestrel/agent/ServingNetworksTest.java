@@ -74,10 +74,10 @@ class ServingNetworksTest {
   }
 
   @Test
-  void utranVectorsAreBoundToNoNetwork() {
+  void soDoesOneThatAsksForUtranVectors() {
     relay.originRealm = THEIRS;
     relay.write(air(0x00f110, Avp.REQUESTED_UTRAN_GERAN_AUTHENTICATION_INFO));
-    assertThat(rig.calls).hasSize(1);
+    assertThat(relay.result()).isEqualTo(Result.AUTHORIZATION_REJECTED);
   }
 
   private MessageWriter air(int plmn, Avp kind) {

@@ -18,16 +18,12 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class ResetBesideAProxyTest extends LabTest {
   private static final String MME = "behind." + REALM;
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/reset-takes-a-proxy-for-an-mme.md",
-      withExceptions = AssertionError.class)
   void aProxyThatHasCarriedAnMmeIsNoLongerTakenForOne() throws Exception {
     RawPeer proxy = rawPeer("proxy", "a");
     Thread.startVirtualThread(new FutureTask<>(() -> answerForTheMme(proxy)));

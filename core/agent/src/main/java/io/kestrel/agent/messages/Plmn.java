@@ -38,7 +38,11 @@ public final class Plmn {
   }
 
   public static boolean isOfAny(long imsi, List<String> plmns) {
-    return plmns.stream().anyMatch(plmn -> head(imsi, plmn.length()) == Digits.pack(plmn));
+    return plmns.stream().anyMatch(plmn -> isOf(imsi, plmn));
+  }
+
+  public static boolean isOf(long imsi, String plmn) {
+    return head(imsi, plmn.length()) == Digits.pack(plmn);
   }
 
   /** A leading zero in the name's MNC is taken for padding, which it nearly always is. */
@@ -67,6 +71,14 @@ public final class Plmn {
     return network(Digits.pack(plmn), plmn.length());
   }
 
+  /** The PLMNs that a {@linkplain #network network} can stand for. */
+  public static List<String> spellings(int network) {
+    String padded = Digits.unpack(1_000_000 + network);
+    return padded.charAt(3) == '0'
+        ? List.of(padded.substring(0, 3) + padded.substring(4), padded)
+        : List.of(padded);
+  }
+
   /** The network in a host's or realm's name of the form of TS 23.003 19.2. */
   public static int networkIn(String name) {
     int at = name.length() - NAME_TAIL.length();
@@ -86,8 +98,8 @@ public final class Plmn {
     return digits == Digits.NONE ? NO_NETWORK : (int) (digits / mncs % 1000 * 1000 + digits % mncs);
   }
 
-  /** Packed digits follow a leading 1. */
-  private static long head(long imsi, int length) {
+  /** An IMSI's first 5 or 6 digits. Packed digits follow a leading 1. */
+  public static long head(long imsi, int length) {
     long end = length == 5 ? 200_000 : 2_000_000;
     long head = imsi;
     while (head >= end) {

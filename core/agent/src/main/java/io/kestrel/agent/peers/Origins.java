@@ -1,11 +1,13 @@
 package io.kestrel.agent.peers;
 
+import io.kestrel.agent.border.RelayRights;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.overload.Sender;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ToNode;
 import java.util.HashMap;
@@ -32,6 +34,7 @@ final class Origins {
 
   private final Set<Long> mmes = new HashSet<>();
   private @Nullable Host peerHost;
+  private @Nullable RelayRights rights;
   private long lastMmeKey;
 
   private boolean leadsAnywhere;
@@ -50,11 +53,12 @@ final class Origins {
    */
   Origin adopt(Host host, PeerRule rule, boolean tls, boolean relay) {
     approved.clear();
+    rights = new RelayRights(host.name(), rule, tls, peers.settings());
     boolean lostHosts =
         origins
             .values()
             .removeIf(known ->
-                known.hostKey() != host.key() && !mayCarry(rule, tls, known.host().name()));
+                known.hostKey() != host.key() && rights().ruleFor(known.host().name()) == null);
     if (lostHosts || (wasRelay && !relay) || (mayRelay && !rule.has(Role.RELAY))) {
       peers.forgetWays(link);
       leadsAnywhere = false;
@@ -76,13 +80,12 @@ final class Origins {
     return leadsAnywhere || origins.size() > 1;
   }
 
-  /** Whether a peer with this entry may stand between us and another host. */
-  boolean mayCarry(PeerRule peer, boolean tls, String host) {
-    return peer.has(Role.RELAY) && (tls || !ruleFor(host, peer).requireTls());
-  }
-
-  PeerRule ruleFor(String host, PeerRule peer) {
-    return Objects.requireNonNullElse(peers.settings().ruleFor(host), peer);
+  /** Whether the peer may take a request of ours to another host, which must have this role. */
+  boolean mayCarry(String host, Role role) {
+    PeerRule rule = rights().ruleFor(host);
+    return rule != null
+        && rule.has(role)
+        && (!rights().mustHaveHeard(host) || origins.containsKey(Hashes.hostKey(host)));
   }
 
   Host peerHost() {
@@ -90,15 +93,21 @@ final class Origins {
   }
 
   /** The sender of a request. Throws, and learns nothing, unless it may use this role here. */
-  Origin of(RequestFields request, Role role, Origin peer, boolean tls) {
+  Origin of(RequestFields request, Role role, Origin peer) {
     Origin origin = approved.get(request.originHost());
     if (origin != null && origin.host().realm().equals(request.originRealm())) {
       return origin;
     }
     Host host = new Host(request.originHost(), request.originRealm());
-    PeerRule rule = ruleFor(host.name(), peer.rule());
-    boolean isPeer = host.key() == peer.hostKey();
-    if (!rule.has(role) || !(isPeer || mayCarry(peer.rule(), tls, host.name()))) {
+    PeerRule rule = host.key() == peer.hostKey() ? peer.rule() : rights().ruleFor(host.name());
+    if (rule == null && rights().isLimited() && peer.rule().has(Role.RELAY)) {
+      peers
+          .log()
+          .add(
+              "Refused %s behind %s, whose plmns do not cover that host"
+                  .formatted(host.name(), link.host()));
+    }
+    if (rule == null || !rule.has(role)) {
       throw new DiameterException(Result.AUTHORIZATION_REJECTED);
     }
     origin = remember(host, rule, peer);
@@ -120,7 +129,12 @@ final class Origins {
     lastMmeKey = 0;
   }
 
-  /** Those that have sent an S6a request, and any that pass the test. */
+  /** Whether the host has spoken S6a here, in its own name. */
+  boolean isMme(long hostKey) {
+    return mmes.contains(hostKey);
+  }
+
+  /** Those that have, and any that pass the test. */
   List<Host> mmes(Predicate<Origin> alsoMme) {
     return origins.values().stream()
         .filter(origin -> mmes.contains(origin.hostKey()) || alsoMme.test(origin))
@@ -150,6 +164,10 @@ final class Origins {
       peerHost = host;
     }
     return origin;
+  }
+
+  private RelayRights rights() {
+    return Objects.requireNonNull(rights, "the peer is adopted first");
   }
 
   private void announce(long hostKey, boolean isPeer) {

@@ -131,7 +131,7 @@ public final class PeerLink implements Peer.Handler {
     if (origin == null
         || !origin.host().name().equals(fields.originHost())
         || !origin.host().realm().equals(fields.originRealm())) {
-      origin = origins.of(fields, role, opened().origin, opened().description.tls());
+      origin = origins.of(fields, role, opened().origin);
       lastOrigin = origin;
     }
     if (!origin.rule().has(role)) {
@@ -146,12 +146,9 @@ public final class PeerLink implements Peer.Handler {
   /** Whether the allow list lets a request for this host leave by this connection. */
   public boolean mayDeliver(String host, Application application) {
     Role role = peers.applications().of(application).role();
-    PeerRule rule = opened().origin.rule();
-    return rule.has(role)
+    return has(role)
         && opened().remote.applications().contains(application)
-        && (host.equalsIgnoreCase(host())
-            || (origins.mayCarry(rule, opened().description.tls(), host)
-                && origins.ruleFor(host, rule).has(role)));
+        && (host.equalsIgnoreCase(host()) || origins.mayCarry(host, role));
   }
 
   /**
@@ -265,11 +262,21 @@ public final class PeerLink implements Peer.Handler {
     awaited.add(request, subscriber, peers.nowNanos(), done);
   }
 
-  /** The MMEs here: those that have asked over S6a, and the peer if it may and is no relay. */
+  /** The MMEs here: those that have spoken S6a, and the peer if it may and has relayed nothing. */
   public List<Host> mmes() {
     boolean direct =
         has(Role.MME) && !isRelay() && opened().remote.applications().contains(Application.S6A);
     return origins.mmes(origin -> direct && origin.hostKey() == opened().origin.hostKey());
+  }
+
+  /** Whether the host is a peer that may be a proxy, and has yet to speak S6a in its own name. */
+  public boolean mayBeProxy(Host host) {
+    return host.key() == peerHost().key() && has(Role.RELAY) && !origins.isMme(host.key());
+  }
+
+  /** The peer has answered a request of S6a as an MME does. */
+  public void notePeerIsMme() {
+    origins.noteMme(opened().origin);
   }
 
   /** Until it asks again. */

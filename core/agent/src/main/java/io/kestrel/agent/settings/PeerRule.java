@@ -12,8 +12,8 @@ import java.util.Set;
  * @param requireTls whether plain connections are refused
  * @param strictWatchdog whether DWRs must be 6 s apart (RFC 3539 3.4.1)
  * @param maxRequestsPerSecond for each host on each connection; 0 sets no limit
- * @param plmns the networks, as MCC and MNC digits or {@link #ANY_PLMN}, for which it may have
- *     E-UTRAN vectors; with none, its names decide
+ * @param plmns the networks, as MCC and MNC digits or {@link #ANY_PLMN}, for which it may speak;
+ *     with none, its names decide
  * @param disconnectWhenCutOff whether a site that can register nobody sends the peer away, so that
  *     it attaches its phones elsewhere. It is off by default, since a peer with no other way would
  *     lose authentication too. Set it for one that reaches several sites (journal/lone-site.md).
@@ -60,6 +60,23 @@ public record PeerRule(
         List.of(),
         false,
         false);
+  }
+
+  /** This entry, with other networks and another rate. */
+  public PeerRule limitedTo(List<String> networks, int perSecond) {
+    return networks.equals(plmns) && perSecond == maxRequestsPerSecond
+        ? this
+        : new PeerRule(
+            host,
+            roles,
+            busyCode,
+            fateUnknownCode,
+            requireTls,
+            strictWatchdog,
+            perSecond,
+            networks,
+            disconnectWhenCutOff,
+            oneIdCounter);
   }
 
   public boolean has(Role role) {

@@ -90,7 +90,11 @@ final class ResetRound {
   /** Every MME that may have phones of this Reset, whether it was reached or not. */
   List<Host> tried() {
     return distinct(
-        Stream.concat(known.stream(), outcomes.values().stream().map(Reset.Outcome::mme)));
+        Stream.concat(
+            known.stream(),
+            outcomes.values().stream()
+                .filter(outcome -> !outcome.mayBeProxy())
+                .map(Reset.Outcome::mme)));
   }
 
   private List<Migration.Seen> askForMigration() {

@@ -89,12 +89,9 @@ final class S6aFields {
     return (flags & ULR_OVER_S6A) != 0;
   }
 
-  /** An AIR with neither request group gets one, and so may one whose group we cannot read. */
+  /** An AIR with neither request group gets one. */
   int eutranVectors() {
-    return eutranVectors + utranVectors == 0
-            || common.isFaulty(Avp.REQUESTED_EUTRAN_AUTHENTICATION_INFO)
-        ? 1
-        : eutranVectors;
+    return eutranVectors + utranVectors == 0 ? 1 : eutranVectors;
   }
 
   /** Notes a ULR's flag, and returns whether its absence shows that the ULR is for no attach. */

@@ -54,8 +54,11 @@ final class S6aHandler implements Handler {
     if (fields.common.isFaulty(Avp.VISITED_PLMN_ID)) {
       fields.common.requireValid();
     }
-    return command == Command.AUTHENTICATION_INFORMATION
-            && !ServingNetworks.allow(fields, rule, settings)
+    boolean namesNetwork =
+        command == Command.AUTHENTICATION_INFORMATION
+            || command == Command.UPDATE_LOCATION
+            || fields.has(Avp.VISITED_PLMN_ID);
+    return namesNetwork && !ServingNetworks.allow(fields, rule, settings)
         ? ServingNetworks.describeRefusal(fields)
         : null;
   }

@@ -1,0 +1,34 @@
+package io.kestrel.agent.border;
+
+import io.kestrel.agent.messages.Plmn;
+import io.kestrel.agent.settings.AgentSettings;
+import java.util.List;
+
+/** The networks that our realms' names and homePlmns say are ours. */
+public final class HomeNetworks {
+  private HomeNetworks() {}
+
+  /** For a {@linkplain Plmn#network network}. */
+  public static boolean include(int network, AgentSettings settings) {
+    if (network == Plmn.NO_NETWORK) {
+      return false;
+    }
+    boolean ours = network == Plmn.networkIn(settings.realm());
+    List<String> realms = settings.otherRealms();
+    for (int i = 0; i < realms.size() && !ours; i++) {
+      ours = network == Plmn.networkIn(realms.get(i));
+    }
+    List<String> plmns = settings.homePlmns();
+    for (int i = 0; i < plmns.size() && !ours; i++) {
+      ours = network == Plmn.network(plmns.get(i));
+    }
+    return ours;
+  }
+
+  /** Whether an IMSI begins with one of them. */
+  public static boolean haveImsi(long imsi, AgentSettings settings) {
+    return Plmn.isOfAny(imsi, settings.homePlmns())
+        || Plmn.isOfRealm(imsi, settings.realm())
+        || settings.otherRealms().stream().anyMatch(realm -> Plmn.isOfRealm(imsi, realm));
+  }
+}
