@@ -12,8 +12,19 @@ Any other is refused. A backup that follows it marks it `(cut short?)`, keeps it
 
 **An option that lost.** Just adding the missing break would have made a torn line look whole for good.
 
-**Cost.** A whole last line with no break is refused if nothing vouches for it: a restore by an earlier release, or an unfinished one after a surcharge was ended. Adding the break mends it.
+**Cost.** An earlier release's whole last line with no break is refused if nothing vouches for it: a restore by an earlier release, or an unfinished one after a surcharge was ended. Adding the break mends it.
 
-**What is left.** A torn line to which an editor has added a break cannot be told from a whole one. A mark at the end of new lines would not help: a line without it is an earlier release's, and must be read.
+**A torn line to which an editor had added a break** could not be told from a whole one. A checksum at the end alone would not help: a line without it is an earlier release's, and must be read.
+So the start of a new line must announce it.
 
-**Test.** `LedgerTest`, which cuts the last line at every byte. Three of its four first tests failed without the fix. `soIsOneToWhichAnEditorHasAddedABreak` is expected to fail.
+| Option | Verdict |
+|---|---|
+| The checksum as the first word | 0.7.0 cannot parse the line, so after one backup a rollback could not restore. |
+| The same, only once the cluster is finalized | Two forms to write. A rehearsal founds a finalized cluster, and would still spoil the ledger for 0.7.0. |
+| The checksum in the nanoseconds of the time | The rule compares times within a second. |
+| A leading blank, which 0.7.0 strips | So do editors. |
+| The time ends in `+00:00` in place of `Z`, and the checksum is a seventh word | Chosen. `Instant.parse` takes both, and every release passes over further words. A cut inside the time leaves no time. |
+
+**What is left.** Lines that 0.7.0 or an earlier release wrote have no checksum, and keep the rule above. Release 0.7.0 takes a new last line without its break for a torn one, until the break is added.
+
+**Test.** `LedgerTest`, which cuts the last line at every byte. Three of its four first tests failed without the fix. `soIsOneToWhichAnEditorHasAddedABreak` failed without the checksum, and `soIsAnyChangedCharacter` came with it.

@@ -30,8 +30,13 @@ And raising only the new surcharge: a subscriber that was added after the end of
 So a backup whose SEQs all lie below the jump of an earlier release's restore now counts as lacking it. If that restore stored no row, the next one jumps further than it needs to.
 
 **Tests.** `RestoreHistoryTest`: each case, the chain, and 40,000 random histories with branches, overwrites, new subscribers and ended surcharges. Both gaps' tests failed without the fix,
-as did `theLostClusterIsKnownUnderANewKey`. `alsoIfOneOfItsCardsHasAHighSqn` is expected to fail.
+as did `theLostClusterIsKnownUnderANewKey`.
 
-**What is left has no fix, by this proof.** An earlier release restored a backup of key 1 into key 2, and a later backup has key 3. Either cluster may have changed to that key, and both histories leave the
+**The last case has no right jump, by this proof.** An earlier release restored a backup of key 1 into key 2, and a later backup has key 3. Either cluster may have changed to that key, and both histories leave the
 same ledger. Those releases put no mark of descent on a cluster, and one row above the jump fits both: the restored cluster may have had only that row, and added the others since. If the restored one changed, counting the restore and the time since takes every card out of range after 37 days.
-If the lost one did, leaving it out can repeat SQNs. One of the two histories gets wrong vectors under any rule, and we keep the usual one right. No fix is left to try.
+If the lost one did, leaving it out can repeat SQNs. One of the two histories gets wrong vectors under any rule.
+
+**So the restore asks.** The proof assumed that the program must choose. A ledger with a restore that has no total is now refused without `--extra-jump`, and the refusal names the sum of those jumps.
+`withAHighSqnTooOnlyTheOperatorKnowsItAndIsAsked` follows that advice, and repeats no SQN. It replaces the test that was expected to fail.
+
+Deleting the two signs of a lost cluster, its key and its low rows, would have saved 25 lines. They stay, since 0.7.0's manual has scripts give `--extra-jump 0` for another reason, and those would have begun to repeat SQNs.

@@ -15,20 +15,26 @@ import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.zip.CRC32C;
 
 /**
  * The backups and restores so far, in a file that lives with the backups and so outlives a cluster.
  *
  * <pre>
  * time | backup's id | jump, or 0 for a backup or the end of a restore | id of the cluster's master key
- *      | the surcharge that a restore leaves | its total
+ *      | the surcharge that a restore leaves | its total | CRC-32C of the words before it
  * </pre>
  *
- * <p>Releases up to 0.2.0 wrote only restores, without the key. They can read these lines too.
+ * <p>A time that ends in +00:00 announces the checksum, so that no cut leaves a line that passes
+ * for an earlier release's. Those wrote Z and fewer words, and can read these lines too.
  */
 public final class Ledger {
   private static final String HEADING =
       "# Kestrel HSS restores, format 1: time, backup, SEQ jump. Keep it with the backups.";
+
+  private static final String CHECKED_ZONE = "+00:00";
+  private static final int CHECKED_WORDS = 6;
 
   /** Ends a line that may be torn, so that the next line's break does not make it look whole. */
   private static final String TORN = " (cut short?)";
@@ -43,9 +49,25 @@ public final class Ledger {
     return lines().stream().filter(each -> each.jump() != 0).toList();
   }
 
-  /** If not, this is not the ledger in which that backup's restores were written. */
-  public boolean lists(String backupId) throws IOException {
-    return lines().stream().anyMatch(line -> line.backupId().equals(backupId));
+  /** Why a restore of this backup needs the operator's word on its jump, if it does. */
+  public Optional<String> doubtAbout(String backupId) throws IOException {
+    if (lines().stream().noneMatch(line -> line.backupId().equals(backupId))) {
+      return Optional.of(
+          file
+              + " is missing or does not list this backup, so earlier restores are unknown and SQNs could repeat."
+              + " Name its ledger with --ledger, or give --extra-jump: the sum of the jumps that the ledger lacks, or 0 if it lacks none");
+    }
+    // Without a total, nothing shows whether a backup descends from a restore.
+    long jumps =
+        restores().stream()
+            .filter(restore -> restore.surcharge().totalSeqs() == 0)
+            .mapToLong(Restore::jump)
+            .sum();
+    return jumps == 0
+        ? Optional.empty()
+        : Optional.of(
+            "%s has restores by a release before 0.7.0, whose SQNs could repeat. Give --extra-jump 0 if this backup's cluster descends from all of them. If not, or in doubt, give %d plus %d for each second that their clusters served"
+                .formatted(file, jumps, RestoreRule.SEQS_PER_SECOND));
   }
 
   /** Whether a cluster with this master key was ever backed up or restored into. */
@@ -69,18 +91,17 @@ public final class Ledger {
   public void append(Restore restore, String masterKeyId) throws IOException {
     String text = text();
     String lead = text.isBlank() ? HEADING + "\n" : missingEnd(text);
+    List<String> words =
+        List.of(
+            restore.time().toString().replace("Z", CHECKED_ZONE),
+            restore.backupId(),
+            "" + restore.jump(),
+            masterKeyId,
+            "" + restore.surcharge().seqs(),
+            "" + restore.surcharge().totalSeqs());
     Files.writeString(
         file,
-        lead
-            + String.join(
-                " ",
-                "" + restore.time(),
-                restore.backupId(),
-                "" + restore.jump(),
-                masterKeyId,
-                "" + restore.surcharge().seqs(),
-                "" + restore.surcharge().totalSeqs())
-            + "\n",
+        lead + String.join(" ", words) + " " + checksum(words) + "\n",
         StandardOpenOption.CREATE,
         StandardOpenOption.APPEND,
         StandardOpenOption.SYNC);
@@ -103,6 +124,11 @@ public final class Ledger {
         throw new IOException(
             place
                 + "this line had no line break, so it may be cut short, and a restore could jump too little: see docs/backup.md");
+      }
+      if (!line.equals(HEADING) && isChecked(words(line)) && !fitsItsChecksum(words(line))) {
+        throw new IOException(
+            place
+                + "this line is cut short or changed, so a restore could jump too little: see docs/backup.md");
       }
       if (line.isEmpty() || (line.equals(HEADING) && lines.isEmpty())) {
         continue;
@@ -134,6 +160,21 @@ public final class Ledger {
     return lines.add(next);
   }
 
+  private static boolean isChecked(List<String> words) {
+    return words.getFirst().endsWith(CHECKED_ZONE) || words.size() > CHECKED_WORDS;
+  }
+
+  private static boolean fitsItsChecksum(List<String> words) {
+    return words.size() == CHECKED_WORDS + 1
+        && words.getLast().equals(checksum(words.subList(0, CHECKED_WORDS)));
+  }
+
+  private static String checksum(List<String> words) {
+    var crc = new CRC32C();
+    crc.update(String.join(" ", words).getBytes(UTF_8));
+    return "%08x".formatted(crc.getValue());
+  }
+
   private static Restore parse(List<String> words) {
     Surcharge surcharge =
         words.size() > 4
@@ -160,10 +201,11 @@ public final class Ledger {
       return "";
     }
     List<String> rows = rows(text);
-    return rows.getLast().equals(HEADING) || endsWhole(rows) ? "\n" : TORN + "\n";
+    String last = rows.getLast();
+    return last.equals(HEADING) || isChecked(words(last)) || endsWhole(rows) ? "\n" : TORN + "\n";
   }
 
-  /** A number that is cut short still parses, so the last one must be known from elsewhere. */
+  /** Without a checksum, the last number must be known from elsewhere, since a cut one parses. */
   private static boolean endsWhole(List<String> rows) {
     List<String> last = words(rows.getLast());
     List<List<String>> above = rows.stream().limit(rows.size() - 1L).map(Ledger::words).toList();
@@ -177,7 +219,7 @@ public final class Ledger {
     return last.size() == 6
         && (last.get(5).equals(last.get(4))
             || above.stream()
-                .anyMatch(row -> row.size() == 6 && row.subList(3, 6).equals(last.subList(3, 6))));
+                .anyMatch(row -> row.size() >= 6 && row.subList(3, 6).equals(last.subList(3, 6))));
   }
 
   private static List<String> rows(String text) {

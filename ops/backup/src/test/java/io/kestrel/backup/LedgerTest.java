@@ -13,7 +13,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A ledger as editors save it, and as a torn write or copy leaves it. */
 class LedgerTest {
@@ -39,6 +38,8 @@ class LedgerTest {
       String clean = write(lines);
       for (String saved :
           List.of(
+              as070(clean),
+              as070(clean).strip(),
               clean.strip(),
               clean.replace("\n", "\r\n"),
               "\ufeff" + clean.replace("\n", "\r\n").strip(),
@@ -86,7 +87,7 @@ class LedgerTest {
 
   @Test
   void anEarlierReleasesBackupNeedsNoLineBreak() throws IOException {
-    Files.writeString(file, write(List.of(BACKUP)).replace(" 0 0\n", ""));
+    Files.writeString(file, as070(write(List.of(BACKUP))).replace(" 0 0\n", ""));
     assertThat(new Ledger(file).lines()).containsExactly(BACKUP);
   }
 
@@ -96,26 +97,65 @@ class LedgerTest {
     for (List<Restore> lines :
         List.of(
             List.of(BACKUP, restore), List.of(BACKUP, restore, line("a", 0, JUMP, 20 * JUMP)))) {
-      String whole = write(lines).strip();
-      for (int end = whole.lastIndexOf('\n') + 2; end < whole.length(); end++) {
-        var ledger = new Ledger(Files.writeString(file, whole.substring(0, end)));
-        String place = ":" + (lines.size() + 1) + ": ";
-        assertThatThrownBy(ledger::lines).hasMessageContaining(place);
-        ledger.append(NEXT, KEY);
-        assertThatThrownBy(ledger::lines).hasMessageContaining(place);
-        assertThat(Files.readAllLines(file)).hasSize(lines.size() + 2);
-      }
+      assertEveryCutIsRefused(write(lines).strip(), "");
+      assertEveryCutIsRefused(as070(write(lines)).strip(), "");
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/ledger-without-a-last-line-break.md",
-      withExceptions = AssertionError.class)
   void soIsOneToWhichAnEditorHasAddedABreak() throws IOException {
-    String whole = write(List.of(BACKUP, line("a", JUMP, JUMP, 20 * JUMP))).strip();
-    Files.writeString(file, whole.substring(0, whole.length() - 1) + "\n");
-    assertThatThrownBy(new Ledger(file)::lines);
+    assertEveryCutIsRefused(write(List.of(BACKUP, line("a", JUMP, JUMP, 20 * JUMP))).strip(), "\n");
+  }
+
+  @Test
+  void soIsAnyChangedCharacter() throws IOException {
+    String whole = write(List.of(BACKUP, line("a", JUMP, JUMP, 20 * JUMP), NEXT));
+    for (int at = whole.indexOf('\n') + 1; at < whole.length(); at++) {
+      for (String other : List.of("", whole.charAt(at) == '1' ? "2" : "1")) {
+        String changed = whole.substring(0, at) + other + whole.substring(at + 1);
+        if (!changed.equals(whole.strip())) {
+          assertThatThrownBy(new Ledger(Files.writeString(file, changed))::lines, changed)
+              .isInstanceOf(IOException.class);
+        }
+      }
+    }
+  }
+
+  /** Release 0.7.0 parses the first six words, and passes over any more. */
+  @Test
+  void aRollbackCanStillReadTheLedger() throws IOException {
+    List<String> lines = write(List.of(line("a", 3, 5, 7))).lines().toList();
+    assertThat(lines.getFirst())
+        .isEqualTo(
+            Files.readAllLines(
+                    Path.of("../../verify/system-tests/src/test/fixtures/0.7.0/restores.ledger"))
+                .getFirst());
+    List<String> words = List.of(lines.getLast().split(" ", -1));
+    assertThat(Instant.parse(words.getFirst())).isEqualTo(Instant.EPOCH);
+    assertThat(words.subList(1, 6)).containsExactly("a", "3", KEY, "5", "7");
+  }
+
+  @Test
+  void aRestoreFromBefore070NeedsTheOperatorsWordAndALaterOneDoesNot() throws IOException {
+    write(List.of(BACKUP, line("a", JUMP, JUMP, JUMP), NEXT));
+    assertThat(new Ledger(file).doubtAbout("b")).isEmpty();
+    write(List.of(BACKUP, line("a", JUMP, 0, 0), NEXT, line("b", JUMP, JUMP, JUMP)));
+    assertThat(new Ledger(file).doubtAbout("b").orElseThrow()).contains("give " + JUMP + " plus");
+  }
+
+  private void assertEveryCutIsRefused(String whole, String ending) throws IOException {
+    int lines = (int) whole.lines().count();
+    for (int end = whole.lastIndexOf('\n') + 2; end < whole.length(); end++) {
+      var ledger = new Ledger(Files.writeString(file, whole.substring(0, end) + ending));
+      assertThatThrownBy(ledger::lines).hasMessageContaining(":" + lines + ": ");
+      ledger.append(NEXT, KEY);
+      assertThatThrownBy(ledger::lines).hasMessageContaining(":" + lines + ": ");
+      assertThat(Files.readAllLines(file)).hasSize(lines + 1);
+    }
+  }
+
+  private static String as070(String ledger) {
+    return ledger.replaceAll("(?m)\\+00:00(.*) \\w+$", "Z$1");
   }
 
   private String write(List<Restore> lines) throws IOException {

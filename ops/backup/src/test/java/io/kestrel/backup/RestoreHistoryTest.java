@@ -125,14 +125,19 @@ class RestoreHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the ledger is the same as if the restored cluster had changed its key",
-      withExceptions = AssertionError.class)
-  void alsoIfOneOfItsCardsHasAHighSqn() {
+  void withAHighSqnTooOnlyTheOperatorKnowsItAndIsAsked(@TempDir Path folder) throws IOException {
     History h = restoredByAnEarlierRelease();
     h.lost.getFirst().seqs.put(4, 1000 * STEP);
-    assertThat(h.restore(h.backUp(underANewKey(h.lost.getFirst()))))
-        .isGreaterThanOrEqualTo(2 * STEP);
+    Backup backup = h.backUp(underANewKey(h.lost.getFirst()));
+    var ledger = new Ledger(folder.resolve("restores"));
+    for (Restore line : h.ledger) {
+      ledger.append(line, line.cluster());
+    }
+    long jump = ledger.restores().getFirst().jump();
+    assertThat(ledger.doubtAbout(backup.id).orElseThrow()).contains("give " + jump + " plus 64");
+    h.restore(backup);
+    h.serving.seqs.replaceAll((_, seq) -> seq + jump + DAY * SEQS_PER_SECOND);
+    h.serve(1, 0);
   }
 
   @Test

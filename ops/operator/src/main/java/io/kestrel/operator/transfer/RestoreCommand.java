@@ -75,7 +75,8 @@ public final class RestoreCommand extends ApiCommand {
   @Option(
       names = "--extra-jump",
       paramLabel = "SEQS",
-      description = "Jump this much further. Needed when the ledger does not list the backup.")
+      description =
+          "Jump this much further. Needed when the ledger does not list the backup, or has restores from before 0.7.0.")
   @Nullable Long extraJump;
 
   @Override
@@ -172,13 +173,7 @@ public final class RestoreCommand extends ApiCommand {
   }
 
   private Optional<String> objectionToLedger(BackupFile backup) throws IOException {
-    if (extraJump != null || ledger().lists(backup.id())) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        ledger.fileFor(file)
-            + " is missing or does not list this backup, so earlier restores are unknown and SQNs could repeat."
-            + " Name its ledger with --ledger, or give --extra-jump: the sum of the jumps that the ledger lacks, or 0 if it lacks none");
+    return extraJump == null ? ledger().doubtAbout(backup.id()) : Optional.empty();
   }
 
   private Restore plan(BackupFile backup) throws IOException {
