@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -45,8 +46,11 @@ public final class Json {
                       .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
           .build();
 
-  /** Too short to be a key. */
-  private static final Pattern FIELD_NAME = Pattern.compile("\\w{1,28}");
+  private static final int MAX_NAME_CHARS = 100;
+
+  /** Too short to be a key; or with too few digits for one in hex, and no sign of base64. */
+  private static final Pattern NO_KEY =
+      Pattern.compile("\\w{1,28}|(?!.*\\p{XDigit}{16})(?!(?:\\D*\\d){7})[^\\p{C}=+/]+");
 
   private Json() {}
 
@@ -60,14 +64,29 @@ public final class Json {
       return value;
     } catch (UnrecognizedPropertyException e) {
       throw ApiException.invalid("unknown field " + path(e));
-    } catch (JsonMappingException e) {
-      throw ApiException.invalid(
-          e.getPath().isEmpty()
-              ? "expected one JSON object"
-              : "wrong JSON type or syntax in " + path(e));
     } catch (IOException e) {
-      throw ApiException.invalid("not valid JSON");
+      throw ApiException.invalid(explained(e));
     }
+  }
+
+  private static String explained(IOException e) {
+    Throwable cause = requireNonNullElse(e.getCause(), e);
+    if (cause instanceof ApiException refusal) {
+      return e instanceof JsonMappingException at && !at.getPath().isEmpty()
+          ? "in " + path(at) + ", " + refusal.reason()
+          : refusal.reason();
+    }
+    if (cause instanceof JsonParseException syntax
+        && syntax.getOriginalMessage().startsWith("Duplicate field")) {
+      String name = syntax.getProcessor().getParsingContext().getCurrentName();
+      return "the field " + printable(name) + " is there twice";
+    }
+    if (e instanceof JsonMappingException at) {
+      return at.getPath().isEmpty()
+          ? "expected one JSON object"
+          : "wrong JSON type or syntax in " + path(at);
+    }
+    return "not valid JSON";
   }
 
   public static <T> T parse(byte[] bytes, Class<T> type) {
@@ -103,7 +122,9 @@ public final class Json {
 
   /** A field's name, unless it could be a key. */
   public static String printable(String name) {
-    return FIELD_NAME.matcher(name).matches() ? name : "?";
+    String shown =
+        name.length() > MAX_NAME_CHARS ? name.substring(0, MAX_NAME_CHARS) + "..." : name;
+    return NO_KEY.matcher(shown).matches() ? shown : "?";
   }
 
   private static String path(JsonMappingException e) {

@@ -2,7 +2,6 @@ package io.kestrel.api;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.kestrel.aka.Milenage;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
@@ -19,8 +18,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The body of a PUT or PATCH, or a line of a bulk load. The read-only fields of a {@link
- * SubscriberView} are ignored, so that one can be edited and sent back.
+ * The body of a PUT or PATCH, or a line of a bulk load. It may be a {@link SubscriberView} that was
+ * edited and sent back. Only then are {@code version} and {@code state} passed over.
  *
  * @param msisdn empty for no number
  * @param sqn the highest SQN used so far; the stored one never falls
@@ -29,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * @param line in a bulk load, the number to report in place of the line's own
  * @param ifStored in a bulk merge, what the row relies on
  */
-@JsonIgnoreProperties({"version", "state"})
 public record SubscriberWrite(
     @Nullable String imsi,
     @Nullable String msisdn,
@@ -42,9 +40,26 @@ public record SubscriberWrite(
     @Nullable Boolean barred,
     @Nullable Map<String, String> staticAddresses,
     @Nullable Long line,
-    @Nullable IfStored ifStored) {
+    @Nullable IfStored ifStored,
+    @Nullable Integer version,
+    SubscriberView.@Nullable State state) {
   private static final int DEFAULT_AMF = 0x8000;
   private static final int MAX_STATIC_ADDRESSES = 16;
+
+  public SubscriberWrite {
+    boolean isAnswer =
+        (version != null && state != null)
+            || (imsi != null && amf != null && profile != null && barred != null);
+    // Every state that was shown has this list.
+    if (state != null && (!isAnswer || state.noticesOwed() == null)) {
+      throw ApiException.invalid(
+          "state is read-only, and passes only in an answer that is sent back: to bar, set barred");
+    }
+    if (version != null && !isAnswer) {
+      throw ApiException.invalid(
+          "version is read-only, and passes only in an answer that is sent back: a condition goes in If-Match");
+    }
+  }
 
   public SubscriberWrite(
       @Nullable String imsi,
@@ -59,6 +74,22 @@ public record SubscriberWrite(
       @Nullable Map<String, String> staticAddresses,
       @Nullable Long line) {
     this(imsi, msisdn, k, op, opc, amf, sqn, profile, barred, staticAddresses, line, null);
+  }
+
+  public SubscriberWrite(
+      @Nullable String imsi,
+      @Nullable String msisdn,
+      @Nullable String k,
+      @Nullable String op,
+      @Nullable String opc,
+      @Nullable String amf,
+      @Nullable Long sqn,
+      @Nullable String profile,
+      @Nullable Boolean barred,
+      @Nullable Map<String, String> addresses,
+      @Nullable Long line,
+      @Nullable IfStored ifStored) {
+    this(imsi, msisdn, k, op, opc, amf, sqn, profile, barred, addresses, line, ifStored, null, null);
   }
 
   /** A subscriber on the default profile. */
@@ -142,6 +173,14 @@ public record SubscriberWrite(
       throw ApiException.invalid("only a row of a bulk merge takes ifStored");
     }
     return this;
+  }
+
+  /** For a PUT or a PATCH. */
+  public SubscriberWrite single() {
+    if (line != null) {
+      throw ApiException.invalid("only a row of a bulk load takes line");
+    }
+    return unconditional();
   }
 
   /** Keeps the keys out of logs. */

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
 import io.javalin.json.JavalinJackson;
+import io.javalin.router.Endpoint;
 import io.javalin.util.JavalinBindException;
 import io.kestrel.admin.access.AuditLog;
 import io.kestrel.admin.access.Token;
@@ -14,7 +16,6 @@ import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Roster;
-import io.kestrel.admin.provision.Condition;
 import io.kestrel.admin.watch.AgentCounts;
 import io.kestrel.admin.watch.Metrics;
 import io.kestrel.admin.watch.Pulse;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.jspecify.annotations.Nullable;
@@ -72,12 +74,14 @@ public final class AdminServer implements AutoCloseable {
     var routes = new Routes(http, cluster);
     routes.guard(gate, audit);
     http.before("/v1/*", audit::begin);
-    http.beforeMatched("/v1/*", Condition::refuseUnheeded);
+    http.beforeMatched(new Contract()::admit);
     http.beforeMatched("/v1/*", AdminServer::refuseAbandoned);
     routes.watch(metrics, counts, new Pulse(agents.stream().map(AgentThread::executor).toList()));
     routes.provision();
     backupKey = new AtomicReference<>(settings.backupKey());
     routes.operate(agents, backupKey::get);
+    // Left to itself, Javalin answers every HEAD with 200, as if ready or as if the record existed.
+    endpoints(HandlerType.GET::equals).forEach(get -> http.head(get.getPath(), get.getHandler()));
     try {
       http.start();
     } catch (JavalinBindException e) {
@@ -155,12 +159,17 @@ public final class AdminServer implements AutoCloseable {
     audit.close();
   }
 
-  /** Each method and path that has a handler. */
+  /** Each method and path that has a handler, but for HEAD. */
   List<String> routes() {
+    return endpoints(method -> method.isHttpMethod() && method != HandlerType.HEAD).stream()
+        .map(endpoint -> endpoint.getMethod() + " " + endpoint.getPath())
+        .toList();
+  }
+
+  private List<Endpoint> endpoints(Predicate<HandlerType> methods) {
     return http.unsafeConfig().pvt.internalRouter.allHttpHandlers().stream()
         .map(handler -> handler.getEndpoint())
-        .filter(endpoint -> endpoint.getMethod().isHttpMethod())
-        .map(endpoint -> endpoint.getMethod() + " " + endpoint.getPath())
+        .filter(endpoint -> methods.test(endpoint.getMethod()))
         .toList();
   }
 

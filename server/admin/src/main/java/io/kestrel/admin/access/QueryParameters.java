@@ -7,10 +7,10 @@ import io.kestrel.api.Fields;
 public final class QueryParameters {
   private QueryParameters() {}
 
-  /** A query parameter from 1 to {@code max}. */
-  public static int number(Context http, String name, int usual, int max) {
+  /** A query parameter, which has been held to its range in openapi.yaml. */
+  public static int number(Context http, String name, int usual) {
     String text = http.queryParam(name);
-    return text == null ? usual : number(name, text, 1, max);
+    return text == null ? usual : Integer.parseInt(text);
   }
 
   public static int number(String name, String text, int min, int max) {

@@ -28,7 +28,6 @@ import java.util.stream.Stream;
 public final class AgentRoutes {
   private static final int MAX_TRACES = 4;
   private static final int MAX_TRACE_BYTES = 32 << 20;
-  private static final int MAX_GAP_MILLIS = 600_000;
 
   private final Cluster cluster;
   private final List<AgentThread> threads;
@@ -55,7 +54,7 @@ public final class AgentRoutes {
 
   public void reset(Context http) throws InterruptedException {
     Duration gap =
-        Duration.ofMillis(QueryParameters.number(http, "gapMillis", 1000, MAX_GAP_MILLIS));
+        Duration.ofMillis(QueryParameters.number(http, "gapMillis", 1000));
     List<String> prefixes = prefixes(http);
     boolean release = "true".equals(http.queryParam("release"));
     acquire(resets, "a Reset is already under way at this agent");
@@ -114,7 +113,7 @@ public final class AgentRoutes {
   public void trace(Context http) throws InterruptedException {
     long imsi = Fields.imsi(http.pathParam("imsi"));
     Duration duration =
-        Duration.ofSeconds(QueryParameters.number(http, "seconds", 60, Trace.MAX_SECONDS));
+        Duration.ofSeconds(QueryParameters.number(http, "seconds", 60));
     // An unknown IMSI is worth tracing too.
     long msisdn =
         cluster.run(cluster.call(new Provision.Get(imsi, false))) instanceof Answer.Found found

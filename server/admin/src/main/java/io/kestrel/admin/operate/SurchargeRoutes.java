@@ -1,5 +1,7 @@
 package io.kestrel.admin.operate;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.javalin.http.Context;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
@@ -14,10 +16,14 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Surcharge;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Shows, raises and ends the {@link Surcharge}, of which each partition has its own. */
 public final class SurchargeRoutes {
   private static final long MAX_SEQS = 1024 * Sqn.DELTA;
+
+  /** An absent number must not pass for 0. */
+  private record Least(@Nullable Long seqs, @Nullable Long totalSeqs) {}
 
   private final Cluster cluster;
 
@@ -35,9 +41,10 @@ public final class SurchargeRoutes {
 
   /** A cluster that is not open yet has issued nothing, so what it holds has come back early. */
   public void raise(Context http) {
-    Surcharge least = Bodies.parse(http, Surcharge.class);
-    Fields.inRange("totalSeqs", least.totalSeqs(), 0, MAX_SEQS);
-    Fields.inRange("seqs", least.seqs(), 0, least.totalSeqs());
+    Least body = Bodies.parse(http, Least.class);
+    long total = Fields.inRange("totalSeqs", requireNonNullElse(body.totalSeqs(), -1L), 0, MAX_SEQS);
+    var least =
+        new Surcharge(Fields.inRange("seqs", requireNonNullElse(body.seqs(), -1L), 0, total), total);
     change(
         http, partition -> new Maintenance.RaiseSurcharge(partition, least, cluster.isRestoring()));
   }

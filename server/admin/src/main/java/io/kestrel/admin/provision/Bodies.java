@@ -10,7 +10,21 @@ import java.io.IOException;
 public final class Bodies {
   private static final int MAX_BYTES = 64 * 1024;
 
+  private record Empty() {}
+
   private Bodies() {}
+
+  /** For a call that takes no body. Some clients always send an empty object. */
+  public static void expectNone(Context http) {
+    byte[] bytes = read(http);
+    try {
+      if (bytes.length > 0) {
+        Json.parse(bytes, Empty.class);
+      }
+    } catch (ApiException e) {
+      throw ApiException.invalid(e.reason() + ": this call takes no body");
+    }
+  }
 
   public static <T> T parse(Context http, Class<T> type) {
     return Json.parse(read(http), type);

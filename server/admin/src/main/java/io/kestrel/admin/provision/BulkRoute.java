@@ -18,8 +18,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 
@@ -70,10 +70,7 @@ public final class BulkRoute {
 
   private static Existing existing(Context http) {
     String word = requireNonNullElse(http.queryParam("existing"), Existing.MERGE.word());
-    return Arrays.stream(Existing.values())
-        .filter(each -> each.word().equals(word))
-        .findFirst()
-        .orElseThrow(() -> ApiException.invalid("existing must be replace, merge, keep or raise"));
+    return Existing.valueOf(word.toUpperCase(Locale.ROOT));
   }
 
   private BulkResult load(Context http) throws IOException {

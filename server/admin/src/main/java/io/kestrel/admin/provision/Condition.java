@@ -5,7 +5,6 @@ import io.javalin.http.HandlerType;
 import io.kestrel.api.ApiException;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 public record Condition(@Nullable String match, boolean absent) {
   private static final String ANY = "*";
   private static final Pattern MATCH = Pattern.compile("\\*|\"?([0-9a-f]{1,16})\"?");
-  private static final Set<String> CONDITIONAL_PATHS =
-      Set.of("/v1/subscribers/{imsi}", "/v1/profiles/{name}", "/v1/profiles/{name}/apns/{apn}");
 
   static Condition of(Context http) {
     String match = header(http, "If-Match");
@@ -39,14 +36,14 @@ public record Condition(@Nullable String match, boolean absent) {
   }
 
   /** Refuses a write with a condition that its route would not look at. */
-  public static void refuseUnheeded(Context http) {
+  public static void refuseUnheeded(Context http, boolean heeded) {
     if (http.method() == HandlerType.GET || http.method() == HandlerType.HEAD) {
       return;
     }
     if (http.header("If-Unmodified-Since") != null) {
       throw ApiException.invalid("records have no date: use If-Match, not If-Unmodified-Since");
     }
-    if (!of(http).isEmpty() && !CONDITIONAL_PATHS.contains(http.endpointHandlerPath())) {
+    if (!of(http).isEmpty() && !heeded) {
       throw ApiException.invalid("this call takes no If-Match or If-None-Match");
     }
   }

@@ -64,7 +64,7 @@ public final class ListRoute {
   }
 
   private void list(Context http, int firstPartition, int endPartition) {
-    int limit = QueryParameters.number(http, "limit", 100, SubscriberPage.MAX_LIMIT);
+    int limit = QueryParameters.number(http, "limit", 100);
     Place at = start(http, firstPartition, endPartition);
     SqnMark mark = cluster.sqnMark();
     List<SubscriberView> found = new ArrayList<>();

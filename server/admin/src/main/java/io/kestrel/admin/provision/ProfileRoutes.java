@@ -99,7 +99,6 @@ public final class ProfileRoutes {
   }
 
   public void deleteApn(Context http) {
-    // The write goes ahead without the APN too, since it may complete an interrupted one.
     replaceApn(http, List.of());
   }
 
@@ -143,9 +142,14 @@ public final class ProfileRoutes {
               List<ApnSpec> apns =
                   new ArrayList<>(profile.apns().stream().map(ApnSpec::of).toList());
               int place = (int) apns.stream().takeWhile(named.negate()).count();
-              apns.removeIf(named);
+              boolean found = apns.removeIf(named);
               apns.addAll(place, replacement);
-              return store(lease, copies, http, ProfileSpec.of(profile).withApns(apns));
+              // The write goes ahead without the APN too, since it may complete an interrupted one.
+              Profile stored = store(lease, copies, http, ProfileSpec.of(profile).withApns(apns));
+              if (!found && replacement.isEmpty()) {
+                throw new ApiException(ApiException.NOT_FOUND, "the profile has no such APN");
+              }
+              return stored;
             });
     show(http, changed);
   }

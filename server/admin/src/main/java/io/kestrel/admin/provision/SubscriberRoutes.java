@@ -57,13 +57,13 @@ public final class SubscriberRoutes {
   }
 
   public void put(Context http) {
-    SubscriberWrite body = Bodies.parse(http, SubscriberWrite.class).unconditional();
+    SubscriberWrite body = Bodies.parse(http, SubscriberWrite.class).single();
     Subscriber wanted = body.toSubscriber(imsi(http));
     answer(http, onStored(http, stored -> write(http, body, wanted, stored)));
   }
 
   public void patch(Context http) {
-    SubscriberWrite changes = Bodies.parseWithoutNulls(http, SubscriberWrite.class).unconditional();
+    SubscriberWrite changes = Bodies.parseWithoutNulls(http, SubscriberWrite.class).single();
     answer(
         http,
         onStored(

@@ -5,6 +5,7 @@ info:
   description: >
     Any agent at any site serves it. A 2xx answer to a change means that two sites have it on disk.
     A 503 may be retried. No answer holds a key. A read-only token may use GET alone.
+    The agent holds each request to this file. A query parameter, condition, body or field that is not listed gets 400.
 security: [{token: []}]
 paths:
   /healthz:
@@ -179,7 +180,7 @@ paths:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Profile"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
-      summary: Remove an APN
+      summary: Remove an APN. If the profile has none of that name, the answer is 404
       parameters:
         - {$ref: "#/components/parameters/ifMatch"}
       responses:
@@ -252,6 +253,8 @@ paths:
     parameters: [{$ref: "#/components/parameters/imsi"}]
     put:
       summary: Leave the IMSI deleted, with this SQN used, as a restore does. With verbatim=true, any SQN is taken.
+      parameters:
+        - {$ref: "#/components/parameters/verbatim"}
       requestBody: {required: true, content: {application/json: {schema: {type: object, required: [sqn], properties: {sqn: {type: integer, format: int64}}}}}}
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object, properties: {deleted: {type: string}}}}}}
@@ -311,6 +314,7 @@ paths:
     get:
       summary: This agent's name, those of all agents, and its routes to another HSS that overlap the prefixes
       parameters:
+        - {name: gapMillis, in: query, description: "Only checked, so that the query of a POST can be tried first", schema: {type: integer, minimum: 1, maximum: 600000}}
         - {name: prefix, in: query, schema: {type: array, items: {type: string}}}
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
@@ -370,6 +374,8 @@ components:
         barred: {type: boolean}
         staticAddresses: {$ref: "#/components/schemas/Addresses"}
         line: {type: integer, format: int64, description: "In a bulk load, the number that an error reports"}
+        version: {type: integer, description: "Read-only. It is passed over in an answer that is sent back, and refused elsewhere"}
+        state: {type: object, description: The same}
         ifStored:
           type: object
           description: Only in a bulk merge. The row is refused unless this holds for the record that it would change
