@@ -38,6 +38,7 @@ public final class Json {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+          .withCoercionConfigDefaults(any -> any.setAcceptBlankAsEmpty(false))
           .withCoercionConfig(
               LogicalType.Textual,
               text ->

@@ -4,12 +4,9 @@ import io.kestrel.aka.Sqn;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
-import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +19,6 @@ public final class ServiceRules {
   public static final String VERBATIM = "verbatim";
 
   private static final long LEAST_SEQS_LEFT = 1 << 16;
-  private static final String IPV4 = "ipv4";
-  private static final String IPV6 = "ipv6";
 
   private ServiceRules() {}
 
@@ -58,7 +53,10 @@ public final class ServiceRules {
             && stored.profile().equals(wanted.profile())
             && stored.staticAddresses().equals(wanted.staticAddresses());
     if (!unchanged && !wanted.staticAddresses().isEmpty()) {
-      checkAddresses(wanted.staticAddresses(), profiles.apply(wanted.profile()));
+      StaticAddresses.check(
+          wanted.staticAddresses(),
+          stored == null ? List.of() : stored.staticAddresses(),
+          profiles.apply(wanted.profile()));
     }
   }
 
@@ -93,25 +91,5 @@ public final class ServiceRules {
   /** The standardised GBR classes (TS 23.203 6.1.7). Those from 128 are the operator's own. */
   private static boolean isGuaranteed(int qci) {
     return qci <= 4 || qci >= 65 && qci <= 67 || qci >= 71 && qci <= 76 || qci >= 82 && qci <= 85;
-  }
-
-  private static void checkAddresses(List<StaticAddress> addresses, @Nullable Profile profile) {
-    Set<String> seen = new HashSet<>();
-    for (StaticAddress fixed : addresses) {
-      if (!seen.add(fixed.apn() + " " + (fixed.isIpv6() ? IPV6 : IPV4))) {
-        throw ApiException.invalid(
-            "an APN can have one static IPv4 address and one static IPv6 address");
-      }
-      for (Apn apn : profile == null ? List.<Apn>of() : profile.apns()) {
-        if (apn.name().equalsIgnoreCase(fixed.apn()) && !apn.carries(fixed)) {
-          throw ApiException.invalid(
-              "APN %s is %s in the profile, so it cannot have a static %s address"
-                  .formatted(
-                      apn.name(),
-                      ApnSpec.PDN_TYPES.get(apn.pdnType()),
-                      fixed.isIpv6() ? IPV6 : IPV4));
-        }
-      }
-    }
   }
 }

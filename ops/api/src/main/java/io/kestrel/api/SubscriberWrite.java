@@ -89,7 +89,8 @@ public record SubscriberWrite(
       @Nullable Map<String, String> addresses,
       @Nullable Long line,
       @Nullable IfStored ifStored) {
-    this(imsi, msisdn, k, op, opc, amf, sqn, profile, barred, addresses, line, ifStored, null, null);
+    this(
+        imsi, msisdn, k, op, opc, amf, sqn, profile, barred, addresses, line, ifStored, null, null);
   }
 
   /** A subscriber on the default profile. */

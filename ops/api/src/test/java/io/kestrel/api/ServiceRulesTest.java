@@ -10,6 +10,7 @@ import io.kestrel.protocol.Subscriber;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ServiceRulesTest {
   private static final Profile PROFILE =
@@ -67,6 +68,19 @@ class ServiceRulesTest {
           {'staticAddresses': {'four': '2001:db8::'}}        | static ipv6 address
           {'staticAddresses': {'six': '10.0.0.1'}}           | static ipv4 address
           {'staticAddresses': {'both': '10.0.0.1,10.0.0.2'}} | one static IPv4
+          {'staticAddresses': {'both': '0.0.0.0'}}           | 0.0.0.0/8
+          {'staticAddresses': {'both': '0.1.2.3'}}           | 0.0.0.0/8
+          {'staticAddresses': {'both': '127.255.0.1'}}       | loopback
+          {'staticAddresses': {'both': '169.254.1.1'}}       | link-local
+          {'staticAddresses': {'both': '239.0.0.1'}}         | multicast
+          {'staticAddresses': {'both': '255.255.255.255'}}   | broadcast
+          {'staticAddresses': {'both': '10.0.0.1,::'}}       | ::/8
+          {'staticAddresses': {'both': '::1'}}               | ::/8
+          {'staticAddresses': {'both': '64:ff9b::10.0.0.1'}} | ::/8
+          {'staticAddresses': {'both': '100::1'}}            | discard
+          {'staticAddresses': {'both': 'FEBF::1'}}           | link-local
+          {'staticAddresses': {'both': 'ff02::1'}}           | multicast
+          {'staticAddresses': {'bith': '10.0.0.1'}}          | APN bith, which the profile default lacks
           """)
   void norCanASubscriber(String json, String message) {
     Subscriber faulty = subscriber(json);
@@ -74,6 +88,28 @@ class ServiceRulesTest {
         .hasMessageContaining(message);
     Subscriber barred = parse("{'barred': true}", SubscriberWrite.class).over(faulty);
     assertThatCode(() -> ServiceRules.check(barred, faulty, _ -> PROFILE))
+        .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"1.0.0.0", "100.64.0.1", "128.0.0.1", "223.255.255.255", "fd00::", "7f00::1"})
+  void theNeighboursOfThoseBlocksPass(String address) {
+    Subscriber wanted = subscriber("{'staticAddresses': {'Both': '" + address + "'}}");
+    assertThatCode(() -> ServiceRules.check(wanted, null, _ -> PROFILE)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void anotherProfileMustHaveTheApnUnlessItCutsTheSubscriberOff() {
+    Subscriber stored = subscriber("{'staticAddresses': {'four': '127.0.0.1'}}");
+    Subscriber moved = parse("{'profile': 'other'}", SubscriberWrite.class).over(stored);
+    assertThatThrownBy(() -> ServiceRules.check(moved, stored, _ -> Profile.DEFAULT))
+        .hasMessageContaining("lacks");
+    assertThatCode(
+            () -> {
+              ServiceRules.check(moved, stored, _ -> PROFILE);
+              ServiceRules.check(moved, stored, _ -> profile("{'apns': []}"));
+            })
         .doesNotThrowAnyException();
   }
 

@@ -10,7 +10,8 @@ import picocli.CommandLine.Option;
 /** {@code hss audit}. */
 @Command(
     name = "audit",
-    description = "Checks that the three sites hold the same subscribers. Exits 1 if not.")
+    description =
+        "Checks that the three sites hold the same subscribers, and that none share a static address. Exits 1 if not.")
 public final class AuditCommand extends ApiCommand {
   @Option(
       names = "--parallel",
@@ -20,12 +21,19 @@ public final class AuditCommand extends ApiCommand {
   @Override
   protected void run(AdminClient api) {
     Fields.inRange("--parallel", parallel, 1, 256);
+    var addresses = new AddressAudit(api);
     List<AuditResult> results =
         EveryPartition.call(
             api,
             "Audit",
             parallel,
-            partition -> api.await("GET", "/v1/audit/" + partition, AuditResult.class));
+            partition -> {
+              AuditResult all = api.await("GET", "/v1/audit/" + partition, AuditResult.class);
+              addresses.add(all);
+              // Millions of addresses are too many to keep as text.
+              return new AuditResult(
+                  all.compared(), all.unsettled(), all.differing(), all.differences(), null);
+            });
     results.forEach(
         result -> result.differences().forEach(each -> say(each.subject() + ": " + each.detail())));
     long differing = results.stream().mapToLong(AuditResult::differing).sum();
@@ -35,7 +43,7 @@ public final class AuditCommand extends ApiCommand {
                 results.stream().mapToLong(AuditResult::compared).sum(),
                 differing,
                 results.stream().mapToLong(AuditResult::unsettled).sum()));
-    if (differing > 0) {
+    if (addresses.report(this) || differing > 0) {
       fail();
     }
   }

@@ -78,7 +78,7 @@ class AbandonedWritesTest {
     "POST, subscribers:bulk?existing=replace"
   })
   void aWriteWhoseCallerHasGoneLiftsNoLaterBar(String method, String path) throws Exception {
-    abandon(send(method, path, UNBARRED));
+    abandon(send(method, path, method.equals("DELETE") ? "" : UNBARRED));
     node.store(BARRED);
     finish();
     assertThat(node.subscribers).containsValue(BARRED);

@@ -195,6 +195,36 @@ class WritesTest {
         .contains("no such profile");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "PATCH, " + ALICE,
+    "PUT, " + ALICE,
+    "POST, " + BULK,
+    "POST, " + BULK + "?existing=replace"
+  })
+  void anAddressIsHeldToAProfileThatItsOwnPartitionLacks(String method, String path) {
+    assertThat(status("PUT", GOLD, "{}")).isEqualTo(200);
+    node.profiles.get(TOPOLOGY.partitionOf(Digits.pack(IMSI))).remove("gold");
+    String row = row(IMSI, "'profile': '%s', 'staticAddresses': {'%s': '10.0.0.1'}");
+    assertThat(send(method, path, row.formatted("gold", "intrenet")).join().body())
+        .contains("which the profile gold lacks");
+    assertThat(send(method, path, row.formatted("lead", "internet")).join().body())
+        .contains("no such profile");
+    send(method, path, row.formatted("gold", "internet")).join();
+    assertThat(stored().staticAddresses()).hasSize(1);
+  }
+
+  @Test
+  void aRestoreTakesAnAddressThatProvisioningRefuses() {
+    String row = row(IMSI, "'staticAddresses': {'intrenet': '0.0.0.0'}");
+    assertThat(send("POST", BULK + "?existing=replace&verbatim=true", row).join().body())
+        .contains("\"updated\":1");
+    assertThat(send("POST", BULK, row(IMSI, "'barred': true")).join().body())
+        .contains("\"updated\":1");
+    assertThat(status("PUT", ALICE, send("GET", ALICE, "").join().body())).isEqualTo(200);
+    assertThat(stored().staticAddresses()).hasSize(1);
+  }
+
   @Test
   void aReplacingRowDoesNotGetANumberThatOnlyALaterRowFrees() {
     assertThat(status("PATCH", ALICE, "{'msisdn': '4477'}")).isEqualTo(200);

@@ -19,6 +19,7 @@ import java.util.Base64;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
@@ -100,6 +101,44 @@ class OperatorTest {
     api.delete("001017100000001");
     lab.ok("profile delete gold");
     assertThat(lab.ok("profile list")).doesNotContain("gold");
+  }
+
+  @Test
+  void anAuditNamesSharedAddressesAndAnImportRefusesImpossibleOnes() throws IOException {
+    Path file =
+        Files.writeString(
+            work.resolve("addresses.csv"),
+            """
+            imsi,ki,opc,static_addresses
+            001017300000001,$,internet=10.45.0.7
+            001017300000002,$,internet=10.45.0.7
+            001017300000003,$,internet=2001:db8::3
+            001017300000004,$,internet=2001:DB8:0::4
+            001017300000005,$,internet=224.0.0.1
+            001017300000006,$,intrenet=10.45.0.8
+            """
+                .replace("$", K + "," + OPC));
+    assertThat(Run.hss("import --dry-run", file).output())
+        .contains("multicast")
+        .doesNotContain("lacks");
+    for (String command : List.of("import --dry-run", "import")) {
+      assertThat(lab.run(command, file).output()).contains("multicast", "profile default lacks");
+    }
+    Map<String, String> unsent = Map.of("other", "10.45.0.7");
+    api.restore(
+        List.of(
+                new SubscriberWrite(
+                    "001017300000005", null, K, null, OPC, null, null, null, null, unsent, null))
+            .iterator());
+    Run audit = lab.run("audit");
+    api.delete("001017300000001");
+    api.delete("001017300000003");
+    assertThat(audit.exitCode()).isOne();
+    assertThat(audit.output())
+        .contains("both have 10.45.0.7 on APN internet", "both have the /64 of 2001:")
+        .contains("5 static addresses: 2 are another subscriber's too, 1 cannot serve");
+    assertThat(lab.ok("audit")).contains("001017300000005: staticAddresses names APN other");
+    api.delete("001017300000005");
   }
 
   @Test

@@ -95,10 +95,12 @@ class ProvisioningTest {
       throws IOException {
     var apns = List.of(Map.of("name", "web"), Map.of("name", "ims", "qci", 5));
     api.call("PUT", "/v1/profiles/home", Map.of("roaming", false, "apns", apns), JsonNode.class);
+    api.call("PUT", "/v1/profiles/home/apns/other", Map.of(), JsonNode.class);
     var addresses = Map.of("web", "10.0.0.7", "other", "2001:db8::");
     api.put(
         imsi,
         new SubscriberWrite(imsi, null, K, null, K, null, null, "home", null, addresses, null));
+    api.call("DELETE", "/v1/profiles/home/apns/other", null, JsonNode.class);
     String row =
         Files.readAllLines(exportWithKeys(format)).stream()
             .filter(line -> line.contains(imsi))
@@ -189,7 +191,7 @@ class ProvisioningTest {
             null,
             null,
             true,
-            Map.of("ims", "10.0.0.1"),
+            Map.of("internet", "10.0.0.1"),
             null);
     api.bulk(List.of(bar).iterator(), Existing.MERGE);
     api.call(

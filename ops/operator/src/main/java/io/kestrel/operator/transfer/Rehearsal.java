@@ -13,8 +13,10 @@ import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -34,6 +36,7 @@ final class Rehearsal {
 
   private final Existing existing;
   private final Map<String, Profile> profiles = new HashMap<>();
+  private final Set<String> assumed = new HashSet<>();
   private final Long2ObjectHashMap<Written> written = new Long2ObjectHashMap<>();
   private final Long2LongHashMap holders = new Long2LongHashMap(Digits.NONE);
 
@@ -43,20 +46,20 @@ final class Rehearsal {
   }
 
   boolean knows(String profile) {
-    return profiles.containsKey(profile);
+    return profiles.containsKey(profile) || assumed.contains(profile);
   }
 
   /** Throws where the import would stop. */
   void define(Profile profile) {
     if (!knows(profile.name())) {
-      Upload.requireRoomAfter(profiles.size());
+      Upload.requireRoomAfter(profiles.size() + assumed.size());
       profiles.put(profile.name(), profile);
     }
   }
 
   /** Takes on trust a profile that only the cluster could confirm. */
   void assume(String profile) {
-    profiles.put(profile, new Profile(profile, 0, 0, 0, false, false, 0, List.of()));
+    assumed.add(profile);
   }
 
   /** Throws the error that the row would get. */
@@ -99,8 +102,7 @@ final class Rehearsal {
     if (holder != Digits.NONE && holder != wanted.imsi()) {
       throw ApiException.invalid(RowErrors.numberTaken(holder));
     }
-    Profile profile = profiles.get(wanted.profile());
-    if (profile == null) {
+    if (!knows(wanted.profile())) {
       throw ApiException.invalid(RowErrors.UNKNOWN_PROFILE);
     }
     if (before == null && wanted.keys().length == 0) {
@@ -117,7 +119,7 @@ final class Rehearsal {
         new Written(
             wanted.msisdn(),
             hashOfKeys(wanted),
-            profile.name(),
+            wanted.profile().intern(),
             List.copyOf(wanted.staticAddresses())));
   }
 

@@ -53,8 +53,7 @@ public final class AgentRoutes {
   }
 
   public void reset(Context http) throws InterruptedException {
-    Duration gap =
-        Duration.ofMillis(QueryParameters.number(http, "gapMillis", 1000));
+    Duration gap = Duration.ofMillis(QueryParameters.number(http, "gapMillis", 1000));
     List<String> prefixes = prefixes(http);
     boolean release = "true".equals(http.queryParam("release"));
     acquire(resets, "a Reset is already under way at this agent");
@@ -112,8 +111,7 @@ public final class AgentRoutes {
   /** Answers when the time is up. */
   public void trace(Context http) throws InterruptedException {
     long imsi = Fields.imsi(http.pathParam("imsi"));
-    Duration duration =
-        Duration.ofSeconds(QueryParameters.number(http, "seconds", 60));
+    Duration duration = Duration.ofSeconds(QueryParameters.number(http, "seconds", 60));
     // An unknown IMSI is worth tracing too.
     long msisdn =
         cluster.run(cluster.call(new Provision.Get(imsi, false))) instanceof Answer.Found found

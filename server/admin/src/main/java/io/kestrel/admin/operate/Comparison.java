@@ -1,11 +1,13 @@
 package io.kestrel.admin.operate;
 
 import io.kestrel.api.AuditResult;
+import io.kestrel.api.StaticAddresses;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import java.time.Duration;
@@ -57,12 +59,15 @@ final class Comparison {
   }
 
   /** Every site's copies of the same rows. At the partition's end, {@code nextRow} is -1. */
-  private record Stretch(Map<String, List<Facts>> byImsi, int nextRow) {}
+  private record Stretch(
+      Map<String, List<Facts>> byImsi, Map<Long, Subscriber> addressed, int nextRow) {}
 
   private final List<String> siteNames;
   private final Function<Request, List<Answer>> askEverySite;
   private final Duration pause;
   private final List<AuditResult.Difference> differences = new ArrayList<>();
+  private final Map<String, Profile> profiles = new HashMap<>();
+  private final List<AuditResult.Address> addresses = new ArrayList<>();
   private long unsettled;
   private long differing;
 
@@ -79,10 +84,22 @@ final class Comparison {
       int from = row;
       Stretch first = read(partition, from, false);
       compared += first.byImsi.size();
+      first.addressed.values().forEach(this::listAddresses);
       settle(first.byImsi, () -> read(partition, from, true).byImsi);
       row = first.nextRow;
     }
-    return new AuditResult(compared, unsettled, differing, differences);
+    return new AuditResult(compared, unsettled, differing, differences, addresses);
+  }
+
+  private void listAddresses(Subscriber subscriber) {
+    for (StaticAddress fixed : subscriber.staticAddresses()) {
+      addresses.add(
+          new AuditResult.Address(
+              Digits.unpack(subscriber.imsi()),
+              fixed.apn(),
+              fixed.address(),
+              StaticAddresses.faultOf(fixed, profiles.get(subscriber.profile())).orElse(null)));
+    }
   }
 
   private void settle(Map<String, List<Facts>> first, Supplier<Map<String, List<Facts>>> read) {
@@ -134,9 +151,11 @@ final class Comparison {
   }
 
   private Map<String, List<Facts>> profiles(int partition) {
+    List<Answer> answers = askEverySite.apply(new Provision.GetProfiles(partition));
+    ((Answer.Profiles) answers.getFirst()).profiles().forEach(one -> profiles.put(one.name(), one));
     return Map.of(
         "profiles",
-        askEverySite.apply(new Provision.GetProfiles(partition)).stream()
+        answers.stream()
             .map(answer ->
                 new Facts(
                     ((Answer.Profiles) answer)
@@ -149,6 +168,7 @@ final class Comparison {
   /** Each site may end its page elsewhere, so all go on from the shortest. */
   private Stretch read(int partition, int from, boolean fresh) {
     Map<String, List<Facts>> copies = new HashMap<>();
+    Map<Long, Subscriber> addressed = new TreeMap<>();
     int end = from + Provision.Scan.MAX_ROWS;
     int row = from;
     while (row >= 0 && row < end) {
@@ -157,9 +177,13 @@ final class Comparison {
               .map(Answer.Page.class::cast)
               .toList();
       collect(pages, copies);
+      pages.getFirst().subscribers().stream()
+          .map(SubscriberState::subscriber)
+          .filter(each -> !each.staticAddresses().isEmpty())
+          .forEach(each -> addressed.put(each.imsi(), each));
       row = pages.stream().mapToInt(Answer.Page::nextRow).filter(at -> at >= 0).min().orElse(-1);
     }
-    return new Stretch(copies, row);
+    return new Stretch(copies, addressed, row);
   }
 
   private static void collect(List<Answer.Page> pages, Map<String, List<Facts>> copies) {

@@ -42,9 +42,11 @@ public final class SurchargeRoutes {
   /** A cluster that is not open yet has issued nothing, so what it holds has come back early. */
   public void raise(Context http) {
     Least body = Bodies.parse(http, Least.class);
-    long total = Fields.inRange("totalSeqs", requireNonNullElse(body.totalSeqs(), -1L), 0, MAX_SEQS);
+    long total =
+        Fields.inRange("totalSeqs", requireNonNullElse(body.totalSeqs(), -1L), 0, MAX_SEQS);
     var least =
-        new Surcharge(Fields.inRange("seqs", requireNonNullElse(body.seqs(), -1L), 0, total), total);
+        new Surcharge(
+            Fields.inRange("seqs", requireNonNullElse(body.seqs(), -1L), 0, total), total);
     change(
         http, partition -> new Maintenance.RaiseSurcharge(partition, least, cluster.isRestoring()));
   }

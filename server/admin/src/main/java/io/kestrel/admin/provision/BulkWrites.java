@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that the lines of one bulk load stand for. They run on the reactor's thread. */
@@ -33,7 +34,7 @@ final class BulkWrites {
   private final AuditLog.Trail audit;
   private final MissingProfiles missing;
 
-  /** Read when the first row needs them, before that row is handed to the reactor. */
+  /** Read when a row with static addresses first needs them, and again if one is not there. */
   private volatile Map<String, Profile> profiles = Map.of();
 
   BulkWrites(
@@ -52,12 +53,6 @@ final class BulkWrites {
    * {@link Answer.Found} that it was there with other keys.
    */
   BulkLoad.Operation of(SubscriberWrite row, Subscriber subscriber) {
-    boolean mayChangeAddresses =
-        !subscriber.staticAddresses().isEmpty()
-            || existing == Existing.MERGE && row.profile() != null;
-    if (mayChangeAddresses && profiles.isEmpty()) {
-      profiles = ProfileRoutes.byName(cluster, subscriber.imsi());
-    }
     return new RowWrite(row, subscriber);
   }
 
@@ -69,6 +64,7 @@ final class BulkWrites {
   private final class RowWrite implements BulkLoad.Operation {
     private final SubscriberWrite row;
     private final Subscriber fresh;
+    private final Map<String, Profile> profilesOnArrival = profiles;
 
     /** An attempt found no such subscriber and wrote one, and then its answer was lost. */
     private boolean mayHaveAdded;
@@ -194,13 +190,32 @@ final class BulkWrites {
           row.ifStored().check(wanted, stored);
         }
         if (!verbatim) {
-          ServiceRules.check(wanted, stored, profiles::get);
+          Map<String, Profile> known = profiles;
+          ServiceRules.check(wanted, stored, known::get);
+          if (!wanted.staticAddresses().isEmpty()
+              && !known.containsKey(wanted.profile())
+              && known == profilesOnArrival) {
+            turn.answerWith(this::readProfiles);
+            return false;
+          }
         }
         return true;
       } catch (ApiException e) {
         turn.refuse(e.reason());
         return false;
       }
+    }
+
+    /**
+     * It blocks, and has the row sent again. One read serves all the rows that arrived before it.
+     */
+    private Answer readProfiles() {
+      if (profiles == profilesOnArrival) {
+        profiles =
+            cluster.profileCopies().stream()
+                .collect(Collectors.toMap(Profile::name, copy -> copy, (first, _) -> first));
+      }
+      return Refusal.BUSY.answer();
     }
 
     /**

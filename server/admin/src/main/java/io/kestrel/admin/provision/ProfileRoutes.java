@@ -22,7 +22,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Profiles and their APNs. Each partition has a copy, so a change is complete when all have it. */
 public final class ProfileRoutes {
@@ -35,11 +35,14 @@ public final class ProfileRoutes {
     this.cluster = cluster;
   }
 
-  /** The copies in a subscriber's partition. */
-  static Map<String, Profile> byName(Cluster cluster, long imsi) {
+  /** The copy in a subscriber's partition or, after a change that broke off, in any other. */
+  static @Nullable Profile find(Cluster cluster, long imsi, String name) {
     var request = new Provision.GetProfiles(cluster.topology().partitionOf(imsi));
     return cluster.ask(request, Answer.Profiles.class).profiles().stream()
-        .collect(Collectors.toMap(Profile::name, profile -> profile));
+        .filter(profile -> profile.name().equals(name))
+        .findFirst()
+        .or(() -> ProfileCopies.read(cluster, name).first())
+        .orElse(null);
   }
 
   public void list(Context http) {

@@ -135,8 +135,7 @@ public final class SubscriberRoutes {
   }
 
   private void check(Subscriber wanted, @Nullable Subscriber stored) {
-    ServiceRules.check(
-        wanted, stored, name -> ProfileRoutes.byName(cluster, wanted.imsi()).get(name));
+    ServiceRules.check(wanted, stored, name -> ProfileRoutes.find(cluster, wanted.imsi(), name));
   }
 
   private Answer write(

@@ -232,7 +232,7 @@ paths:
   /v1/audit/{partition}:
     parameters: [{$ref: "#/components/parameters/partition"}]
     get:
-      summary: Compare the three sites' copies of a partition
+      summary: Compare the three sites' copies of a partition, and list its static addresses with their faults
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}

@@ -69,7 +69,7 @@ class ComparisonTest {
                 Duration.ZERO)
             .of(0);
     var odd = new AuditResult.Difference(Digits.unpack(IMSI + 1990), "site c differs in version");
-    assertThat(result).isEqualTo(new AuditResult(2500, 0, 1, List.of(odd)));
+    assertThat(result).isEqualTo(new AuditResult(2500, 0, 1, List.of(odd), List.of()));
   }
 
   /** Of a partition with 2,500 rows. */
@@ -105,7 +105,7 @@ class ComparisonTest {
   @Test
   void forgivesASiteThatWasOnlyBehind() {
     assertThat(compare(reading -> page(reading < 2 ? 0 : 1, 0)))
-        .isEqualTo(new AuditResult(1, 0, 0, List.of()));
+        .isEqualTo(new AuditResult(1, 0, 0, List.of(), List.of()));
   }
 
   @Test
@@ -119,12 +119,13 @@ class ComparisonTest {
                         same.subscriber(), 1, List.of(), reading, true, 0, List.of(), List.of())),
                 List.of(),
                 -1);
-    assertThat(compare(purgedAfterEachUlr)).isEqualTo(new AuditResult(1, 1, 0, List.of()));
+    assertThat(compare(purgedAfterEachUlr))
+        .isEqualTo(new AuditResult(1, 1, 0, List.of(), List.of()));
   }
 
   @Test
   void doesNotJudgeASubscriberThatKeepsChanging() {
     assertThat(compare(reading -> page(2 + reading, 0)))
-        .isEqualTo(new AuditResult(1, 1, 0, List.of()));
+        .isEqualTo(new AuditResult(1, 1, 0, List.of(), List.of()));
   }
 }
