@@ -111,7 +111,7 @@ class AgentTest extends LabTest {
         ulr(lab.provision("profile: stay-at-home"))
             .with("Destination-Realm", "merged.example")
             .with("Visited-PLMN-Id", Request.hex("130014"));
-    OtpPeer mme = peer("merged", "b");
+    OtpPeer mme = peerOfAnyNetwork("merged", "b");
     assertThat(mme.ask(attach).result()).isEqualTo("3003");
     closedLater(() -> lab.configure("{otherRealms: [], homePlmns: []}"));
     lab.configure("{otherRealms: [merged.example], homePlmns: ['310410']}");

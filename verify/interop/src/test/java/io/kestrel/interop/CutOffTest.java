@@ -40,7 +40,7 @@ class CutOffTest extends LabTest {
 
   @Test
   void aBanOnRoamingDetachesOnlyRoamers() throws Exception {
-    OtpPeer mme = peer("abroad", "a");
+    OtpPeer mme = peerOfAnyNetwork("abroad", "a");
     lab.admin("a", "PUT", "/v1/profiles/travel", "{roaming: true, apns: [{name: internet}]}");
     Phone roamer = lab.provision("profile: travel");
     Phone local = lab.provision("profile: travel");

@@ -45,9 +45,10 @@ class RelayTest extends LabTest {
     Avps vectors = mme.get(air(phone, 2).with("Visited-PLMN-Id", Request.hex("130014")));
     assertThat(vectors.all("Authentication-Info/E-UTRAN-Vector")).hasSize(2);
     assertThat(mme.ask(air(phone, 2)).result()).as("for our network").isEqualTo("5003");
+    assertThat(mme.ask(ulr(phone)).result()).as("in our network").isEqualTo("5003");
     assertThat(mme.ask(srr(phone)).result()).isEqualTo("E5550");
     assertThat(
-            mme.get(ulr(phone).enforcingBars().with("Destination-Host", HSS))
+            mme.get(abroad(phone).enforcingBars().with("Destination-Host", HSS))
                 .has("Subscription-Data"))
         .isTrue();
     mme.await("ALR");
@@ -70,7 +71,7 @@ class RelayTest extends LabTest {
     try (Relay relay = new Relay(lab, "dra-before", false, mme, port)) {
       relay.awaitOpen(HSS);
       mme.awaitConnections(1);
-      mme.get(ulr(lab.provision()));
+      mme.get(abroad(lab.provision()));
     }
     mme.awaitConnections(0);
     assertThat(reset().get("unreached")).map(JsonNode::textValue).contains(mme.host());
@@ -91,5 +92,9 @@ class RelayTest extends LabTest {
 
   private JsonNode reset() throws Exception {
     return lab.admin("a", "POST", "/v1/reset?gapMillis=10", "");
+  }
+
+  private static Request abroad(Phone phone) {
+    return ulr(phone).with("Visited-PLMN-Id", Request.hex("130014"));
   }
 }

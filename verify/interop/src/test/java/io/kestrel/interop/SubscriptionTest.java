@@ -75,7 +75,7 @@ class SubscriptionTest extends LabTest {
   void roamingAndRadioTypesCanBeRestricted() throws Exception {
     putProfile("homebound", "{roaming: false, accessRestrictions: 64}");
     Request attach = ulr(lab.provision("profile: homebound"));
-    OtpPeer mme = peer("restricted", "a");
+    OtpPeer mme = peerOfAnyNetwork("restricted", "a");
     assertThat(mme.ask(attach.with("RAT-Type", 1005)).result()).as("NB-IoT").isEqualTo("E5421");
     assertThat(mme.ask(attach.with("Visited-PLMN-Id", hex("130014"))).result()).isEqualTo("E5004");
     assertThat(mme.get(attach).number("Subscription-Data/Access-Restriction-Data")).isEqualTo(64);

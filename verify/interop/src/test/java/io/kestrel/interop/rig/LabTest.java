@@ -28,6 +28,16 @@ public abstract class LabTest {
     return closedLater(new OtpPeer(name, TestLab.REALM)).connect(lab.port(site));
   }
 
+  /** An MME that may also name other networks than ours. */
+  protected OtpPeer peerOfAnyNetwork(String name, String site) throws Exception {
+    OtpPeer mme = peer(name, site);
+    closedLater(() -> lab.allow(""));
+    lab.allow("- {host: %s, roles: [mme], plmns: ['*']}".formatted(mme.host()));
+    Request abroad = Request.air(lab.provision(), 1).with("Visited-PLMN-Id", Request.hex("130014"));
+    TestLab.await("the new entry", () -> mme.askOnce(abroad).result().equals("2001"));
+    return mme;
+  }
+
   protected RawPeer rawPeer(String name, String site) throws Exception {
     return closedLater(RawPeer.open(name, lab.port(site)));
   }
