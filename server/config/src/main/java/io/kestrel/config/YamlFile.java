@@ -94,6 +94,21 @@ public final class YamlFile {
     }
   }
 
+  /** Indents the lists under diameter as the manual does, so that its entries can be pasted in. */
+  public static String format(ClusterConfig cluster) {
+    ObjectNode rest = MAPPER.valueToTree(cluster);
+    JsonNode diameter = rest.remove("diameter");
+    try {
+      return format(rest)
+          + MAPPER
+              .copy()
+              .enable(YAMLGenerator.Feature.INDENT_ARRAYS_WITH_INDICATOR)
+              .writeValueAsString(Map.of("diameter", diameter));
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Relative paths in the file start from its folder. */
   <T extends Record> T as(Class<T> type) {
     return as(type, file.toAbsolutePath().resolveSibling(""));

@@ -32,6 +32,15 @@ class ClusterConfigTest {
   }
 
   @Test
+  void andTakesAPeerAsTheManualWritesIt() {
+    String pasted =
+        YamlFile.format(parse(EXAMPLE))
+            .replace("  peers:\n", "  peers:\n    - {host: smsc9.example, roles: [sms-centre]}\n");
+    assertThat(parse(pasted).diameter().peers())
+        .hasSize(parse(EXAMPLE).diameter().peers().size() + 1);
+  }
+
+  @Test
   void leadingZerosSurviveWithoutQuotes() {
     assertThat(parse(EXAMPLE + "  homePlmns: [00101]\n").diameter().homePlmns())
         .containsExactly("00101");
