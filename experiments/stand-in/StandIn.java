@@ -19,14 +19,18 @@ import java.util.concurrent.locks.LockSupport;
 public class StandIn implements Runnable {
   static final String REALM = "epc.mnc001.mcc001.3gppnetwork.org";
   static final int MMES = Integer.getInteger("mmes", 200);
+  /** The AIRs and SRRs that a thread serves in a second. It refuses the rest, with this code. */
+  static final int SERVES = Integer.getInteger("serves", Integer.MAX_VALUE), BUSY = Integer.getInteger("busy", 3004);
   static final long DELAY = 60_000_000, PACE = 200_000;
   static final byte[] ORIGIN = new LocalNode("hss." + REALM, REALM, List.of(), 0).origin();
+
+  static final byte[] REFUSAL = new MessageWriter().putResult(new Result(BUSY, BUSY == 4181)).putEncoded(ORIGIN).toBytes();
 
   static final class Link {
     SocketChannel channel;
     int site, number, id;
     byte[] host;
-    ByteBuffer in = ByteBuffer.allocate(1 << 18), out = ByteBuffer.allocateDirect(1 << 22);
+    ByteBuffer in = ByteBuffer.allocate(1 << 18), out = ByteBuffer.allocateDirect(1 << 23);
   }
 
   final Queue<Link> fresh = new ConcurrentLinkedQueue<>();
@@ -45,6 +49,7 @@ public class StandIn implements Runnable {
   record Late(long due, Link link, byte[] bytes) {}
   final ArrayDeque<Late> late = new ArrayDeque<>();
   long now;
+  double credit;
 
   StandIn(Range range) {
     this.range = range;
@@ -97,7 +102,9 @@ public class StandIn implements Runnable {
   public void run() {
     try (Selector selector = Selector.open()) {
       while (true) {
+        long last = now;
         now = System.nanoTime();
+        credit = Math.min(credit + (now - last) / 1e9 * SERVES, SERVES / 20.0);
         for (Link link; (link = fresh.poll()) != null; links.add(link)) {
           link.channel.register(selector, SelectionKey.OP_READ, link);
           if (link.host[0] == 'm') mmes[link.number][link.site] = link;
@@ -118,6 +125,7 @@ public class StandIn implements Runnable {
   }
 
   void read(Link link) {
+    if (link.out.position() > 1 << 22) return;
     try {
       if (link.channel.read(link.in) < 0) link.channel.close();
     } catch (IOException e) {
@@ -126,9 +134,22 @@ public class StandIn implements Runnable {
     ByteBuffer in = link.in.flip();
     while (in.remaining() >= 20 && in.remaining() >= (in.getInt(in.position()) & 0xffffff)) {
       in.position(in.position() + message.wrap(in.array(), in.position()).length());
-      if (message.isRequest()) answer(link);
+      if (!message.isRequest()) continue;
+      if (message.applicationId() == 0 || message.command() == Command.UPDATE_LOCATION) answer(link);
+      else if (credit < 1) refuse(link);
+      else {
+        credit--;
+        answer(link);
+      }
     }
     in.compact();
+  }
+
+  /** The header and Session-Id go back as they came. */
+  void refuse(Link link) {
+    int at = message.offset(), head = 20 + ((link.in.getInt(at + 24) & 0xffffff) + 3 & ~3);
+    link.in.putInt(at, 1 << 24 | head + REFUSAL.length).put(at + 4, (byte) (BUSY / 1000 == 3 ? 0x60 : 0x40));
+    link.out.put(link.in.array(), at, head).put(REFUSAL);
   }
 
   void answer(Link link) {

@@ -11,8 +11,11 @@ import org.jspecify.annotations.Nullable;
  * subscribers and the open calls, and not with the length of the history.
  */
 public final class Checker implements Consumer<Event> {
+  /** So many can keep more calls open than a small table of them holds. */
+  private static final int MANY_SUBSCRIBERS = 50_000;
+
   private final Findings findings = new Findings();
-  private final SerialMap<Sent> open = new SerialMap<>(14);
+  private final SerialMap<Sent> open;
   private final SplitCheck splits;
   private final Restarts restarts;
   private final VectorCheck vectors;
@@ -30,6 +33,7 @@ public final class Checker implements Consumer<Event> {
 
   /** The background touches new memory ahead of its use. It may drop its tasks. */
   public Checker(Conditions conditions, @Nullable SlotLosses losses, Executor background) {
+    open = new SerialMap<>(conditions.subscribers().count() < MANY_SUBSCRIBERS ? 14 : 18);
     splits = new SplitCheck(conditions, findings);
     restarts = new Restarts(conditions);
     vectors = new VectorCheck(conditions, losses == null ? restarts : losses, findings, background);
@@ -47,12 +51,7 @@ public final class Checker implements Consumer<Event> {
     switch (event) {
       case Sent sent -> onSent(sent);
       case Event.Ended ended -> onEnded(close(ended.call()), ended);
-      case Event.Vectors answer -> {
-        Sent sent = close(answer.call());
-        vectors.onVectors(sent, answer);
-        splits.onVectors(sent, answer);
-        registrations.onAuthenticated(sent, Outcome.SUCCESS, answer.nanos());
-      }
+      case Event.Vectors answer -> endAir(close(answer.call()), answer);
       case Event.Challenged challenge -> vectors.onChallenged(challenge);
       case Event.SimMoved moved -> vectors.onSimMoved(moved.subscriber());
       case Event.Cancelled cancel -> registrations.onCancelled(cancel);
@@ -66,6 +65,30 @@ public final class Checker implements Consumer<Event> {
         registrations.onQuiet(quiet.nanos());
       }
     }
+  }
+
+  /**
+   * Takes the beginning of an AIR from a caller that will bring it along again at its end, which
+   * spares the table of open calls most of an overload.
+   */
+  public void beginAir(Sent sent) {
+    vectors.onSent(sent.subject(), sent.nanos());
+    registrations.onAuthenticating(sent);
+  }
+
+  public void endAir(Sent sent, Event.Vectors answer) {
+    vectors.onVectors(sent, answer);
+    splits.onVectors(sent, answer);
+    registrations.onAuthenticated(sent, Outcome.SUCCESS, answer.nanos());
+  }
+
+  public void endAir(Sent sent, Event.Ended ended) {
+    checkResult(sent, ended);
+    vectors.onNoVectors(sent, ended.nanos());
+    if (!registrations.isReprovisioned(sent.subject())) {
+      splits.onNoVectors(sent);
+    }
+    registrations.onAuthenticated(sent, ended.outcome(), ended.nanos());
   }
 
   /**
@@ -107,6 +130,11 @@ public final class Checker implements Consumer<Event> {
     return registrations.prefetch(subscribers, count);
   }
 
+  /** The same for what each of their AIRs needs. */
+  public long prefetchAirs(int[] subscribers, int count) {
+    return vectors.prefetchFetches(subscribers, count);
+  }
+
   /** The same for the vectors that they have had. */
   public long prefetchVectors(int[] subscribers, int count) {
     return vectors.prefetch(subscribers, count);
@@ -145,16 +173,27 @@ public final class Checker implements Consumer<Event> {
       throw new IllegalArgumentException("call " + sent.call() + " is already open");
     }
     switch (sent.procedure()) {
-      case AUTHENTICATE, RESYNCHRONISE -> {
-        vectors.onSent(sent);
-        registrations.onAuthenticating(sent);
-      }
+      case AUTHENTICATE, RESYNCHRONISE -> beginAir(sent);
       case REGISTER, PURGE, QUERY, CREATE, DELETE -> registrations.onSent(sent);
       case GIVE_NUMBER, RELEASE_NUMBER, QUERY_NUMBER -> numbers.onSent(sent);
     }
   }
 
   private void onEnded(Sent sent, Event.Ended ended) {
+    switch (sent.procedure()) {
+      case AUTHENTICATE, RESYNCHRONISE -> endAir(sent, ended);
+      case REGISTER, PURGE, QUERY, CREATE, DELETE -> {
+        checkResult(sent, ended);
+        registrations.onEnded(sent, ended);
+      }
+      case GIVE_NUMBER, RELEASE_NUMBER, QUERY_NUMBER -> {
+        checkResult(sent, ended);
+        numbers.onEnded(sent, ended);
+      }
+    }
+  }
+
+  private void checkResult(Sent sent, Event.Ended ended) {
     findings.checked(Promise.RIGHT_ANSWER);
     if (ended.outcome() == Outcome.WRONG) {
       findings.violated(
@@ -162,17 +201,6 @@ public final class Checker implements Consumer<Event> {
           ended.nanos(),
           sent.subject(),
           () -> sent.procedure() + " at site " + sent.site() + " got result " + ended.value());
-    }
-    switch (sent.procedure()) {
-      case AUTHENTICATE, RESYNCHRONISE -> {
-        vectors.onNoVectors(sent, ended.nanos());
-        if (!registrations.isReprovisioned(sent.subject())) {
-          splits.onNoVectors(sent);
-        }
-        registrations.onAuthenticated(sent, ended.outcome(), ended.nanos());
-      }
-      case REGISTER, PURGE, QUERY, CREATE, DELETE -> registrations.onEnded(sent, ended);
-      case GIVE_NUMBER, RELEASE_NUMBER, QUERY_NUMBER -> numbers.onEnded(sent, ended);
     }
   }
 

@@ -59,7 +59,7 @@ public final class TestSubscribers {
   }
 
   /** {@link #packedImsi} in ASCII, so that the IMSI begins at 1. The next call overwrites it. */
-  public byte[] packedImsiText(int subscriber) {
+  private byte[] packedImsiText(int subscriber) {
     digitWriter.putNaturalLongAscii(0, packedImsi(subscriber));
     return digits;
   }

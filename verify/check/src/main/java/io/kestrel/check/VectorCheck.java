@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Checks the vectors. It remembers only the highest SEQ of each subscriber and IND, and the vectors
@@ -31,9 +32,9 @@ final class VectorCheck {
   /** A vector that arrived, and the highest SEQ of its IND until then. */
   private record Arrival(long nanos, long sqn, long previousSeq) {}
 
-  /** A subscriber's open AIRs, oldest first, and what has arrived since the oldest was sent. */
+  /** When a subscriber's open AIRs were sent, oldest first, and what has arrived since. */
   private static final class Overlap {
-    final ArrayDeque<Sent> open = new ArrayDeque<>(1);
+    final LongArrayList open = new LongArrayList();
     final ArrayDeque<Arrival> arrivals = new ArrayDeque<>(0);
   }
 
@@ -42,13 +43,11 @@ final class VectorCheck {
   private final SlotLosses losses;
   private final Findings findings;
   private final SlotTable issued;
-  private final UnseenFetches unseen;
+  private final Fetches fetches;
   private final BitSet moved = new BitSet();
   private final Int2ObjectHashMap<Overlap> overlaps = new Int2ObjectHashMap<>();
 
-  /** The AIRs that overlap none, as most do. Each borrows {@link #alone} when it ends. */
-  private final Int2ObjectHashMap<Sent> lone = new Int2ObjectHashMap<>();
-
+  /** It stands in for an AIR that overlaps none, as most do, and never changes. */
   private final Overlap alone = new Overlap();
 
   VectorCheck(Conditions conditions, SlotLosses losses, Findings findings, Executor background) {
@@ -57,34 +56,38 @@ final class VectorCheck {
     this.losses = losses;
     this.findings = findings;
     issued = new SlotTable(subscribers, 2, background);
-    unseen = new UnseenFetches(subscribers);
+    fetches = new Fetches(subscribers);
+    alone.open.addLong(0);
   }
 
   void reserve(int sites) {
     issued.reserve(sites);
   }
 
+  long prefetchFetches(int[] wanted, int count) {
+    return fetches.prefetch(wanted, count);
+  }
+
   long prefetch(int[] wanted, int count) {
     return issued.prefetch(wanted, count);
   }
 
-  void onSent(Sent sent) {
-    Overlap overlap = overlaps.get(sent.subject());
-    if (overlap == null) {
-      Sent earlier = lone.put(sent.subject(), sent);
-      if (earlier == null) {
-        return;
-      }
-      lone.remove(sent.subject());
-      overlap = new Overlap();
-      overlap.open.add(earlier);
-      overlaps.put(sent.subject(), overlap);
+  void onSent(int subscriber, long nanos) {
+    if (fetches.isNoneOpen(subscriber)) {
+      fetches.openOne(subscriber, nanos);
+      return;
     }
-    overlap.open.add(sent);
+    if (!fetches.areSeveralOpen(subscriber)) {
+      var overlap = new Overlap();
+      overlap.open.addLong(fetches.loneNanos(subscriber));
+      overlaps.put(subscriber, overlap);
+      fetches.openSeveral(subscriber);
+    }
+    overlaps.get(subscriber).open.addLong(nanos);
   }
 
   void onVectors(Sent sent, Event.Vectors answer) {
-    Overlap overlap = overlapAtEnd(sent);
+    Overlap overlap = fetches.areSeveralOpen(sent.subject()) ? overlaps.get(sent.subject()) : alone;
     long previous = Sims.FORGED;
     for (long sqn : answer.sqns()) {
       findings.checked(Promise.RIGHT_ANSWER);
@@ -105,14 +108,14 @@ final class VectorCheck {
     if (previous != Sims.FORGED
         && (Slices.site(Sqn.ind(previous)) != sent.site()
             || answer.nanos() - sent.nanos() > failoverNanos)) {
-      unseen.add(sent.subject(), answer.nanos());
+      fetches.addUnseen(sent.subject(), answer.nanos());
     }
-    close(sent, overlap);
+    close(sent.subject(), sent.nanos());
   }
 
   void onNoVectors(Sent sent, long nanos) {
-    unseen.add(sent.subject(), nanos);
-    close(sent, overlapAtEnd(sent));
+    fetches.addUnseen(sent.subject(), nanos);
+    close(sent.subject(), sent.nanos());
   }
 
   void onSimMoved(int subscriber) {
@@ -197,7 +200,7 @@ final class VectorCheck {
     int subscriber = sent.subject();
     int site = Slices.site(ind);
     // Those that may have fetched unseen count too. The open AIRs include the one answered now.
-    int others = overlap.open.size() + unseen.since(subscriber, askedNanos - LINGER_NANOS);
+    int others = overlap.open.size() + fetches.unseenSince(subscriber, askedNanos - LINGER_NANOS);
     int slots = issued.used(subscriber, Slices.mask(site) & ~(1 << ind));
     for (; slots != 0; slots &= slots - 1) {
       long other = issued.get(subscriber, Integer.numberOfTrailingZeros(slots), ISSUE);
@@ -238,30 +241,27 @@ final class VectorCheck {
       case ONE_TABLE -> {
         // Each other IND of the half went to an MME, before the held vector or after it.
         int seen = Integer.bitCount(issued.used(subscriber, Slices.halfMask(ind) & ~(1 << ind)));
-        yield seen + overlap.open.size() + unseen.since(subscriber, Long.MIN_VALUE) > OTHER_MMES;
+        yield seen + overlap.open.size() + fetches.unseenSince(subscriber, Long.MIN_VALUE)
+            > OTHER_MMES;
       }
       case ANY -> true;
     };
   }
 
-  private Overlap overlapAtEnd(Sent sent) {
-    if (lone.remove(sent.subject()) == null) {
-      return overlaps.get(sent.subject());
+  private void close(int subscriber, long sentNanos) {
+    if (fetches.areSeveralOpen(subscriber)) {
+      Overlap overlap = overlaps.get(subscriber);
+      overlap.open.removeLong(sentNanos);
+      if (!overlap.open.isEmpty()) {
+        long oldestNanos = overlap.open.getLong(0);
+        while (!overlap.arrivals.isEmpty() && overlap.arrivals.element().nanos() < oldestNanos) {
+          overlap.arrivals.remove();
+        }
+        return;
+      }
+      overlaps.remove(subscriber);
     }
-    alone.open.add(sent);
-    return alone;
-  }
-
-  private void close(Sent sent, Overlap overlap) {
-    overlap.open.remove(sent);
-    Sent oldest = overlap.open.peek();
-    if (oldest == null) {
-      overlaps.remove(sent.subject());
-      return;
-    }
-    while (!overlap.arrivals.isEmpty() && overlap.arrivals.element().nanos() < oldest.nanos()) {
-      overlap.arrivals.remove();
-    }
+    fetches.closeAll(subscriber);
   }
 
   private void fail(Promise promise, Sent sent, long nanos, Supplier<String> what) {

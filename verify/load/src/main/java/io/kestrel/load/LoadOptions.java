@@ -1,6 +1,8 @@
 package io.kestrel.load;
 
 import io.kestrel.check.Sims;
+import io.kestrel.diameter.Result;
+import io.kestrel.load.peer.Make;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumSet;
@@ -44,6 +46,24 @@ public final class LoadOptions {
       names = "--attempts",
       description = "Transmissions of a request, each at another site (default: ${DEFAULT-VALUE}).")
   public int attempts = 3;
+
+  @Option(
+      names = "--mme-make",
+      paramLabel = "MAKE",
+      description = "After 3004, STANDARD tries another site, and OPEN5GS bars the phone.")
+  public Make make = Make.STANDARD;
+
+  @Option(
+      names = "--busy-code",
+      paramLabel = "CODE",
+      description = "5012 if the HSS may refuse with that, which is otherwise a wrong answer.")
+  public int busyCode = Result.TOO_BUSY.code();
+
+  @Option(
+      names = "--phones-retry",
+      description =
+          "A phone whose attach fails tries again after 10 s, and after five in 12 minutes.")
+  public boolean phonesRetry;
 
   @Option(names = "--doic", description = "MMEs offer DOIC, and withhold AIRs when asked to.")
   public boolean doic;
@@ -114,7 +134,14 @@ public final class LoadOptions {
     return threads == null ? defaultThreads : threads;
   }
 
+  Result busy() {
+    return Result.base(busyCode);
+  }
+
   void validate() {
+    require(
+        busy().equals(Result.TOO_BUSY) || busy().equals(Result.UNABLE_TO_COMPLY),
+        "--busy-code must be 3004 or 5012");
     require(
         parts >= 1 && parts <= 64 && part >= 1 && part <= parts,
         "--part must be 1 to --parts, and that 64 at most");

@@ -12,6 +12,7 @@ import io.kestrel.load.peer.Client;
 import io.kestrel.load.peer.Dialler;
 import io.kestrel.load.peer.Network;
 import io.kestrel.load.procedure.Foresight;
+import io.kestrel.load.procedure.History;
 import io.kestrel.load.procedure.Pool;
 import io.kestrel.load.socket.DeafConnection;
 import io.kestrel.load.workload.Flood;
@@ -33,7 +34,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One thread with its pool, workload and checker. Others reach it through {@link #ask} alone. */
-final class Worker implements Turns.Work, AutoCloseable {
+final class Worker implements Turns.Work, History, AutoCloseable {
   /** How much longer than the server allows a straggler may take, for its way to an agent. */
   private static final long TRANSIT_NANOS = 500_000_000;
 
@@ -76,7 +77,7 @@ final class Worker implements Turns.Work, AutoCloseable {
     turns = new Turns(originNanos, 1000L * options.paceMicros);
     Dialler deaf = (address, opened, failed) -> DeafConnection.dial(turns, address, opened, failed);
     var sims = new Sims(share.subscribers(), target.seed(), options.ageLimit, this::inBackground);
-    var foresight = new Foresight(checker, sims);
+    var foresight = new Foresight(checker, sims, share.subscribers());
     turns.sockets.beforeBatch(foresight::fetch);
     var network =
         new Network(
@@ -86,10 +87,12 @@ final class Worker implements Turns.Work, AutoCloseable {
             1_000_000L * options.timeoutMillis,
             options.attempts,
             options.doic,
+            options.busy(),
+            options.make,
             Instant.now().getEpochSecond(),
             turns.clock,
             new SplittableRandom(options.trafficSeed * 65_536 + share.mmes().first()),
-            foresight::add);
+            foresight);
     pool =
         new Pool(
             network,
@@ -99,11 +102,11 @@ final class Worker implements Turns.Work, AutoCloseable {
             share.subscribers(),
             sims,
             new Meter(network.sites(), target.roundTrip().toNanos(), timeline),
-            this::onEvent);
+            this);
     sweep = new Sweep(pool);
     workload =
         switch (share.adversary()) {
-          case null -> new Traffic(pool, checker, options.racingPercent / 100);
+          case null -> new Traffic(pool, checker, options.racingPercent / 100, options.phonesRetry);
           case RACES -> new Races(pool, options.adversaryScale);
           case PROVISIONING ->
               new Provisioning(
@@ -118,11 +121,12 @@ final class Worker implements Turns.Work, AutoCloseable {
           case FLOODING_MME -> Flood.ofOneMme(pool, options.floodRate);
           case FROZEN_MME -> Flood.ofOneMme(pool, FROZEN_RATE);
           case LIGHT_MMES -> {
-            var light = new Traffic(pool, checker, 0);
+            var light = new Traffic(pool, checker, 0, false);
             light.ramp(LIGHT_RATES, 0);
             yield light;
           }
         };
+    foresight.include(workload::prefetch);
     turns.start(name, this);
   }
 
@@ -199,9 +203,31 @@ final class Worker implements Turns.Work, AutoCloseable {
     background.add(Thread.ofPlatform().daemon().start(task));
   }
 
-  private void onEvent(Event event) {
+  @Override
+  public void add(Event event) {
     noteRunning(event.nanos());
     keep(event);
+  }
+
+  @Override
+  public void beginAir(Event.Sent sent) {
+    noteRunning(sent.nanos());
+    checker.beginAir(sent);
+    record(sent);
+  }
+
+  @Override
+  public void endAir(Event.Sent sent, Event.Vectors answer) {
+    noteRunning(answer.nanos());
+    checker.endAir(sent, answer);
+    record(answer);
+  }
+
+  @Override
+  public void endAir(Event.Sent sent, Event.Ended ended) {
+    noteRunning(ended.nanos());
+    checker.endAir(sent, ended);
+    record(ended);
   }
 
   private void noteRunning(long nowNanos) {
@@ -214,6 +240,10 @@ final class Worker implements Turns.Work, AutoCloseable {
   private void keep(Event event) {
     checker.accept(event);
     sweep.observe(event);
+    record(event);
+  }
+
+  private void record(Event event) {
     if (history != null) {
       history.accept(event);
     }

@@ -7,9 +7,11 @@ import io.kestrel.api.Json;
 import io.kestrel.check.Fault;
 import io.kestrel.check.Promise;
 import io.kestrel.check.Verdict;
+import io.kestrel.diameter.Result;
 import io.kestrel.load.ModelHss.Bug;
 import io.kestrel.load.history.HistoryReader;
 import io.kestrel.load.measure.Kind;
+import io.kestrel.load.peer.Make;
 import io.kestrel.load.report.LoadReport;
 import io.kestrel.load.workload.Rates;
 import java.nio.file.Files;
@@ -26,6 +28,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class LoadTest {
@@ -159,6 +163,54 @@ class LoadTest {
       assertThat(airs.results()).containsKeys("timeout", "2001");
       assertThat(airs.bySite().get("s0").maxMillis()).isGreaterThanOrEqualTo(1000);
       assertThat(airs.all().failed()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "STANDARD, 3004, 3, phones wait 10 s",
+    "STANDARD, 5012, 1, phones wait 10 s",
+    "STANDARD, e4181, 1, phones wait 10 s",
+    "OPEN5GS, 3004, 1, phones wait 2 h",
+    "OPEN5GS, 5012, 1, phones wait 10 s"
+  })
+  void theCodeOfARefusalDecidesWhatMmeAndPhoneDo(
+      Make make, String code, int transmissions, String wait) throws Exception {
+    LoadOptions options = options();
+    options.make = make;
+    options.busyCode = 5012;
+    options.phonesRetry = true;
+    try (var hss = new ModelHss(SUBSCRIBERS, Bug.NONE);
+        Load load = Load.start(hss.target(), options)) {
+      hss.busy = new Result(Integer.parseInt(code.replace("e", "")), code.startsWith("e"));
+      hss.refusesAirs = true;
+      load.reattach(20, Duration.ZERO);
+      Thread.sleep(200);
+      LoadReport report = load.finish();
+      LoadReport.Group traffic = report.phases().getFirst().traffic();
+      assertThat(report.passed()).isTrue();
+      assertThat(traffic.requests().get(Kind.AIR).results())
+          .isEqualTo(Map.of(code, 20L * transmissions));
+      assertThat(
+              report.phases().stream()
+                  .mapToLong(phase -> phase.traffic().counters().getOrDefault(wait, 0L))
+                  .sum())
+          .isEqualTo(20);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3004, RIGHT_ANSWER", "5012, BUSY_HAS_NO_EFFECT"})
+  void a5012IsWrongOrElseMustHaveNoEffect(int busyCode, Promise broken) throws Exception {
+    LoadOptions options = options();
+    options.busyCode = busyCode;
+    try (var hss = new ModelHss(SUBSCRIBERS, Bug.BUSY_TAKES_EFFECT);
+        Load load = Load.start(hss.target(), options)) {
+      hss.busy = Result.UNABLE_TO_COMPLY;
+      load.setRates(RATES);
+      waitUntil(() -> load.violations() > 0, Duration.ofSeconds(30));
+      assertThat(load.finish(Duration.ofSeconds(2)).verdicts())
+          .anyMatch(verdict -> verdict.promise() == broken && verdict.violations() > 0);
     }
   }
 

@@ -55,6 +55,8 @@ final class ModelHss implements AutoCloseable {
 
   final AtomicInteger retransmissions = new AtomicInteger();
   volatile int silentSite = -1;
+  volatile Result busy = Result.TOO_BUSY;
+  volatile boolean refusesAirs;
 
   private final Bug bug;
   private final Reactor reactor = new Reactor("model-hss");
@@ -152,6 +154,10 @@ final class ModelHss implements AutoCloseable {
     public void onClose() {}
 
     private void authenticate(Message request, Envelope envelope, int subscriber) {
+      if (refusesAirs) {
+        envelope.beginAnswer(out, busy);
+        return;
+      }
       centre.setKeys(rule.keys(subscriber));
       AvpReader asked = request.avps().require(Avp.REQUESTED_EUTRAN_AUTHENTICATION_INFO).group();
       int count = asked.require(Avp.NUMBER_OF_REQUESTED_VECTORS).int32();
@@ -182,7 +188,7 @@ final class ModelHss implements AutoCloseable {
       }
       serving[subscriber] = this;
       if (bug == Bug.BUSY_TAKES_EFFECT) {
-        envelope.beginAnswer(out, Result.TOO_BUSY);
+        envelope.beginAnswer(out, busy);
         return;
       }
       envelope

@@ -1,7 +1,8 @@
 package io.kestrel.load.measure;
 
-import java.util.EnumMap;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -13,8 +14,8 @@ public final class Ledger {
   public static final String NO_IDLE_PHONE = "no idle phone";
 
   private final int sites;
-  private final Map<Kind, Tally[]> tallies = new EnumMap<>(Kind.class);
-  private final Map<Kind, Map<String, MutableLong>> results = new EnumMap<>(Kind.class);
+  private final Tally[][] tallies = new Tally[Kind.values().length][];
+  private final List<Map<String, MutableLong>> results = new ArrayList<>();
   private final Map<String, MutableLong> counters = new HashMap<>();
   private final Tally lateness = new Tally();
   private final Tally unread = new Tally();
@@ -22,14 +23,14 @@ public final class Ledger {
   public Ledger(int sites) {
     this.sites = sites;
     for (Kind kind : Kind.values()) {
-      tallies.put(kind, Stream.generate(Tally::new).limit(sites).toArray(Tally[]::new));
-      results.put(kind, new HashMap<>());
+      tallies[kind.ordinal()] = Stream.generate(Tally::new).limit(sites).toArray(Tally[]::new);
+      results.add(new HashMap<>());
     }
   }
 
   /** The requests whose first transmission was for this site. */
   public Tally tally(Kind kind, int site) {
-    return tallies.getOrDefault(kind, new Tally[0])[site];
+    return tallies[kind.ordinal()][site];
   }
 
   public Tally total(Kind kind) {
@@ -80,11 +81,16 @@ public final class Ledger {
   }
 
   private Map<String, MutableLong> resultsOf(Kind kind) {
-    return results.getOrDefault(kind, Map.of());
+    return results.get(kind.ordinal());
   }
 
   private static void add(Map<String, MutableLong> counts, String name, long count) {
-    counts.computeIfAbsent(name, _ -> new MutableLong()).addAndGet(count);
+    MutableLong sum = counts.get(name);
+    if (sum == null) {
+      counts.put(name, new MutableLong(count));
+    } else {
+      sum.value += count;
+    }
   }
 
   private static Map<String, Long> sorted(Map<String, MutableLong> counts) {

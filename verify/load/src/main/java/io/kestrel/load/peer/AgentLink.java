@@ -1,6 +1,7 @@
 package io.kestrel.load.peer;
 
-import io.kestrel.check.SerialMap;
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
@@ -24,11 +25,7 @@ final class AgentLink implements Peer.Handler {
   private final Dialler dialler;
   private final LocalNode local;
   private final List<InetSocketAddress> agents;
-  private final SerialMap<Transaction> pending = new SerialMap<>(10);
-
-  /** Hop-by-Hop ids rise by one, and none before this is pending. */
-  private int oldestId;
-
+  private final Pending pending = new Pending();
   private @Nullable Connection connection;
   private @Nullable Peer peer;
   private int nextAgent;
@@ -71,9 +68,6 @@ final class AgentLink implements Peer.Handler {
   /** Takes a transaction whose request is sent next, and returns its Hop-by-Hop id. */
   int expect(Transaction transaction) {
     int hopByHopId = peer == null ? 0 : peer.nextHopByHopId();
-    if (pending.isEmpty()) {
-      oldestId = hopByHopId;
-    }
     pending.add(hopByHopId, transaction);
     return hopByHopId;
   }
@@ -94,7 +88,10 @@ final class AgentLink implements Peer.Handler {
     if (peer != null) {
       peer.poll();
     }
-    while (!pending.isEmpty() && nowNanos - oldest().sentNanos >= network.timeoutNanos()) {
+    for (int i = 0;
+        !pending.isEmpty() && nowNanos - oldest().sentNanos >= network.timeoutNanos();
+        i++) {
+      foreseeOldest(i);
       Transaction oldest = removeOldest();
       // Nothing at all has come for a whole timeout, so the agent is frozen or cut off.
       if (heardNanos < oldest.sentNanos && connection != null) {
@@ -153,24 +150,32 @@ final class AgentLink implements Peer.Handler {
     if (!pending.isEmpty()) {
       client.beginMove();
     }
-    while (!pending.isEmpty()) {
+    for (int i = 0; !pending.isEmpty(); i++) {
+      foreseeOldest(i);
       client.onFailed(removeOldest(), Transaction.CONNECTION_LOST);
+    }
+  }
+
+  /** Once for each batch of those that fail in a row. */
+  private void foreseeOldest(int failed) {
+    if (failed % Lookout.BATCH == 0) {
+      for (int i = 0; i < Lookout.BATCH; i++) {
+        Transaction transaction = pending.get(pending.firstId() + i);
+        if (transaction != null) {
+          network.lookout().willEnd(transaction, false);
+        }
+      }
+      network.lookout().fetch();
     }
   }
 
   /** Something must be pending. */
   private Transaction oldest() {
-    Transaction oldest = pending.get(oldestId);
-    while (oldest == null) {
-      oldest = pending.get(++oldestId);
-    }
-    return oldest;
+    return requireNonNull(pending.get(pending.firstId()));
   }
 
   private Transaction removeOldest() {
-    Transaction oldest = oldest();
-    pending.remove(oldestId);
-    return oldest;
+    return requireNonNull(pending.remove(pending.firstId()));
   }
 
   private static Result resultOf(Message answer, Transaction transaction) {
@@ -210,9 +215,15 @@ final class AgentLink implements Peer.Handler {
 
     @Override
     public void foresee(Message message) {
-      Transaction transaction = message.isRequest() ? null : pending.get(message.hopByHopId());
+      if (message.isRequest()) {
+        network.lookout().willAnswer(message);
+        return;
+      }
+      Transaction transaction = pending.get(message.hopByHopId());
       if (transaction != null) {
-        network.foreseen().accept(transaction);
+        network
+            .lookout()
+            .willEnd(transaction, !message.isError() && Result.orNone(message).isSuccess());
       }
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
@@ -11,16 +12,14 @@ import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.diameter.peer.LocalNode;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.agrona.AsciiEncoding;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * An MME or SMS centre, connected to every site. It sends to its home site while it can, and
- * repeats a request through another site after a timeout, a lost connection, 3002 or 3004.
+ * repeats a request through another site after a timeout or a lost connection, and by its {@link
+ * Make} after 3002 or 3004.
  */
 public final class Client {
   /** Traffic goes home this long after its connection has come back, at the latest. */
@@ -33,10 +32,16 @@ public final class Client {
   private final List<AgentLink> links = new ArrayList<>();
   private final MessageWriter out = new MessageWriter();
   private final Abatement abatement = new Abatement();
-  private final byte[] sessionId;
-  private final UnsafeBuffer sessionNumber;
-  private final byte[] origin;
-  private final byte[] common;
+  private final Envelope envelope = new Envelope();
+
+  /** The AVPs that begin every request, and where the number of its session goes. */
+  private final byte[] head;
+
+  private final int sessionNumberAt;
+
+  /** The AVPs that follow the result of every answer. */
+  private final byte[] answerTail;
+
   private final long returnNanos;
   private int endToEndId;
   private boolean away;
@@ -67,17 +72,20 @@ public final class Client {
     for (int site = 0; site < network.sites(); site++) {
       links.add(new AgentLink(this, network, dialler, local, site, number / network.sites()));
     }
-    byte[] prefix = (host + ";" + network.startSeconds() + ";").getBytes(UTF_8);
-    sessionId = Arrays.copyOf(prefix, prefix.length + AsciiEncoding.INT_MAX_DIGITS);
-    sessionNumber = new UnsafeBuffer(sessionId, prefix.length, AsciiEncoding.INT_MAX_DIGITS);
-    origin = local.origin();
-    common =
-        new MessageWriter()
-            .putApplication(application)
-            .putNoStateMaintained()
-            .putEncoded(origin)
-            .putText(Avp.DESTINATION_REALM, network.realm())
-            .toBytes();
+    var avps = new MessageWriter(application);
+    byte[] session = (host + ";" + network.startSeconds() + ";").getBytes(UTF_8);
+    int sessionAt = avps.reserveOctets(Avp.SESSION_ID, session.length + Digits.COUNT);
+    System.arraycopy(session, 0, avps.array(), sessionAt, session.length);
+    sessionNumberAt = sessionAt + session.length;
+    avps.putApplication(application)
+        .putNoStateMaintained()
+        .putEncoded(local.origin())
+        .putText(Avp.DESTINATION_REALM, network.realm());
+    if (network.doic() && application == Application.S6A) {
+      Abatement.offer(avps);
+    }
+    head = avps.toBytes();
+    answerTail = new MessageWriter().putNoStateMaintained().putEncoded(local.origin()).toBytes();
     returnNanos = network.random().nextLong(RETURN_NANOS);
     // RFC 6733 section 3: the time in the high 12 bits keeps ids unique across a restart.
     endToEndId = (int) network.startSeconds() << 20;
@@ -152,7 +160,9 @@ public final class Client {
     if (network.doic()) {
       abatement.read(answer, network.nowNanos());
     }
-    if (result.equals(Result.TOO_BUSY) || result.equals(Result.UNABLE_TO_DELIVER)) {
+    if (result.equals(Result.TOO_BUSY)
+        || result.equals(Result.UNABLE_TO_DELIVER)
+        || result.equals(network.busy())) {
       onFailed(transaction, result);
     } else {
       transaction.onAnswer(answer, result);
@@ -160,9 +170,15 @@ public final class Client {
   }
 
   void onFailed(Transaction transaction, Result result) {
-    transaction.inDoubt |= !result.equals(Result.TOO_BUSY);
+    boolean tooBusy = result.equals(Result.TOO_BUSY);
+    transaction.inDoubt |= !tooBusy && !result.equals(network.busy());
     transaction.transmissionFailed(result);
-    boolean again = !transaction.pinned && transaction.attempts < network.attempts();
+    boolean open5gs = network.make() == Make.OPEN5GS;
+    transaction.barred = open5gs && tooBusy;
+    boolean again =
+        (result.isProtocolError() ? !open5gs : !result.equals(network.busy()))
+            && !transaction.pinned
+            && transaction.attempts < network.attempts();
     int site = again ? otherSite(transaction.site) : -1;
     if (site < 0) {
       transaction.onGivenUp();
@@ -173,9 +189,11 @@ public final class Client {
 
   MessageWriter answer(Message request) {
     requests.accept(request);
-    Envelope envelope = Envelope.of(request);
-    envelope.beginAnswer(out, Result.SUCCESS).putNoStateMaintained().putEncoded(origin);
-    return envelope.endAnswer(out);
+    envelope.open(request);
+    for (AvpReader avps = request.avps(); avps.next(); ) {
+      envelope.keep(avps);
+    }
+    return envelope.endAnswer(envelope.beginAnswer(out, Result.SUCCESS).putEncoded(answerTail));
   }
 
   private void transmit(Transaction transaction, int site) {
@@ -184,16 +202,11 @@ public final class Client {
     transaction.sentNanos = network.nowNanos();
     transaction.transmitting(site);
     AgentLink link = links.get(site);
-    int digits =
-        sessionNumber.putNaturalLongAscii(0, Integer.toUnsignedLong(transaction.endToEndId));
     out.beginRequest(transaction.command(), link.expect(transaction), transaction.endToEndId)
-        .putOctets(Avp.SESSION_ID, sessionId, 0, sessionNumber.wrapAdjustment() + digits)
-        .putEncoded(common);
+        .putEncoded(head);
+    Digits.put(out.array(), Message.HEADER_BYTES + sessionNumberAt, transaction.endToEndId);
     if (transaction.inDoubt) {
       out.markRetransmitted();
-    }
-    if (network.doic() && transaction.command().application() == Application.S6A) {
-      Abatement.offer(out);
     }
     transaction.write(out);
     link.send(out.end());

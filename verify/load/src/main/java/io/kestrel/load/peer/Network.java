@@ -1,8 +1,8 @@
 package io.kestrel.load.peer;
 
+import io.kestrel.diameter.Result;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -14,8 +14,8 @@ import java.util.random.RandomGenerator;
  * @param timeoutNanos how long a client waits for each transmission's answer
  * @param attempts how many transmissions a request may have
  * @param doic whether MMEs offer DOIC, and withhold AIRs when they are asked to
+ * @param busy what the HSS may answer in place of 3004
  * @param startSeconds the wall-clock time of the start, which keeps ids apart between runs
- * @param foreseen hears of each transaction shortly before its answer is handled
  */
 public record Network(
     String realm,
@@ -24,10 +24,12 @@ public record Network(
     long timeoutNanos,
     int attempts,
     boolean doic,
+    Result busy,
+    Make make,
     long startSeconds,
     LongSupplier clock,
     RandomGenerator random,
-    Consumer<Transaction> foreseen) {
+    Lookout lookout) {
 
   public int sites() {
     return agents.size();

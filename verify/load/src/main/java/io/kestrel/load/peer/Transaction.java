@@ -28,6 +28,7 @@ public abstract class Transaction {
   long sentNanos;
   boolean inDoubt;
   boolean pinned;
+  boolean barred;
 
   protected abstract Command command();
 
@@ -37,7 +38,7 @@ public abstract class Transaction {
   /** A transmission is about to leave for this site. */
   protected abstract void transmitting(int site);
 
-  /** A transmission failed for a reason that another site might not have. */
+  /** A transmission was refused, or came to nothing. */
   protected abstract void transmissionFailed(Result result);
 
   /** A conclusive answer came. The message is valid during this call alone. */
@@ -46,19 +47,40 @@ public abstract class Transaction {
   /** Every transmission failed, or none could be made. */
   protected abstract void onGivenUp();
 
+  /** When its last transmission left. */
+  protected final long sentNanos() {
+    return sentNanos;
+  }
+
+  /** Where that went. */
+  protected final int site() {
+    return site;
+  }
+
   /** Whether a transmission that failed may still take effect. */
   protected final boolean isInDoubt() {
     return inDoubt;
   }
 
+  /** Whether it failed in a way for which its MME sends the phone away for hours. */
+  public final boolean isBarred() {
+    return barred;
+  }
+
   /** The name of a result, or of what took its place. */
   public static String name(Result result) {
-    return switch (result.experimental() ? 0 : result.code()) {
+    // Those that come by the million need no new string.
+    return switch (result.experimental() ? -result.code() : result.code()) {
       case 1 -> "timeout";
       case 2 -> "connection lost";
       case 3 -> "no connection";
       case 4 -> "malformed";
       case 5 -> "withheld";
+      case 2001 -> "2001";
+      case 3004 -> "3004";
+      case 5012 -> "5012";
+      case -4181 -> "e4181";
+      case -5550 -> "e5550";
       default -> result.toString();
     };
   }

@@ -4,7 +4,6 @@ import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
-import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.load.measure.Kind;
 import io.kestrel.load.measure.Ledger;
@@ -13,14 +12,14 @@ import io.kestrel.load.peer.Transaction;
 
 /** A transaction that is timed, and recorded in the history as a call. */
 public abstract class Exchange extends Transaction {
-  private static final long NO_CALL = 0;
+  static final long NO_CALL = 0;
 
   /** Hears how a request ended. */
   public interface Done {
     Done IGNORED = (_, _) -> {};
 
-    /** Takes the end: {@code refused} tells that some transmission was turned down. */
-    void accept(boolean success, boolean refused);
+    /** Takes the end, and the last request that it took. */
+    void accept(boolean success, Exchange request);
   }
 
   final Pool pool;
@@ -29,11 +28,13 @@ public abstract class Exchange extends Transaction {
   private final Kind kind;
   final Procedure procedure;
   private final Ledger ledger;
-  private Done done = Done.IGNORED;
+  Done done = Done.IGNORED;
   private long dueNanos;
   private int firstSite;
   long call = NO_CALL;
-  private boolean refused;
+
+  /** Some transmission was turned down. */
+  boolean refused;
 
   Exchange(Pool pool, Client client, int subscriber, Kind kind, Procedure procedure) {
     this.pool = pool;
@@ -60,8 +61,17 @@ public abstract class Exchange extends Transaction {
     client.sendOnce(this, firstSite);
   }
 
-  final MessageWriter putUserName(MessageWriter out) {
-    return pool.identities().putUserName(out, subscriber);
+  public final int subscriber() {
+    return subscriber;
+  }
+
+  public final Client client() {
+    return client;
+  }
+
+  /** Reads fields that lie in each of its cache lines. */
+  final long prefetch() {
+    return sentNanos() + call + subscriber + (done == Done.IGNORED ? 1 : 0);
   }
 
   /** Whether this result carries what was asked for. */
@@ -77,7 +87,7 @@ public abstract class Exchange extends Transaction {
   abstract void read(Message answer, Result result, long call);
 
   @Override
-  protected final void transmitting(int site) {
+  protected void transmitting(int site) {
     if (call == NO_CALL) {
       call = pool.begin(procedure, subscriber, client.number(), site);
     }
@@ -106,7 +116,7 @@ public abstract class Exchange extends Transaction {
   protected final void onAnswer(Message answer, Result result) {
     pool.meter().read(pool.nowNanos());
     Result found = isSuccess(result) ? checked(answer, result) : result;
-    ledger.result(kind, found.equals(Result.SUCCESS) ? "2001" : name(found));
+    ledger.result(kind, name(found));
     if (!isSuccess(found)) {
       endCall(outcomeOf(found), found.code());
     }
@@ -133,15 +143,30 @@ public abstract class Exchange extends Transaction {
         : Outcome.WRONG;
   }
 
+  /** Ends the call in the history. */
+  void fail(Outcome outcome, int value) {
+    pool.end(call, outcome, value);
+  }
+
+  /** It has ended, and has been timed. */
+  void onEnded(boolean success) {
+    done.accept(success, this);
+  }
+
+  /** Records a wait from when it was due until now. */
+  final void time(Kind as, boolean success) {
+    pool.meter().ended(ledger, as, firstSite, dueNanos, pool.nowNanos(), success, refused);
+  }
+
   private void endCall(Outcome outcome, int value) {
     if (call != NO_CALL) {
-      pool.end(call, outcome, value);
+      fail(outcome, value);
       call = NO_CALL;
     }
   }
 
   private void finish(boolean success) {
-    pool.meter().ended(ledger, kind, firstSite, dueNanos, pool.nowNanos(), success, refused);
-    done.accept(success, refused);
+    time(kind, success);
+    onEnded(success);
   }
 }

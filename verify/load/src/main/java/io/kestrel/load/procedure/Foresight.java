@@ -2,54 +2,111 @@ package io.kestrel.load.procedure;
 
 import io.kestrel.check.Checker;
 import io.kestrel.check.Procedure;
+import io.kestrel.check.Range;
 import io.kestrel.check.Sims;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.DiameterException;
+import io.kestrel.diameter.Message;
+import io.kestrel.load.peer.Lookout;
 import io.kestrel.load.peer.Transaction;
-import io.kestrel.load.socket.Sockets;
 
 /**
  * Brings what a batch of answers will need into the cache. In a tight loop the misses overlap; met
- * one by one, they cost as much as the cryptography.
+ * one by one, they cost more than the cryptography.
  */
-public final class Foresight {
+public final class Foresight implements Lookout {
+  /** Reads the memory of the first so many subscribers, and returns what means nothing. */
+  public interface Table {
+    long prefetch(int[] subscribers, int count);
+  }
+
   private final Checker checker;
   private final Sims sims;
-  private final Transaction[] answered = new Transaction[Sockets.BATCH];
-  private final long[] calls = new long[Sockets.BATCH];
-  private final int[] subscribers = new int[Sockets.BATCH];
-  private final int[] authenticated = new int[Sockets.BATCH];
-  private int count;
+  private final Range subscribers;
+  private final Transaction[] ending = new Transaction[BATCH];
+  private final boolean[] served = new boolean[BATCH];
+  private final long[] calls = new long[BATCH];
+  private final int[] all = new int[BATCH];
+  private final int[] located = new int[BATCH];
+  private final int[] asking = new int[BATCH];
+  private final int[] authenticated = new int[BATCH];
+  private Table phones = (_, _) -> 0;
+  private int endingCount;
+  private int locatedCount;
 
   @SuppressWarnings("UnusedVariable") // It keeps the reads from being dropped.
   private long fetched;
 
-  public Foresight(Checker checker, Sims sims) {
+  public Foresight(Checker checker, Sims sims, Range subscribers) {
     this.checker = checker;
     this.sims = sims;
+    this.subscribers = subscribers;
   }
 
-  /** Takes a transaction whose answer is in the next batch. */
-  public void add(Transaction transaction) {
-    answered[count++] = transaction;
+  /** Sets what the workload reads when a request ends. */
+  public void include(Table phones) {
+    this.phones = phones;
   }
 
-  public void fetch() {
-    int all = 0;
-    int airs = 0;
-    for (int i = 0; i < count; i++) {
-      // The subject of a query for a number is no subscriber.
-      if (answered[i] instanceof Exchange exchange
-          && exchange.procedure != Procedure.QUERY_NUMBER) {
-        calls[all] = exchange.call;
-        subscribers[all++] = exchange.subscriber;
-        authenticated[airs] = exchange.subscriber;
-        airs += exchange.procedure == Procedure.AUTHENTICATE ? 1 : 0;
+  @Override
+  public void willEnd(Transaction transaction, boolean served) {
+    this.served[endingCount] = served;
+    ending[endingCount++] = transaction;
+  }
+
+  @Override
+  public void willAnswer(Message request) {
+    try {
+      AvpReader avps = request.avps();
+      if (request.command() == Command.CANCEL_LOCATION && avps.find(Avp.USER_NAME)) {
+        located[locatedCount] = Identities.subscriberOf(avps);
+        locatedCount += subscribers.contains(located[locatedCount]) ? 1 : 0;
       }
+    } catch (DiameterException _) {
+      // It gets its error answer when its turn comes.
     }
-    count = 0;
+  }
+
+  @Override
+  public void fetch() {
+    long sum = 0;
+    for (int i = 0; i < endingCount; i++) {
+      sum += ((Exchange) ending[i]).prefetch();
+    }
+    int callCount = 0;
+    int allCount = 0;
+    int askingCount = 0;
+    int authenticatedCount = 0;
+    for (int i = 0; i < endingCount; i++) {
+      var exchange = (Exchange) ending[i];
+      // The subject of a query for a number is no subscriber.
+      if (exchange.procedure == Procedure.QUERY_NUMBER) {
+        continue;
+      }
+      all[allCount++] = exchange.subscriber;
+      if (exchange instanceof VectorRequest) {
+        asking[askingCount++] = exchange.subscriber;
+        if (!served[i]) {
+          continue;
+        }
+        authenticated[authenticatedCount++] = exchange.subscriber;
+      } else {
+        calls[callCount++] = exchange.call;
+        sum += exchange.done instanceof Exchange earlier ? earlier.prefetch() : 0;
+      }
+      located[locatedCount++] = exchange.subscriber;
+    }
     fetched +=
-        checker.prefetchCalls(calls, all)
-            + checker.prefetchRegistrations(subscribers, all)
-            + checker.prefetchVectors(authenticated, airs)
-            + sims.prefetch(authenticated, airs);
+        sum
+            + checker.prefetchAirs(asking, askingCount)
+            + phones.prefetch(all, allCount)
+            + checker.prefetchRegistrations(located, locatedCount)
+            + checker.prefetchVectors(authenticated, authenticatedCount)
+            + sims.prefetch(authenticated, authenticatedCount)
+            + checker.prefetchCalls(calls, callCount);
+    endingCount = 0;
+    locatedCount = 0;
   }
 }

@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.kestrel.check.Event;
 import io.kestrel.check.TestSubscribers;
-import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
-import io.kestrel.diameter.MessageWriter;
 import java.util.Arrays;
 
 /** Writes and reads the names of subscribers and MMEs, without strings. One thread uses it. */
@@ -18,17 +16,7 @@ final class Identities {
   private static final long FIRST_MME_NUMBER = 998_000_000_000L;
   private static final int NUMBER_DIGITS = 12;
 
-  private final TestSubscribers rule;
   private final byte[] tbcd = new byte[NUMBER_DIGITS / 2];
-
-  Identities(TestSubscribers rule) {
-    this.rule = rule;
-  }
-
-  MessageWriter putUserName(MessageWriter out, int subscriber) {
-    return out.putOctets(
-        Avp.USER_NAME, rule.packedImsiText(subscriber), 1, TestSubscribers.IMSI_DIGITS);
-  }
 
   /** In TBCD. The next call overwrites it. */
   byte[] msisdn(int subscriber) {

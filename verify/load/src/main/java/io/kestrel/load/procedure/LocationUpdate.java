@@ -2,7 +2,6 @@ package io.kestrel.load.procedure;
 
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
-import io.kestrel.check.TestSubscribers;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Command;
@@ -14,11 +13,6 @@ import io.kestrel.load.peer.Client;
 
 /** A ULR for an initial attach that also registers for SMS (TS 29.272 clause 5.2.1.1). */
 public final class LocationUpdate extends Exchange {
-  private static final int RAT_EUTRAN = 1004;
-  private static final int S6A_INDICATOR = 1 << 1;
-  private static final int INITIAL_ATTACH = 1 << 5;
-  private static final int SMS_REGISTRATION_REQUIRED = 0;
-
   public LocationUpdate(Pool pool, Client mme, int subscriber) {
     this(pool, mme, subscriber, Kind.ULR);
   }
@@ -39,12 +33,7 @@ public final class LocationUpdate extends Exchange {
 
   @Override
   protected void write(MessageWriter out) {
-    putUserName(out)
-        .putInt32(Avp.RAT_TYPE, RAT_EUTRAN)
-        .putInt32(Avp.ULR_FLAGS, S6A_INDICATOR | INITIAL_ATTACH)
-        .putInt24(Avp.VISITED_PLMN_ID, TestSubscribers.PLMN)
-        .putOctets(Avp.MME_NUMBER_FOR_MT_SMS, pool.identities().numberOfMme(client.number()))
-        .putInt32(Avp.SMS_REGISTER_REQUEST, SMS_REGISTRATION_REQUIRED);
+    Bodies.putUlr(out, subscriber, pool.identities().numberOfMme(client.number()));
   }
 
   @Override

@@ -16,7 +16,6 @@ import io.kestrel.load.peer.Dialler;
 import io.kestrel.load.peer.Network;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 
@@ -25,20 +24,21 @@ import java.util.random.RandomGenerator;
  * thread owns a pool, so every event of a subscriber is seen in one order and needs no lock.
  */
 public final class Pool {
-  private static final int MOST_VECTORS = 5;
+  static final int MOST_VECTORS = 5;
 
   private final Network network;
   private final Range subscribers;
   private final Sims sims;
-  private final Identities identities;
+  private final Identities identities = new Identities();
   private final Meter meter;
-  private final Consumer<Event> history;
+  private final History history;
   private final List<Client> mmes = new ArrayList<>();
   private final List<Client> centres = new ArrayList<>();
   private final List<Client> clients = new ArrayList<>();
   private final HeldVectors held;
   private final byte[] vectors = new byte[MOST_VECTORS * Vector.BYTES];
   private long calls;
+  private long airCalls;
 
   /** The MME at each index has as its usual home the site of that index, modulo their count. */
   public Pool(
@@ -48,11 +48,10 @@ public final class Pool {
       Range subscribers,
       Sims sims,
       Meter meter,
-      Consumer<Event> history) {
+      History history) {
     this.network = network;
     this.subscribers = subscribers;
     this.sims = sims;
-    identities = new Identities(sims.rule());
     this.meter = meter;
     this.history = history;
     held = new HeldVectors(this, subscribers.count());
@@ -141,7 +140,16 @@ public final class Pool {
   }
 
   public void add(Event event) {
-    history.accept(event);
+    history.add(event);
+  }
+
+  History history() {
+    return history;
+  }
+
+  /** AIRs count down, so that the ids in the checker's table of open calls lie close together. */
+  long nextAirCall() {
+    return --airCalls;
   }
 
   /** The vectors of the last AIA. */

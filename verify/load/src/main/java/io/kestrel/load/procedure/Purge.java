@@ -22,7 +22,7 @@ public final class Purge extends Exchange {
 
   @Override
   protected void write(MessageWriter out) {
-    putUserName(out);
+    Bodies.putUserName(out, subscriber);
   }
 
   @Override

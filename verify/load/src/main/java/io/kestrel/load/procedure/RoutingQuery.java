@@ -55,7 +55,7 @@ public final class RoutingQuery extends Exchange {
     if (ofNumber || hasFixedNumber(subscriber)) {
       out.putOctets(Avp.MSISDN, pool.identities().msisdn(subscriber));
     } else {
-      putUserName(out);
+      Bodies.putUserName(out, subscriber);
     }
     out.putOctets(Avp.SC_ADDRESS, CENTRE_ADDRESS);
   }

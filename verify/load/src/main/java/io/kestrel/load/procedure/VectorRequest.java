@@ -3,6 +3,7 @@ package io.kestrel.load.procedure;
 import io.kestrel.aka.Sqn;
 import io.kestrel.aka.Vector;
 import io.kestrel.check.Event;
+import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
 import io.kestrel.check.Sims;
 import io.kestrel.check.TestSubscribers;
@@ -18,12 +19,15 @@ import io.kestrel.load.peer.Client;
 import org.jspecify.annotations.Nullable;
 
 /** An AIR (TS 29.272 clause 5.2.3.1). Every vector of its answer is verified. */
-public final class VectorRequest extends Exchange {
+public class VectorRequest extends Exchange {
   /** A step that walks a card up has one vector on this IND, unless it is the last. */
   private static final int WALK_IND = 30;
 
+  private static final long[] NONE = {};
+
   private final byte @Nullable [] resynchronisation;
-  private long[] sqns;
+  private final int count;
+  private long[] sqns = NONE;
 
   public VectorRequest(
       Pool pool, Client mme, int subscriber, int count, byte @Nullable [] resynchronisation) {
@@ -34,21 +38,28 @@ public final class VectorRequest extends Exchange {
         Kind.AIR,
         resynchronisation == null ? Procedure.AUTHENTICATE : Procedure.RESYNCHRONISE);
     this.resynchronisation = resynchronisation;
-    sqns = new long[count];
+    this.count = count;
   }
 
-  /** After a success, what {@link Sims#verify} made of each vector. */
-  long[] sqns() {
+  /** After a success, the SQN of each vector. Null if any was forged. */
+  long @Nullable [] genuineSqns() {
+    for (long sqn : sqns) {
+      if (sqn == Sims.FORGED) {
+        return null;
+      }
+    }
     return sqns;
   }
 
-  boolean isGenuine() {
-    for (long sqn : sqns) {
-      if (sqn == Sims.FORGED) {
-        return false;
-      }
-    }
-    return true;
+  @Override
+  protected final void transmitting(int site) {
+    call = pool.nextAirCall();
+    pool.history().beginAir(sent());
+  }
+
+  @Override
+  final void fail(Outcome outcome, int value) {
+    pool.history().endAir(sent(), new Event.Ended(pool.nowNanos(), call, outcome, value));
   }
 
   @Override
@@ -58,19 +69,14 @@ public final class VectorRequest extends Exchange {
 
   @Override
   protected void write(MessageWriter out) {
-    putUserName(out)
-        .beginGroup(Avp.REQUESTED_EUTRAN_AUTHENTICATION_INFO)
-        .putInt32(Avp.NUMBER_OF_REQUESTED_VECTORS, sqns.length);
-    if (resynchronisation != null) {
-      out.putOctets(Avp.RE_SYNCHRONIZATION_INFO, resynchronisation);
-    }
-    out.endGroup().putInt24(Avp.VISITED_PLMN_ID, TestSubscribers.PLMN);
+    Bodies.putAir(out, subscriber, count, resynchronisation);
   }
 
   @Override
   void read(Message answer, Result result, long call) {
     AvpReader info = answer.avps().require(Avp.AUTHENTICATION_INFO).group();
-    for (int i = 0; i < sqns.length; i++) {
+    sqns = new long[count];
+    for (int i = 0; i < count; i++) {
       int at = i * Vector.BYTES;
       if (i != 1 || resynchronisation == null || Sqn.ind(sqns[0]) != WALK_IND) {
         info.require(Avp.E_UTRAN_VECTOR);
@@ -88,7 +94,11 @@ public final class VectorRequest extends Exchange {
     if (info.find(Avp.E_UTRAN_VECTOR)) {
       throw new DiameterException(Result.AVP_OCCURS_TOO_MANY_TIMES);
     }
-    pool.add(new Event.Vectors(pool.nowNanos(), call, sqns));
+    pool.history().endAir(sent(), new Event.Vectors(pool.nowNanos(), call, sqns));
+  }
+
+  private Event.Sent sent() {
+    return new Event.Sent(sentNanos(), call, procedure, subscriber, client.number(), site());
   }
 
   private void copy(AvpReader avp, int from, int to) {

@@ -1,6 +1,7 @@
 package io.kestrel.load.socket;
 
 import io.kestrel.diameter.Message;
+import io.kestrel.load.peer.Lookout;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,8 +20,8 @@ final class Inbox {
   private final ByteBuffer received = ByteBuffer.allocateDirect(READ_BYTES);
   private final byte[] bytes = new byte[2 * (Message.MAX_BYTES + READ_BYTES)];
   private final Message message = new Message();
-  private final TcpConnection[] senders = new TcpConnection[Sockets.BATCH];
-  private final int[] starts = new int[Sockets.BATCH];
+  private final TcpConnection[] senders = new TcpConnection[Lookout.BATCH];
+  private final int[] starts = new int[Lookout.BATCH];
   private int count;
   private int usedBytes;
 
@@ -56,7 +57,7 @@ final class Inbox {
       senders[count] = sender;
       starts[count++] = at;
       at += length;
-      if (count == Sockets.BATCH) {
+      if (count == Lookout.BATCH) {
         deliver();
       }
     }

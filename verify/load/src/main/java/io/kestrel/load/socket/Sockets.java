@@ -21,9 +21,6 @@ import org.agrona.CloseHelper;
  * stays the same while the server changes.
  */
 public final class Sockets implements Dialler, AutoCloseable {
-  /** So many messages are foreseen together, and then handled. */
-  public static final int BATCH = 32;
-
   private static final long CONNECT_NANOS = 3_000_000_000L;
 
   private record Dial(

@@ -25,6 +25,9 @@ final class TcpConnection implements Connection {
   private final byte[] localAddress;
   private ByteBuffer unsent = ByteBuffer.allocateDirect(FIRST_BYTES);
 
+  /** So much of its beginning has been written. */
+  private int writtenBytes;
+
   /** The start of a message whose end has not arrived. */
   private byte[] partial = Inbox.NONE;
 
@@ -57,7 +60,7 @@ final class TcpConnection implements Connection {
 
   @Override
   public boolean isWritable() {
-    return !closed && unsent.position() < LONG_QUEUE_BYTES;
+    return !closed && queuedBytes() < LONG_QUEUE_BYTES;
   }
 
   @Override
@@ -103,24 +106,31 @@ final class TcpConnection implements Connection {
   /** False once the connection has gone. */
   boolean write() {
     try {
-      if (!closed && unsent.position() > 0) {
-        if (channel.write(unsent.flip()) > 0) {
+      if (!closed && queuedBytes() > 0) {
+        int end = unsent.position();
+        writtenBytes += channel.write(unsent.flip().position(writtenBytes));
+        // Moving a long queue after each short write would cost more than the writes.
+        if (writtenBytes >= end - writtenBytes) {
           unsent.compact();
+          writtenBytes = 0;
         } else {
-          unsent.position(unsent.limit()).limit(unsent.capacity());
+          unsent.limit(unsent.capacity()).position(end);
         }
       }
-      if (closing && !closed && unsent.position() == 0) {
+      if (closing && !closed && queuedBytes() == 0) {
         channel.setOption(StandardSocketOptions.SO_LINGER, -1);
         reset();
       }
     } catch (IOException e) {
       reset();
     }
-    if (unsent.position() > MAX_QUEUE_BYTES
-        || closing && sockets.clock.getAsLong() > closeByNanos) {
+    if (queuedBytes() > MAX_QUEUE_BYTES || closing && sockets.clock.getAsLong() > closeByNanos) {
       reset();
     }
     return !closed;
+  }
+
+  private int queuedBytes() {
+    return unsent.position() - writtenBytes;
   }
 }

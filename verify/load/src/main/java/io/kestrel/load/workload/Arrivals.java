@@ -6,7 +6,10 @@ import java.util.function.LongConsumer;
 /** A Poisson process whose rate may change. It never waits for an answer, and skips nothing. */
 final class Arrivals {
   /** A generator that has fallen behind still reads its answers between batches. */
-  private static final int MAX_BATCH = 500;
+  private static final int BATCH = 500;
+
+  /** A batch may also cover this long, so that a slow turn holds all kinds back alike. */
+  private static final double BATCH_NANOS = 5e6;
 
   private final Pool pool;
   private final LongConsumer action;
@@ -26,7 +29,8 @@ final class Arrivals {
   void run(double perSecond) {
     double nowNanos = (double) pool.nowNanos();
     double perNano = perSecond / 1e9;
-    for (int i = 0; i < MAX_BATCH; i++) {
+    int most = Math.clamp((long) (perNano * BATCH_NANOS), BATCH, 20 * BATCH);
+    for (int i = 0; i < most; i++) {
       double expected = (nowNanos - timeNanos) * perNano;
       if (expected <= gap) {
         gap -= expected;

@@ -29,7 +29,7 @@ final class Phones {
   private final int first;
   private final int count;
 
-  /** The tick of the last attach, BUSY, and the index of the MME plus 1. */
+  /** The attaches that failed in a row, the tick of the last, BUSY, and the MME's index plus 1. */
   private final Words states;
 
   private final Draws toQuery;
@@ -45,7 +45,9 @@ final class Phones {
     first = pool.subscribers().first();
     count = pool.subscribers().count();
     states = Words.resident(count);
-    Consumer<int[]> forState = batch -> prefetched += prefetch(batch);
+    Consumer<int[]> forState =
+        batch ->
+            prefetched += prefetch(batch, batch.length) + checker.prefetchAirs(batch, batch.length);
     Consumer<int[]> forLocation =
         batch -> prefetched += checker.prefetchRegistrations(batch, batch.length);
     toQuery = new Draws(() -> first + drawForQuery(), forLocation);
@@ -70,7 +72,7 @@ final class Phones {
   /** Any that is not busy, or NONE. */
   int forAuthentication() {
     for (int i = 0; i < TRIES; i++) {
-      int phone = i == 0 ? toAuthenticate.next() - first : random.nextInt(count);
+      int phone = toAuthenticate.next() - first;
       if ((state(phone) & BUSY) == 0) {
         return phone;
       }
@@ -87,7 +89,7 @@ final class Phones {
     boolean anyNew = attached < count;
     if (!anyNew || attached > enough && random.nextInt(10) < 7) {
       for (int i = 0; i < TRIES; i++) {
-        int phone = i == 0 ? toAttach.next() - first : random.nextInt(attached);
+        int phone = toAttach.next() - first;
         int ticks = (tick(nowNanos) - (state(phone) & -1 << TICK_SHIFT)) >>> TICK_SHIFT;
         if ((state(phone) & BUSY) == 0 && ticks >= REST_TICKS) {
           return phone;
@@ -103,25 +105,33 @@ final class Phones {
   }
 
   void begin(int phone) {
-    states.set(phone, state(phone) | BUSY);
+    states.set(phone, states.get(phone) | BUSY);
   }
 
   void end(int phone) {
-    states.set(phone, state(phone) & ~BUSY);
+    states.set(phone, states.get(phone) & ~BUSY);
   }
 
   void endAttach(int phone, int mme, long nowNanos) {
-    states.set(phone, tick(nowNanos) | mme + 1);
+    states.set(phone, Integer.toUnsignedLong(tick(nowNanos) | mme + 1));
+  }
+
+  int failures(int phone) {
+    return (int) (states.get(phone) >>> Integer.SIZE);
+  }
+
+  void setFailures(int phone, int failures) {
+    states.set(phone, (long) failures << Integer.SIZE | Integer.toUnsignedLong(state(phone)));
   }
 
   private int state(int phone) {
     return (int) states.get(phone);
   }
 
-  private long prefetch(int[] subscribers) {
+  long prefetch(int[] subscribers, int wanted) {
     long sum = 0;
-    for (int subscriber : subscribers) {
-      sum += state(subscriber - first);
+    for (int i = 0; i < wanted; i++) {
+      sum += state(subscribers[i] - first);
     }
     return sum;
   }

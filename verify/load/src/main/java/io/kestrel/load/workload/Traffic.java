@@ -14,6 +14,15 @@ import io.kestrel.load.procedure.RoutingQuery;
 
 /** Ordinary traffic: attaches, further authentications or location updates, and SMS queries. */
 public final class Traffic implements Workload {
+  /** Counts the failed attaches after which a phone waits so long. */
+  public static final String WAIT_10_S = "phones wait 10 s";
+
+  public static final String WAIT_12_MIN = "phones wait 12 min";
+  public static final String BARRED = "phones wait 2 h";
+
+  /** Of one turn, so that answers are read between them. */
+  private static final int MOST_RETRIES = 4000;
+
   /** Phones attach a second time only once this many seconds' worth have attached. */
   private static final int SPREAD_SECONDS = 4;
 
@@ -27,6 +36,12 @@ public final class Traffic implements Workload {
   private final Arrivals updates;
   private final Arrivals queries;
   private final Arrivals reattaches;
+  private final boolean phonesRetry;
+  private final Retries retries = new Retries();
+  private final Retries.Attach retry = this::retry;
+  private final Exchange.Done onAttached = this::onAttached;
+  private final Exchange.Done onRegistered = this::onRegistered;
+  private final Exchange.Done onAuthenticated;
   private Rates rates = Rates.NONE;
   private Rates from = Rates.NONE;
   private Rates to = Rates.NONE;
@@ -36,10 +51,12 @@ public final class Traffic implements Workload {
   private double reattachesPerSecond;
 
   /** Racing phones add this share to the ULRs. */
-  public Traffic(Pool pool, Checker checker, double racingShare) {
+  public Traffic(Pool pool, Checker checker, double racingShare, boolean phonesRetry) {
+    this.phonesRetry = phonesRetry;
     this.racingShare = racingShare;
     this.pool = pool;
     phones = new Phones(pool, checker);
+    onAuthenticated = (_, last) -> phones.end(phoneOf(last));
     racing = new RacingPhones(pool, phones, this::otherMme);
     races = new Arrivals(pool, this::race);
     attaches = new Arrivals(pool, dueNanos -> register(dueNanos, true));
@@ -77,11 +94,17 @@ public final class Traffic implements Workload {
     racing.turn();
     queries.run(now.srr());
     reattaches.run(active && phonesToReattach > 0 ? reattachesPerSecond : 0);
+    retries.run(pool.nowNanos(), active ? MOST_RETRIES : 0, retry);
   }
 
   @Override
   public boolean isIdle() {
     return racing.isIdle();
+  }
+
+  @Override
+  public long prefetch(int[] subscribers, int count) {
+    return phones.prefetch(subscribers, count);
   }
 
   @Override
@@ -102,6 +125,10 @@ public final class Traffic implements Workload {
       miss(authenticates ? Kind.ATTACH : Kind.ULR, dueNanos);
       return;
     }
+    register(phone, dueNanos, authenticates);
+  }
+
+  private void register(int phone, long dueNanos, boolean authenticates) {
     int old = phones.mme(phone);
     int index = old != Phones.NONE && pool.random().nextInt(5) == 0 ? old : otherMme(old);
     if (old != Phones.NONE && old != index) {
@@ -110,18 +137,43 @@ public final class Traffic implements Workload {
     Client mme = pool.mmes().get(index);
     int subscriber = pool.subscribers().first() + phone;
     phones.begin(phone);
-    Exchange.Done done =
-        (success, _) -> {
-          phones.endAttach(phone, success ? index : old, pool.nowNanos());
-          if (phone % HOLDING == 0) {
-            pool.held().useOldest(subscriber);
-          }
-        };
     if (authenticates) {
-      Authentication.attach(pool, mme, subscriber, phone % HOLDING == 0, dueNanos, done);
+      Authentication.attach(pool, mme, subscriber, phone % HOLDING == 0, dueNanos, onAttached);
     } else {
-      new LocationUpdate(pool, mme, subscriber).start(dueNanos, done);
+      new LocationUpdate(pool, mme, subscriber).start(dueNanos, onRegistered);
     }
+  }
+
+  /** A phone that waits to try again stays busy. */
+  private void onAttached(boolean success, Exchange last) {
+    if (success || !phonesRetry) {
+      onRegistered(success, last);
+      return;
+    }
+    int phone = phoneOf(last);
+    int failures = phones.failures(phone) + 1;
+    phones.setFailures(phone, retries.add(phone, failures, last.isBarred(), pool.nowNanos()));
+    pool.meter()
+        .ledger()
+        .count(last.isBarred() ? BARRED : failures < Retries.ATTEMPTS ? WAIT_10_S : WAIT_12_MIN);
+  }
+
+  private void onRegistered(boolean success, Exchange last) {
+    int phone = phoneOf(last);
+    int index = last.client().number() - pool.mmes().getFirst().number();
+    phones.endAttach(phone, success ? index : phones.mme(phone), pool.nowNanos());
+    if (phone % HOLDING == 0) {
+      pool.held().useOldest(last.subscriber());
+    }
+  }
+
+  private void retry(int phone, long dueNanos) {
+    pool.meter().begun(dueNanos);
+    register(phone, dueNanos, true);
+  }
+
+  private int phoneOf(Exchange request) {
+    return request.subscriber() - pool.subscribers().first();
   }
 
   private void race(long dueNanos) {
@@ -144,7 +196,7 @@ public final class Traffic implements Workload {
     int subscriber = pool.subscribers().first() + phone;
     boolean holds = phone % HOLDING == 0 && serving != Phones.NONE;
     phones.begin(phone);
-    Authentication.start(pool, mme, subscriber, holds, dueNanos, (_, _) -> phones.end(phone));
+    Authentication.start(pool, mme, subscriber, holds, dueNanos, onAuthenticated);
   }
 
   private void query(long dueNanos) {

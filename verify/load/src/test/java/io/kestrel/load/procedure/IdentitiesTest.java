@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class IdentitiesTest {
   @Test
   void numbersAreThoseOfTheRule() {
-    var identities = new Identities(new TestSubscribers(1));
+    var identities = new Identities();
     for (int subscriber : new int[] {0, 7, 123_456_789, 999_999_999}) {
       assertThat(identities.msisdn(subscriber))
           .isEqualTo(Tbcd.encode(TestSubscribers.msisdn(subscriber)));

@@ -1,0 +1,71 @@
+package io.kestrel.load.workload;
+
+import org.agrona.collections.IntArrayQueue;
+import org.agrona.collections.LongArrayQueue;
+
+/** The phones whose attach has failed, until their timers run out (TS 24.301 5.5.1.2.6). */
+final class Retries {
+  static final int ATTEMPTS = 5;
+  static final long NEVER = Long.MAX_VALUE;
+
+  private static final long SECOND_NANOS = 1_000_000_000;
+
+  /** Timers of one length run out in the order of their starts. */
+  private record Timers(long nanos, IntArrayQueue phones, LongArrayQueue dueNanos) {
+    Timers(long seconds) {
+      this(seconds * SECOND_NANOS, new IntArrayQueue(Phones.NONE), new LongArrayQueue(NEVER));
+    }
+  }
+
+  /** Hears of a phone that tries again. */
+  interface Attach {
+    void begin(int phone, long dueNanos);
+  }
+
+  private final Timers t3411 = new Timers(10);
+  private final Timers t3402 = new Timers(12 * 60);
+
+  /** After cause #42, twice the hour between a phone's searches for a network (5.5.1.2.5). */
+  private final Timers barring = new Timers(2 * 60 * 60);
+
+  private final Timers[] all = {t3411, t3402, barring};
+
+  /** The phones' clock is this far ahead of the run's. */
+  private long skippedNanos;
+
+  /**
+   * Starts a phone's timer.
+   *
+   * @param failures in a row, this one included
+   * @return the failures that count towards its next five
+   */
+  int add(int phone, int failures, boolean barred, long nowNanos) {
+    Timers timers = barred ? barring : failures < ATTEMPTS ? t3411 : t3402;
+    timers.phones().offerInt(phone);
+    timers.dueNanos().offerLong(nowNanos + skippedNanos + timers.nanos());
+    return timers == t3411 ? failures : 0;
+  }
+
+  /** Begins so many of the attaches that are due, at most. */
+  void run(long nowNanos, int most, Attach attach) {
+    for (Timers timers : all) {
+      for (int i = 0; i < most && timers.dueNanos().peekLong() <= nowNanos + skippedNanos; i++) {
+        attach.begin(timers.phones().pollInt(), timers.dueNanos().pollLong() - skippedNanos);
+      }
+    }
+  }
+
+  /** How long it is until the next timer runs out, or NEVER. */
+  long idleNanos(long nowNanos) {
+    long dueNanos = NEVER;
+    for (Timers timers : all) {
+      dueNanos = Math.min(dueNanos, timers.dueNanos().peekLong());
+    }
+    return dueNanos == NEVER ? NEVER : Math.max(0, dueNanos - skippedNanos - nowNanos);
+  }
+
+  /** Lets this much time pass for the phones, at once. */
+  void skip(long nanos) {
+    skippedNanos += nanos;
+  }
+}
