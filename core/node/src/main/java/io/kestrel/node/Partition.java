@@ -237,7 +237,8 @@ final class Partition implements Checkpoints.Subject {
         state.drainedSites(),
         replica.awaitedSites(),
         replica.suspendedSites(),
-        replica.waivedSites());
+        replica.waivedSites(),
+        state.level());
   }
 
   void close() {

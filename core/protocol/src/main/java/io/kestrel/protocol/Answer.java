@@ -195,8 +195,10 @@ public sealed interface Answer extends Encodable {
           .putAll(replicas, out::putSized)
           .putAll(counters, out::put)
           .putAll(reachable, out::put)
-          .putAdded(LEVEL, level.number(), Level.V6.number())
-          .putAdded(RUNNING, Encoder.bytesOf(list -> list.putAll(running, list::put)));
+          .putAdded(LEVEL, level.number(), Level.V6.number());
+      if (!running.isEmpty()) {
+        out.putAdded(RUNNING, Encoder.bytesOf(list -> list.putAll(running, list::put)));
+      }
     }
   }
 

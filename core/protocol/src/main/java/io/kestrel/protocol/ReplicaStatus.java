@@ -3,6 +3,7 @@ package io.kestrel.protocol;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 
 /**
  * One replica, for the operator.
@@ -13,6 +14,7 @@ import io.kestrel.codec.Encoder;
  * @param awaitedSites a bit for each site without which it cannot recover, or have an owner
  * @param suspendedSites a bit for the site that the other two can recover without, if any
  * @param waivedSites a bit for each site that was given up, and has not come back
+ * @param level the highest of the entries that it has applied
  */
 public record ReplicaStatus(
     int partition,
@@ -28,11 +30,14 @@ public record ReplicaStatus(
     int drainedSites,
     int awaitedSites,
     int suspendedSites,
-    int waivedSites)
+    int waivedSites,
+    Level level)
     implements Encodable {
 
   /** The epochs just under the ceiling that only a restart may take. */
   public static final int RESTART_EPOCHS = 3;
+
+  private static final int LEVEL = 1;
 
   public static ReplicaStatus decode(Decoder in) {
     return new ReplicaStatus(
@@ -49,7 +54,8 @@ public record ReplicaStatus(
         in.getByte(),
         in.getByte(),
         in.getByte(),
-        in.getByte());
+        in.getByte(),
+        Level.of((int) in.getAdded(LEVEL, Level.V6.number())));
   }
 
   @Override
@@ -67,6 +73,7 @@ public record ReplicaStatus(
         .putByte(drainedSites)
         .putByte(awaitedSites)
         .putByte(suspendedSites)
-        .putByte(waivedSites);
+        .putByte(waivedSites)
+        .putAdded(LEVEL, level.number(), Level.V6.number());
   }
 }

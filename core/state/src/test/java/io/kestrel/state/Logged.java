@@ -27,7 +27,11 @@ public final class Logged {
   private Logged() {}
 
   public static PartitionMachine newMachine() {
-    var tables = new ShardTables(new Memory(), new Epochs.Rules(1 << 14, 16));
+    return newMachine(new Epochs.Rules(1 << 14, 16));
+  }
+
+  static PartitionMachine newMachine(Epochs.Rules rules) {
+    var tables = new ShardTables(new Memory(), rules);
     return new PartitionMachine(tables, NO_CLOCK, new NoticeEvents());
   }
 

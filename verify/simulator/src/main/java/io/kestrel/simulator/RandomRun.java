@@ -5,6 +5,7 @@ import static io.kestrel.simulator.world.World.SECOND;
 
 import io.kestrel.aka.Sqn;
 import io.kestrel.check.Verdict;
+import io.kestrel.codec.Release;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.Shape;
@@ -36,9 +37,15 @@ public record RandomRun(
     Map<String, Long> counts,
     Optional<RuntimeException> failure) {
 
+  /** One seed in so many begins with the last release, and upgrades during its faults. */
+  private static final int UPGRADE_EVERY = 4;
+
   public static RandomRun of(long seed, World.@Nullable Trace trace) {
     World world = new World(seed, trace);
     Cluster cluster = new Cluster(world, shape(world));
+    if (seed % UPGRADE_EVERY == 0) {
+      cluster.hosts().forEach(host -> host.install(Release.PREVIOUS));
+    }
     int subscribers = world.chance(0.5) ? world.between(4, 8) : 16;
     History history = new History(world, subscribers, cluster.shape().tuning());
     Clients clients =

@@ -7,6 +7,7 @@ import io.kestrel.admin.access.AuditLog;
 import io.kestrel.api.ClusterStatus.Alarm;
 import io.kestrel.api.ClusterStatus.SiteLink;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Readiness;
@@ -153,7 +154,21 @@ class SurveyTest {
       Readiness readiness, long appliedIndex, int awaited, int suspended) {
     var replica =
         new ReplicaStatus(
-            0, readiness, -1, 1, appliedIndex, 0, 0, 0, 0, 16, 0, awaited, suspended, 0);
+            0,
+            readiness,
+            -1,
+            1,
+            appliedIndex,
+            0,
+            0,
+            0,
+            0,
+            16,
+            0,
+            awaited,
+            suspended,
+            0,
+            Level.LATEST);
     return new Answer.Status(List.of(replica), List.of(), List.of(A, B));
   }
 
@@ -183,7 +198,8 @@ class SurveyTest {
 
   private static Answer.Status awaiting(int sites, List<Endpoint> heard) {
     var replica =
-        new ReplicaStatus(0, Readiness.RECOVERING, -1, 1, 1, 0, 0, 0, 0, 16, 0, sites, 0, 0);
+        new ReplicaStatus(
+            0, Readiness.RECOVERING, -1, 1, 1, 0, 0, 0, 0, 16, 0, sites, 0, 0, Level.LATEST);
     return new Answer.Status(List.of(replica), List.of(), heard);
   }
 

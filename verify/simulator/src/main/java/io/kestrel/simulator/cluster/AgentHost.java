@@ -144,13 +144,14 @@ public final class AgentHost extends Host {
             world.random().split(),
             () -> world.nowNanos() / World.MS,
             this::trace);
-    front = new Front(agent, loop, new Station(mesh, self, loop, agent));
+    front = new Front(agent, loop, new Station(mesh, self, release(), loop, agent));
     front.station.dial(topology().endpoints());
     if (id() == 1) {
       Loop adminLoop = process().newLoop();
       Endpoint adminSelf = new Endpoint(Endpoint.Role.AGENT, site(), id(), 1);
       NodeClient client = new NodeClient(site(), topology(), Timings.DEFAULT);
-      admin = new Admin(client, adminLoop, new Station(mesh, adminSelf, adminLoop, client));
+      admin =
+          new Admin(client, adminLoop, new Station(mesh, adminSelf, release(), adminLoop, client));
       admin.station.dial(topology().endpoints());
     }
   }

@@ -2,6 +2,7 @@ package io.kestrel.simulator.cluster;
 
 import static io.kestrel.simulator.world.World.MS;
 
+import io.kestrel.codec.Release;
 import io.kestrel.protocol.Topology;
 import io.kestrel.simulator.world.SimProcess;
 import io.kestrel.simulator.world.World;
@@ -17,6 +18,8 @@ public abstract sealed class Host permits NodeHost, AgentHost {
   private final int id;
   private Topology topology;
   private @Nullable SimProcess process;
+  private Release installed = Release.CURRENT;
+  private Release release = installed;
   private int unstopped;
   private boolean stopping;
 
@@ -33,6 +36,7 @@ public abstract sealed class Host permits NodeHost, AgentHost {
     if (!isUp()) {
       trace("starts");
       stopping = false;
+      release = installed;
       if (process != null) {
         mesh.network().powerUp(process);
       }
@@ -106,6 +110,21 @@ public abstract sealed class Host permits NodeHost, AgentHost {
     if (isUp()) {
       apply(next);
     }
+  }
+
+  /** Its next start runs this release. */
+  public void install(Release next) {
+    trace("gets release " + next.version());
+    installed = next;
+  }
+
+  public Release installed() {
+    return installed;
+  }
+
+  /** That of its latest process. */
+  public Release release() {
+    return release;
   }
 
   public boolean isUp() {

@@ -1,6 +1,7 @@
 package io.kestrel.simulator.cluster;
 
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Invariant;
 import io.kestrel.node.Shard;
 import io.kestrel.node.ShardSettings;
 import io.kestrel.node.SupersededException;
@@ -165,9 +166,11 @@ public final class NodeHost extends Host {
               loop,
               mesh.shape().segmentBytes());
       var settings =
-          new ShardSettings(self, topology(), Timings.DEFAULT, founding, mesh.shape().tuning());
+          new ShardSettings(
+              self, topology(), Timings.DEFAULT, founding, mesh.shape().tuning(), release());
       Shard shard = new Shard(settings, store, world.random().split(), this::trace);
-      Station station = new Station(mesh, self, loop, shard);
+      Invariant.check(release().level().atLeast(store.level()), "LEVEL a release reads its disk");
+      Station station = new Station(mesh, self, release(), loop, shard);
       Running running = new Running(self, shard, loop, station, new FlushWatch(world, loop, log));
       shards.add(running);
       dial(running, topology());

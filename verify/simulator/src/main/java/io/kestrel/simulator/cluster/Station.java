@@ -8,7 +8,9 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Invariant;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.Link;
+import io.kestrel.codec.Release;
 import io.kestrel.protocol.Topology;
 import io.kestrel.simulator.world.Loop;
 import io.kestrel.simulator.world.SimProcess;
@@ -29,6 +31,7 @@ final class Station {
 
   private final Mesh mesh;
   private final Endpoint self;
+  private final Release release;
   private final Loop loop;
   private final SimProcess process;
   private final Core core;
@@ -37,9 +40,10 @@ final class Station {
   private List<Endpoint> wanted = List.of();
   private Predicate<Endpoint> admitted = _ -> true;
 
-  Station(Mesh mesh, Endpoint self, Loop loop, Core core) {
+  Station(Mesh mesh, Endpoint self, Release release, Loop loop, Core core) {
     this.mesh = mesh;
     this.self = self;
+    this.release = release;
     this.loop = loop;
     this.process = loop.process();
     this.core = core;
@@ -88,12 +92,13 @@ final class Station {
       return;
     }
     Socket socket = mesh.network().connect(process, other.process);
-    adopt(socket, peer);
-    other.adopt(socket.peer(), self);
+    adopt(socket, other);
+    other.adopt(socket.peer(), this);
   }
 
-  private void adopt(Socket socket, Endpoint peer) {
-    SocketLink link = new SocketLink(socket, peer);
+  private void adopt(Socket socket, Station other) {
+    Endpoint peer = other.self;
+    SocketLink link = new SocketLink(socket, peer, other.release);
     socket.listen(bytes -> loop.execute(() -> link.receive(bytes)), () -> loop.execute(link::end));
     loop.execute(() -> {
       SocketLink older = open.get(peer);
@@ -113,11 +118,13 @@ final class Station {
 
     private final Socket socket;
     private final Endpoint peer;
+    private final Release peerRelease;
     private long unwrittenBytes;
     private int silentSweeps;
     private boolean closed;
 
-    SocketLink(Socket socket, Endpoint peer) {
+    SocketLink(Socket socket, Endpoint peer, Release peerRelease) {
+      this.peerRelease = peerRelease;
       this.socket = socket;
       this.peer = peer;
     }
@@ -128,10 +135,18 @@ final class Station {
     }
 
     @Override
+    public Release peerRelease() {
+      return peerRelease;
+    }
+
+    @Override
     public void send(Encodable message) {
       if (!closed) {
         byte[] bytes = new Encoder().put(message).putAdded(UNKNOWN_FIELD, peer.site(), 0).toBytes();
         Invariant.check(bytes.length <= MAX_MESSAGE_BYTES, "a message fits a link");
+        if (peerRelease.level() == Level.V6) {
+          EarlierReader.check(self, peer, bytes);
+        }
         mesh.world().traceMessage(() -> socket + " " + message);
         unwrittenBytes += bytes.length;
         loop.write(() -> {

@@ -2,6 +2,7 @@ package io.kestrel.simulator.faults;
 
 import static io.kestrel.simulator.world.World.MS;
 
+import io.kestrel.codec.Release;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.traffic.Clients;
 import io.kestrel.simulator.traffic.History;
@@ -9,6 +10,7 @@ import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Injects overlapping faults. Each run draws its own kinds and rate, so that some come in runs. */
 public final class Nemesis {
@@ -20,6 +22,7 @@ public final class Nemesis {
   private final DataFaults data;
   private final Waivers waivers;
   private final Ambush ambush;
+  private final @Nullable Upgrade upgrade;
   private final List<Kind> mix = new ArrayList<>();
   private final double share;
   private final long meanGapNanos;
@@ -37,6 +40,8 @@ public final class Nemesis {
     ambush = new Ambush(world, cluster, hosts, data);
     var lone = new LoneSite(world, cluster, outages, network, hosts, data);
     var overloads = new Overloads(world, cluster, clients, outages);
+    boolean old = cluster.nodes().getFirst().release().equals(Release.PREVIOUS);
+    upgrade = old ? new Upgrade(world, cluster, outages, hosts) : null;
     share = world.pick(List.of(0.15, 0.3, 0.7));
     meanGapNanos = world.roughly(150 * MS, 1500 * MS);
     while (mix.isEmpty()) {
@@ -89,9 +94,12 @@ public final class Nemesis {
     outages.repairAll();
   }
 
-  /** Whether every site has its data back, and every move is complete. */
+  /** Whether every site has its data back, and every move and finalizing is complete. */
   public boolean isOver() {
-    return waivers.isOver() && outages.mayRiskData() && !data.isPublishing();
+    return waivers.isOver()
+        && outages.mayRiskData()
+        && !data.isPublishing()
+        && (upgrade == null || upgrade.isOver());
   }
 
   private void include(int maxWeight, String name, Runnable inject) {
