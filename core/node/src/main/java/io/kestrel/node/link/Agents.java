@@ -6,15 +6,18 @@ import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Contact;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
@@ -68,8 +71,7 @@ public final class Agents {
     private final Long2ObjectHashMap<LongHashSet> strays = new Long2ObjectHashMap<>();
 
     private boolean mayRelay;
-    private boolean lacksS6a;
-    private boolean lacksS6c;
+    private final Set<NoticeApplication> offered = EnumSet.allOf(NoticeApplication.class);
 
     /** Random, so that no later route has it, at this shard or any other. */
     private final long id;
@@ -117,8 +119,8 @@ public final class Agents {
               notice));
     }
 
-    private boolean mayLeadTo(long hostKey, boolean s6a) {
-      return !(s6a ? lacksS6a : lacksS6c)
+    private boolean mayLeadTo(long hostKey, NoticeApplication application) {
+      return offered.contains(application)
           && (!unfit.contains(hostKey) || hostKeys.contains(hostKey));
     }
 
@@ -196,10 +198,9 @@ public final class Agents {
       byConnection.put(route.connection, route);
       agent.routes.add(route);
     }
-    if (reaches.hostKey() == ToNode.Reaches.NO_S6A) {
-      route.lacksS6a = true;
-    } else if (reaches.hostKey() == ToNode.Reaches.NO_S6C) {
-      route.lacksS6c = true;
+    NoticeApplication absent = NoticeApplication.absentBy(reaches.hostKey());
+    if (absent != null) {
+      route.offered.remove(absent);
     } else if (reaches.hostKey() == ToNode.Reaches.MAY_RELAY) {
       route.mayRelay = true;
       if (relays.contains(route.peerKey)) {
@@ -287,8 +288,8 @@ public final class Agents {
    * equals in turn.
    */
   public @Nullable Route toward(long hostKey, Owed.Kind kind, int attempt) {
-    boolean s6a = kind != Owed.Kind.ALERT;
-    Route seen = pick(hostKey, hostKey, s6a, attempt);
+    NoticeApplication application = kind.application;
+    Route seen = pick(hostKey, hostKey, application, attempt);
     if (seen != null && !seen.hasMissed(hostKey)) {
       return seen;
     }
@@ -298,20 +299,20 @@ public final class Agents {
           routesWith(left.peerKey).stream()
               .filter(route -> route.hostKeys.contains(ToNode.Reaches.ANY_HOST))
               .toList();
-      Route again = pick(same, hostKey, s6a, attempt);
+      Route again = pick(same, hostKey, application, attempt);
       if (again == null
           ? context.nanosSince(left.nanos) < RETURN_NANOS
           : !again.hasMissed(hostKey)) {
         return again;
       }
     }
-    Route any = pick(ToNode.Reaches.ANY_HOST, hostKey, s6a, attempt);
+    Route any = pick(ToNode.Reaches.ANY_HOST, hostKey, application, attempt);
     return seen == null || (any != null && any.doubt(hostKey) < seen.doubt(hostKey)) ? any : seen;
   }
 
   /** Whether this route's relay has lost the host, which has been heard by a sound other way. */
-  public boolean hasMovedFrom(Route route, long hostKey) {
-    Route seen = route.hasMissed(hostKey) ? pick(hostKey, hostKey, !route.lacksS6a, 0) : null;
+  public boolean hasMovedFrom(Route route, long hostKey, Owed.Kind kind) {
+    Route seen = route.hasMissed(hostKey) ? pick(hostKey, hostKey, kind.application, 0) : null;
     return seen != null && seen.peerKey != route.peerKey && !seen.hasMissed(hostKey);
   }
 
@@ -325,16 +326,18 @@ public final class Agents {
     return false;
   }
 
-  private @Nullable Route pick(long listedUnder, long hostKey, boolean s6a, int attempt) {
-    return pick(byHost.getOrDefault(listedUnder, List.of()), hostKey, s6a, attempt);
+  private @Nullable Route pick(
+      long listedUnder, long hostKey, NoticeApplication application, int attempt) {
+    return pick(byHost.getOrDefault(listedUnder, List.of()), hostKey, application, attempt);
   }
 
-  private static @Nullable Route pick(List<Route> routes, long hostKey, boolean s6a, int attempt) {
+  private static @Nullable Route pick(
+      List<Route> routes, long hostKey, NoticeApplication application, int attempt) {
     Route best = null;
     for (int i = 0; i < routes.size(); i++) {
       Route route = routes.get((attempt + i) % routes.size());
       if (route.isUsable()
-          && route.mayLeadTo(hostKey, s6a)
+          && route.mayLeadTo(hostKey, application)
           && (best == null || route.doubt(hostKey) < best.doubt(hostKey))) {
         best = route;
       }

@@ -137,7 +137,8 @@ public final class Deliveries implements OwedNotices.Listener {
       route = agents.toward(table.target(row).key(), table.kind(row), 0);
     }
     if (route != null
-        && (agents.hasMovedFrom(route, table.target(row).key()) || wouldHitTheWinner(route, row))) {
+        && (agents.hasMovedFrom(route, table.target(row).key(), table.kind(row))
+            || wouldHitTheWinner(route, row))) {
       route = null;
     }
     // The entry was not yet committed when the replica was last known to be current.
@@ -185,7 +186,7 @@ public final class Deliveries implements OwedNotices.Listener {
       backlog.onRefused();
     }
     int level = Rests.level(last, failures, awaited);
-    if (table.kind(row) == Owed.Kind.ALERT && last.endsDebt()) {
+    if (!table.kind(row).keepsOrder && last.endsDebt()) {
       lastAlerts.add(nameOf(row), level, steadyNanos);
     } else {
       rests.add(nameOf(row), level, context.nowNanos());
@@ -221,8 +222,8 @@ public final class Deliveries implements OwedNotices.Listener {
       for (int row = 1; row < table().end(); row++) {
         if (notices().isWaiting(row)) {
           onRested(nameOf(row));
-        } else if (table().isOwed(row) && table().kind(row) == Owed.Kind.ALERT) {
-          // Its evidence may be lost. Alerts keep no order, so the next copy need not wait.
+        } else if (table().isOwed(row) && !table().kind(row).keepsOrder) {
+          // Its evidence may be lost, and its next copy need not wait.
           onEnded(table().id(row), CopyOutcome.UNWRITTEN);
         }
       }
@@ -281,7 +282,7 @@ public final class Deliveries implements OwedNotices.Listener {
   /** Whether the route's relay would give this cancel to the MME that now serves the phone. */
   private boolean wouldHitTheWinner(Agents.Route route, int row) {
     long hostKey = table().target(row).key();
-    if (!route.hasMissed(hostKey) || table().kind(row) == Owed.Kind.ALERT) {
+    if (!route.hasMissed(hostKey) || !table().kind(row).isForMme()) {
       return false;
     }
     int subscriber = log().state().subscribers.find(table().imsi(row));

@@ -58,11 +58,11 @@ class AgentsTest implements Link {
     connect(1, DRA1, ANY_HOST, MME);
     connect(2, DRA2, ANY_HOST);
     agents.onTried(new ToNode.Tried(1, MME, Fate.MISSED));
-    assertThat(agents.hasMovedFrom(route(1), MME)).isFalse();
+    assertThat(agents.hasMovedFrom(route(1), MME, Kind.CANCEL)).isFalse();
     connect(2, MME);
-    assertThat(agents.hasMovedFrom(route(1), MME)).isTrue();
+    assertThat(agents.hasMovedFrom(route(1), MME, Kind.CANCEL)).isTrue();
     agents.onTried(new ToNode.Tried(1, MME, Fate.REACHED));
-    assertThat(agents.hasMovedFrom(route(1), MME)).isFalse();
+    assertThat(agents.hasMovedFrom(route(1), MME, Kind.CANCEL)).isFalse();
   }
 
   @Test

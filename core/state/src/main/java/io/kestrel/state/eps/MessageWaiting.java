@@ -244,7 +244,7 @@ public final class MessageWaiting {
     }
     for (Owed owed : state.notices.of(state.subscribers.imsi(row))) {
       if (owed.kind() == Owed.Kind.ALERT) {
-        var centre = new ServiceCentre(owed.target(), owed.centreAddress());
+        var centre = new ServiceCentre(owed.target(), owed.topic());
         alertForNumber(msisdn, centre, Carrier.site(owed.carrier()), entry);
       }
     }

@@ -61,7 +61,7 @@ public final class Records {
               owed.imsi() < 0
                   ? Owed.subjectOf(owed.imsi())
                   : state.subscribers.msisdn(state.subscribers.find(owed.imsi())),
-              owed.centreAddress());
+              owed.topic());
       case UPDATE -> {
         int row = state.subscribers.find(owed.imsi());
         Subscription now = subscription(row);

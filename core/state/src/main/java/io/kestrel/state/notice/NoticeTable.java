@@ -1,8 +1,11 @@
 package io.kestrel.state.notice;
 
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ToNode;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
 import java.util.Arrays;
@@ -15,17 +18,20 @@ import org.jspecify.annotations.Nullable;
  * they are rows off the heap. Rows count from 1, and each replica numbers them for itself.
  *
  * <pre>
- *  0 IMSI   8 id   16 carrier   24 answer index   32 SMS centre   40 next row   44 kind, debt
+ *  0 IMSI   8 id   16 carrier   24 answer index   32 topic   40 next row   44 kind, debt
  * 46 failures, wear
  * </pre>
  */
 public final class NoticeTable {
   public static final int NONE = 0;
 
+  static final long NO_TOPIC = Digits.NONE;
+
+  private static final long ANY_HOST = ToNode.Reaches.ANY_HOST;
   private static final int ID = 8;
   private static final int CARRIER = 16;
   private static final int ANSWER_INDEX = 24;
-  private static final int CENTRE = 32;
+  private static final int TOPIC = 32;
   private static final int NEXT = 40;
   private static final int KIND = 44;
   private static final int FAILURES = 46;
@@ -119,7 +125,7 @@ public final class NoticeTable {
         answerIndex(row),
         isInsistent(row),
         withdrawn.getOrDefault(row, Withdrawn.NOTHING),
-        centreAddress(row));
+        topic(row));
   }
 
   int size() {
@@ -134,8 +140,8 @@ public final class NoticeTable {
     return rows.getLong(row, ANSWER_INDEX);
   }
 
-  long centreAddress(int row) {
-    return rows.getLong(row, CENTRE);
+  long topic(int row) {
+    return rows.getLong(row, TOPIC);
   }
 
   /** A subscriber's first row, or {@link #NONE}. */
@@ -148,27 +154,29 @@ public final class NoticeTable {
     return seek(next(row), imsi(row));
   }
 
+  /** Before level 6, an address had one alert, whichever of its hosts had asked. */
   int findAlert(long imsi, ServiceCentre centre, boolean byHost) {
-    int row = first(imsi);
-    while (row != NONE
-        && (kind(row) != Owed.Kind.ALERT
-            || centreAddress(row) != centre.address()
-            || (byHost && target(row).key() != centre.host().key()))) {
-      row = after(row);
-    }
-    return row;
+    return find(
+        imsi, byHost ? centre.host().key() : ANY_HOST, NoticeApplication.S6C, centre.address());
   }
 
   int findForMme(long imsi, long hostKey) {
+    return find(imsi, hostKey, NoticeApplication.S6A, NO_TOPIC);
+  }
+
+  private int find(long imsi, long hostKey, NoticeApplication application, long topic) {
     int row = first(imsi);
-    while (row != NONE && (kind(row) == Owed.Kind.ALERT || target(row).key() != hostKey)) {
+    while (row != NONE
+        && (kind(row).application != application
+            || topic(row) != topic
+            || (hostKey != ANY_HOST && target(row).key() != hostKey))) {
       row = after(row);
     }
     return row;
   }
 
   /** A row with no debt and no id. */
-  int add(long imsi, Host target, long centreAddress) {
+  int add(long imsi, Host target, long topic) {
     if (++size > buckets.length) {
       grow();
     }
@@ -181,7 +189,7 @@ public final class NoticeTable {
     }
     targets[row] = target;
     rows.putLong(row, 0, imsi);
-    rows.putLong(row, CENTRE, centreAddress);
+    rows.putLong(row, TOPIC, topic);
     setId(row, 0);
     link(row);
     return row;

@@ -4,6 +4,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.NoticeApplication;
 
 /**
  * A notice that is owed to a peer.
@@ -13,6 +14,7 @@ import io.kestrel.protocol.Host;
  * @param answerIndex the entry that this ULA answers, or 0 if it can no longer be on its way
  * @param insistent whether the target may serve a SIM that was revoked, and so must accept this
  *     cancel before any of its ULRs counts
+ * @param topic see {@link Kind}
  */
 public record Owed(
     long id,
@@ -23,14 +25,36 @@ public record Owed(
     long answerIndex,
     boolean insistent,
     Withdrawn withdrawn,
-    long centreAddress)
+    long topic)
     implements Encodable {
-  /** What the peer is to be told. */
+  /**
+   * What the peer is to be told. A subscriber has one notice for each peer, application and topic,
+   * so the kinds of one application replace each other unless their topics differ. An alert's topic
+   * is its SC-Address, and an MME's notices have none.
+   */
   public enum Kind {
-    CANCEL,
-    WITHDRAWAL,
-    UPDATE,
-    ALERT
+    CANCEL(NoticeApplication.S6A, true),
+    WITHDRAWAL(NoticeApplication.S6A, true),
+    UPDATE(NoticeApplication.S6A, true),
+    ALERT(NoticeApplication.S6C, false);
+
+    public final NoticeApplication application;
+
+    /**
+     * Whether a copy does harm if it arrives out of order with our answers to its peer. A notice
+     * that does none may be sent by any route at any time, and is sent twice instead, so that its
+     * last copy follows every answer.
+     */
+    public final boolean keepsOrder;
+
+    Kind(NoticeApplication application, boolean keepsOrder) {
+      this.application = application;
+      this.keepsOrder = keepsOrder;
+    }
+
+    public boolean isForMme() {
+      return application == NoticeApplication.S6A;
+    }
   }
 
   /** What stands for a number in place of an IMSI. It is negative, and its own inverse. */
@@ -66,6 +90,6 @@ public record Owed(
         .putLong(carrier)
         .putLong(insistent ? ~answerIndex : answerIndex)
         .put(withdrawn)
-        .putLong(centreAddress);
+        .putLong(topic);
   }
 }

@@ -83,7 +83,7 @@ public final class OwedNotices {
   private static final Comparator<Owed> ORDER =
       Comparator.comparingLong((Owed owed) -> owed.target().key())
           .thenComparing(Owed::kind)
-          .thenComparingLong(Owed::centreAddress);
+          .thenComparingLong(Owed::topic);
 
   /** A fault can cost a copy or two. An MME that leaves this many unanswered takes no updates. */
   private static final int MAX_SILENCES = 3;
@@ -236,7 +236,7 @@ public final class OwedNotices {
       long imsi, Owed.Kind kind, Host mme, long carrier, long answerIndex, Withdrawn gone) {
     int row = table.findForMme(imsi, mme.key());
     boolean isNew = row == NONE;
-    row = isNew ? table.add(imsi, mme, Digits.NONE) : row;
+    row = isNew ? table.add(imsi, mme, NoticeTable.NO_TOPIC) : row;
     table.setDebt(row, kind, mme, carrier, answerIndex, gone);
     if (isNew) {
       due.addInt(row); // One entry can add very many.
@@ -357,7 +357,7 @@ public final class OwedNotices {
     for (int i = 0; i < due.size(); i++) {
       int row = due.getInt(i);
       // The ULA of this very entry has yet to leave. And an earlier format names no serving site.
-      if ((table.answerIndex(row) == entry.index() && table.kind(row) != Owed.Kind.ALERT)
+      if ((table.answerIndex(row) == entry.index() && table.kind(row).keepsOrder)
           || entry.servingSites() == 0) {
         leaveToClaim(row, CopyOutcome.UNWRITTEN);
       } else {
@@ -406,7 +406,7 @@ public final class OwedNotices {
 
   public void load(Owed notice) {
     Host target = tables.share(new ServingNode(notice.target(), Digits.NONE)).host();
-    int row = table.add(notice.imsi(), target, notice.centreAddress());
+    int row = table.add(notice.imsi(), target, notice.topic());
     table.setId(row, notice.id());
     table.setDebt(
         row, notice.kind(), target, notice.carrier(), notice.answerIndex(), notice.withdrawn());
