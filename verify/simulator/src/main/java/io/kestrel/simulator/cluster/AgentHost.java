@@ -34,13 +34,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AgentHost extends Host {
   public static final String REALM = "epc.mnc001.mcc001.3gppnetwork.org";
+  public static final String OLD_HSS = "old.example";
+
+  /** Each simulated MME also plays a partner's. */
+  private static final List<String> ANY_NETWORK = List.of(PeerRule.ANY_PLMN);
+
   private static final AgentSettings SETTINGS =
       AgentSettings.of(
           "hss." + REALM,
           REALM,
           List.of(
-              withOneIdCounter("mme1." + REALM),
-              PeerRule.of("*." + REALM, Role.MME, Role.SMS_CENTRE, Role.RELAY)));
+              withOneIdCounter("mme1." + REALM).limitedTo(ANY_NETWORK, 0),
+              PeerRule.of("*." + REALM, Role.MME, Role.SMS_CENTRE, Role.RELAY)
+                  .limitedTo(ANY_NETWORK, 0)));
 
   private record Front(Agent agent, Loop loop, Station station) {}
 
@@ -70,9 +76,8 @@ public final class AgentHost extends Host {
     reconfigure(SETTINGS.with(Limits.DEFAULT.withMaxInFlight(maxInFlight)));
   }
 
-  /** The same for a route to an old HSS, which is never connected. */
+  /** The same for a route to the {@link #OLD_HSS}. */
   public void routeAway(String firstImsi, String lastImsi) {
-    String old = "old.example";
     reconfigure(
         new AgentSettings(
             SETTINGS.hssHost(),
@@ -80,10 +85,10 @@ public final class AgentHost extends Host {
             REALM,
             SETTINGS.otherRealms(),
             SETTINGS.homePlmns(),
-            Stream.concat(SETTINGS.peers().stream(), Stream.of(PeerRule.of(old, Role.HSS)))
+            Stream.concat(SETTINGS.peers().stream(), Stream.of(PeerRule.of(OLD_HSS, Role.HSS)))
                 .toList(),
             SETTINGS.dial(),
-            List.of(new Route("", firstImsi, lastImsi, List.of(old))),
+            List.of(new Route("", firstImsi, lastImsi, List.of(OLD_HSS))),
             SETTINGS.limits(),
             false));
   }
