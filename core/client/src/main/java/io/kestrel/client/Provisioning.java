@@ -6,9 +6,11 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.WriteDate;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Writes subscribers so that a number never belongs to two of them.
@@ -26,16 +28,19 @@ public final class Provisioning {
 
   private final NodeClient client;
   private final BooleanSupplier wanted;
+  private final Writer writer;
 
+  /** For one write, which arrives now. */
   public Provisioning(NodeClient client) {
-    this(client, () -> true);
+    this(client, () -> true, Writer.single(client, ageFromNow(client)));
   }
 
   /**
    * A write is BUSY unless it is still wanted once its version has been read. So whatever is
    * written after it has ceased to be wanted raises that version, and is never overwritten.
    */
-  public Provisioning(NodeClient client, BooleanSupplier wanted) {
+  public Provisioning(NodeClient client, BooleanSupplier wanted, Writer writer) {
+    this.writer = writer;
     this.client = client;
     this.wanted = wanted;
   }
@@ -43,7 +48,7 @@ public final class Provisioning {
   /**
    * Creates or replaces a subscriber. The answer is {@link Answer.Stored}; or the {@link
    * Answer.Claim} of the subscriber who has the number; or a refusal, where CONFLICT means that
-   * {@code ifVersion} does not hold.
+   * {@code ifVersion} does not hold, and STRAGGLER that it has yielded as {@link Writer} says.
    */
   public void put(Subscriber subscriber, OptionalInt ifVersion, Consumer<Answer> done) {
     new Put(subscriber, ifVersion, done).begin();
@@ -82,9 +87,14 @@ public final class Provisioning {
       @Override
       void writeOn(int version, boolean exists) {
         // Also where there is none, to void a creation that is still on its way.
-        commit(new Provision.Delete(imsi, version, usedSeq, client.isRoutedAway(imsi)));
+        commit(new Provision.Delete(imsi, version, usedSeq, client.isRoutedAway(imsi), date));
       }
     }.begin();
+  }
+
+  private static LongSupplier ageFromNow(NodeClient client) {
+    long arrivedNanos = client.nowNanos();
+    return () -> client.nowNanos() - arrivedNanos;
   }
 
   /** Reads a version and writes on it, again if another writer comes between. */
@@ -93,6 +103,7 @@ public final class Provisioning {
     private final OptionalInt ifVersion;
     private final Consumer<Answer> done;
     private int races;
+    WriteDate date = writer.undated();
 
     Write(long imsi, OptionalInt ifVersion, Consumer<Answer> done) {
       this.imsi = imsi;
@@ -144,12 +155,19 @@ public final class Provisioning {
     }
 
     private void onVersion(int version, boolean exists) {
+      writer.onRead(version);
       if (ifVersion.isPresent() && ifVersion.getAsInt() != (exists ? version : ABSENT)) {
         giveUp(Refusal.CONFLICT.answer());
       } else if (!wanted.getAsBoolean()) {
         giveUp(Refusal.BUSY.answer());
       } else {
-        writeOn(version, exists);
+        writer.date(
+            imsi,
+            dated -> {
+              date = dated;
+              writeOn(version, exists);
+            },
+            this::giveUp);
       }
     }
   }
@@ -172,7 +190,7 @@ public final class Provisioning {
     }
 
     void onClaimed(int version) {
-      commit(new Provision.Put(subscriber, version, client.isRoutedAway(subscriber.imsi())));
+      commit(new Provision.Put(subscriber, version, client.isRoutedAway(subscriber.imsi()), date));
     }
 
     private void claim(int takeOverVersion, int version) {

@@ -53,6 +53,7 @@ public final class CallBounds {
         srr.waitingCentre().forEach(centre -> digits(centre.address()));
       }
       case PeerReport.ReportDelivery rdr -> digits(rdr.centre().address());
+      case Provision.DateWrite date -> within("an age", date.ageNanos(), 0, Long.MAX_VALUE / 2);
       case Provision.Put put -> subscriber(put.subscriber());
       case Provision.Delete delete ->
           within("a SEQ", delete.usedSeq(), Provision.Delete.NO_SEQ, Sqn.MAX_SEQ);

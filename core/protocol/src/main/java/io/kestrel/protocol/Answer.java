@@ -210,6 +210,14 @@ public sealed interface Answer extends Encodable {
     }
   }
 
+  /** The last entry that came before a write. See {@link Provision.DateWrite}. */
+  record Dated(long index) implements Answer {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(80).putLong(index);
+    }
+  }
+
   record Mmes(List<Host> hosts) implements Answer {
     @Override
     public void encode(Encoder out) {
@@ -235,6 +243,7 @@ public sealed interface Answer extends Encodable {
       case 6 -> new Absent(in.getLong(), in.getByte(), in.getByte());
       case 7 -> new Claim(in.getLong(), in.getInt());
       case 8 -> new Found(SubscriberState.decode(in));
+      case 80 -> new Dated(in.getLong());
       case 9 -> new Missing(in.getInt());
       case 10 -> new Stored(in.getInt(), in.getBoolean());
       case 11 ->

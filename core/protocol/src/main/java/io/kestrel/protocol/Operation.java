@@ -53,6 +53,7 @@ public enum Operation {
   GET_LOCALLY(10, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Get::decode),
   PUT(11, WRITE, HARMLESS, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.Put::decode),
   DELETE(12, WRITE, HARMLESS, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.Delete::decode),
+  DATE_WRITE(80, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.DateWrite::decode),
   PUT_PROFILE(13, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.PutProfile::decode),
   DELETE_PROFILE(
       14, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.DeleteProfile::decode),

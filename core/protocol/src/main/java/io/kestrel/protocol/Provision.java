@@ -101,8 +101,12 @@ public sealed interface Provision extends Request {
    *
    * @param routedAway whether a route gives the IMSI to another HSS, which serves its phone
    */
-  record Put(Subscriber subscriber, int expectedVersion, boolean routedAway)
+  record Put(Subscriber subscriber, int expectedVersion, boolean routedAway, WriteDate date)
       implements Provision, Keyed, EpsChange {
+    public Put(Subscriber subscriber, int expectedVersion, boolean routedAway) {
+      this(subscriber, expectedVersion, routedAway, WriteDate.PROMPT);
+    }
+
     public Put(Subscriber subscriber, int expectedVersion) {
       this(subscriber, expectedVersion, false);
     }
@@ -118,12 +122,13 @@ public sealed interface Provision extends Request {
     }
 
     static Put decode(Decoder in) {
-      return new Put(Subscriber.decode(in), in.getInt(), in.getBoolean());
+      return new Put(Subscriber.decode(in), in.getInt(), in.getBoolean(), WriteDate.getAdded(in));
     }
 
     @Override
     public void encode(Encoder out) {
       operation().begin(out).put(subscriber).putInt(expectedVersion).putBoolean(routedAway);
+      date.putAdded(out);
     }
   }
 
@@ -133,9 +138,13 @@ public sealed interface Provision extends Request {
    * @param usedSeq for a backup's tombstone, its highest SEQ. If that finds nobody, it is done too,
    *     and cancels at no MME.
    */
-  record Delete(long imsi, int expectedVersion, long usedSeq, boolean routedAway)
+  record Delete(long imsi, int expectedVersion, long usedSeq, boolean routedAway, WriteDate date)
       implements Provision, Keyed, EpsChange {
     public static final long NO_SEQ = -1;
+
+    public Delete(long imsi, int expectedVersion, long usedSeq, boolean routedAway) {
+      this(imsi, expectedVersion, usedSeq, routedAway, WriteDate.PROMPT);
+    }
 
     public Delete(long imsi, int expectedVersion, long usedSeq) {
       this(imsi, expectedVersion, usedSeq, false);
@@ -156,7 +165,8 @@ public sealed interface Provision extends Request {
     }
 
     static Delete decode(Decoder in) {
-      return new Delete(in.getLong(), in.getInt(), in.getLong(), in.getBoolean());
+      return new Delete(
+          in.getLong(), in.getInt(), in.getLong(), in.getBoolean(), WriteDate.getAdded(in));
     }
 
     @Override
@@ -167,6 +177,27 @@ public sealed interface Provision extends Request {
           .putInt(expectedVersion)
           .putLong(usedSeq)
           .putBoolean(routedAway);
+      date.putAdded(out);
+    }
+  }
+
+  /**
+   * Finds the index for the {@link WriteDate} of a write that reached its agent so long before this
+   * call. Answered with {@link Answer.Dated}. It needs level 7.
+   */
+  record DateWrite(int partition, long ageNanos) implements Provision, Partitioned {
+    @Override
+    public Operation operation() {
+      return Operation.DATE_WRITE;
+    }
+
+    static DateWrite decode(Decoder in) {
+      return new DateWrite(in.getShort(), in.getLong());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putShort(partition).putLong(ageNanos);
     }
   }
 

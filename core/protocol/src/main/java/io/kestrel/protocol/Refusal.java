@@ -30,7 +30,7 @@ public enum Refusal {
   KEYS_MISSING,
   /** As {@link #BUSY}, for a ULR whose ULA might overtake a notice to its MME. */
   NOTICE_IN_FLIGHT,
-  /** As {@link #BUSY}, for a ULR or PUR that may have been overtaken inside the HSS. */
+  /** As {@link #BUSY}, for a ULR, a PUR or a write that may have been overtaken inside the HSS. */
   STRAGGLER,
   /** As {@link #FATE_UNKNOWN}, for a copy of a ULR that may be older than the registration. */
   OLD_COPY;

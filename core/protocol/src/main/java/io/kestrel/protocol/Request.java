@@ -39,6 +39,7 @@ public sealed interface Request extends Encodable
       permits Provision.PutProfile,
           Provision.DeleteProfile,
           Provision.GetProfiles,
+          Provision.DateWrite,
           Provision.Scan,
           Maintenance.Drain,
           Maintenance.Forget,

@@ -29,8 +29,11 @@ final class CommonChunks {
   private static final int RECOVERIES = 13;
   private static final int KEYS_INDEX = 20;
 
-  // From level 7 on. This one comes first, so that a release without its level reads no further.
+  // These came with level 7. The level comes first, so that a release without its level reads no
+  // further.
   private static final int LEVEL = 22;
+
+  private static final int LAST_WRITES = 23;
 
   private CommonChunks() {}
 
@@ -65,6 +68,7 @@ final class CommonChunks {
     chunks.addRows(EXTRAS, state.subscribers.extras.rows);
     chunks.addRows(SUBSCRIBERS, state.subscribers.rows);
     chunks.addRows(NUMBERS, state.numbers.rows);
+    chunks.addRows(LAST_WRITES, state.subscribers.lastWrites.rows);
   }
 
   /** Adds one chunk to a state that began empty. */
@@ -101,6 +105,7 @@ final class CommonChunks {
         state.subscribers.loadEarlier(in);
         onRowsLoaded(state, firstRow);
       }
+      case LAST_WRITES -> state.subscribers.lastWrites.rows.load(in);
       case EARLIER_NUMBERS -> state.numbers.loadEarlier(in);
       case NUMBERS -> {
         state.numbers.rows.load(in);

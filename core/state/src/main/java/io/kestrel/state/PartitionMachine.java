@@ -7,9 +7,7 @@ import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.Request;
 import io.kestrel.raft.StateMachine;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Command;
@@ -67,11 +65,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
     dating.learn(entry, command);
     Answer result = execute(command);
     state.notices.endEntry(entry);
-    if (command instanceof Command.Call call
-        && entry.since(V6)
-        && mayEndKeys(call.request(), result)) {
-      state.keysIndex = index;
-    }
+
     return result;
   }
 
@@ -143,14 +137,6 @@ public final class PartitionMachine implements StateMachine<Answer> {
         fresh.close();
       }
     };
-  }
-
-  private static boolean mayEndKeys(Request.Change request, Answer result) {
-    return request instanceof Provision.Put put
-        ? put.subscriber().keys().length > 0
-            && result instanceof Answer.Stored stored
-            && !stored.created()
-        : request instanceof Provision.Delete && result instanceof Answer.Done;
   }
 
   /** A link survives a malformed message. A replica must not go on past an entry it cannot read. */

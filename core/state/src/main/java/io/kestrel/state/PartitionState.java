@@ -1,9 +1,11 @@
 package io.kestrel.state;
 
 import io.kestrel.codec.Level;
+import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.eps.EpsPart;
 import io.kestrel.state.notice.OwedNotices;
+import io.kestrel.state.part.Changes;
 import io.kestrel.state.table.Epochs;
 import io.kestrel.state.table.NumberDirectory;
 import io.kestrel.state.table.ShardTables;
@@ -28,7 +30,7 @@ public final class PartitionState {
     numbers = new NumberDirectory(tables.memory);
     epochs = new Epochs(tables.rules);
     notices = new OwedNotices(tables, listener);
-    eps = new EpsPart(tables, subscribers, epochs, notices);
+    eps = new EpsPart(tables, subscribers, epochs, notices, this::onSubscriber);
   }
 
   /** The highest level of any entry so far. Later entries are applied by its rules. */
@@ -60,9 +62,18 @@ public final class PartitionState {
         + subscribers.index.bytes()
         + subscribers.extras.rows.bytes()
         + subscribers.extras.index.bytes()
+        + subscribers.lastWrites.rows.bytes()
         + numbers.rows.bytes()
         + numbers.index.bytes()
         + notices.bytes();
+  }
+
+  /** Whatever else must follow a subscriber's life, such as another part, is told from here. */
+  private void onSubscriber(Applying entry, int row, Changes.Event event) {
+    if (entry.since(Level.V6)
+        && (event == Changes.Event.KEYS_WRITTEN || event == Changes.Event.DELETED)) {
+      keysIndex = entry.index();
+    }
   }
 
   void close() {
@@ -70,6 +81,7 @@ public final class PartitionState {
     subscribers.rows.close();
     subscribers.extras.index.close();
     subscribers.extras.rows.close();
+    subscribers.lastWrites.rows.close();
     numbers.index.close();
     numbers.rows.close();
     notices.close();

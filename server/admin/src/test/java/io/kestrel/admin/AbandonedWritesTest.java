@@ -10,6 +10,7 @@ import io.kestrel.api.ApiException;
 import io.kestrel.api.Existing;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.client.NodeClient;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
@@ -38,7 +39,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A caller gives up on a write while its first call is under way, and goes on elsewhere. */
 @Timeout(60)
@@ -146,24 +146,45 @@ class AbandonedWritesTest {
     assertThat(node.served).filteredOn(Maintenance.class::isInstance).hasSize(1);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "nothing tells the agent: journal/bugs/abandoned-write-goes-on.md",
-      withExceptions = AssertionError.class)
-  void aWriteThatAProxyKeepsOpenLiftsNoLaterBar() throws Exception {
-    try (var _ = send("PUT", ALICE, UNBARRED)) {
+  @ParameterizedTest
+  @ValueSource(strings = {"PUT", "PATCH", "DELETE"})
+  void aWriteThatAProxyKeepsOpenLiftsNoLaterBar(String method) throws Exception {
+    finalizeUpgrade();
+    try (Socket proxy = send(method, ALICE, method.equals("DELETE") ? "" : UNBARRED)) {
       agent.awaitCall();
       node.store(BARRED);
+      Thread.sleep(600);
       finish();
+      assertThat(new String(proxy.getInputStream().readNBytes(12), UTF_8)).endsWith("503");
     }
     assertThat(node.subscribers).containsValue(BARRED);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the close waits behind the rows: journal/bugs/abandoned-write-goes-on.md",
-      withExceptions = AssertionError.class)
+  void aSlowWriteThatNothingHasOvertakenIsStored() throws Exception {
+    finalizeUpgrade();
+    try (var _ = send("PATCH", ALICE, UNBARRED)) {
+      agent.awaitCall();
+      Thread.sleep(600);
+      finish();
+    }
+    assertThat(node.subscribers.get(BARRED.imsi()).barred()).isFalse();
+  }
+
+  @Test
+  void theRowsOfALoadDoNotYieldToEachOther() throws Exception {
+    finalizeUpgrade();
+    try (var _ = send("POST", "subscribers:bulk", UNBARRED.replace("false", "true") + UNBARRED)) {
+      agent.awaitCall();
+      Thread.sleep(600);
+      finish();
+    }
+    assertThat(node.subscribers.get(BARRED.imsi()).barred()).isFalse();
+  }
+
+  @Test
   void aChunkedLoadThatIsClosedWithRowsUnsentLiftsNoLaterBar() throws Exception {
+    finalizeUpgrade();
     try (Socket caller = stream(UNBARRED.repeat(60_100))) {
       agent.awaitCall();
       sendUntilStuck(caller.getChannel());
@@ -218,6 +239,10 @@ class AbandonedWritesTest {
         Thread.sleep(10);
       }
     }
+  }
+
+  private void finalizeUpgrade() throws Exception {
+    agent.reactor.submit(() -> client.raiseLevel(Level.V7)).get();
   }
 
   private void abandon(Socket caller) throws Exception {

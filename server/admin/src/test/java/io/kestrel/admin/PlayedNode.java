@@ -37,6 +37,10 @@ class PlayedNode implements Link {
   /** Answers that are given, in turn, in place of the usual ones to Get, Put, Forget and Drain. */
   final Queue<Answer> script = new ConcurrentLinkedQueue<>();
 
+  /** When the call that is being served was sent, by the machine's clock. */
+  long askedNanos;
+
+  private final Queue<Long> sendingNanos = new ArrayDeque<>();
   private final NodeClient client;
   private final Queue<ToNode.Call> calls = new ArrayDeque<>();
   private final Map<Long, Answer.Claim> claims = new HashMap<>();
@@ -55,6 +59,7 @@ class PlayedNode implements Link {
     say(new ToAgent.Heartbeat(client.nowNanos(), true));
     for (ToNode.Call call; (call = calls.poll()) != null; ) {
       served.add(call.request());
+      askedNanos = sendingNanos.remove();
       say(new ToAgent.Reply(call.id(), serve(call.request())));
       afterAnswer.accept(call.request());
     }
@@ -98,8 +103,10 @@ class PlayedNode implements Link {
 
   @Override
   public void send(Encodable message) {
-    if (ToNode.decode(new Decoder(Encoder.bytesOf(message))) instanceof ToNode.Call call) {
+    if (message instanceof ToNode
+        && ToNode.decode(new Decoder(Encoder.bytesOf(message))) instanceof ToNode.Call call) {
       calls.add(call);
+      sendingNanos.add(System.nanoTime());
     }
   }
 

@@ -10,10 +10,12 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.Topology;
+import io.kestrel.protocol.WriteDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
 /** A played node that keeps subscribers, and each partition's profiles. */
@@ -28,6 +30,13 @@ final class StoringNode extends PlayedNode {
   volatile Runnable beforeChange = () -> {};
 
   private final Map<Long, Integer> versions = new ConcurrentHashMap<>();
+
+  /** Each subscriber's last write: its place in the log, and its writer. */
+  private final Map<Long, WriteDate> written = new ConcurrentHashMap<>();
+
+  /** When each write was stored. */
+  private final List<Long> log = new CopyOnWriteArrayList<>();
+
   private final Topology topology;
 
   StoringNode(NodeClient client) {
@@ -46,6 +55,12 @@ final class StoringNode extends PlayedNode {
 
   /** Writes a record on whatever version it has. */
   Answer.Stored store(Subscriber subscriber) {
+    return store(subscriber, WriteDate.NOBODY);
+  }
+
+  private Answer.Stored store(Subscriber subscriber, int writer) {
+    log.add(System.nanoTime());
+    written.put(subscriber.imsi(), new WriteDate(log.size(), writer));
     boolean created = subscribers.put(subscriber.imsi(), subscriber) == null;
     return new Answer.Stored(versions.merge(subscriber.imsi(), 1, Integer::sum), created);
   }
@@ -58,6 +73,11 @@ final class StoringNode extends PlayedNode {
     return switch (request) {
       case Provision.Get get -> get(get.imsi());
       case Provision.Put put -> put(put);
+      case Provision.DateWrite date ->
+          new Answer.Dated(
+              log.stream().filter(nanos -> askedNanos - nanos > date.ageNanos()).count());
+      case Provision.Delete delete when isOvertaken(delete.imsi(), delete.date()) ->
+          Refusal.STRAGGLER.answer();
       case Provision.Delete delete ->
           subscribers.remove(delete.imsi()) == null ? Refusal.USER_UNKNOWN.answer() : Answer.DONE;
       case Provision.Disown(long imsi, long msisdn) ->
@@ -107,13 +127,23 @@ final class StoringNode extends PlayedNode {
     if (put.expectedVersion() != versions.getOrDefault(wanted.imsi(), 0)) {
       return Refusal.CONFLICT.answer();
     }
+    if (isOvertaken(wanted.imsi(), put.date())) {
+      return Refusal.STRAGGLER.answer();
+    }
     int partition = topology.partitionOf(wanted.imsi());
     if (!profiles.get(partition).containsKey(wanted.profile())
         || closed.get(partition).contains(wanted.profile())) {
       return Refusal.UNKNOWN_PROFILE.answer();
     }
-    Answer stored = store(wanted);
+    Answer stored = store(wanted, put.date().writer());
     return script.isEmpty() ? stored : script.remove();
+  }
+
+  private boolean isOvertaken(long imsi, WriteDate date) {
+    WriteDate last = written.get(imsi);
+    return last != null
+        && last.index() > date.index()
+        && (date.writer() == WriteDate.NOBODY || date.writer() != last.writer());
   }
 
   private boolean isInUse(int partition, String name) {

@@ -82,6 +82,8 @@ public final class Procedures {
               () -> new Answer.Surcharged(log.state().epochs.surcharge()));
       case Provision.GetProfiles _ ->
           read(true, arrivedNanos, reply, () -> log.state().eps.records.profileCopies());
+      case Provision.DateWrite date ->
+          read(true, arrivedNanos, reply, () -> date(arrivedNanos - date.ageNanos()));
       case Provision.Put put ->
           provision(put, put.subscriber().keys().length > 0, arrivedNanos, reply);
       case Provision.Delete delete -> provision(delete, true, arrivedNanos, reply);
@@ -128,6 +130,14 @@ public final class Procedures {
             change(ulr, arrivedNanos, reply);
           }
         });
+  }
+
+  /**
+   * No caller has given up a write that is still young, so all that is committed came before it.
+   */
+  private Answer date(long writeArrivedNanos) {
+    boolean young = context.nanosSince(writeArrivedNanos) <= context.timings.stragglerNanos();
+    return new Answer.Dated(young ? log.appliedIndex() : log.indexAt(writeArrivedNanos));
   }
 
   private void read(

@@ -15,6 +15,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.WriteDate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,14 +48,28 @@ public final class EpsChanges {
       case Provision.Disown disown ->
           out.putByte(9).putLong(disown.imsi()).putLong(disown.msisdn());
       case Provision.Put put ->
-          out.putByte(put.routedAway() ? 48 : 11)
-              .put(put.subscriber())
-              .putInt(put.expectedVersion());
-      case Provision.Delete(long imsi, int version, long usedSeq, boolean routedAway)
+          write(
+              put.date(),
+              level,
+              out.putByte(put.routedAway() ? 48 : 11)
+                  .put(put.subscriber())
+                  .putInt(put.expectedVersion()));
+      case Provision.Delete(
+              long imsi,
+              int version,
+              long usedSeq,
+              boolean routedAway,
+              WriteDate date)
           when usedSeq != Provision.Delete.NO_SEQ || routedAway ->
-          out.putByte(routedAway ? 49 : 70).putLong(imsi).putInt(version).putLong(usedSeq);
+          write(
+              date,
+              level,
+              out.putByte(routedAway ? 49 : 70).putLong(imsi).putInt(version).putLong(usedSeq));
       case Provision.Delete delete ->
-          out.putByte(12).putLong(delete.imsi()).putInt(delete.expectedVersion());
+          write(
+              delete.date(),
+              level,
+              out.putByte(12).putLong(delete.imsi()).putInt(delete.expectedVersion()));
       case Provision.PutProfile put -> out.putByte(13).putShort(put.partition()).put(put.profile());
       case Provision.DeleteProfile delete ->
           out.putByte(delete.onlyCloses() ? 77 : 14)
@@ -123,9 +138,14 @@ public final class EpsChanges {
               in.getLong(), in.getLong(), in.getAll(ServiceCentre::decode), in.getBoolean());
 
       case 9 -> new Provision.Disown(in.getLong(), in.getLong());
-      case 11, 48 -> new Provision.Put(Subscriber.decode(in), in.getInt(), tag == 48);
-      case 12 -> new Provision.Delete(in.getLong(), in.getInt());
-      case 49, 70 -> new Provision.Delete(in.getLong(), in.getInt(), in.getLong(), tag == 49);
+      case 11, 48 ->
+          new Provision.Put(Subscriber.decode(in), in.getInt(), tag == 48, readDate(in, level));
+      case 12 ->
+          new Provision.Delete(
+              in.getLong(), in.getInt(), Provision.Delete.NO_SEQ, false, readDate(in, level));
+      case 49, 70 ->
+          new Provision.Delete(
+              in.getLong(), in.getInt(), in.getLong(), tag == 49, readDate(in, level));
       case 13 -> new Provision.PutProfile(in.getShort(), Profile.decode(in));
       case 14, 77 -> new Provision.DeleteProfile(in.getShort(), in.getString(), tag == 77);
 
@@ -151,6 +171,14 @@ public final class EpsChanges {
       case 3, 4, 6, 50, 51 -> readReport(tag, in);
       default -> null;
     };
+  }
+
+  private static Encoder write(WriteDate date, Level level, Encoder out) {
+    return level.atLeast(Level.V7) ? out.putLong(date.index()).putInt(date.writer()) : out;
+  }
+
+  private static WriteDate readDate(Decoder in, Level level) {
+    return level.atLeast(Level.V7) ? new WriteDate(in.getLong(), in.getInt()) : WriteDate.PROMPT;
   }
 
   /** Logs before format 5 have tags 4 and 6, without the last fields. */

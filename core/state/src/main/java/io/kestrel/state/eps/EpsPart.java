@@ -14,6 +14,7 @@ import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.OwedNotices;
+import io.kestrel.state.part.Changes;
 import io.kestrel.state.part.Chunks;
 import io.kestrel.state.part.Part;
 import io.kestrel.state.table.Catalogue;
@@ -45,6 +46,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
   final SubscriberTable subscribers;
   final Epochs epochs;
   final OwedNotices notices;
+  final Changes changes;
   final Provisioner provisioner = new Provisioner(this);
   final FormerHsses formerHsses = new FormerHsses();
   final RetiredMmes retiredMmes = new RetiredMmes();
@@ -60,7 +62,12 @@ public final class EpsPart implements Part<Request.EpsChange> {
           new PeerKeys());
 
   public EpsPart(
-      ShardTables tables, SubscriberTable subscribers, Epochs epochs, OwedNotices notices) {
+      ShardTables tables,
+      SubscriberTable subscribers,
+      Epochs epochs,
+      OwedNotices notices,
+      Changes changes) {
+    this.changes = changes;
     this.subscribers = subscribers;
     this.epochs = epochs;
     this.notices = notices;

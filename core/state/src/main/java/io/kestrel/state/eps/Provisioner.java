@@ -2,6 +2,7 @@ package io.kestrel.state.eps;
 
 import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
+import static io.kestrel.codec.Level.V7;
 
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
@@ -11,9 +12,11 @@ import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.WriteDate;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.Withdrawn;
+import io.kestrel.state.part.Changes.Event;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
 import java.util.List;
@@ -43,6 +46,12 @@ final class Provisioner {
     boolean created = table.find(wanted.imsi()) == SubscriberTable.NO_ROW;
     if (state.records.version(wanted.imsi()) != request.expectedVersion()) {
       return Refusal.CONFLICT.answer();
+    }
+    if (isOvertaken(wanted.imsi(), request.date())
+        && (created
+            || !wanted.changesNothingIn(
+                state.records.subscriber(table.find(wanted.imsi()), true)))) {
+      return Refusal.STRAGGLER.answer();
     }
     if (profile == Profiles.NONE || state.profiles.get(profile).closed) {
       return Refusal.UNKNOWN_PROFILE.answer();
@@ -77,13 +86,44 @@ final class Provisioner {
       state.unlocated.onCopied(row, created);
     }
     table.raiseOffset(row, state.epochs.offsetAfter(wanted.seq()));
+    noteWrite(entry, row, request.date());
+    Event change = wanted.keys().length > 0 ? Event.KEYS_WRITTEN : Event.CHANGED;
+    state.changes.onSubscriber(entry, row, created ? Event.ADDED : change);
     return new Answer.Stored(table.version(row), created);
   }
 
   Answer delete(Applying entry, Provision.Delete request) {
-    return request.usedSeq() == Provision.Delete.NO_SEQ
-        ? remove(entry, request)
-        : bury(entry, request);
+    if (state.subscribers.find(request.imsi()) != SubscriberTable.NO_ROW
+        && isOvertaken(request.imsi(), request.date())) {
+      return Refusal.STRAGGLER.answer();
+    }
+    Answer outcome =
+        request.usedSeq() == Provision.Delete.NO_SEQ
+            ? remove(entry, request)
+            : bury(entry, request);
+    int row = state.subscribers.index.find(request.imsi());
+    if (outcome instanceof Answer.Done || Refusal.USER_UNKNOWN.matches(outcome)) {
+      noteWrite(entry, row, request.date());
+    }
+    if (outcome instanceof Answer.Done) {
+      state.changes.onSubscriber(entry, row, Event.DELETED);
+    }
+    return outcome;
+  }
+
+  /**
+   * Whether its caller may have given the write up, and made a later one. It then yields, unless it
+   * would change nothing.
+   */
+  private boolean isOvertaken(long imsi, WriteDate date) {
+    int row = state.subscribers.index.find(imsi);
+    return row != SubscriberTable.NO_ROW && state.subscribers.lastWrites.hasOvertaken(row, date);
+  }
+
+  private void noteWrite(Applying entry, int row, WriteDate date) {
+    if (entry.since(V7)) {
+      state.subscribers.lastWrites.note(row, entry.index(), date);
+    }
   }
 
   private Answer bury(Applying entry, Provision.Delete request) {

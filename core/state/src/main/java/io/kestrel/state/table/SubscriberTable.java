@@ -79,6 +79,7 @@ public final class SubscriberTable {
   public final Rows rows;
   public final KeyIndex index;
   public final Extras extras;
+  public final LastWrites lastWrites;
 
   /** By IMSI, for the rows that have the flag. */
   public final Map<Long, List<StaticAddress>> staticAddresses = new HashMap<>();
@@ -90,6 +91,7 @@ public final class SubscriberTable {
     rows = new Rows(ROW_BYTES, memory);
     index = new KeyIndex(rows, IMSI, memory);
     extras = new Extras(memory);
+    lastWrites = new LastWrites(memory);
   }
 
   public int size() {

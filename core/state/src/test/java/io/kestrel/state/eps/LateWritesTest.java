@@ -1,5 +1,6 @@
 package io.kestrel.state.eps;
 
+import static io.kestrel.protocol.Refusal.STRAGGLER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.codec.Decoder;
@@ -13,8 +14,10 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
+import io.kestrel.protocol.WriteDate;
 import io.kestrel.state.Logged;
 import io.kestrel.state.PartitionMachine;
+import io.kestrel.state.Snapshots;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.EntryTimes;
 import java.util.List;
@@ -28,7 +31,11 @@ class LateWritesTest {
       new Subscriber(
           IMSI, Digits.NONE, new byte[Subscriber.KEYS_BYTES], 0, 0, "default", false, List.of());
 
+  private static final Subscriber BARRED =
+      new Subscriber(IMSI, Digits.NONE, ALICE.keys(), 0, 0, "default", true, List.of());
+
   private final PartitionMachine machine = Logged.newMachine();
+  private Level level = Level.V6;
   private long index;
 
   @Test
@@ -103,6 +110,57 @@ class LateWritesTest {
     assertThat(callAsEarlier(new Provision.Put(ALICE, 1))).isEqualTo(new Answer.Stored(1, false));
   }
 
+  @Test
+  void aLateWriteYieldsToAPutOrADeletionSinceItsDate() {
+    level = Level.V7;
+    call(new Provision.Put(ALICE, 0));
+    var date = new WriteDate(index, WriteDate.NOBODY);
+    call(new Provision.Put(BARRED, 1));
+    Snapshots.copy(machine, machine);
+    assertThat(put(ALICE, date)).isEqualTo(STRAGGLER.answer());
+    assertThat(call(new Provision.Delete(IMSI, 2, Provision.Delete.NO_SEQ, false, date)))
+        .isEqualTo(STRAGGLER.answer());
+
+    date = new WriteDate(index, WriteDate.NOBODY);
+    assertThat(call(new Provision.Delete(IMSI, 2, Provision.Delete.NO_SEQ, false, date)))
+        .isEqualTo(Answer.DONE);
+    assertThat(put(ALICE, date)).isEqualTo(STRAGGLER.answer());
+  }
+
+  @Test
+  void aWriteThatChangedNothingOvertakesToo() {
+    level = Level.V7;
+    assertThat(call(new Provision.Delete(IMSI, 0))).isEqualTo(Refusal.USER_UNKNOWN.answer());
+    assertThat(put(ALICE, new WriteDate(0, WriteDate.NOBODY))).isEqualTo(STRAGGLER.answer());
+    put(BARRED, WriteDate.PROMPT);
+    var date = new WriteDate(index, WriteDate.NOBODY);
+    put(BARRED, WriteDate.PROMPT);
+    assertThat(put(ALICE, date)).isEqualTo(STRAGGLER.answer());
+  }
+
+  @Test
+  void aLoadPassesItsOwnRowsButNoRowOfItHidesAnothersWrite() {
+    level = Level.V7;
+    var load = new WriteDate(0, 7);
+    put(BARRED, load);
+    assertThat(put(ALICE, load)).isInstanceOf(Answer.Stored.class);
+    assertThat(put(BARRED, new WriteDate(0, 8))).isEqualTo(STRAGGLER.answer());
+    put(BARRED, WriteDate.PROMPT);
+    assertThat(put(BARRED, load)).as("it changes nothing").isInstanceOf(Answer.Stored.class);
+    assertThat(put(ALICE, load)).isEqualTo(STRAGGLER.answer());
+  }
+
+  @Test
+  void belowLevel7NoWriteYieldsOrLeavesItsIndex() {
+    put(BARRED, WriteDate.PROMPT);
+    assertThat(put(ALICE, new WriteDate(0, 7))).isInstanceOf(Answer.Stored.class);
+    assertThat(machine.state().subscribers.lastWrites.rows.size()).isZero();
+  }
+
+  private Answer put(Subscriber wanted, WriteDate date) {
+    return call(new Provision.Put(wanted, machine.state().eps.records.version(IMSI), false, date));
+  }
+
   /** A lone site reads the profile to decide on a vector, also after a restart. */
   @Test
   void aProfileChangeOutlastsARestart() {
@@ -113,7 +171,7 @@ class LateWritesTest {
   }
 
   private Answer call(Request.Change request) {
-    byte[] entry = Logged.proposal(new Command.Call(0, request), Level.V6);
+    byte[] entry = Logged.proposal(new Command.Call(0, request), level);
     new EntryTimes(index, false, index, index).writeInto(entry, 0);
     return machine.apply(++index, new Decoder(entry));
   }

@@ -17,6 +17,7 @@ import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
+import io.kestrel.protocol.WriteDate;
 import io.kestrel.raft.Overlap;
 import io.kestrel.state.PartitionState;
 import io.kestrel.state.entry.Command;
@@ -83,7 +84,10 @@ final class RandomCommands {
       case 8, 9 -> new Request.RouteSms(imsi, Digits.NONE, List.of(centre()), rarely(), true);
       case 10, 11 ->
           new Provision.Put(
-              subscriber(imsi), state.eps.records.version(imsi), random.nextInt(4) == 0);
+              subscriber(imsi),
+              state.eps.records.version(imsi),
+              random.nextInt(4) == 0,
+              new WriteDate(rarely() ? random.nextInt(600) : Long.MAX_VALUE, random.nextInt(3)));
       case 12 ->
           new Provision.Delete(
               imsi,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.state.Logged;
@@ -65,7 +66,9 @@ class ReplicaAgreementTest {
   }
 
   private static byte[] entry(SplittableRandom random, long index, Command command) {
-    byte[] entry = Logged.proposal(command);
+    // Once a partition has the level, a proposer may still lag.
+    Level level = index > ENTRIES / 3 && random.nextInt(8) > 0 ? Level.V7 : Level.V6;
+    byte[] entry = Logged.proposal(command, level);
     long arrival = Math.max(0, index - 1 - (random.nextBoolean() ? 0 : random.nextInt(10)));
     new EntryTimes(
             arrival,
@@ -100,6 +103,10 @@ class ReplicaAgreementTest {
         state.eps.profiles.closed(),
         fieldsOf(state.epochs),
         state.notices.lastId,
+        state.level(),
+        IntStream.range(0, state.subscribers.size())
+            .mapToObj(state.subscribers.lastWrites::index)
+            .toList(),
         List.of(
             state.provisioned(), state.drainedSites(), state.movingSite(), state.eps.isSweeping()));
   }

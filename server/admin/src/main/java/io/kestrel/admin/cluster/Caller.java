@@ -37,10 +37,13 @@ public final class Caller {
 
   private final SocketChannel channel;
   private final int descriptor;
+  private final long arrivedNanos;
   private volatile boolean dismissed;
 
   public Caller(Context http) {
-    EndPoint endPoint = Request.getBaseRequest(http.req()).getHttpChannel().getEndPoint();
+    Request request = Request.getBaseRequest(http.req());
+    arrivedNanos = request.getBeginNanoTime();
+    EndPoint endPoint = request.getHttpChannel().getEndPoint();
     channel =
         (SocketChannel)
             (endPoint instanceof EndPoint.Wrapper decrypted ? decrypted.unwrap() : endPoint)
@@ -51,6 +54,11 @@ public final class Caller {
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot watch the caller's connection", e);
     }
+  }
+
+  /** How long ago its request began to arrive. */
+  public long ageNanos() {
+    return System.nanoTime() - arrivedNanos;
   }
 
   public boolean isWaiting() {

@@ -3,6 +3,7 @@ package io.kestrel.admin.cluster;
 import io.kestrel.api.ApiException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.Provisioning;
+import io.kestrel.client.Writer;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Profile;
@@ -15,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -124,7 +126,14 @@ public final class Cluster {
 
   /** For use inside an {@link Operation} alone. */
   public Provisioning provisioning(Caller caller) {
-    return new Provisioning(client, caller::isWaiting);
+    return new Provisioning(client, caller::isWaiting, Writer.single(client, caller::ageNanos));
+  }
+
+  /** The same for a bulk load, which calls it as it begins. */
+  public Provisioning provisioningOfLoad(Caller caller) {
+    Writer writer = Writer.ofLoad(client, caller::ageNanos, ThreadLocalRandom.current().nextInt());
+    reactor.execute(writer::askEveryPartition);
+    return new Provisioning(client, caller::isWaiting, writer);
   }
 
   /** The monitor on which this agent's requests queue, so that one at most polls for the lease. */

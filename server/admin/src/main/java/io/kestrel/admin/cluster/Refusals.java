@@ -63,6 +63,10 @@ public final class Refusals {
           new ApiException(
               ApiException.UNAVAILABLE,
               "the change may or may not have been stored: send it again");
+      case STRAGGLER ->
+          new ApiException(
+              ApiException.UNAVAILABLE,
+              "not stored, since another request has written this subscriber after this one arrived: send it again if you still want it");
       case BUSY, NOT_HERE ->
           new ApiException(
               ApiException.UNAVAILABLE,

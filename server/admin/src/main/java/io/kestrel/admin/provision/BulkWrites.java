@@ -40,7 +40,7 @@ final class BulkWrites {
   BulkWrites(
       Cluster cluster, Caller caller, Existing existing, boolean verbatim, AuditLog.Trail audit) {
     this.cluster = cluster;
-    this.provisioning = cluster.provisioning(caller);
+    this.provisioning = cluster.provisioningOfLoad(caller);
     this.existing = existing;
     this.verbatim = verbatim;
     this.mark = cluster.sqnMark();

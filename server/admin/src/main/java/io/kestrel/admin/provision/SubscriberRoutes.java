@@ -90,7 +90,7 @@ public final class SubscriberRoutes {
       ServiceRules.checkSeq(seq);
     }
     AuditLog.announce(http, tombstone);
-    Provisioning provisioning = cluster.provisioning(new Caller(http));
+    Provisioning provisioning = provisioning(http);
     Cluster.Operation bury = done -> provisioning.bury(imsi, seq, done);
     Refusals.expect(cluster.repeatAll(List.of(bury)).getFirst(), Answer.Done.class);
     http.json(Map.of("deleted", Digits.unpack(imsi)));
@@ -98,7 +98,7 @@ public final class SubscriberRoutes {
 
   private Answer delete(Context http, OptionalInt ifVersion) {
     long imsi = imsi(http);
-    Provisioning provisioning = cluster.provisioning(new Caller(http));
+    Provisioning provisioning = provisioning(http);
     return cluster.run(done -> provisioning.delete(imsi, ifVersion, done));
   }
 
@@ -147,7 +147,7 @@ public final class SubscriberRoutes {
 
   private Answer write(Context http, Subscriber subscriber, OptionalInt ifVersion) {
     AuditLog.announce(http, Change.to(subscriber));
-    Provisioning provisioning = cluster.provisioning(new Caller(http));
+    Provisioning provisioning = provisioning(http);
     Cluster.Operation put = done -> provisioning.put(subscriber, ifVersion, done);
     Answer answer = cluster.run(put);
     while (Refusal.UNKNOWN_PROFILE.matches(answer)
@@ -155,6 +155,12 @@ public final class SubscriberRoutes {
       answer = cluster.run(put);
     }
     return answer;
+  }
+
+  /** One serves all attempts of a request, since it keeps their date. */
+  private Provisioning provisioning(Context http) {
+    return requireNonNull(
+        http.attributeOrCompute("provisioning", _ -> cluster.provisioning(new Caller(http))));
   }
 
   private static OptionalInt versionOf(@Nullable SubscriberState stored) {

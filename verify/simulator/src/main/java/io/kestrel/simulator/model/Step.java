@@ -57,6 +57,17 @@ public sealed interface Step {
     }
   }
 
+  /**
+   * A PUT that its agent has had for over half a second, while a later write was sent and
+   * acknowledged. It may succeed only if it changes nothing.
+   */
+  record LatePut(Line line, long arrivedNanos) implements Step {
+    @Override
+    public Effect applyToKnown(Account old) {
+      return line.equals(old.line()) ? new Put(line).apply(old) : new Effect(old, "yields");
+    }
+  }
+
   /** The operator's DELETE. */
   record Delete() implements Step {
     @Override

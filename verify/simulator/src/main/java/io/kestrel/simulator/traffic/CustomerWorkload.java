@@ -2,6 +2,7 @@ package io.kestrel.simulator.traffic;
 
 import static io.kestrel.simulator.world.World.MS;
 
+import io.kestrel.check.Outcome;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.PeerReport.DeliveryCause;
@@ -43,6 +44,7 @@ public final class CustomerWorkload extends Mix {
     include(2, this::changeProfile);
     include(1, this::deleteAndCreate);
     include(1, this::swapSim);
+    include(1, this::giveUpAWrite);
     include(2, this::cancel);
     include(1, this::deleteProfile);
   }
@@ -112,6 +114,26 @@ public final class CustomerWorkload extends Mix {
           default -> new Line(old.msisdn(), old.profile(), old.barred(), addresses);
         };
     put(customer, line.withSpareSim(old.spareSim()));
+  }
+
+  /** The operator gives up a write that an agent still holds, and makes another. */
+  private void giveUpAWrite() {
+    int customer = customer();
+    int site = site();
+    if (!clients.operator().datesWrites(site)) {
+      return;
+    }
+    Line old = line(customer);
+    var late = new Step.LatePut(old, world.nowNanos());
+    Line other =
+        new Line(old.msisdn(), old.profile(), !old.barred(), old.addresses())
+            .withSpareSim(old.spareSim());
+    change(customer, world.chance(0.7) ? new Step.Put(other) : new Step.Delete(), List.of(site))
+        .then(second -> {
+          if (second.outcome() == Outcome.SUCCESS) {
+            later(world.between(501, 2000) * MS, () -> change(customer, late, List.of(site())));
+          }
+        });
   }
 
   private void swapSim() {

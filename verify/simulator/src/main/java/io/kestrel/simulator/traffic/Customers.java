@@ -121,6 +121,11 @@ public final class Customers {
     Reply reply =
         switch (step) {
           case Step.Put put -> clients.operator().putCustomer(customer, put.line(), site);
+          case Step.LatePut late ->
+              clients
+                  .operator()
+                  .putLate(
+                      customer, late.line(), site, () -> world.nowNanos() - late.arrivedNanos());
           case Step.Delete _ -> clients.operator().deleteCustomer(customer, site);
           case Step.Cancel _ ->
               clients

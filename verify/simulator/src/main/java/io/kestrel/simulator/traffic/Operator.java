@@ -5,7 +5,9 @@ import io.kestrel.check.Procedure;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.Provisioning;
+import io.kestrel.client.Writer;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Maintenance;
@@ -18,6 +20,7 @@ import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.model.Line;
 import io.kestrel.simulator.model.Step;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -25,6 +28,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +48,7 @@ public final class Operator {
   private final Causes causes;
   private final Phones phones;
   private final TestSubscribers rule = new TestSubscribers(Phones.KEY_SEED);
+  private final Map<Integer, Level> levels = new HashMap<>();
   private long lastOrderId;
   private @Nullable IntConsumer ambush;
 
@@ -154,6 +159,21 @@ public final class Operator {
     return change(TestSubscribers.packedImsi(customer), site, put(customer, line, 0));
   }
 
+  /** The same for a write that has been at its agent for a while. */
+  Reply putLate(int customer, Line line, int site, LongSupplier ageNanos) {
+    return change(
+        TestSubscribers.packedImsi(customer),
+        site,
+        (client, done) ->
+            new Provisioning(client, () -> true, Writer.single(client, ageNanos))
+                .put(subscriber(customer, line, 0), OptionalInt.empty(), done));
+  }
+
+  /** Whether the site's agent was at level 7 when it last took a call. */
+  boolean datesWrites(int site) {
+    return levels.getOrDefault(site, Level.OLDEST).atLeast(Level.V7);
+  }
+
   /** A profile that is in use counts as refused. */
   Reply deleteProfile(int partition, String name, int site) {
     var request = new Provision.DeleteProfile(partition, name);
@@ -172,17 +192,20 @@ public final class Operator {
   }
 
   private BiConsumer<NodeClient, Consumer<Answer>> put(int subscriber, Line line, long seq) {
-    Subscriber record =
-        new Subscriber(
-            TestSubscribers.packedImsi(subscriber),
-            line.msisdn(),
-            line.spareSim() ? Line.spareKeys() : rule.keys(subscriber),
-            TestSubscribers.AMF,
-            seq,
-            line.profile(),
-            line.barred(),
-            line.addresses());
+    Subscriber record = subscriber(subscriber, line, seq);
     return (client, done) -> new Provisioning(client).put(record, OptionalInt.empty(), done);
+  }
+
+  private Subscriber subscriber(int subscriber, Line line, long seq) {
+    return new Subscriber(
+        TestSubscribers.packedImsi(subscriber),
+        line.msisdn(),
+        line.spareSim() ? Line.spareKeys() : rule.keys(subscriber),
+        TestSubscribers.AMF,
+        seq,
+        line.profile(),
+        line.barred(),
+        line.addresses());
   }
 
   private static BiConsumer<NodeClient, Consumer<Answer>> remove(int subscriber) {
@@ -200,7 +223,7 @@ public final class Operator {
     cluster
         .firstAgent(site)
         .administer(
-            call,
+            call.andThen((client, _) -> levels.put(site, client.level())),
             answer -> {
               Outcome outcome = judge.apply(answer);
               String summary =
@@ -231,7 +254,7 @@ public final class Operator {
       case Answer.Claim _ -> Outcome.REFUSED;
       case Answer.Refused(Refusal reason) ->
           switch (reason) {
-            case BUSY -> Outcome.REFUSED;
+            case BUSY, STRAGGLER -> Outcome.REFUSED;
             case FATE_UNKNOWN -> Outcome.IN_DOUBT;
             case USER_UNKNOWN -> Outcome.USER_UNKNOWN;
             default -> Outcome.WRONG;

@@ -1,0 +1,110 @@
+package io.kestrel.client;
+
+import io.kestrel.codec.Level;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.WriteDate;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Dates the writes of one request. Its caller may have given up unseen, as behind a proxy, and made
+ * a later change. So a write that is over half a second old yields to all that have been committed
+ * since it arrived. It is used on the client's thread alone.
+ */
+public final class Writer {
+  private static final long UNKNOWN = -1;
+
+  private final NodeClient client;
+  private final LongSupplier requestAgeNanos;
+  private final int number;
+
+  /** For each partition, the last entry that came before the writes. */
+  private final long[] indexes;
+
+  /** The request's age when its writes last counted as having arrived. */
+  private long datedAgeNanos;
+
+  private long lastVersion = UNKNOWN;
+
+  private Writer(NodeClient client, LongSupplier requestAgeNanos, int number) {
+    this.client = client;
+    this.requestAgeNanos = requestAgeNanos;
+    this.number = number;
+    indexes = new long[client.topology().partitions()];
+    Arrays.fill(indexes, UNKNOWN);
+  }
+
+  /** For one write, through all its attempts. */
+  public static Writer single(NodeClient client, LongSupplier ageNanos) {
+    return new Writer(client, ageNanos, WriteDate.NOBODY);
+  }
+
+  /** For a bulk load, whose rows all arrive when it begins, and do not yield to each other. */
+  public static Writer ofLoad(NodeClient client, LongSupplier ageNanos, int random) {
+    return new Writer(
+        client, ageNanos, 1 + Math.floorMod(random, (1 << WriteDate.WRITER_BITS) - 1));
+  }
+
+  /** Replicas can date only the last minute, so a load asks them all as it begins. */
+  public void askEveryPartition() {
+    for (int partition = 0; partition < indexes.length && isDating(); partition++) {
+      ask(partition, _ -> {}, _ -> {});
+    }
+  }
+
+  /** The date of a write that its expected version alone protects. */
+  WriteDate undated() {
+    return new WriteDate(WriteDate.PROMPT.index(), number);
+  }
+
+  /**
+   * A single write that learns in time that it has lost a race counts as arriving anew. So rivals
+   * whose callers wait take turns, however many they are.
+   */
+  void onRead(int version) {
+    if (isPrompt() && lastVersion != UNKNOWN && version != lastVersion) {
+      datedAgeNanos = requestAgeNanos.getAsLong();
+    }
+    lastVersion = version;
+  }
+
+  /** Dates a write whose version has just been read. */
+  void date(long imsi, Consumer<WriteDate> dated, Consumer<Answer> refused) {
+    int partition = client.topology().partitionOf(imsi);
+    if (!isDating() || isPrompt()) {
+      dated.accept(undated());
+    } else if (indexes[partition] != UNKNOWN) {
+      dated.accept(new WriteDate(indexes[partition], number));
+    } else {
+      ask(partition, dated, refused);
+    }
+  }
+
+  private void ask(int partition, Consumer<WriteDate> dated, Consumer<Answer> refused) {
+    client.call(
+        new Provision.DateWrite(partition, ageNanos()),
+        client.nowNanos(),
+        answer -> {
+          if (answer instanceof Answer.Dated(long index)) {
+            indexes[partition] = Math.max(indexes[partition], index);
+            dated.accept(new WriteDate(indexes[partition], number));
+          } else {
+            refused.accept(answer);
+          }
+        });
+  }
+
+  private boolean isDating() {
+    return client.level().atLeast(Level.V7);
+  }
+
+  private boolean isPrompt() {
+    return number == WriteDate.NOBODY && ageNanos() <= client.timings().stragglerNanos();
+  }
+
+  private long ageNanos() {
+    return requestAgeNanos.getAsLong() - datedAgeNanos;
+  }
+}

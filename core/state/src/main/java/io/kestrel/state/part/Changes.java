@@ -1,0 +1,19 @@
+package io.kestrel.state.part;
+
+import io.kestrel.state.entry.Applying;
+
+/** Hears of each put and deletion of a subscriber, in the order of the log. It must never block. */
+public interface Changes {
+  /** What has become of the subscriber. */
+  enum Event {
+    ADDED,
+    CHANGED,
+
+    /** A change that came with keys, which may be a new SIM's. */
+    KEYS_WRITTEN,
+    DELETED
+  }
+
+  /** The row is as the entry has left it. */
+  void onSubscriber(Applying entry, int row, Event event);
+}

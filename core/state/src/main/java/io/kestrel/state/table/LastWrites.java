@@ -1,0 +1,38 @@
+package io.kestrel.state.table;
+
+import io.kestrel.protocol.WriteDate;
+import io.kestrel.store.Column;
+import io.kestrel.store.Memory;
+import io.kestrel.store.Rows;
+
+/**
+ * The last put or deletion of each subscriber, by the number of its row. It is a table apart, so
+ * that no AIR, ULR or SRR fetches it. A write from before level 7 counts as that of entry 0.
+ */
+public final class LastWrites {
+  private static final Column INDEX = Column.at(0, 44);
+  private static final Column WRITER = INDEX.next(WriteDate.WRITER_BITS);
+
+  public final Rows rows;
+
+  LastWrites(Memory memory) {
+    rows = new Rows(WRITER.end(), memory);
+  }
+
+  public long index(int row) {
+    return row < rows.size() ? rows.get(row, INDEX) : 0;
+  }
+
+  /** Whether another writer has written the row since this date. */
+  public boolean hasOvertaken(int row, WriteDate date) {
+    return index(row) > date.index()
+        && (date.writer() == WriteDate.NOBODY || date.writer() != rows.get(row, WRITER));
+  }
+
+  /** A write that was overtaken keeps no writer, so that its load's next row still yields. */
+  public void note(int row, long index, WriteDate date) {
+    rows.growTo(row + 1);
+    rows.put(row, WRITER, hasOvertaken(row, date) ? WriteDate.NOBODY : date.writer());
+    rows.put(row, INDEX, index);
+  }
+}
