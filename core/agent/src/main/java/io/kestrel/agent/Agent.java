@@ -90,7 +90,7 @@ public final class Agent implements Core {
             random,
             this::onRequest);
     admission =
-        new Admission(timings, settings.limits(), wallMillis, client::isReady, this::onTurn);
+        new Admission(timings, settings.limits(), wallMillis, client.window(), this::onTurn);
     byte[] origin =
         new MessageWriter()
             .putText(Avp.ORIGIN_HOST, settings.hssHost())

@@ -75,7 +75,7 @@ final class Relay {
         origin.sender(),
         maxPerSecond,
         route,
-        link.handler().work(),
+        transactions.workOf(request.command()),
         request,
         link.fields(),
         arrival)) {
@@ -87,7 +87,7 @@ final class Relay {
         }
         relayed.watcher = listener.onRouted(link, origin, way);
         relayed.gate = admission.routeGate(route);
-        relayed.place = relayed.gate.enter();
+        relayed.gate.enter();
         forward(relayed, way.via());
       }
       case WAIT -> link.begin();
@@ -249,7 +249,7 @@ final class Relay {
     relayedBytes -= relayed.request.length();
     Gate gate = relayed.gate;
     if (gate != null) {
-      gate.leave(relayed.place);
+      gate.leave();
     }
     if (spare.size() < MAX_SPARE && relayed.request.array().length <= MAX_SPARE_BYTES) {
       spare.push(relayed);

@@ -47,7 +47,6 @@ final class Relayed implements Consumer<@Nullable Message>, RelayListener.Exit {
   /** The host keys of the relays that have said that they cannot deliver it. */
   final List<Long> failedHops = new ArrayList<>();
 
-  int place;
   int resends;
   PeerLink nextHop;
   OpenNotices nextHopsNotices;

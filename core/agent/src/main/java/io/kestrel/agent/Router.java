@@ -57,6 +57,9 @@ final class Router {
   }
 
   private void dispatch(PeerLink link, Message request, Arrival arrival) {
+    if (transactions.setsAside(link, request, arrival)) {
+      return;
+    }
     RequestFields fields = link.fields();
     Envelope envelope = transactions.next().envelope.open(request);
     try {

@@ -6,6 +6,7 @@ import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
+import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.client.Call;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
@@ -51,9 +52,6 @@ final class Transaction extends Call implements Handler.Caller {
   long arrivedNanos;
   long readNanos;
 
-  /** What its gate knows it by. */
-  int place;
-
   /** The next retransmission that waits for the same answer. */
   @Nullable Transaction retry;
 
@@ -84,7 +82,7 @@ final class Transaction extends Call implements Handler.Caller {
     // Vectors are as good late as early, so an AIR's wait does not count against its call.
     this.arrivedNanos =
         asked.work() == Handler.Work.AUTHENTICATION ? nowNanos : arrival.arrivedNanos();
-    this.retransmitted = request.isRetransmitted() || arrival.isHeldUp();
+    this.retransmitted = mayBeACopy(request, arrival);
     this.heldUpNanos =
         retransmitted && !request.isRetransmitted()
             ? Math.max(0, arrivedNanos - arrival.echoNanos())
@@ -141,13 +139,18 @@ final class Transaction extends Call implements Handler.Caller {
   }
 
   /** Busy says that nothing happened, which we cannot know of a retransmitted update. */
-  Result busy() {
-    return retransmitted && isUpdate() ? fateUnknown() : Result.base(origin.rule().busyCode());
+  static Result busy(PeerRule rule, Handler.Work work, boolean retransmitted) {
+    boolean inDoubt = retransmitted && work == Handler.Work.UPDATE;
+    return Result.base(inDoubt ? rule.fateUnknownCode() : rule.busyCode());
+  }
+
+  static boolean mayBeACopy(Message request, Arrival arrival) {
+    return request.isRetransmitted() || arrival.isHeldUp();
   }
 
   Result resultOf(Answer answer) {
     return answer instanceof Answer.Refused(Refusal reason)
-        ? asked.resultOf(reason, busy(), fateUnknown())
+        ? asked.resultOf(reason, busy(origin.rule(), asked.work(), retransmitted), fateUnknown())
         : asked.resultOf(answer);
   }
 

@@ -16,6 +16,7 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Envelope;
+import io.kestrel.diameter.Glance;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
@@ -39,6 +40,7 @@ final class Transactions {
   private static final int MAX_SPARE = 4096;
 
   private final MessageWriter out = new MessageWriter();
+  private final Glance glance = new Glance();
   private final Long2ObjectHashMap<Transaction> updates = new Long2ObjectHashMap<>();
   private final ArrayDeque<Transaction> spare = new ArrayDeque<>();
   private final Peers peers;
@@ -69,6 +71,28 @@ final class Transactions {
     return spare.getFirst();
   }
 
+  /**
+   * While there is no room, has a request wait or refuses it with next to no reading. Returns false
+   * if it must be read: it may start, is at fault, may be another HSS's, or is traced.
+   */
+  boolean setsAside(PeerLink link, Message request, Arrival arrival) {
+    Command command = request.command();
+    if (command.isFromHss() || !peers.settings().routes().isEmpty() || peers.traces().areOn()) {
+      return false;
+    }
+    try {
+      Handler.Work work = workOf(command);
+      if (!admission.isInDoubt(work, arrival) || !glance.at(request)) {
+        return false;
+      }
+      Origin origin = link.knownSender(request);
+      glance.fill(next().envelope, request);
+      return origin != null && !admits(link, origin, work, request, arrival);
+    } catch (DiameterException _) {
+      return false;
+    }
+  }
+
   /** Serves the request whose fields the link holds, in the {@link #next} record. */
   void serve(
       PeerLink link, Message request, Arrival arrival, Transaction.@Nullable Elsewhere elsewhere) {
@@ -80,6 +104,13 @@ final class Transactions {
     if (next().envelope.heldBytes() > MAX_HELD_BYTES) {
       throw new DiameterException(Result.UNABLE_TO_COMPLY);
     }
+    Handler.Work work = workOf(command);
+    if (admission.isInDoubt(work, arrival)) {
+      glance.at(request);
+    }
+    if (!admits(link, origin, work, request, arrival)) {
+      return;
+    }
     if (!request.isRetransmitted() && origin.sampler().takes(arrival.readNanos())) {
       client.sample(origin.hostKey(), request.endToEndId(), arrival.echoNanos());
     }
@@ -90,21 +121,47 @@ final class Transactions {
       peers.metrics().count(AgentMetrics.Event.RETRY_JOINED);
       return;
     }
+    start(transaction, fields);
+  }
+
+  Handler.Work workOf(Command command) {
+    return peers.applications().of(command.application()).work(command);
+  }
+
+  /** Returns whether the request may start now. If not, it waits or has been refused. */
+  private boolean admits(
+      PeerLink link, Origin origin, Handler.Work work, Message request, Arrival arrival) {
     int maxPerSecond = origin.rule().maxRequestsPerSecond();
+    Envelope envelope = next().envelope;
     Verdict verdict =
-        admission.admit(origin.sender(), maxPerSecond, handler.work(), request, fields, arrival);
-    switch (verdict) {
-      case SERVE -> start(transaction, fields);
-      case WAIT -> {
-        link.begin();
-        release(transaction);
-      }
-      case REFUSE -> {
-        peers.metrics().count(AgentMetrics.Event.SHED);
-        write(transaction, transaction.busy(), null);
-        release(transaction);
-      }
+        admission.admit(
+            origin.sender(), maxPerSecond, work, request, glance, envelope.offersDoic(), arrival);
+    if (verdict == Verdict.WAIT) {
+      link.begin();
+    } else if (verdict == Verdict.REFUSE) {
+      Result busy = Transaction.busy(origin.rule(), work, Transaction.mayBeACopy(request, arrival));
+      refuse(link, origin, request, envelope, busy, arrival);
     }
+    return verdict == Verdict.SERVE;
+  }
+
+  private void refuse(
+      PeerLink link,
+      Origin origin,
+      Message request,
+      Envelope envelope,
+      Result result,
+      Arrival arrival) {
+    long nowNanos = client.nowNanos();
+    answers.begin(out, envelope, result);
+    if (envelope.offersDoic()) {
+      glance.at(request);
+      admission.putReport(out, origin.sender(), glance.isHostRouted(), nowNanos);
+    }
+    link.connection().send(envelope.endAnswer(out));
+    link.metrics().record(request.command(), result, nowNanos - arrival.readNanos());
+    peers.metrics().count(AgentMetrics.Event.SHED);
+    peers.traces().offer(link.fields().subscriber(), link.host(), false, out.array(), 0);
   }
 
   /** The sender of the request whose fields the link holds. Throws unless it may ask that. */
@@ -137,7 +194,7 @@ final class Transactions {
   }
 
   private void start(Transaction transaction, RequestFields fields) {
-    transaction.place = admission.enter(transaction.asked.work());
+    admission.gate(transaction.asked.work()).enter();
     transaction.link.begin();
     if (transaction.isUpdate()) {
       updates.put(joinKey(transaction), transaction);
@@ -192,10 +249,7 @@ final class Transactions {
 
   void finish(Transaction original, Answer answer) {
     long nowNanos = client.nowNanos();
-    admission.release(original.asked.work(), original.place);
-    if (answer instanceof Answer.Vectors) {
-      admission.onVectors(nowNanos - original.arrivedNanos);
-    }
+    admission.gate(original.asked.work()).leave();
     original.link.end();
     if (original.isUpdate()) {
       updates.remove(joinKey(original));

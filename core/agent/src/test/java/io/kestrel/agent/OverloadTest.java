@@ -9,6 +9,7 @@ import io.kestrel.agent.settings.Limits;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.aka.Vector;
+import io.kestrel.client.Window;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
@@ -19,6 +20,7 @@ import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToAgent;
+import io.kestrel.protocol.ToNode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +34,6 @@ import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A model node on the rig's clock: one queue, 10 calls a millisecond, and 60 ms more for a ULR.
@@ -44,8 +45,6 @@ class OverloadTest {
       new Answer.Vectors(Rig.vectors(1), 0, Vector.BYTES, 0, 0, 0, 1);
   private static final Answer REGISTERED = Rig.registered();
 
-  private static final String LATE =
-      "it is noticed late: journal/bugs/short-overload-is-not-shed.md";
   private static final int MAX_IN_FLIGHT = Limits.DEFAULT.maxInFlight() / 10;
 
   private final Rig rig = new Rig(settings(Rig.ANYONE));
@@ -61,6 +60,7 @@ class OverloadTest {
   private long nextImsi = 1;
   private Message lastAnswer;
   private int lastServedId;
+  private int callsServed;
 
   @Test
   void atThreeTimesCapacityTheNodeStaysBusyWithAShortQueueAndUlrsComeFirst() {
@@ -93,9 +93,6 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An overloaded node is given a queue of 50 ms",
-      withExceptions = AssertionError.class)
   void ulrsThatCrossManyQueuesLeaveTheNodesQueueShort() {
     stormOfUlrsThatCrossManyQueues();
     assertThat(rig.calls.size()).isLessThan(15 * CAPACITY_PER_MS);
@@ -139,7 +136,6 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(value = LATE, withExceptions = AssertionError.class)
   void aShortOverloadLeavesNoBacklog() {
     lightLoadAfterStuckAirs(1000);
     assertThat(total("AIR 2001")).isEqualTo(500);
@@ -147,7 +143,7 @@ class OverloadTest {
 
   private void lightLoadAfterStuckAirs(int overloadMillis) {
     run(overloadMillis, () -> repeat(30, () -> mme(0).write(mme(0).air(imsi()))));
-    rig.calls.clear();
+    takeAllAndAnswerNone();
     Runnable light = () -> mme(1).write(mme(1).air(imsi()));
     run(500, light);
     run(500, light);
@@ -155,29 +151,23 @@ class OverloadTest {
 
   @Test
   void vectorsThatAllWaitForTheLogAreNoOverload() {
-    for (int millis = 0; millis < 4000; millis++) {
-      mme(0).write(mme(0).air(imsi()));
-      rig.advance(MS);
-      if (rig.calls.size() > 1000) {
-        rig.reply(VECTOR);
-      }
-      read(mme(0));
-    }
+    vectorNanos = 1000 * MS;
+    run(12_000, () -> mme(0).write(mme(0).air(imsi())));
+    assertThat(total("2001")).isEqualTo(11_000);
     assertThat(total("3004")).isZero();
     assertThat(rig.agent.metrics().gauges().overloaded()).isFalse();
   }
 
   @Test
-  @ExpectedToFail(value = LATE, withExceptions = AssertionError.class)
-  void lateVectorsShowOverload() {
-    for (int millis = 0; millis < 1500; millis++) {
-      mme(0).write(mme(0).air(imsi()));
-      rig.advance(MS);
-      if (rig.calls.size() > 1000) {
-        rig.reply(VECTOR);
-      }
-    }
+  void vectorsThatAreAsLateForAQueueShowOverload() {
+    Runnable load = () -> mme(0).write(mme(0).air(imsi()));
+    capacityPerMs = 0;
+    run(1000, load);
+    capacityPerMs = 1;
+    run(9500, load);
     assertThat(rig.agent.metrics().gauges().overloaded()).isTrue();
+    run(1000, load);
+    assertThat(mme(0).lastId - lastServedId).isLessThan(150);
   }
 
   @ParameterizedTest
@@ -226,10 +216,12 @@ class OverloadTest {
   void aUlrThatWaitedKeepsItsAge() {
     long sentNanos = rig.nowNanos;
     repeat(MAX_IN_FLIGHT, () -> mme(0).write(mme(0).ulr(imsi())));
-    int atOnce = rig.calls.size();
     rig.advance(1000 * MS);
+    takeAllAndAnswerNone();
+    rig.advance(MS);
     assertThat(rig.calls)
-        .hasSizeGreaterThan(atOnce)
+        .filteredOn(call -> !isProbe(call))
+        .isNotEmpty()
         .allMatch(call -> call.arrivedNanos() == sentNanos);
   }
 
@@ -245,10 +237,14 @@ class OverloadTest {
     repeat(30, query);
     assertThat(rig.calls).hasSize(30);
 
-    run(2000, () -> repeat(30, () -> mme(0).write(mme(0).air(imsi()))));
-    rig.calls.clear();
-    repeat(30, query);
-    assertThat(rig.calls).hasSize(16);
+    Runnable storm =
+        () -> {
+          repeat(30, () -> mme(0).write(mme(0).air(imsi())));
+          repeat(5, query);
+        };
+    run(2000, storm);
+    run(1000, storm);
+    assertThat(total("SRR e5001")).isBetween(total("AIR 2001") / 6, total("AIR 2001") / 4);
   }
 
   @Test
@@ -312,9 +308,23 @@ class OverloadTest {
     assertThat(total("mme1.epc.example AIR 3004")).isZero();
     run(1000, load);
     assertThat(total("mme1.epc.example AIR 3004")).isZero();
-    assertThat(total("mme0.epc.example AIR 2001")).isLessThan(30);
+    assertThat(total("mme1.epc.example AIR 2001")).isGreaterThan(4950);
+    assertThat(total("mme0.epc.example AIR 3004")).isGreaterThan(4500);
     run(30_000, load);
     assertThat(total("mme1.epc.example AIR 3004")).isZero();
+  }
+
+  @Test
+  void aHotSubscriberCostsTheOtherPhonesOfItsMmeNothing() {
+    Runnable load =
+        () -> {
+          repeat(20, () -> mme(0).write(mme(0).air(Rig.IMSI)));
+          repeat(5, () -> mme(0).write(mme(0).air(imsi()).putText(Avp.PROXY_INFO, "")));
+        };
+    run(15_000, load);
+    assertThat(total("AIR 3004")).isPositive();
+    assertThat(total("proxied AIR 3004")).isZero();
+    assertThat(total("proxied AIR 2001")).isGreaterThan(5 * 14_700);
   }
 
   @Test
@@ -441,12 +451,35 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A backlog in our own sockets sheds no AIR before it is 2.5 s long",
-      withExceptions = AssertionError.class)
-  void aBacklogInOurOwnSocketsShedsAirsFirst() {
-    backlogInOurOwnSockets();
-    assertThat(total("AIR 3004")).isGreaterThan(400);
+  void aThreadThatIsShortOfTimeKeepsItsTurnsShortAndShedsAirsFirst() {
+    rig.agent.reconfigure(AgentSettings.of(Rig.HSS, Rig.REALM, List.of(Rig.ANYONE)));
+    turnsThatTakeTime(3000);
+    assertThat(turnsThatTakeTime(2000) * MS).isLessThan(Rig.TIMINGS.fadingNanos());
+    assertThat(total("AIR 3004")).isPositive();
+    assertThat(total("ULR 3004") + total("ULR 3002")).isZero();
+    assertThat(total("2001")).isGreaterThan(1800 * CAPACITY_PER_MS);
+  }
+
+  /** The node is on our own thread, so requests gather while it works. Returns the longest turn. */
+  private int turnsThatTakeTime(int millis) {
+    tally.clear();
+    int longest = 0;
+    for (int left = millis, turn = 1; left > 0; left -= turn) {
+      long sinceNanos = rig.nowNanos - turn * MS;
+      for (int i = 0; i < turn; i++) {
+        mmes.forEach(
+            mme -> repeat(7, () -> mme.write(mme.air(imsi()).end().toBytes(), sinceNanos)));
+        mme(0).write(mme(0).ulr(imsi()).end().toBytes(), sinceNanos);
+      }
+      turn = 1 + rig.calls.size() / CAPACITY_PER_MS;
+      longest = Math.max(longest, turn);
+      rig.nowNanos += (turn - 1) * MS;
+      serve(rig.calls.size());
+      commit();
+      rig.advance(MS);
+      mmes.forEach(this::read);
+    }
+    return longest;
   }
 
   private void backlogInOurOwnSockets() {
@@ -496,8 +529,8 @@ class OverloadTest {
     repeat(1000, () -> mme(0).write(mme(0).air(imsi())));
     int started = rig.calls.size();
     mme(0).agent.onClose();
-    rig.advance(500 * MS);
-    assertThat(rig.calls).hasSize(started).hasSizeLessThan(1000);
+    run(500, () -> {});
+    assertThat(callsServed).isEqualTo(started).isLessThan(1000);
   }
 
   @Test
@@ -507,7 +540,7 @@ class OverloadTest {
       repeat(100, () -> mme(0).write(mme(0).air(imsi())));
       rig.nowNanos += 29 * MS;
       rig.advance(MS);
-      repeat(rig.calls.size(), this::serve);
+      serve(rig.calls.size());
     }
     assertThat(rig.agent.metrics().gauges().overloaded()).isFalse();
   }
@@ -624,10 +657,6 @@ class OverloadTest {
     }
 
     @Test
-    @ExpectedToFail(
-        value =
-            "The places are whole unless this site serves: journal/bugs/crawling-nodes-collapse.md",
-        withExceptions = AssertionError.class)
     void aSlowNodeThatHasLostItsOwnerServesWhatItCan() {
       rig.tell(new ToAgent.Hosting(0, 1, Readiness.ISOLATED));
       capacityPerMs = 2;
@@ -693,11 +722,15 @@ class OverloadTest {
     for (int i = 0; i < millis; i++) {
       offer.run();
       rig.advance(MS);
-      repeat(Math.min(capacityPerMs, rig.calls.size()), this::serve);
-      while (!committing.isEmpty() && committing.firstKey() <= rig.nowNanos) {
-        committing.pollFirstEntry().getValue().forEach(rig::tell);
-      }
+      serve(capacityPerMs);
+      commit();
       mmes.forEach(this::read);
+    }
+  }
+
+  private void commit() {
+    while (!committing.isEmpty() && committing.firstKey() <= rig.nowNanos) {
+      committing.pollFirstEntry().getValue().forEach(rig::tell);
     }
   }
 
@@ -711,12 +744,36 @@ class OverloadTest {
       lastAnswer = message;
       Result result = Result.of(message);
       lastServedId = result.isSuccess() ? message.hopByHopId() : lastServedId;
-      tally.merge(
-          mme.host + " " + message.command().abbreviation() + " " + result, 1, Integer::sum);
+      String who = message.avps().find(Avp.PROXY_INFO) ? "proxied" : mme.host;
+      tally.merge(who + " " + message.command().abbreviation() + " " + result, 1, Integer::sum);
     }
   }
 
-  private void serve() {
+  /** Probes cost the node nothing. */
+  private void serve(int calls) {
+    for (int left = calls; calls > 0 && !rig.calls.isEmpty(); ) {
+      if (isProbe(rig.calls.element())) {
+        rig.reply(Refusal.USER_UNKNOWN.answer());
+      } else if (left-- > 0) {
+        serveOne();
+      } else {
+        return;
+      }
+    }
+  }
+
+  /** The calls leave the node's queue, and then wait for ever. */
+  private void takeAllAndAnswerNone() {
+    rig.calls.removeIf(call -> !isProbe(call));
+    serve(1);
+  }
+
+  private static boolean isProbe(ToNode.Call call) {
+    return call.request().equals(Window.PROBE);
+  }
+
+  private void serveOne() {
+    callsServed++;
     if (rig.calls.element().request() instanceof Request.Authenticate) {
       replyAfter(vectorNanos, VECTOR);
     } else if (rig.calls.element().request() instanceof Request.RouteSms) {

@@ -115,9 +115,10 @@ class RoutingTest {
     for (int i = 0; i < 3000; i++) {
       relay.originHost = "mme" + i + ".visited.example";
       relay.write(relay.air(IMSI));
+      rig.reply(Refusal.USER_UNKNOWN.answer());
+      rig.advance(1);
     }
-    rig.advance(1000 * Rig.MS);
-    assertThat(rig.calls).hasSize(3000);
+    assertThat(relay.inbox).hasSize(3000);
     assertThat(rig.told(ToNode.Reaches.class))
         .hasSizeLessThan(1100)
         .extracting(ToNode.Reaches::hostKey)

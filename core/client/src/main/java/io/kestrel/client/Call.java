@@ -45,6 +45,9 @@ public abstract class Call {
   /** Where the attempt under way went. */
   @Nullable ShardLink shard;
 
+  /** Which of the calls on that link it was. */
+  long position;
+
   long number;
   short attempts;
 

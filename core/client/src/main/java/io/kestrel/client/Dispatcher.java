@@ -59,11 +59,16 @@ final class Dispatcher {
   }
 
   void onReply(ShardLink from, ToAgent.Reply reply, long nowNanos) {
+    if (reply.id() == Window.PROBE_ID) {
+      from.onTaken(from.probe);
+      return;
+    }
     Call call = calls.get(Call.numberOf(reply.id()));
     if (call == null || call.shard != from || call.attemptId() != reply.id()) {
       // The attempt was abandoned. A late ULA from it might follow its own CLR.
       return;
     }
+    from.onTaken(call.position);
     endAttempt(call, from);
     if (Refusal.NOT_HERE.matches(reply.answer())) {
       call.declinedSites |= 1 << from.link.peer().site();
@@ -161,7 +166,7 @@ final class Dispatcher {
       call.attempts++;
       call.passedAtAttempt = order.passed();
       shard.attempts++;
-
+      call.position = ++shard.sent;
       long arrivedNanos = shard.clock.toPeer(call.arrivedNanos);
       shard.link.send(new ToNode.Call(call.attemptId(), arrivedNanos, call.request));
     } else {

@@ -39,6 +39,7 @@ public final class NodeClient implements Core {
   private final Timings timings;
   private final ReplicaMap replicas;
   private final Dispatcher dispatcher;
+  private final Window window;
   private final ClusterLevel level = new ClusterLevel(_ -> {});
   private final ListeningClock listening = new ListeningClock();
   private final List<ShardLink> shards = new ArrayList<>();
@@ -64,6 +65,7 @@ public final class NodeClient implements Core {
     this.timings = timings;
     this.replicas = new ReplicaMap(site, topology.partitions());
     this.dispatcher = new Dispatcher(site, timings, this::route, replicas);
+    this.window = new Window(site, shards);
   }
 
   /** Asks any replica. The request is {@link Request.Keyed} or {@link Request.Partitioned}. */
@@ -167,6 +169,11 @@ public final class NodeClient implements Core {
   /** Finalizes an upgrade: every process that hears of the level takes it, and for good. */
   public void raiseLevel(Level least) {
     level.raise(least);
+  }
+
+  /** It counts all calls, and holds none back: that is the caller's to do. */
+  public Window window() {
+    return window;
   }
 
   public int inFlight() {

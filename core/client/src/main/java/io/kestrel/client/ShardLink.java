@@ -24,6 +24,12 @@ final class ShardLink {
 
   int attempts;
 
+  /** The calls on this link are counted from 1: the last sent, the last taken, the last probe. */
+  long sent;
+
+  long taken;
+  long probe;
+
   ShardLink(Link link, Contact contact) {
     this.link = link;
     this.contact = contact;
@@ -31,6 +37,19 @@ final class ShardLink {
 
   boolean isUsable() {
     return connected && contact.isGood();
+  }
+
+  /** The calls that the shard may not have taken yet, less those that we have given up. */
+  int queued() {
+    return (int) Math.min(sent - taken, attempts);
+  }
+
+  void onTaken(long position) {
+    taken = Math.max(taken, position);
+  }
+
+  boolean isProbed() {
+    return probe > taken;
   }
 
   /** Whether a call can be sent at all, though it may not get through. */

@@ -173,6 +173,11 @@ public final class AvpReader {
     return copy;
   }
 
+  /** Where the whole AVP begins. */
+  int offset() {
+    return start;
+  }
+
   int paddedLength() {
     return following - start;
   }

@@ -35,26 +35,35 @@ public final class Envelope {
 
   /** Takes the header, and the AVPs as far as they can be read. */
   public static Envelope of(Message request) {
-    Envelope envelope = new Envelope().open(request);
+    return new Envelope().open(request).keepAll(request);
+  }
+
+  Envelope keepAll(Message request) {
     try {
       for (AvpReader avps = request.avps(); avps.next(); ) {
-        envelope.keep(avps);
+        keep(avps);
       }
-      return envelope;
+      return this;
     } catch (DiameterException malformed) {
-      return envelope;
+      return this;
     }
+  }
+
+  /** Keeps the whole AVP, which is given without its padding. */
+  void keepSession(byte[] bytes, int offset, int length) {
+    sessionBytes = length + 3 & ~3;
+    if (sessionBytes > sessionId.length) {
+      sessionId = new byte[sessionBytes];
+    }
+    BigEndian.putInt(sessionId, sessionBytes - 4, 0);
+    System.arraycopy(bytes, offset, sessionId, 0, length);
   }
 
   /** Keeps the reader's AVP if it is the Session-Id or a Proxy-Info, and notes DOIC. */
   public void keep(AvpReader avps) {
     if (avps.avp() == Avp.SESSION_ID && sessionBytes == 0) {
-      sessionBytes = avps.paddedLength();
-      if (sessionBytes > sessionId.length) {
-        sessionId = new byte[sessionBytes];
-      }
-      BigEndian.putInt(sessionId, sessionBytes - 4, 0);
-      avps.copyTo(sessionId, 0);
+      keepSession(
+          avps.array(), avps.offset(), avps.dataOffset() + avps.dataLength() - avps.offset());
     } else if (avps.avp() == Avp.PROXY_INFO) {
       if (proxyInfo == null) {
         proxyInfo = new MessageWriter();

@@ -29,6 +29,9 @@ public interface DiameterApp {
   /** The key by which the shards hear that a connection lacks this application. */
   long absenceKey();
 
+  /** The admission class. Throws unless an HSS serves the command. */
+  Handler.Work work(Command command);
+
   /** For one connection. {@code fields} will hold the shared AVPs of each request in turn. */
   Handler newHandler(RequestFields fields);
 

@@ -40,9 +40,6 @@ public interface Handler extends RequestFields.Body {
     void askForHolder(long msisdn, LongFunction<Request> request);
   }
 
-  /** Throws unless an HSS serves the command. */
-  Work work();
-
   /** Throws unless the request has what its grammar demands. */
   void validate();
 

@@ -9,7 +9,9 @@ public final class Arrival {
   long echoNanos;
   boolean heldUp;
 
-  /** What a gate has decided for a request that waited there. */
+  boolean waited;
+
+  /** What a gate has decided, once it has. */
   Admission.@Nullable Verdict verdict;
 
   /** Describes a request that has just been read. */
@@ -19,6 +21,7 @@ public final class Arrival {
     this.echoNanos = echoNanos;
     this.heldUp = heldUp;
     verdict = null;
+    waited = false;
     return this;
   }
 
@@ -28,7 +31,7 @@ public final class Arrival {
   }
 
   public boolean hasWaited() {
-    return verdict != null;
+    return waited;
   }
 
   public long readNanos() {

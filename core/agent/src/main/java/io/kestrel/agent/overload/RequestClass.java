@@ -3,26 +3,27 @@ package io.kestrel.agent.overload;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.protocol.Timings;
 
-/**
- * The classes of request, each with a gate of its own. The sizes are shares of {@code maxInFlight},
- * whose default gives a busy thread turns of about 10 ms, and room for two seconds of its work.
- */
+/** The classes of request, each with a gate of its own. */
 enum RequestClass {
-  AUTHENTICATION(32, 1, 1600),
-  /** There are fewer of these than of AIRs, so an attach that has begun is not held back. */
-  UPDATE(32, 5, 800),
-  QUERY(32, 1, 200),
-  /** Each route has a gate of this kind. */
-  RELAYED(8, 1, 1600);
+  AUTHENTICATION(5, 1, 1600),
+  /** An attach has no more of these than of AIRs, so one that has begun is not held back. */
+  UPDATE(10, 5, 800),
+  QUERY(1, 1, 200),
+  /** Each route has a gate of this kind, and shares with no other. */
+  RELAYED(0, 1, 1600);
 
   private static final long LEAST_WAITING_BYTES = 256 << 10;
 
-  private final int turnsToFill;
+  /** Its part of the calls that start, while other classes wait too. */
+  final int share;
+
+  /** Its longest wait in an overload, as a multiple of {@code queueDelayMillis}. */
   final int delayFactor;
+
   private final long waitingBytesEach;
 
-  RequestClass(int turnsToFill, int delayFactor, long waitingBytesEach) {
-    this.turnsToFill = turnsToFill;
+  RequestClass(int share, int delayFactor, long waitingBytesEach) {
+    this.share = share;
     this.delayFactor = delayFactor;
     this.waitingBytesEach = waitingBytesEach;
   }
@@ -45,12 +46,8 @@ enum RequestClass {
         : timings.callNanos() - 4 * timings.roundTripNanos();
   }
 
-  int callsPerTurn(int places) {
-    return Math.ceilDiv(places, turnsToFill);
-  }
-
-  long placesFor(long callsPerTurn) {
-    return callsPerTurn * turnsToFill;
+  int mostInFlight(int maxInFlight) {
+    return this == RELAYED ? Math.ceilDiv(maxInFlight, 2) : maxInFlight;
   }
 
   long waitingBytes(int maxInFlight) {

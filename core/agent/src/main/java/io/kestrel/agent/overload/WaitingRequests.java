@@ -42,11 +42,6 @@ final class WaitingRequests {
 
   final long connection;
 
-  /** How many of the sender's calls its gate has started in {@link #turn}. */
-  int started;
-
-  long turn;
-
   private final ArrayDeque<ByteBuffer> blocks = new ArrayDeque<>(1);
   private int head;
   private int size;
@@ -59,8 +54,9 @@ final class WaitingRequests {
     return size;
   }
 
-  long oldestReadNanos() {
-    return blocks.getFirst().getLong(head);
+  /** How long the oldest has waited since it was read; 0 if there is none. */
+  long waitNanos(long nowNanos) {
+    return size == 0 ? 0 : nowNanos - blocks.getFirst().getLong(head);
   }
 
   void add(Message request, Arrival arrival, Blocks memory) {

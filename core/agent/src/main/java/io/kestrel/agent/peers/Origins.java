@@ -117,6 +117,10 @@ final class Origins {
     return origin;
   }
 
+  @Nullable Origin known(String host) {
+    return approved.get(host);
+  }
+
   void noteMme(Origin origin) {
     if (origin.hostKey() != lastMmeKey && mmes.size() < MAX_ORIGINS) {
       lastMmeKey = origin.hostKey();

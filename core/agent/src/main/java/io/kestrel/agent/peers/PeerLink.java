@@ -143,6 +143,16 @@ public final class PeerLink implements Peer.Handler {
     return origin;
   }
 
+  /**
+   * The sender of a request that has not been read, or null if only reading it can tell. It has yet
+   * to be {@linkplain #authorise authorised}.
+   */
+  public @Nullable Origin knownSender(Message request) {
+    return isRelay()
+        ? origins.known(request.avps().require(Avp.ORIGIN_HOST).text())
+        : opened().origin;
+  }
+
   /** Whether the allow list lets a request for this host leave by this connection. */
   public boolean mayDeliver(String host, Application application) {
     Role role = peers.applications().of(application).role();

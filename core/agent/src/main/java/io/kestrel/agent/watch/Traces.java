@@ -74,6 +74,10 @@ public final class Traces {
     traces.removeIf(trace -> nowNanos - trace.untilNanos >= 0);
   }
 
+  public boolean areOn() {
+    return !traces.isEmpty();
+  }
+
   /** Offers a message about an IMSI or MSISDN. */
   public void offer(long subscriber, String peer, boolean inbound, byte[] bytes, int offset) {
     if (traces.isEmpty()) {

@@ -1,7 +1,5 @@
 package io.kestrel.transport.diameter;
 
-import static io.kestrel.transport.diameter.ReadBudget.READ_BYTES;
-
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.peer.Connection;
@@ -18,6 +16,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -44,8 +43,12 @@ final class SocketConnection implements Connection {
   private final String remoteAddress;
   private final boolean accepted;
   private final ArrivalClock arrivals;
-  private @Nullable ByteBuf gathered;
-  private int gatherBytes = LEAST_GATHER_BYTES;
+  private byte[] gathered = new byte[LEAST_GATHER_BYTES];
+  private int gatheredBytes;
+
+  /** The most that one turn has gathered lately. It fades, and the array then shrinks. */
+  private int peakBytes;
+
   private long gatheredNanos;
   private long writtenBytes;
   private long sentBytes;
@@ -112,11 +115,15 @@ final class SocketConnection implements Connection {
     if (closing || !channel.isOpen()) {
       return;
     }
-    if (gathered == null) {
-      gathered = channel.alloc().ioBuffer(gatherBytes);
+    if (gatheredBytes == 0) {
       gatheredNanos = reactor.nowNanos();
     }
-    gathered.writeBytes(message.array(), 0, message.length());
+    int end = gatheredBytes + message.length();
+    if (end > gathered.length) {
+      gathered = Arrays.copyOf(gathered, 2 * end);
+    }
+    System.arraycopy(message.array(), 0, gathered, gatheredBytes, message.length());
+    gatheredBytes = end;
   }
 
   @Override
@@ -137,8 +144,7 @@ final class SocketConnection implements Connection {
 
   @Override
   public boolean isWritable() {
-    return channel.isWritable()
-        && (gathered == null || gathered.readableBytes() < LONG_QUEUE.high());
+    return channel.isWritable() && gatheredBytes < LONG_QUEUE.high();
   }
 
   @Override
@@ -183,19 +189,22 @@ final class SocketConnection implements Connection {
   }
 
   private void flush() {
-    ByteBuf bytes = gathered;
-    if (bytes == null) {
+    if (gatheredBytes == 0) {
       return;
     }
-    gathered = null;
-    gatherBytes = Math.clamp(2L * bytes.readableBytes(), LEAST_GATHER_BYTES, LONG_QUEUE.high());
     // A fresh clock: the process may have been paused since these messages were judged.
     boolean late = System.nanoTime() - gatheredNanos > limitNanos;
+    int bytes = gatheredBytes;
+    gatheredBytes = 0;
     if (late || channel.bytesBeforeWritable() > MAX_QUEUED_BYTES) {
-      bytes.release();
       fail(late ? "we were too late to write to it" : "it does not read");
     } else {
-      var _ = channel.writeAndFlush(bytes, channel.voidPromise());
+      ByteBuf copy = channel.alloc().ioBuffer(bytes).writeBytes(gathered, 0, bytes);
+      var _ = channel.writeAndFlush(copy, channel.voidPromise());
+    }
+    peakBytes = Math.max(Math.max(bytes, LEAST_GATHER_BYTES), peakBytes - peakBytes / 256);
+    if (gathered.length > 8 * peakBytes) {
+      gathered = new byte[2 * peakBytes];
     }
   }
 
@@ -224,7 +233,6 @@ final class SocketConnection implements Connection {
   /** Sits next to the socket, below TLS: counts what is written and times what is read. */
   private final class Meter extends ChannelDuplexHandler {
     private boolean filled;
-    private int reads;
 
     @Override
     public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
@@ -236,16 +244,15 @@ final class SocketConnection implements Connection {
     public void channelRead(ChannelHandlerContext context, Object bytes) {
       reactor.tick();
       heard = true;
-      reads++;
-      filled = ((ByteBuf) bytes).readableBytes() == READ_BYTES;
+      filled = !((ByteBuf) bytes).isWritable();
       arrivals.onRead(filled, reactor.lastPollNanos(), reactor.nowNanos());
+      long startNanos = reactor.nowNanos();
       context.fireChannelRead(bytes);
+      sockets.budget().spend(System.nanoTime() - startNanos);
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-      sockets.budget().count(accepted ? reads : 0);
-      reads = 0;
       if (filled) {
         arrivals.onBacklog(System.nanoTime());
       }

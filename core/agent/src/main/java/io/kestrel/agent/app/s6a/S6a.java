@@ -45,6 +45,11 @@ public final class S6a implements DiameterApp {
   }
 
   @Override
+  public Handler.Work work(Command command) {
+    return S6aCommand.of(command).work;
+  }
+
+  @Override
   public Handler newHandler(RequestFields fields) {
     return new S6aHandler(this, fields);
   }

@@ -35,11 +35,6 @@ final class S6aHandler implements Handler {
   }
 
   @Override
-  public Work work() {
-    return S6aCommand.of(command).work;
-  }
-
-  @Override
   public void validate() {
     fields.common.requireForSubscriber(S6aCommand.of(command).required);
     // TS 29.272 7.3.7: it is an SGSN's, whatever its radio, and must not displace the MME.

@@ -33,6 +33,11 @@ public final class S6c implements DiameterApp {
   }
 
   @Override
+  public Handler.Work work(Command command) {
+    return S6cCommand.of(command).work;
+  }
+
+  @Override
   public Handler newHandler(RequestFields fields) {
     return new S6cHandler(fields);
   }

@@ -42,11 +42,6 @@ final class S6cHandler implements Handler {
   }
 
   @Override
-  public Work work() {
-    return S6cCommand.of(command).work;
-  }
-
-  @Override
   public void validate() {
     fields.common.requireForSubscriber(S6cCommand.of(command).required);
   }

@@ -1,0 +1,102 @@
+package io.kestrel.diameter;
+
+import io.kestrel.codec.BigEndian;
+
+/**
+ * What can be seen of a request by stepping over its AVPs: enough to make it wait, or to refuse it.
+ * An overload is mostly refusals, so this decodes nothing and judges nothing.
+ */
+public final class Glance {
+  private static final int AVP_HEADER_BYTES = 8;
+  private static final int LOWEST_PRIORITY = 15;
+
+  // An enum's fields cannot be the cases of a switch.
+  private static final int USER_NAME = 1;
+  private static final int SESSION_ID = 263;
+  private static final int PROXY_INFO = 284;
+  private static final int DESTINATION_HOST = 293;
+  private static final int DRMP = 301;
+  private static final int OC_SUPPORTED_FEATURES = 621;
+
+  private byte[] bytes = new byte[0];
+
+  // Where these AVPs begin, or 0.
+  private int session;
+  private int subscriber;
+
+  private int priority;
+  private boolean hostRouted;
+
+  /** Whether its answer must repeat more than the Session-Id. */
+  private boolean echoesMore;
+
+  /** Returns false if the AVPs do not fill the request exactly, so that some were not seen. */
+  public boolean at(Message request) {
+    bytes = request.bytes();
+    session = 0;
+    subscriber = 0;
+    priority = -1;
+    hostRouted = false;
+    echoesMore = false;
+    int at = request.offset() + Message.HEADER_BYTES;
+    int end = request.offset() + request.length();
+    while (end - at >= AVP_HEADER_BYTES) {
+      int code = BigEndian.getInt(bytes, at);
+      int flagsAndLength = BigEndian.getInt(bytes, at + 4);
+      int length = flagsAndLength & 0xffffff;
+      if (length < AVP_HEADER_BYTES || length > end - at) {
+        return false;
+      }
+      if (flagsAndLength >= 0) {
+        noteWithoutVendor(code, at, length);
+      } else if (code == Avp.MSISDN.code || code == Avp.USER_IDENTIFIER.code) {
+        subscriber = at;
+      }
+      at += length + 3 & ~3;
+    }
+    return at == end;
+  }
+
+  private void noteWithoutVendor(int code, int at, int length) {
+    switch (code) {
+      case SESSION_ID -> session = session == 0 ? at : session;
+      case USER_NAME -> subscriber = at;
+      case DRMP -> priority = length == 12 ? BigEndian.getInt(bytes, at + AVP_HEADER_BYTES) : -1;
+      case DESTINATION_HOST -> hostRouted = true;
+      case PROXY_INFO, OC_SUPPORTED_FEATURES -> echoesMore = true;
+      default -> {}
+    }
+  }
+
+  /** The DRMP (RFC 7944), or the default. */
+  public int priorityOr(int defaultPriority) {
+    return priority >= 0 && priority <= LOWEST_PRIORITY ? priority : defaultPriority;
+  }
+
+  public boolean isHostRouted() {
+    return hostRouted;
+  }
+
+  /** The same for all requests that name one subscriber in one way; 0 if it names none. */
+  public long subscriberHash() {
+    long hash = 0;
+    for (int i = 0; subscriber > 0 && i < lengthAt(subscriber); i += Integer.BYTES) {
+      hash = (hash + BigEndian.getInt(bytes, subscriber + i)) * 0x9e3779b97f4a7c15L;
+    }
+    return hash;
+  }
+
+  /** Gives the envelope all that it would have kept of the request, whose AVPs were all seen. */
+  public void fill(Envelope envelope, Message request) {
+    envelope.open(request);
+    if (echoesMore) {
+      envelope.keepAll(request);
+    } else if (session > 0) {
+      envelope.keepSession(bytes, session, lengthAt(session));
+    }
+  }
+
+  private int lengthAt(int avp) {
+    return BigEndian.getInt(bytes, avp + 4) & 0xffffff;
+  }
+}
