@@ -1,13 +1,14 @@
-# One Reset lists a proxy as an MME for good
+# One Reset listed a proxy as an MME for good
 
-**Open. Found by** an independent tester, on real processes.
+**Fixed. Found by** an independent tester, on real processes.
 
-**How it showed.** A proxy matched a wildcard with the roles `relay` and `mme`, and had carried nothing when `hss reset` ran. A later Reset reached the only MME, and exited 1 because the proxy did not confirm. A bar owed the proxy a CLR that it never accepted. Neither happened if the proxy had carried a request first.
+**How it showed.** A proxy matched a wildcard with the roles `relay` and `mme`, and had carried nothing when `hss reset` ran. A later Reset reached the only MME, and exited 1 because the proxy did not confirm. A bar owed the proxy a CLR that it never accepted.
 
-**Cause**, as the tester read it. `PeerLink.mmes` takes the proxy for an MME, and `AgentRoutes.reset` stores that guess. Nothing withdraws it once the peer has shown itself a relay.
+**Cause.** `PeerLink.mmes` took the proxy for an MME, and `AgentRoutes.reset` stored that guess in every partition's log.
 
-**Tried.** No fix was reached. The guess is in every partition's log, and the only entry that takes one name out is that of `hss forget`, which also drops what the host is owed. That would be wrong for a peer that is both an MME and a relay.
+**Fix.** A peer with the role `relay` is listed only once it has spoken S6a in its own name: by a request, or by an answer to the Reset that is no protocol error. It still gets the Reset,
+since an MME under such a wildcard may be idle, as after a restore. If it answers that it has no way to that host, it is left out of the result.
 
-**Avoiding it.** Give each proxy its own entry, without the role `mme`. By the code, `hss forget` or `hss reset --finish` ends it. That was not run.
+**Cost.** Such an idle MME is listed after its Reset, and not before. One that answers 3001 is not listed until it sends a request. A proxy that 0.7.0 has listed stays so until `hss forget` or `hss reset --finish`.
 
-**Test.** `ResetBesideAProxyTest` is expected to fail.
+**Tests.** `ResetBesideAProxyTest` was expected to fail. `BehindRelaysTest.aPeerThatMayBeAProxyIsAnMmeOnceItHasAnsweredAsOne` is new.
