@@ -207,6 +207,9 @@ public final class Shard implements Core {
     pulseNanos = context.nowNanos() - context.timings.pulseNanos();
     heartbeatNanos = context.nowNanos() - context.timings.heartbeatNanos();
     services.log.start(opened.lastBatch());
+    if (opened.vouched()) {
+      services.neighbours.lineage.onVouchedStart(store.diskId(), opened.lastBatch());
+    }
     partitions.start(opened.vouched(), !opened.damage().isEmpty());
     if (!opened.vouched()) {
       // From here on it is each replica's recovery note that says what cannot be trusted.
@@ -220,6 +223,7 @@ public final class Shard implements Core {
   private void tick() {
     if (context.nanosSince(pulseNanos) >= context.timings.pulseNanos()) {
       pulseNanos = context.nowNanos();
+      services.neighbours.lineage.setFlushed(store.diskId(), services.log.flushedNumber());
       services.neighbours.sendHeartbeats(
           services.log.flushesQuickly(),
           services.log.canWrite() && !services.checkpoints.isHung(),
@@ -322,6 +326,8 @@ public final class Shard implements Core {
         sender.send(new ToShard.KeysChecked(partition != null && partition.hasEnded(question)));
       }
       case ToShard.Heartbeat _,
+          ToShard.Age _,
+          ToShard.Remembered _,
           ToShard.KeysChecked _,
           ToShard.Hosting _,
           ToShard.Dropped _,

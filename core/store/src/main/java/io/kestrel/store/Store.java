@@ -108,6 +108,16 @@ public final class Store {
         done);
   }
 
+  /** The id under which the witness vouches for the disk, once it does. */
+  public long diskId() {
+    return witness.get(Slot.ID);
+  }
+
+  /** Has the next open take the disk for damaged. Any thread may call it, as the process ends. */
+  public void disavow() {
+    witness.set(Slot.ID, Witness.DAMAGED);
+  }
+
   /** Begins a snapshot that covers the batches up to {@code position}, one at a time. */
   public SnapshotWriter beginSnapshot(int partition, long position) {
     Invariant.check(lastBegun == null || lastBegun.isWritten(), "one snapshot at a time");

@@ -8,6 +8,7 @@ import io.kestrel.node.Shard;
 import io.kestrel.node.ShardSettings;
 import io.kestrel.node.SupersededException;
 import io.kestrel.node.Tuning;
+import io.kestrel.node.link.OldImageException;
 import io.kestrel.process.warmup.WarmUp;
 import io.kestrel.protocol.Topology;
 import io.kestrel.store.Folder;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -46,6 +48,7 @@ final class NodeProcess implements Service {
   private final DataFolder data;
   private final Keyring keys;
   private final List<Folder> folders = new ArrayList<>();
+  private final List<Store> stores = new CopyOnWriteArrayList<>();
   private final Vitals vitals;
   private final ScheduledExecutorService measuring =
       Executors.newSingleThreadScheduledExecutor(
@@ -85,7 +88,7 @@ final class NodeProcess implements Service {
     List<Reactor> reactors = new ArrayList<>();
     List<CompletableFuture<Shard>> replays = new ArrayList<>();
     for (int index = 0; index < node.shards(); index++) {
-      reactors.add(new Reactor("shard-" + index, NodeProcess::onFailure));
+      reactors.add(new Reactor("shard-" + index, this::onShardFailure));
       replays.add(replay(index, reactors.get(index), founding));
     }
     // Meanwhile the shards read their disks.
@@ -209,6 +212,7 @@ final class NodeProcess implements Service {
             diskThread("log-" + index),
             diskThread("snapshot-" + index),
             reactor);
+    stores.add(store);
     var settings =
         new ShardSettings(
             started.self().endpoint(index),
@@ -225,6 +229,15 @@ final class NodeProcess implements Service {
           return core;
         },
         reactor);
+  }
+
+  private void onShardFailure(Throwable failure) {
+    if (failure instanceof OldImageException) {
+      stores.forEach(Store::disavow);
+      LOG.error("Stopping: {}", failure.getMessage());
+      ExitStatus.OLD_IMAGE.halt();
+    }
+    onFailure(failure);
   }
 
   static void onFailure(Throwable failure) {

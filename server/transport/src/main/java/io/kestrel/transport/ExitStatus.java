@@ -13,6 +13,9 @@ public enum ExitStatus {
   DISK_FAILURE(4),
   BROKEN_INVARIANT(5),
 
+  /** The machine was put back to an image of its memory. The next start recovers. */
+  OLD_IMAGE(6),
+
   /** A shell's number for SIGKILL, by which the kernel and bin/hss end a process without memory. */
   OUT_OF_MEMORY(137);
 

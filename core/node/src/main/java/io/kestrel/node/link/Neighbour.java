@@ -17,6 +17,14 @@ public final class Neighbour {
   final Link link;
   final ToShard.@Nullable Hosting[] hosted;
   final Contact contact;
+  final Lineage.Acquaintance acquaintance;
+
+  /** Whether we have sent it a {@link ToShard.Remembered}. */
+  boolean reminded;
+
+  /** Whether we have had its own. Until then our age would replace what it remembers. */
+  boolean compared;
+
   boolean flushesQuickly;
   boolean canWrite = true;
   int nearSites;
@@ -54,7 +62,8 @@ public final class Neighbour {
 
   long heartbeatNanos;
 
-  Neighbour(Link link, int partitions, Contact contact) {
+  Neighbour(Link link, int partitions, Contact contact, Lineage.Acquaintance acquaintance) {
+    this.acquaintance = acquaintance;
     this.link = link;
     hosted = new ToShard.Hosting[partitions];
     this.contact = contact;

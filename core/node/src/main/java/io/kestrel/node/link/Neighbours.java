@@ -4,6 +4,7 @@ import static io.kestrel.codec.Endpoint.SITES;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.Link;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** The links to other shards, and the way to each partition's replica at each site. */
 public final class Neighbours {
   public final LatestHosts latestHosts;
+  public final Lineage lineage;
   private final Context context;
   private final int partitions;
   private final Map<Link, Neighbour> neighbours = new LinkedHashMap<>();
@@ -39,13 +41,15 @@ public final class Neighbours {
     this.context = context;
     this.partitions = partitions;
     latestHosts = new LatestHosts(partitions);
+    lineage = new Lineage(context.random.nextLong(1, Long.MAX_VALUE));
     hosts = new Neighbour[SITES * partitions];
   }
 
   public void onOpen(Link link) {
-    var neighbour = new Neighbour(link, partitions, context.newContact());
+    var neighbour = new Neighbour(link, partitions, context.newContact(), lineage.with(link.peer()));
     neighbour.heartbeatNanos = context.nowNanos() - context.timings.heartbeatNanos();
     neighbours.put(link, neighbour);
+    remind(neighbour);
   }
 
   public void onClose(Link link) {
@@ -73,12 +77,20 @@ public final class Neighbours {
     from.contact.onMessage();
     switch (message) {
       case ToShard.Heartbeat heartbeat -> {
+        from.acquaintance.heartbeats++;
         from.contact.onHeartbeat(heartbeat.hearsYou());
         from.contact.onEcho(heartbeat.echoNanos());
         from.stampNanos = heartbeat.stampNanos();
         from.nearSites = heartbeat.nearSites();
         from.flushesQuickly = heartbeat.flushesQuickly();
         from.canWrite = heartbeat.canWrite();
+      }
+      case ToShard.Age age -> from.acquaintance.age = age;
+      case ToShard.Remembered(ToShard.Age age) -> {
+        if (lineage.isBehind(from.acquaintance, age)) {
+          throw new OldImageException(from.endpoint());
+        }
+        from.compared = true;
       }
       case ToShard.Seen seen -> latestHosts.onSeen(seen);
       case ToShard.Listed _ -> from.listed = true;
@@ -127,6 +139,10 @@ public final class Neighbours {
           || context.nanosSince(neighbour.heartbeatNanos) >= context.timings.heartbeatNanos()) {
         neighbour.partner = false;
         neighbour.heartbeatNanos = context.nowNanos();
+        remind(neighbour);
+        if (neighbour.compared) {
+          neighbour.send(lineage.ageFor(neighbour.acquaintance));
+        }
         neighbour.send(
             new ToShard.Heartbeat(
                 neighbour.contact.isHeard(),
@@ -306,6 +322,14 @@ public final class Neighbours {
 
   public List<Endpoint> reachable() {
     return neighbours.values().stream().filter(this::isGood).map(Neighbour::endpoint).toList();
+  }
+
+  /** A link that is older than level 7 gets it with its next heartbeat. */
+  private void remind(Neighbour neighbour) {
+    if (!neighbour.reminded && context.level().atLeast(Level.V7)) {
+      neighbour.reminded = true;
+      neighbour.send(new ToShard.Remembered(neighbour.acquaintance.age));
+    }
   }
 
   private void gatherRosters() {

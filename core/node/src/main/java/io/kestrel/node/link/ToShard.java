@@ -195,6 +195,35 @@ public sealed interface ToShard extends Encodable {
     }
   }
 
+  /**
+   * How far the sender has come in its {@link Lineage}. It goes with each heartbeat.
+   *
+   * @param heartbeats that this run has had from the receiver's shard
+   * @param batch the last that is on the disk with this id
+   */
+  record Age(long run, long heartbeats, long disk, long batch) implements ToShard {
+    private static Age decode(Decoder in) {
+      return new Age(in.getLong(), in.getVarLong(), in.getLong(), in.getVarLong());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      encodeFields(out.putByte(16));
+    }
+
+    private void encodeFields(Encoder out) {
+      out.putLong(run).putVarLong(heartbeats).putLong(disk).putVarLong(batch);
+    }
+  }
+
+  /** The last {@link Age} that the sender has had from the receiver's shard. It opens a link. */
+  record Remembered(Age age) implements ToShard {
+    @Override
+    public void encode(Encoder out) {
+      age.encodeFields(out.putByte(17));
+    }
+  }
+
   /** Tag 0 is {@link LastEnvelopes}' own. */
   static ToShard decode(int tag, Decoder in) {
     return switch (tag) {
@@ -227,6 +256,8 @@ public sealed interface ToShard extends Encodable {
       case 13 -> new Offer(in.getShort(), in.getInt(), in.getBytes());
       case 14 -> new CheckKeys(in.getShort(), in.getLong(), in.getVarLong(), in.getLong());
       case 15 -> new KeysChecked(in.getBoolean());
+      case 16 -> Age.decode(in);
+      case 17 -> new Remembered(Age.decode(in));
       default -> throw MalformedException.unknown("ToShard", tag);
     };
   }

@@ -5,6 +5,7 @@ import io.kestrel.codec.Invariant;
 import io.kestrel.node.Shard;
 import io.kestrel.node.ShardSettings;
 import io.kestrel.node.SupersededException;
+import io.kestrel.node.link.OldImageException;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
@@ -32,12 +33,14 @@ public final class NodeHost extends Host {
 
   private final Consumer<NodeHost> onEnd;
   private final List<Disk> disks;
+  private final List<Store> stores = new ArrayList<>();
   private final List<Running> shards = new ArrayList<>();
   private final List<byte[]> keys = new ArrayList<>(List.of(new byte[Keyring.KEY_BYTES]));
   private final Keyring keyring = new Keyring(keys.getLast(), List.of());
   private boolean founding;
   private boolean replaced;
   private boolean mayBeWaived;
+  private boolean mayBeAnImage;
   private boolean stoppedAsWaived;
   private long waivedNanos = -1;
   private boolean failing;
@@ -95,6 +98,11 @@ public final class NodeHost extends Host {
     mayBeWaived = true;
   }
 
+  /** From now on it may stop because its memory was put back in time. */
+  public void expectOldImage() {
+    mayBeAnImage = true;
+  }
+
   /** Whether its latest run ended because it was waived. */
   public boolean hasStoppedAsWaived() {
     return stoppedAsWaived;
@@ -148,6 +156,7 @@ public final class NodeHost extends Host {
   @Override
   void boot() {
     shards.clear();
+    stores.clear();
     stoppedAsWaived = false;
     hasFailed = failing;
     process().onEnd(_ -> onEnd.accept(this));
@@ -165,6 +174,7 @@ public final class NodeHost extends Host {
               new IoThread(world, process(), disk),
               loop,
               mesh.shape().segmentBytes());
+      stores.add(store);
       var settings =
           new ShardSettings(
               self, topology(), Timings.DEFAULT, founding, mesh.shape().tuning(), release());
@@ -196,6 +206,10 @@ public final class NodeHost extends Host {
 
   @Override
   boolean isExpected(RuntimeException failure) {
+    if (failure instanceof OldImageException) {
+      stores.forEach(Store::disavow);
+      return mayBeAnImage;
+    }
     if (failure instanceof SupersededException superseded && superseded.isWaived()) {
       stoppedAsWaived = true;
       waivedNanos = world.nowNanos();

@@ -105,6 +105,18 @@ public final class Disk implements Folder, Witness {
     commitNames();
   }
 
+  /** Takes an image of the files and the witness, which the result puts on any disk. */
+  public Consumer<Disk> image() {
+    Copy copy = copy();
+    long[] slots = witness.clone();
+    long[] noted = notes.clone();
+    return disk -> {
+      disk.restore(copy);
+      System.arraycopy(slots, 0, disk.witness, 0, slots.length);
+      System.arraycopy(noted, 0, disk.notes, 0, noted.length);
+    };
+  }
+
   /** Flips a bit of one file, or deletes it, or puts back what {@code older} has of it. */
   public void damageOneFile(Copy older) {
     Map<String, byte[]> damaged = copy().files;

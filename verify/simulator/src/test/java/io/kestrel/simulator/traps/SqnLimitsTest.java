@@ -56,13 +56,19 @@ class SqnLimitsTest {
   /** A second telling has the same memory, disks and clock as the first, as an image has. */
   @Test
   @ExpectedToFail(
-      value = "the copy cannot tell that it is one: journal/bugs/memory-image-repeats-sqns.md",
+      value = "a copy that is alone cannot tell: journal/bugs/memory-image-repeats-sqns.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("the copy's SEQ")
-  void aMachineThatGoesOnTwiceFromOneImageRepeatsNoSqn() {
+  void aLoneMachineThatGoesOnTwiceFromOneImageRepeatsNoSqn() {
     List<Long> first = new ArrayList<>();
-    tell(s -> first.add(s.seqFrom(A)));
-    tell(s -> assertThat(s.seqFrom(A)).as("the copy's SEQ").isNotIn(first));
+    tell(s -> first.add(seqOfALoneSite(s)));
+    tell(s -> assertThat(seqOfALoneSite(s)).as("the copy's SEQ").isNotIn(first));
+  }
+
+  private static long seqOfALoneSite(Story s) {
+    s.network.isolate(A);
+    s.run(1000);
+    return s.seqFrom(A);
   }
 
   @Test
