@@ -76,3 +76,7 @@ class Scene:
 
 
 Kind = Callable[[Scene], Awaitable[None]]
+
+
+def waiver_of(site: str) -> str:
+    return f"site waive {site} --confirm {site} --accept-loss"

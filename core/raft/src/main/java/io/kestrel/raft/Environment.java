@@ -84,7 +84,10 @@ public interface Environment {
   /** What was last given to {@link #witness} on this machine, or zeros. */
   Position witnessed();
 
-  /** The highest generation of a site's replica that any node of our site remembers, or 0. */
+  /**
+   * The highest generation of a site's replica that any node of our site remembers, or 0. For our
+   * own site, that shows a node whose memory reaches back to this replica's predecessor.
+   */
   long seenGeneration(int site);
 
   /** A site's replica claims to hold every change, and is known to have had a successor. */
@@ -132,6 +135,7 @@ public interface Environment {
     SITE_SUSPENDED,
     SITE_READMITTED,
     SITE_WAIVED,
+    LOST_DISK_WAIVED,
     OLD_GENERATION_DROPPED
   }
 }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Brings back a replica whose disk may have forgotten something. It fences its former self with a
  * new generation, and learns from both peers what it may have voted for and acknowledged. One peer
  * is enough if it reports the other as suspended or waived, or if the former self has left a {@link
- * Bequest}.
+ * Bequest}. That peer may itself be an old copy, so a disk that is lost goes by it only if the
+ * witness, a sibling or the operator vouches for it.
  */
 final class Recovery {
   /** More terms than a waived site can have gone through unseen. */
@@ -47,6 +48,7 @@ final class Recovery {
   private boolean asking;
   private boolean pastUnseenTries;
   private boolean pastAbsentNode;
+  private boolean hasOperatorsWord;
   private long highestTerm;
   private long askNanos;
 
@@ -91,7 +93,10 @@ final class Recovery {
         && (bequest == null || !hardState.hasRecoveryNote() || last.reaches(bequest.last()));
   }
 
-  /** A bit for each site whose report is still needed, or that alone has the best log reported. */
+  /**
+   * A bit for each site whose report is still needed, or that alone has the best log reported. Our
+   * own stands for the operator's word.
+   */
   int awaitedSites() {
     int awaited = 0;
     for (int site : peers.sites) {
@@ -99,7 +104,22 @@ final class Recovery {
         awaited |= 1 << site;
       }
     }
-    return awaited;
+    return awaited == 0 && lacksAVoucher() ? 1 << peers.self : awaited;
+  }
+
+  /** The operator accepts that the one remaining source may lack changes. */
+  void acceptSource() {
+    hasOperatorsWord = true;
+  }
+
+  /** The same as a waiver of our own lost disk, whose step has the log pass what that had. */
+  void waiveLostDisk() {
+    env.count(Environment.Event.LOST_DISK_WAIVED);
+    acceptSource();
+    pastUnseenTries = true;
+    long own = hardState.generation(peers.self);
+    Arrays.fill(replacedGenerations, own);
+    takeGenerationAbove(Generation.waiverOf(own));
   }
 
   Overlap overlap() {
@@ -190,6 +210,7 @@ final class Recovery {
         finishIfReported();
       }
     } else if (Generation.isWaivedBetween(inheritedGeneration, known)
+        && !taken.contains(known)
         && hardState.log.lastIndex() > 0) {
       env.onWaived();
     } else if (known > inheritedGeneration && !taken.contains(known) && !env.mayReplace(known)) {
@@ -264,7 +285,7 @@ final class Recovery {
     long seen = env.seenGeneration(site);
     Message.Report other = reports[peers.third(site)];
     if (report.excusedSite() != peers.third(site)
-        || hardState.log.lastIndex() > 0
+        || (hardState.log.lastIndex() > 0 && env.doubt() != Doubt.LOST)
         || (other != null && other.generations().get(site) >= seen)) {
       return false;
     }
@@ -272,6 +293,25 @@ final class Recovery {
       outlived[site] = report.last();
     }
     return report.last().equals(outlived[site]);
+  }
+
+  /**
+   * Whether one peer is the only source, and nothing at our site remembers the time before the disk
+   * was lost. Only such a memory lets {@link #isStale} or {@link #isOutlived} find an old copy out.
+   */
+  private boolean lacksAVoucher() {
+    return asking
+        && !hasOperatorsWord
+        && env.doubt() == Doubt.LOST
+        && env.witnessed().index() == 0
+        && env.seenGeneration(peers.self) == 0
+        && peers.sites.stream().anyMatch(this::addsNothing);
+  }
+
+  /** A suspended site has missed what the other two did, even if it now reports. */
+  private boolean addsNothing(int site) {
+    Message.Report other = reports[peers.third(site)];
+    return reports[site] == null || (other != null && other.excusedSite() == site);
   }
 
   /** A reboot takes the witness, but not what the other sites saw this one store. */

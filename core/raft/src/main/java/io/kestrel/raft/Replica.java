@@ -245,8 +245,8 @@ public final class Replica<R> {
   }
 
   /**
-   * Gives up a silent site that the partition waits for, if the third gets the same order. It
-   * lapses {@link Pace#expiryNanos} after it was given.
+   * Gives up a silent site that the partition waits for, if the third gets the same order, or this
+   * site's lost disk. It lapses {@link Pace#expiryNanos} after it was given.
    */
   public void waive(int site, long orderId, long bornNanos) {
     waiver.order(site, orderId, bornNanos);
@@ -311,7 +311,10 @@ public final class Replica<R> {
     return owner() != NO_OWNER && farPeer.hasRecovered();
   }
 
-  /** A bit for each site without which this replica cannot recover, or cannot have an owner. */
+  /**
+   * A bit for each site without which this replica cannot recover, or cannot have an owner. Its own
+   * site's stands for a disk that it has lost.
+   */
   public int awaitedSites() {
     if (owner() != NO_OWNER) {
       return 0;

@@ -8,6 +8,9 @@ import java.util.function.Consumer;
  * Gives up a site that the partition waits for. Both other replicas must have had the same order
  * from the operator a moment ago, and neither may hear the site. One proposes, and the waiver is in
  * force once the other has stored it.
+ *
+ * <p>An order that names a replica's own site gives up its lost disk. That fences nobody, so the
+ * replica acts alone.
  */
 final class Waiver {
   private final Environment env;
@@ -17,6 +20,7 @@ final class Waiver {
   private final Silence silence;
   private final Recovery recovery;
   private int orderedSite = NOBODY;
+  private boolean wasWaivedBefore;
   private long orderId;
   private long orderedNanos;
   private long proposedNanos;
@@ -37,12 +41,11 @@ final class Waiver {
   }
 
   void order(int site, long id, long bornNanos) {
-    if (peers.sites.contains(site)) {
-      orderedSite = site;
-      orderId = id;
-      orderedNanos = bornNanos;
-      proposedNanos = orderedNanos - pace.roundTripNanos();
-    }
+    orderedSite = site;
+    wasWaivedBefore = hardState.isWaived(site);
+    orderId = id;
+    orderedNanos = bornNanos;
+    proposedNanos = orderedNanos - pace.roundTripNanos();
   }
 
   boolean isOrdered() {
@@ -51,7 +54,13 @@ final class Waiver {
 
   /** Proposes the waiver, if its site is among those awaited. */
   void propose(int awaitedSites) {
-    if ((awaitedSites & 1 << orderedSite) != 0
+    if (!wasWaivedBefore && hardState.isWaived(orderedSite)) {
+      recovery.acceptSource();
+    }
+    boolean awaited = (awaitedSites & 1 << orderedSite) != 0;
+    if (awaited && orderedSite == peers.self) {
+      recovery.waiveLostDisk();
+    } else if (awaited
         && agreesTo(orderedSite)
         && env.nowNanos() - proposedNanos >= pace.roundTripNanos()) {
       proposedNanos = env.nowNanos();

@@ -41,21 +41,24 @@ class SecondFaultTest {
     assertThat(trio.sites[B].foundOld).isFalse();
   }
 
+  /** That is why the operator must accept a loss, and why the log then doubts its numbers. */
   @Test
-  @ExpectedToFail(
-      value = "an old image looks like a reboot: journal/bugs/waiver-beside-a-lost-disk.md",
-      withExceptions = AssertionError.class)
-  void aWaiverBesideAnOldImageLosesNothingUnannounced() {
+  void aWaiverBesideAnOldImageLosesChangesWithNothingToShowIt() {
     int image = trio.sites[A].disk.size();
     trio.cutOff[B] = true;
     Trio.Fate acknowledged = trio.change(A);
     trio.cutOff[C] = true;
     trio.cutOff[B] = false;
+    trio.witnesses[A] = Position.START;
     trio.restart(A, image, false);
     trio.run(2000 * MS);
+    assertThat(trio.change(B).applied).isFalse();
     trio.waive(C, A, B);
     trio.run(4000 * MS);
-    assertKeptIfServed(acknowledged);
+    assertThat(acknowledged.applied && trio.change(B).applied).isTrue();
+    assertThat(trio.sites[A].foundOld).isFalse();
+    assertThat(trio.sites[B].values).doesNotContain(acknowledged.value);
+    assertThat(trio.sites[B].replica.waiver()).isPositive();
   }
 
   @ParameterizedTest
@@ -105,23 +108,48 @@ class SecondFaultTest {
     assertThat(trio.sites[B].values).contains(acknowledged.value);
   }
 
-  @Test
-  @ExpectedToFail(
-      value =
-          "nothing that is left knows the successor: journal/bugs/replaced-node-seeds-a-disk.md",
-      withExceptions = AssertionError.class)
-  void aNewMachineDoesNotRecoverFromAProcessThatWasReplacedUnannounced() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewMachineDoesNotRecoverFromAProcessThatWasReplacedUnannounced(boolean thirdReturns) {
     trio.cutOff[C] = true;
     trio.run(MINUTE + 1000 * MS);
     List<byte[]> replaced = List.copyOf(trio.sites[A].disk);
     trio.restart(A, 0, false);
     trio.run(4000 * MS);
     Trio.Fate acknowledged = trio.change(B);
+    assertThat(acknowledged.applied).isTrue();
     trio.witnesses[B] = Position.START;
     trio.restart(B, 0, false);
     trio.insert(A, replaced, true);
+    trio.cutOff[C] = !thirdReturns;
     trio.run(4000 * MS);
-    assertKeptIfServed(acknowledged);
+    assertThat(trio.change(B).applied).isFalse();
+    assertThat(trio.sites[B].replica.awaitedSites()).isEqualTo(1 << B);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itTakesItsOneSourceAtTheOperatorsWordWhichCountsAsAWaiver(boolean thirdIsWaived) {
+    trio.cutOff[C] = true;
+    if (thirdIsWaived) {
+      trio.reboot(A);
+      trio.run(2000 * MS);
+      trio.waive(C, A, B);
+    }
+    trio.run(thirdIsWaived ? 4000 * MS : MINUTE + 1000 * MS);
+    Trio.Fate acknowledged = trio.change(B);
+    long waiver = trio.sites[A].replica.waiver();
+    trio.witnesses[B] = Position.START;
+    trio.restart(B, 0, false);
+    trio.run(2000 * MS);
+    trio.waive(C, A, B);
+    trio.run(4000 * MS);
+    assertThat(trio.change(B).applied).isFalse();
+    trio.waive(B, B);
+    trio.run(4000 * MS);
+    assertThat(trio.change(B).applied).isTrue();
+    assertThat(trio.sites[B].values).contains(acknowledged.value);
+    assertThat(trio.sites[A].replica.waiver()).isGreaterThan(waiver);
   }
 
   @Test
@@ -148,11 +176,5 @@ class SecondFaultTest {
     trio.cutOff[C] = false;
     trio.run(2 * MINUTE);
     assertThat(trio.change(A).applied).isTrue();
-  }
-
-  private void assertKeptIfServed(Trio.Fate acknowledged) {
-    if (acknowledged.applied && trio.change(B).applied) {
-      assertThat(trio.sites[B].values).contains(acknowledged.value);
-    }
   }
 }

@@ -249,6 +249,7 @@ class SuspensionTest {
   @Test
   void aTryThatOnlyTheSuspendedSiteGrantedIsNotTakenForASuccessor() {
     suspend(C);
+    Position witnessed = trio.witnesses[B];
     trio.cutOff[A] = true;
     trio.cutOff[C] = false;
     for (int reboot = 0; reboot < 3; reboot++) {
@@ -258,6 +259,7 @@ class SuspensionTest {
     trio.cutOff[C] = true;
     trio.run(100 * MS);
     trio.cutOff[A] = false;
+    trio.witnesses[B] = witnessed; // The operator's word would pass those tries by itself.
     trio.restart(B, 0, false);
     trio.run(5000 * MS);
     commitAt(B);

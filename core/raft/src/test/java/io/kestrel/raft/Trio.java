@@ -186,6 +186,7 @@ final class Trio {
     boolean stoppedAsWaived;
     boolean foundOld;
     private final int site;
+    private final boolean beganEmpty;
 
     private final List<byte[]> open = new ArrayList<>();
     private final Transfers transfers = new Transfers(pace);
@@ -198,6 +199,7 @@ final class Trio {
     Site(int site, List<byte[]> disk, boolean vouched) {
       this.site = site;
       this.disk = disk;
+      beganEmpty = disk.isEmpty();
       witnessed = vouched;
       replica = new Replica<>(0, site, pace, this, this);
       disk.forEach(this::replay);
@@ -385,7 +387,7 @@ final class Trio {
 
     @Override
     public Doubt doubt() {
-      return Doubt.MAY_BE_OLD;
+      return beganEmpty ? Doubt.LOST : Doubt.MAY_BE_OLD;
     }
 
     @Override

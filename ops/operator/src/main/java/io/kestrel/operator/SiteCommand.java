@@ -80,7 +80,7 @@ public final class SiteCommand {
 
     @Option(
         names = "--accept-loss",
-        description = "Go on even though another site has lost a disk, and changes may go with it.")
+        description = "Needed, since any waiver may lose acknowledged changes.")
     boolean acceptsLoss;
 
     @Override
@@ -89,19 +89,26 @@ public final class SiteCommand {
         warn(
             "Waiving site "
                 + site
-                + " gives up its silent nodes. A change that only they still have is lost, though it was acknowledged.");
+                + " gives up its silent nodes and lost disks. A change that only they had is lost, though it was acknowledged.");
         warn("Those nodes must be stopped, and may come back only with empty data folders.");
-        warn("If it can be brought back as it is, do that. To go on, add --confirm " + site);
+        warn(
+            "If it can be brought back as it is, do that. To go on, add --confirm %s --accept-loss"
+                .formatted(site));
         fail();
         return;
       }
-      // It mends by itself, to show the progress.
-      String action = "waive?confirm=" + site + (acceptsLoss ? "&acceptLoss=true&mend=false" : "");
-      int partitions = send(api, "POST", action).path("partitions").asInt();
+      JsonNode outcome = send(api, "POST", "waive?confirm=" + site + "&acceptLoss=" + acceptsLoss);
       say(
-          "%d partitions go on without site %s. Move the data folders of its silent nodes aside before you start them again."
-              .formatted(partitions, site));
-      if (acceptsLoss) {
+          "%d partitions go on without what site %s has lost, and may lack acknowledged changes."
+              .formatted(outcome.path("partitions").asInt(), site));
+      if (outcome.path("ofSilentNodes").asInt(1) > 0) {
+        say("Move the data folders of its silent nodes aside before you start them again.");
+      }
+      if (outcome.path("mendsNumbers").asBoolean()) {
+        say(
+            "The nodes now mend the numbers. When 'hss status' no longer shows NUMBERS_IN_DOUBT,"
+                + " 'hss subscriber mend-numbers' lists any that two subscribers have.");
+      } else {
         say(
             "Numbers may have been lost with it, and are mended now. If that breaks off, run 'hss subscriber mend-numbers'.");
         NumberMending.run(this, api);

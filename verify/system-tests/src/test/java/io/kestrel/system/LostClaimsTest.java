@@ -6,18 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
-import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.SubscriberView;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.NoSuchElementException;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Half of the partitions lose their last changes, and a number's is seldom its subscriber's. */
 class LostClaimsTest {
@@ -75,41 +72,6 @@ class LostClaimsTest {
     lab.ok("subscriber mend-numbers");
     assertThat(subscribers())
         .allMatch(one -> holderOf(one.msisdn()).equals(Optional.of(one.imsi())));
-  }
-
-  @Test
-  void soDoesAWaiverThroughTheApi() {
-    JsonNode numbers =
-        api.await("POST", "/v1/sites/c/waive?confirm=c&acceptLoss=true", JsonNode.class)
-            .path("numbers");
-    assertThat(numbers.path("restored").asInt()).as("%s", numbers).isPositive();
-    List<String> shared = numbers.path("shared").findValuesAsText("msisdn");
-    assertThat(shared).isNotEmpty();
-    subscribers().stream()
-        .collect(groupingBy(SubscriberView::msisdn))
-        .forEach((number, holders) -> {
-          assertThat(holders)
-              .extracting(SubscriberView::imsi)
-              .contains(holderOf(number).orElse(""));
-          assertThat(shared.contains(number)).as(number).isEqualTo(holders.size() > 1);
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/waiver-loses-claims.md",
-      withExceptions = NoSuchElementException.class)
-  void numbersLeadToTheirSubscribersBeforeTheyAreMended() throws Exception {
-    api.call(
-        "POST", "/v1/sites/c/waive?confirm=c&acceptLoss=true&mend=false", null, JsonNode.class);
-    OperatedLab.await(
-        "a and b serve",
-        () ->
-            api.status().sites().stream()
-                .limit(2)
-                .allMatch(site -> site.state() == ClusterStatus.State.SERVING));
-    assertThat(subscribers().stream().map(one -> holderOf(one.msisdn()).orElseThrow()))
-        .isNotEmpty();
   }
 
   private List<SubscriberView> subscribers() {

@@ -3,16 +3,15 @@ package io.kestrel.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
-import io.kestrel.api.ApiException;
 import io.kestrel.api.ClusterStatus;
 import io.kestrel.lab.LabFolder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that lose their disk, their host or their first process. */
 class LostNodesTest {
@@ -20,46 +19,28 @@ class LostNodesTest {
 
   @TempDir Path work;
 
-  @Test
-  void aWaiverBesideAnEmptyDiskIsRefusedUntilTheLossIsAccepted() throws Exception {
+  /** A reboot may have been from an old image, so it is treated like an empty disk. */
+  @ParameterizedTest
+  @ValueSource(strings = {"wipe", "reboot"})
+  void aWaiverIsRefusedUntilTheLossIsAccepted(String harm) throws Exception {
     try (var lab = OperatedLab.ofNodes(work.resolve("lab"), 20)) {
       lab.ok("lab kill c");
-      lab.ok("lab wipe b");
+      lab.ok("lab " + harm + " b");
       lab.ok("lab start b");
       try (AdminClient api = lab.api()) {
-        awaitBlocked(api);
+        awaitAlarm(api, "8 partitions wait for c-node1");
         Run refused = lab.run("site waive c --confirm c");
         assertThat(refused.exitCode()).isOne();
-        assertThat(refused.output()).contains("nothing was waived", "b-node1 lost data");
+        assertThat(refused.output()).contains("nothing was waived", "may lose acknowledged");
         lab.ok("site waive c --confirm c --accept-loss");
         awaitServing(api, 1);
-      }
-    }
-  }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/old-aside-files-refuse-a-waiver.md",
-      withExceptions = ApiException.class)
-  void filesFromAnEarlierRepairAreNoLoss() throws Exception {
-    try (var lab = OperatedLab.ofNodes(work.resolve("lab"), 20);
-        AdminClient api = lab.api()) {
-      try (var files = Files.walk(lab.dir.resolve("data/b-node1"))) {
-        Path segment =
-            files
-                .filter(file -> file.getFileName().toString().startsWith("log-"))
-                .findFirst()
-                .orElseThrow();
-        Files.createLink(segment.resolveSibling("aside-1-" + segment.getFileName()), segment);
+        lab.ok("lab wipe b");
+        lab.ok("lab start b");
+        awaitAlarm(api, "8 partitions have lost their disk");
+        lab.ok("site waive b --confirm b --accept-loss");
+        awaitServing(api, 1);
       }
-      lab.ok("lab kill c");
-      lab.ok("lab reboot b");
-      lab.ok("lab start b");
-      awaitBlocked(api);
-      api.call("POST", "/v1/sites/c/waive?confirm=c", null, JsonNode.class);
-    } catch (ApiException e) {
-      assertThat(e).as("the known bug").hasMessageContaining("b-node1 lost data");
-      throw e;
     }
   }
 
@@ -97,12 +78,10 @@ class LostNodesTest {
     }
   }
 
-  private static void awaitBlocked(AdminClient api) throws Exception {
+  private static void awaitAlarm(AdminClient api, String detail) throws Exception {
     OperatedLab.await(
         "the recovery is blocked",
-        () ->
-            api.status().alarms().stream()
-                .anyMatch(alarm -> alarm.detail().startsWith("8 partitions wait for c-node1")));
+        () -> api.status().alarms().stream().anyMatch(alarm -> alarm.detail().startsWith(detail)));
   }
 
   private static void awaitServing(AdminClient api, int site) throws Exception {

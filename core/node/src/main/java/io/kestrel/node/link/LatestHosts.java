@@ -48,13 +48,13 @@ public final class LatestHosts {
   /** Tells another node of our site, which may have lost its memory with its disk. */
   public void tell(Neighbour sibling) {
     for (int at = 0; at < generations.length; at++) {
-      if (generations[at] > 0 && at / partitions != sibling.endpoint().site()) {
+      if (generations[at] > 0) {
         sibling.send(new ToShard.Seen(at / partitions, at % partitions, generations[at]));
       }
     }
   }
 
-  /** The highest generation of another site's replica that a node of ours has seen. */
+  /** The highest generation of a site's replica that a node of ours has seen. */
   public long generation(int site, int partition) {
     int at = site * partitions + partition;
     return Math.max(generations[at], toldGenerations[at]);

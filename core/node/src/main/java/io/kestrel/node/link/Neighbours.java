@@ -46,7 +46,8 @@ public final class Neighbours {
   }
 
   public void onOpen(Link link) {
-    var neighbour = new Neighbour(link, partitions, context.newContact(), lineage.with(link.peer()));
+    var neighbour =
+        new Neighbour(link, partitions, context.newContact(), lineage.with(link.peer()));
     neighbour.heartbeatNanos = context.nowNanos() - context.timings.heartbeatNanos();
     neighbours.put(link, neighbour);
     remind(neighbour);

@@ -127,18 +127,26 @@ final class Alarms {
       String name = sites.get(site).name();
       List<Blockage> waivable =
           all.stream().filter(each -> each.waivable() && each.awaited().site() == lost).toList();
-      List<String> lostDisks = survey.lostDisks(waivable);
-      String advice =
-          lostDisks.isEmpty()
-              ? "bring that back or, if it is lost for good, run `hss site waive %s --confirm %s`"
-                  .formatted(name, name)
-              : "bring that back with its disk, which may have the only copy of changes that %s lost"
-                  .formatted(String.join(", ", lostDisks));
+      String command =
+          "`hss site waive %s --confirm %s --accept-loss`, which may lose changes"
+              .formatted(name, name);
       raiseIf(
           !waivable.isEmpty(),
           Kind.RECOVERY_BLOCKED,
           name,
-          describe(survey, waivable) + ": " + advice);
+          describe(survey, waivable)
+              + ": bring that back with its disk or, if it is lost for good, run "
+              + command);
+      long unvouched = survey.unvouched(site).count();
+      raiseIf(
+          unvouched > 0,
+          Kind.RECOVERY_BLOCKED,
+          name,
+          unvouched
+              + " partitions have lost their disk, and cannot tell whether the one site that they"
+              + " can copy is up to date: make sure that it runs the hosts and disks that served"
+              + " last, and run "
+              + command);
     }
   }
 

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -115,7 +114,7 @@ public final class Survey {
 
   /** The partitions that wait for a shard which answers, but whose disk is full or stalled. */
   List<Blockage> diskBlockages() {
-    int[] awaited = sitesBy((_, replica) -> replica.awaitedSites());
+    int[] awaited = sitesBy((at, replica) -> replica.awaitedSites() & ~(1 << at));
     List<Blockage> blockages = new ArrayList<>();
     for (int site = 0; site < Endpoint.SITES; site++) {
       List<Endpoint> placement = topology.placement(site);
@@ -129,32 +128,15 @@ public final class Survey {
     return blockages;
   }
 
-  /**
-   * The nodes that have lost data of these partitions, so that the awaited site may have the only
-   * copy. A suspended site's loss does not count. An image that was taken after the third site fell
-   * behind looks whole, and is not named.
-   */
-  public List<String> lostDisks(List<Blockage> blockages) {
-    int[] withData = sitesBy((site, replica) -> replica.appliedIndex() > 0 ? 1 << site : 0);
-    int[] suspended = sitesBy((site, replica) -> replica.suspendedSites() & ~(1 << site));
-    Set<Integer> partitions = new HashSet<>();
-    blockages.forEach(each -> partitions.add(each.partition()));
-    Set<String> nodes = new TreeSet<>();
-    reports.forEach((shard, report) -> {
-      ClusterStatus.Shard figures = shard(shard);
-      boolean lost =
-          figures.counter("files_aside") > 0 || figures.counter("replicas_being_filled") > 0;
-      for (ReplicaStatus replica : report.replicas()) {
-        if (partitions.contains(replica.partition())
-            && replica.readiness() == Readiness.RECOVERING
-            && (lost || replica.appliedIndex() == 0)
-            && withData[replica.partition()] != 0
-            && (suspended[replica.partition()] & 1 << shard.site()) == 0) {
-          nodes.add(nodeName(shard));
-        }
-      }
-    });
-    return List.copyOf(nodes);
+  /** The partitions in which a site has lost its disk, and nothing vouches for its one source. */
+  public IntStream unvouched(int site) {
+    return partitionsWith(site, sitesBy((at, replica) -> replica.awaitedSites() & 1 << at));
+  }
+
+  /** The partitions in which a site's replica answers, and waits for no site and no operator. */
+  public IntStream awaitingNothing(int site) {
+    return partitionsWith(
+        site, sitesBy((at, replica) -> replica.awaitedSites() == 0 ? 1 << at : 0));
   }
 
   /** The partitions in which some replica takes a site as waived. */

@@ -201,12 +201,11 @@ paths:
   /v1/sites/{site}/waive:
     parameters: [{$ref: "#/components/parameters/site"}]
     post:
-      summary: Let the partitions that wait for a site's silent nodes go on without them
-      description: Both other sites must agree. 409 means that nothing was done, and 503 that the outcome is partly unknown or that the mending broke off.
+      summary: Let the partitions that wait for a site's silent nodes or lost disks go on without them
+      description: For silent nodes, both other sites must agree. 409 means that nothing was done, and 503 that the outcome is partly unknown. The answer counts the `partitions`, and those `ofSilentNodes`. Until an upgrade from 0.7.0 is finalized, `mendsNumbers` is false, and the caller must POST each partition's claims.
       parameters:
         - {name: confirm, in: query, required: true, description: The site's name, schema: {type: string}}
-        - {name: acceptLoss, in: query, description: "Go on although another site has lost a disk. The agent then mends the claims of every partition, which may take minutes, and goes on if the caller leaves. The answer's `numbers` sums them up.", schema: {type: boolean}}
-        - {name: mend, in: query, description: "With false, the caller must POST each partition's claims itself.", schema: {type: boolean, default: true}}
+        - {name: acceptLoss, in: query, description: "Must be true, since any waiver may lose acknowledged changes. Without it, the 409 says whether anything could be waived.", schema: {type: boolean}}
       responses:
         "200": {description: Done}
         default: {$ref: "#/components/responses/Error"}

@@ -156,6 +156,14 @@ public final class Cluster {
     return allReplicas(site, r -> r == Readiness.SERVING || r == Readiness.ISOLATED);
   }
 
+  /** Whether a replica of the site waits for the operator to waive its lost disk. */
+  public boolean awaitsItsLostDisk(int site) {
+    return IntStream.range(0, topology.partitions())
+        .mapToObj(partition -> replica(site, partition))
+        .flatMap(Optional::stream)
+        .anyMatch(replica -> replica.awaitedSites() == 1 << site);
+  }
+
   public boolean isServing() {
     return hosts().stream().allMatch(Host::isWorking)
         && agents.stream().allMatch(AgentHost::isReady)

@@ -60,6 +60,7 @@ final class Waivers {
     this.hosts = hosts;
     this.data = data;
     emptyStoppedNodes();
+    waiveLostDisks();
   }
 
   /** A site dies, another reboots, and the operator lets that one recover without the dead one. */
@@ -195,6 +196,18 @@ final class Waivers {
       }
     }
     world.after(5 * WATCH_NANOS, this::emptyStoppedNodes);
+  }
+
+  /** The alarm asks for this when nothing vouches for the one site that a lost disk can copy. */
+  private void waiveLostDisks() {
+    IntStream.range(0, SITES)
+        .filter(site -> !forfeited && cluster.awaitsItsLostDisk(site))
+        .forEach(site -> {
+          world.trace(() -> "the lost disks of site " + site + " are to be waived");
+          cluster.nodes(site).forEach(NodeHost::expectWaiver);
+          operator.waive(site, site, shard -> shard.site() == site);
+        });
+    world.after(10 * WATCH_NANOS, this::waiveLostDisks);
   }
 
   private void requireExplained() {

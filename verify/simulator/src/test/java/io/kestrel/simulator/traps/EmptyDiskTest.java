@@ -32,6 +32,56 @@ class EmptyDiskTest {
         2, oldHostReboots ? NodeHost::losePower : _ -> {}, NodeHost::losePower);
   }
 
+  /** A sibling that has restarted knows only the old host, and is no better than none. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void norIsOneAtASiteThatRemembersNothing(int nodesPerSite) {
+    tell(
+        nodesPerSite,
+        IMPATIENT,
+        s -> {
+          s.cluster.nodes(C).forEach(NodeHost::kill);
+          s.run(4500);
+          NodeHost old = s.node(A);
+          old.kill();
+          NodeHost successor = replace(s, old);
+          s.succeed(s.first.register(ALICE, B));
+          successor.kill();
+          s.cluster.nodes(B).forEach(NodeHost::losePower);
+          old.start();
+          s.cluster.nodes(B).stream().filter(n -> !n.equals(s.node(B))).forEach(NodeHost::start);
+          s.run(1000);
+          s.wipe(B);
+          s.run(4000);
+          assertThat(s.replica(B).appliedIndex()).isZero();
+          assertThat(s.cluster.awaitsItsLostDisk(B)).isTrue();
+          old.kill();
+          s.node(B).kill();
+          successor.start();
+          s.node(B).start();
+          s.run(2000);
+          long epoch = s.replica(A).epoch();
+          s.waiveAnyLostDisk(B);
+          s.assertRegisteredAt(s.first);
+          assertThat(s.replica(A).epoch()).as("a waiver's jump").isGreaterThan(epoch + 1024);
+        });
+  }
+
+  @Test
+  void aNewMachineNeedsNoOperatorIfASiblingRemembersItsPredecessor() {
+    tell(
+        2,
+        IMPATIENT,
+        s -> {
+          s.cluster.nodes(C).forEach(NodeHost::kill);
+          s.run(4500);
+          s.node(B).losePower();
+          s.wipe(B);
+          s.run(4000);
+          s.succeed(s.first.register(ALICE, B));
+        });
+  }
+
   private static void emptyBesideAReplacedHost(
       int nodesPerSite, Consumer<NodeHost> toTheReplaced, Consumer<NodeHost> toTheEmptied) {
     tell(
@@ -43,9 +93,7 @@ class EmptyDiskTest {
           NodeHost old = s.node(A);
           old.kill();
           toTheReplaced.accept(old);
-          NodeHost successor = s.cluster.replace(old);
-          successor.start();
-          s.run(4000);
+          NodeHost successor = replace(s, old);
           s.succeed(s.first.register(ALICE, B));
           successor.kill();
           toTheEmptied.accept(s.node(B));
@@ -58,7 +106,16 @@ class EmptyDiskTest {
         });
   }
 
-  /** This is what has a waiver of site c refused. The witness is gone, and so is b's memory. */
+  private static NodeHost replace(Story s, NodeHost old) {
+    NodeHost successor = s.cluster.replace(old);
+    successor.start();
+    s.run(2000);
+    s.waiveAnyLostDisk(A);
+    s.run(2000);
+    return successor;
+  }
+
+  /** The witness is gone, and so is b's memory. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anImageThatIsBootedShowsAsLostAndAPlainRebootDoesNot(boolean image) {

@@ -159,6 +159,11 @@ final class Story {
     restore(site, List.of(Disk.Copy.EMPTY));
   }
 
+  /** Only a replica that waits for it heeds this order. */
+  void waiveAnyLostDisk(int site) {
+    operator.waive(site, site, shard -> shard.site() == site);
+  }
+
   void reboot(int site) {
     node(site).losePower();
     node(site).start();

@@ -87,7 +87,9 @@ class SuspensionTrapsTest {
       NodeHost replaced = s.node(A);
       replaced.pause();
       s.cluster.replace(replaced).start();
-      s.run(5000);
+      s.run(2000);
+      s.waiveAnyLostDisk(A);
+      s.run(3000);
       s.succeed(s.second.register(ALICE, B));
       s.node(A).kill();
       s.network.isolate(B);
