@@ -101,7 +101,7 @@ public final class Agent implements Core {
         new Transactions(peers, client, admission, new AnswerEncoder(origin), timings);
     migration = new Migration(peers, client);
     client.onRetired(migration::forget);
-    client.deliverTo(new Notices(peers, client, requests, migration)::deliver);
+    client.deliverTo(new Notices(peers, client, requests)::deliver);
     relay =
         new Relay(
             peers,
@@ -232,7 +232,6 @@ public final class Agent implements Core {
     if (switchboard.isDrained()) {
       peers.stopRouteTargets();
     }
-    migration.poll();
     traces.poll(nowNanos);
     log.poll(nowNanos);
     for (Reset reset : List.copyOf(resets)) {

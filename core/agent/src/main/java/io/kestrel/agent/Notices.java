@@ -3,7 +3,6 @@ package io.kestrel.agent;
 import io.kestrel.agent.app.DiameterApp;
 import io.kestrel.agent.messages.NoticeResults;
 import io.kestrel.agent.messages.RequestEncoder;
-import io.kestrel.agent.migration.Migration;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.watch.AgentMetrics;
@@ -34,10 +33,8 @@ final class Notices {
   private final Peers peers;
   private final NodeClient client;
   private final RequestEncoder requests;
-  private final Migration migration;
 
-  Notices(Peers peers, NodeClient client, RequestEncoder requests, Migration migration) {
-    this.migration = migration;
+  Notices(Peers peers, NodeClient client, RequestEncoder requests) {
     this.peers = peers;
     this.client = client;
     this.requests = requests;
@@ -48,8 +45,7 @@ final class Notices {
     DiameterApp app = peers.applications().senderOf(deliver.notice());
     Application application = app.application();
     if (belongsToOtherHss(deliver)) {
-      // A withdrawal or bar stays owed: if the route is taken out again, nothing else names its
-      // MME.
+      // A cancel or bar stays owed: if the route is taken out again, nothing else names its MME.
       boolean isMoot =
           deliver.notice() instanceof Notice.Update update && !update.subscription().barred();
       shard.send(deliver.ended(isMoot ? CopyOutcome.ACCEPTED : CopyOutcome.HELD));
@@ -66,20 +62,16 @@ final class Notices {
       drop(shard, deliver);
       return;
     }
-    boolean hasReturned =
-        deliver.notice() instanceof Notice.Cancel
-            && migration.hasReturned(deliver.imsi(), target.key());
-    if (hasReturned || !link.takes(application) || !canSendNow(link, deliver)) {
+    if (!link.takes(application) || !canSendNow(link, deliver)) {
       drop(shard, deliver);
       return;
     }
     app.write(deliver.notice(), deliver.imsi(), copy);
   }
 
-  /** While an IMSI is routed away, its subscription is the other HSS's to change or withdraw. */
+  /** One owner at a time: while an IMSI is routed away, only the other HSS speaks to its MMEs. */
   private boolean belongsToOtherHss(ToAgent.Deliver deliver) {
-    return (deliver.notice() instanceof Notice.Update
-            || (deliver.notice() instanceof Notice.Cancel cancel && cancel.withdrawal()))
+    return (deliver.notice() instanceof Notice.Update || deliver.notice() instanceof Notice.Cancel)
         && peers.settings().routesAway(deliver.imsi());
   }
 

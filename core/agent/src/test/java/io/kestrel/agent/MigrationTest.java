@@ -163,47 +163,21 @@ class MigrationTest {
   }
 
   @Test
-  void anMmeThatTheOldHssHasAcceptedGetsNoCancelWhileTheNodesCannotBeTold() {
+  void anMmeThatTheOldHssHasAcceptedGetsNoCancelThoughTheNodesCannotBeTold() {
     mme.write(mme.ulr(IMSI));
     old.write(old.answer(old.read(), Result.SUCCESS));
     mme.read();
     rig.reply(Refusal.BUSY.answer());
     rig.reply(new Answer.Mmes(List.of()));
-    rig.deliver(1, mme, 400 * MS, new Notice.Cancel(false));
-    assertThat(rig.outcomes()).containsExactly(CopyOutcome.UNWRITTEN);
-
-    rig.advance(100 * MS);
-    assertThat(rig.reply(Answer.DONE))
-        .isEqualTo(
-            new Request.RegisteredElsewhere(Digits.pack(IMSI), Hashes.hostKey(mme.host), true));
-    rig.advance(100 * MS);
-    assertThat(rig.calls).isEmpty();
-    assertThat(mme.inbox).isEmpty();
+    for (int copy = 1; copy <= 3; copy++) {
+      rig.deliver(copy, mme, 400 * MS, new Notice.Cancel(false));
+      rig.advance(1000 * MS);
+    }
+    assertThat(rig.outcomes()).hasSize(3).containsOnly(CopyOutcome.HELD);
+    assertThat(mme.inbox).extracting(Message::command).doesNotContain(Command.CANCEL_LOCATION);
   }
 
   @Test
-  void norDoesItGetACopyThatALaggingReplicaSendsAfterThat() {
-    mme.write(mme.ulr(IMSI));
-    old.write(old.answer(old.read(), Result.SUCCESS));
-    mme.read();
-    rig.reply(Answer.DONE);
-    rig.reply(new Answer.Mmes(List.of()));
-    rig.advance(100 * MS);
-    rig.deliver(1, mme, 400 * MS, new Notice.Cancel(false));
-    assertThat(mme.inbox).isEmpty();
-
-    rig.advance(2500 * MS);
-    rig.deliver(2, mme, 400 * MS, new Notice.Cancel(false));
-    assertThat(mme.inbox)
-        .extracting(Message::command)
-        .filteredOn(command -> command != Command.DEVICE_WATCHDOG)
-        .containsExactly(Command.CANCEL_LOCATION);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the report was in memory: journal/bugs/parked-cancel-hits-a-phone-of-the-old-hss.md",
-      withExceptions = AssertionError.class)
   void norDoesItGetOneFromAnAgentThatHasRestarted() {
     mme.write(mme.ulr(IMSI));
     old.write(old.answer(old.read(), Result.SUCCESS));
@@ -217,9 +191,6 @@ class MigrationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/rollback-cancels-a-quick-return.md",
-      withExceptions = AssertionError.class)
   void norFromAnotherAgentWhileTheReportIsUnderWay() {
     Rig other = routing();
     TestPeer sameMme = other.open("mme1");
@@ -267,6 +238,7 @@ class MigrationTest {
     assertThat(mme.inbox).isEmpty();
     assertThat(rig.outcomes()).containsExactly(CopyOutcome.HELD, CopyOutcome.ACCEPTED);
 
+    takeTheRouteOut();
     rig.deliver(3, mme, 400 * MS, new Notice.Cancel(false));
     assertThat(mme.read().command()).isEqualTo(Command.CANCEL_LOCATION);
   }

@@ -82,6 +82,7 @@ public final class CallBounds {
           Maintenance.ShareHsses _,
           Maintenance.EndSuspicion _,
           Maintenance.GetMmes _,
+          Maintenance.GetCancels _,
           Maintenance.EndSurcharge _,
           Maintenance.GetSurcharge _ -> {}
     }

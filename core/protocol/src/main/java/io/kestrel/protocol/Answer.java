@@ -225,6 +225,14 @@ public sealed interface Answer extends Encodable {
     }
   }
 
+  /** The cancels that are owed, by MME, and the number of those that are too many to list. */
+  record Cancels(List<Uncancelled> owed, int unlisted) implements Answer {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(55).putAll(owed, out::put).putInt(unlisted);
+    }
+  }
+
   record Surcharged(Surcharge surcharge) implements Answer {
     @Override
     public void encode(Encoder out) {
@@ -266,6 +274,7 @@ public sealed interface Answer extends Encodable {
               in.getAdded(Status.RUNNING, list -> list.getAll(Running::decode), List.of()));
       case 14 -> new Forgotten(in.getInt());
       case 30 -> new Mmes(in.getAll(Host::decode));
+      case 55 -> new Cancels(in.getAll(Uncancelled::decode), in.getInt());
       case 60 -> new Surcharged(Surcharge.decode(in));
       default -> throw MalformedException.unknown("Answer", tag);
     };

@@ -151,8 +151,8 @@ public sealed interface Maintenance extends Request {
   }
 
   /**
-   * Forgets where the subscribers are that lie in both lists, since another HSS has them now.
-   * Answered with {@link Answer.Done}.
+   * Forgets where the subscribers are that lie in both lists, and what their MMEs are owed, since
+   * another HSS has them now. Answered with {@link Answer.Done}.
    */
   record Release(int partition, List<ImsiRange> named, List<ImsiRange> routed)
       implements Maintenance, Partitioned, EpsChange {
@@ -168,6 +168,23 @@ public sealed interface Maintenance extends Request {
     @Override
     public void encode(Encoder out) {
       operation().begin(out).putShort(partition).putAll(named, out::put).putAll(routed, out::put);
+    }
+  }
+
+  /** Answered with the {@link Answer.Cancels} of these IMSIs. It needs level 7. */
+  record GetCancels(int partition, List<ImsiRange> ranges) implements Maintenance, Partitioned {
+    @Override
+    public Operation operation() {
+      return Operation.GET_CANCELS;
+    }
+
+    static GetCancels decode(Decoder in) {
+      return new GetCancels(in.getShort(), in.getAll(ImsiRange::decode));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putShort(partition).putAll(ranges, out::put);
     }
   }
 

@@ -69,6 +69,7 @@ public enum Operation {
   END_SUSPICION(
       42, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.EndSuspicion::decode),
   GET_MMES(43, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.GetMmes::decode),
+  GET_CANCELS(55, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.GetCancels::decode),
   RELEASE(45, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Release::decode),
   SHARE_HSSES(
       47, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.ShareHsses::decode),

@@ -50,6 +50,7 @@ public sealed interface Request extends Encodable
           Maintenance.RaiseSurcharge,
           Maintenance.EndSurcharge,
           Maintenance.GetSurcharge,
+          Maintenance.GetCancels,
           Maintenance.GetMmes {
     int partition();
   }
@@ -297,7 +298,7 @@ public sealed interface Request extends Encodable
   /**
    * Another HSS has accepted a ULR that we routed to it. Answered with {@link Answer.Done}.
    *
-   * @param late whether the phone may have registered here since
+   * @param late whether 0.7.0 has repeated it, so that the phone may have registered here since
    */
   record RegisteredElsewhere(long imsi, long hostKey, boolean late) implements Keyed, EpsChange {
     public RegisteredElsewhere(long imsi, long hostKey) {

@@ -147,10 +147,10 @@ class ArchitectureTest {
   }
 
   @Test
-  void onlyTheAgentAndItsNoticesKnowOfMigration() {
+  void onlyTheAgentKnowsOfMigration() {
     noClasses()
         .that()
-        .haveNameMatching("io\\.kestrel\\.agent\\.(?!migration\\.|Agent$|Notices).*")
+        .haveNameMatching("io\\.kestrel\\.agent\\.(?!migration\\.|Agent$).*")
         .should()
         .dependOnClassesThat(resideInAnyPackage("io.kestrel.agent.migration"))
         .check(PRODUCT);

@@ -48,7 +48,6 @@ public final class Migration implements RelayListener {
   /** How many of those the cluster has, or is being sent. It keeps them for every agent. */
   private int shared;
 
-  private final UnreportedUlas unreported;
   private final FormerNumbers formerNumbers;
   private final Peers peers;
   private final NodeClient client;
@@ -56,7 +55,6 @@ public final class Migration implements RelayListener {
   public Migration(Peers peers, NodeClient client) {
     this.client = client;
     this.peers = peers;
-    unreported = new UnreportedUlas(peers, client);
     formerNumbers = new FormerNumbers(peers, client);
   }
 
@@ -77,15 +75,6 @@ public final class Migration implements RelayListener {
     return (answer, exit) -> formerNumbers.vet(msisdn, holder, answer, exit);
   }
 
-  /** Whether the old HSS has registered the phone at this MME, unknown to the nodes as yet. */
-  public boolean hasReturned(long imsi, long hostKey) {
-    return unreported.has(imsi, hostKey);
-  }
-
-  public void poll() {
-    unreported.poll();
-  }
-
   public void forget(long hostKey) {
     mmes.removeIf(mme -> mme.key() == hostKey);
     peers.open().forEach(link -> link.forgetMme(hostKey));
@@ -104,9 +93,9 @@ public final class Migration implements RelayListener {
     }
   }
 
-  /** The range may have been here before, and may come back. */
+  /** The range may have been here before. If the report is lost, its Reset does the same. */
   private void noteUla(Request.RegisteredElsewhere ulr, Message ula) {
-    unreported.report(ulr);
+    client.call(ulr, client.nowNanos(), _ -> {});
     if (answered.size() < MAX_NAMES) {
       try {
         answered.add(

@@ -74,6 +74,8 @@ public final class Procedures {
               scan.fresh(), arrivedNanos, reply, () -> log.state().eps.records.scan(scan, nextSeq));
       case Maintenance.GetMmes _ ->
           read(true, arrivedNanos, reply, () -> log.state().eps.records.mmes());
+      case Maintenance.GetCancels get ->
+          read(true, arrivedNanos, reply, () -> log.state().eps.rollbacks.cancels(get.ranges()));
       case Maintenance.GetSurcharge _ ->
           read(
               true,

@@ -1,21 +1,33 @@
 package io.kestrel.state.eps;
 
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.Uncancelled;
 import io.kestrel.state.entry.Applying;
+import io.kestrel.state.notice.NoticeTable;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The subscribers that have gone back to another HSS. Their phones move unseen there, so what we
- * knew of them must not be taken for true when their range returns.
+ * knew of them must not be taken for true when their range returns. A range has one owner at a
+ * time: agents hold our cancels back while its route stands, and its release drops them.
  */
 public final class Rollbacks {
+  private static final int MAX_LISTED = 4096;
+
   private final EpsPart state;
 
   Rollbacks(EpsPart state) {
@@ -31,7 +43,25 @@ public final class Rollbacks {
             || !state.notices.of(imsi).isEmpty());
   }
 
-  /** The other HSS knows nothing of the MME that the phone has left, so we cancel that. */
+  /** What a release of these ranges would drop. A bar that its MME has yet to hear counts too. */
+  public Answer.Cancels cancels(List<ImsiRange> ranges) {
+    NoticeTable table = state.notices.table;
+    Map<Host, List<Long>> owed = new LinkedHashMap<>();
+    int count = 0;
+    for (int row = 1; row < table.end(); row++) {
+      if (table.isOwed(row)
+          && cutsOff(table.kind(row), table.imsi(row))
+          && ImsiRange.anyHas(ranges, table.imsi(row))
+          && ++count <= MAX_LISTED) {
+        owed.computeIfAbsent(table.target(row), _ -> new ArrayList<>()).add(table.imsi(row));
+      }
+    }
+    return new Answer.Cancels(
+        owed.entrySet().stream().map(at -> new Uncancelled(at.getKey(), at.getValue())).toList(),
+        Math.max(0, count - MAX_LISTED));
+  }
+
+  /** The other HSS has accepted a ULR, so its MME is owed nothing and we have lost the phone. */
   Answer onRegistered(Applying entry, Request.RegisteredElsewhere ulr) {
     int row = state.subscribers.index.find(ulr.imsi());
     if (row == SubscriberTable.NO_ROW) {
@@ -44,11 +74,23 @@ public final class Rollbacks {
       }
       return Answer.DONE;
     }
-    // Late word may be older than the registration here, so it only spares its own MME.
+    // Late word may be older than the registration here.
     boolean late =
         ulr.late()
             || (state.registrations.hasRegistered(row)
                 && state.subscribers.registeredIndex(row) > entry.arrivalIndex());
+    if (!entry.since(Level.V7)) {
+      onRegisteredBefore7(entry, ulr, row, late);
+    } else if (!late) {
+      drop(ulr.imsi(), owed -> owed.kind().isForMme() && owed.target().key() == ulr.hostKey());
+      loseTrack(row, entry);
+    }
+    return Answer.DONE;
+  }
+
+  /** 0.7.0 cancelled the MME that the phone had left, and late word spared its own MME. */
+  private void onRegisteredBefore7(
+      Applying entry, Request.RegisteredElsewhere ulr, int row, boolean late) {
     for (Owed owed : state.notices.of(ulr.imsi())) {
       boolean moot = late ? owed.kind() == Owed.Kind.CANCEL : owed.kind() != Owed.Kind.ALERT;
       if (!moot || owed.target().key() != ulr.hostKey()) {
@@ -77,7 +119,6 @@ public final class Rollbacks {
       }
       loseTrack(row, entry);
     }
-    return Answer.DONE;
   }
 
   Answer release(Applying entry, Maintenance.Release release) {
@@ -85,6 +126,9 @@ public final class Rollbacks {
       long imsi = state.subscribers.imsi(row);
       if (ImsiRange.anyHas(release.named(), imsi) && ImsiRange.anyHas(release.routed(), imsi)) {
         loseTrack(row, entry);
+        if (entry.since(Level.V7)) {
+          drop(imsi, owed -> owed.kind() == Owed.Kind.CANCEL);
+        }
       }
     }
     release.routed().forEach(state.unlocated::endWithin);
@@ -93,15 +137,25 @@ public final class Rollbacks {
 
   private void loseTrack(int row, Applying entry) {
     state.unlocated.acquit(row);
-    for (Owed owed : state.notices.of(state.subscribers.imsi(row))) {
-      if (owed.kind() == Owed.Kind.WITHDRAWAL) {
-        state.notices.remove(owed.imsi(), owed.id()); // Agents hold it back while the route stands.
-      }
-    }
+    drop(state.subscribers.imsi(row), owed -> owed.kind() == Owed.Kind.WITHDRAWAL);
     if (state.registrations.hasRegistered(row)) {
       state.registrations.erase(row, entry.index());
     }
     alertCentres(row, entry);
+  }
+
+  private void drop(long imsi, Predicate<Owed> isMoot) {
+    for (Owed owed : state.notices.of(imsi)) {
+      if (isMoot.test(owed)) {
+        state.notices.remove(imsi, owed.id());
+      }
+    }
+  }
+
+  private boolean cutsOff(Owed.Kind kind, long imsi) {
+    return kind == Owed.Kind.UPDATE
+        ? state.subscribers.has(state.subscribers.index.find(imsi), Flag.BARRED)
+        : kind.isForMme();
   }
 
   /** No word of the phone will reach us, so its waiting centres must ask the other HSS. */

@@ -33,6 +33,8 @@ final class Phones {
   /** Whether entries are written as release 0.6.0 wrote them. */
   boolean earlierRelease;
 
+  Level level = Level.V6;
+
   private final PartitionMachine machine = Logged.newMachine();
   private long index;
   private long longAgo;
@@ -147,7 +149,7 @@ final class Phones {
   }
 
   private Answer apply(Command command) {
-    byte[] entry = Logged.proposal(command, Level.V6);
+    byte[] entry = Logged.proposal(command, level);
     new EntryTimes(Math.min(index, arrivalIndex), stalledIndex <= index, longAgo, longAgo)
         .writeInto(entry, 0);
     if (earlierRelease) {

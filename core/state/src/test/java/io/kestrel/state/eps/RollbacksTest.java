@@ -5,6 +5,8 @@ import static io.kestrel.state.eps.Phones.SECOND;
 import static io.kestrel.state.eps.Phones.imsi;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.codec.Level;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
@@ -14,9 +16,11 @@ import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.Uncancelled;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A phone goes back to the other HSS, by a Reset of its range or by its own ULR there. */
@@ -128,6 +132,57 @@ class RollbacksTest {
     phones.call(new Request.RegisteredElsewhere(imsi(PHONE), SECOND.key()));
     assertThat(phones.owed(PHONE)).isEmpty();
     assertThat(phones.state().eps.registrations.hasRegistered(0)).isTrue();
+  }
+
+  @Test
+  void fromLevel7AUlrAtTheOtherHssOwesNobodyACancel() {
+    phones.level = Level.V7;
+    phones.add(PHONE);
+    phones.register(PHONE, FIRST, 0);
+    goBack(false);
+    assertThat(phones.owed(PHONE)).isEmpty();
+    assertThat(phones.route(PHONE)).isInstanceOf(Answer.Absent.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void andEndsTheCancelOfItsOwnMmeUnlessARegistrationHereHasOvertakenIt(boolean overtaken) {
+    phones.level = Level.V7;
+    phones.add(PHONE);
+    phones.register(PHONE, SECOND, 0);
+    if (overtaken) {
+      phones.arriveNow();
+    }
+    phones.register(PHONE, FIRST, 0);
+    goBack(false);
+    assertThat(phones.targets(PHONE)).isEqualTo(overtaken ? List.of(SECOND) : List.of());
+    assertThat(phones.state().eps.registrations.hasRegistered(0)).isEqualTo(overtaken);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V6", "V7"})
+  void aReleaseDropsTheCancelsThatWereListedAndNoOthers(Level level) {
+    phones.level = level;
+    for (int phone : List.of(10, 11, 12, 13, 20)) {
+      phones.add(phone);
+      phones.register(phone, FIRST, 0);
+    }
+    phones.register(10, SECOND, 0);
+    phones.delete(11);
+    phones.bar(12);
+    phones.register(20, SECOND, 0);
+    var range = List.of(ImsiRange.of("00101000000001", "00101000000001"));
+    Answer.Cancels listed = phones.state().eps.rollbacks.cancels(range);
+    assertThat(listed.owed()).extracting(Uncancelled::mme).containsExactly(FIRST);
+    assertThat(listed.owed().getFirst().imsis())
+        .containsExactlyInAnyOrder(imsi(10), imsi(11), imsi(12));
+
+    phones.call(new Maintenance.Release(0, range, range));
+    assertThat(phones.state().eps.rollbacks.cancels(range).owed())
+        .flatExtracting(Uncancelled::imsis)
+        .as("0.7.0 kept the cancel of a move")
+        .isEqualTo(level == Level.V6 ? List.of(imsi(10)) : List.of());
+    assertThat(phones.targets(20)).containsExactly(FIRST);
   }
 
   private void leaveACentreWaiting() {

@@ -153,6 +153,13 @@ public final class Unchecked {
     return new Port(world, Mme.host(mme.number()), Application.S6C.id(), agents);
   }
 
+  /** Connects an old HSS, which accepts every request that names it. */
+  public static Port connectOldHss(World world, List<AgentHost> agents) {
+    Port old = new Port(world, AgentHost.OLD_HSS, Application.S6A.id(), agents);
+    old.serve(AgentHost.OLD_HSS, _ -> Result.SUCCESS);
+    return old;
+  }
+
   /** Connects a relay that has nobody behind it. */
   public static Port connectRelay(World world, List<AgentHost> agents) {
     return connectRelay(world, "relay", agents);
