@@ -32,7 +32,8 @@ class Lab:
         self.deployment = folder / "deployment"
 
     def command(self, words: str, *more: str | Path) -> list[str | Path]:
-        place = ["--out", self.deployment] if words.startswith("cluster") else ["--dir", self.folder]
+        edits_files = words.startswith("cluster") and "finalize" not in words
+        place = ["--out", self.deployment] if edits_files else ["--dir", self.folder]
         return [self.launcher, *words.split(), *more, *place]
 
     def hss(self, words: str, *more: str | Path) -> str:
@@ -40,6 +41,17 @@ class Lab:
         if run.returncode:
             raise RuntimeError(f"hss {words}: {run.stdout}")
         return run.stdout.strip()
+
+    def refusal(self, words: str) -> str:
+        """What a command says if it fails, and nothing if it succeeds."""
+        try:
+            self.hss(words)
+        except RuntimeError as error:
+            return str(error)
+        return ""
+
+    def finalize(self) -> None:
+        self.hss("cluster finalize")
 
     def manifest(self) -> Any:
         return json.loads((self.folder / "lab.json").read_text())

@@ -1,4 +1,4 @@
-"""Upgrades a lab that an earlier release made, restores that release's backup, and exits 1 if anything was lost."""
+"""Upgrades the lab of a release before 0.7.0, restores its backup, and exits 1 if anything was lost."""
 
 import argparse
 import collections
@@ -19,14 +19,16 @@ from audit.sim import imsi_of
 from .lab import GOLD, SITES, THIS_RELEASE, Lab, wait_until
 from .mme import Mme
 
-LOADED = 20_000  # Those of 'hss load'. Ours follow.
-OURS = range(LOADED, LOADED + 160)
-NEWCOMERS = range(OURS.stop, OURS.stop + 5000)
-SHAPE = f"--subscribers {NEWCOMERS.stop} --partitions 16 --shards 2 --agent-threads 1"
+SHAPE = "--partitions 16 --shards 2 --agent-threads 1"
+RATES = "--air 1200 --ulr 500 --srr 200 --mmes 12 --threads 1"
 
 
 class Upgrade:
-    def __init__(self, work: Path, earlier: Path) -> None:
+    def __init__(self, work: Path, earlier: Path, loaded: int = 20_000, shape: str = SHAPE, rates: str = RATES) -> None:
+        self.loaded = loaded  # Those of 'hss load'. Ours follow.
+        self.ours = range(loaded, loaded + 160)
+        self.newcomers = range(self.ours.stop, self.ours.stop + 5000)
+        self.shape, self.rates = shape, rates
         self.work, self.lab = work, Lab(work / "lab", earlier)
         self.backup = work / "earlier.backup"
         self.sqns: dict[int, list[int]] = collections.defaultdict(list)
@@ -58,16 +60,16 @@ class Upgrade:
             self.deleted.add(index)
             del self.serving[index]
         for index in subscribers[3::16]:
-            change = {"profile": "gold", "staticAddresses": {"internet": f"10.45.0.{index - LOADED}"}}
+            change = {"profile": "gold", "staticAddresses": {"internet": f"10.45.0.{index - self.loaded}"}}
             self.lab.api(f"subscribers/{imsi_of(index)}", "PATCH", change)
 
     def fill(self) -> None:
         """Half of the history is in snapshots, and half in the log."""
-        self.lab.hss(f"lab up {SHAPE}")
+        self.lab.hss(f"lab up --subscribers {self.newcomers.stop} {self.shape}")
         self.lab.api("profiles/gold", "PUT", GOLD)
-        self.live(OURS[:80], "early")
+        self.live(self.ours[:80], "early")
         self.lab.write_snapshots()
-        self.live(OURS[80:], "late")
+        self.live(self.ours[80:], "late")
         self.lab.hss("backup", self.backup)
 
     def subscribers(self, lab: Lab, *state: str) -> dict[str, Any]:
@@ -76,7 +78,7 @@ class Upgrade:
             page = lab.api(f"subscribers?limit=10000{query}")
             for each in page["subscribers"]:
                 fields = [each.get(name) for name in ("msisdn", "amf", "profile", "barred", "staticAddresses")]
-                ours = int(each["imsi"][5:]) in OURS
+                ours = int(each["imsi"][5:]) in self.ours
                 found[each["imsi"]] = fields + [each["state"].get(name) for name in state if ours]
             if not page.get("next"):
                 return found
@@ -84,7 +86,7 @@ class Upgrade:
 
     def attach_until(self, done: threading.Event, site: int) -> None:
         """One that was refused is left for the next newcomer, so each has one ULR at most."""
-        newcomers, known = iter(NEWCOMERS[site::3]), itertools.cycle(self.serving.copy())
+        newcomers, known = iter(self.newcomers[site::3]), itertools.cycle(self.serving.copy())
         while not done.wait(0.2):
             with contextlib.suppress(OSError), contextlib.closing(Mme(self.lab, f"busy{site}", site)) as mme:
                 while not done.wait(0.1):
@@ -95,7 +97,7 @@ class Upgrade:
 
     @contextlib.contextmanager
     def traffic(self, seconds: int) -> Iterator[None]:
-        rates = f"load --subscribers {LOADED} --air 1200 --ulr 500 --srr 200 --mmes 12 --threads 1 --warm-up 5"
+        rates = f"load --subscribers {self.loaded} {self.rates} --warm-up 5 --report {self.work}"
         output = self.work / "load.log"
         with output.open("w") as log:
             load = subprocess.Popen(self.lab.command(f"{rates} --seconds {seconds}"), stdout=log, stderr=log)
@@ -136,6 +138,7 @@ class Upgrade:
         if not load_seconds:
             self.lab.hss("lab down")
             self.lab.hss("lab up")
+            self.lab.finalize()
             return
         with self.traffic(load_seconds):
             for site, name in enumerate(SITES):
@@ -150,10 +153,11 @@ class Upgrade:
                 print(f"site {name} took {time.monotonic() - began:.0f} s", flush=True)
         if puts_off_suspension:
             self.lab.suspend_after(60)
+        self.lab.finalize()
 
     def check_registrations(self) -> None:
         """Every one from before the upgrade, and one in five of those made during it."""
-        asked = [index for index in self.serving if index in OURS or index % 5 == 0]
+        asked = [index for index in self.serving if index in self.ours or index % 5 == 0]
 
         def count_wrong(site: int) -> int:
             with contextlib.closing(Mme(self.lab, "asking", site)) as centre:
@@ -172,7 +176,7 @@ class Upgrade:
     def check_sqns(self, lab: Lab) -> None:
         for site in range(3):
             with contextlib.closing(Mme(lab, "fresh", site)) as mme:
-                for index in set(OURS) - self.deleted:
+                for index in set(self.ours) - self.deleted:
                     wait_until("an AIR succeeds", lambda: self.fetch(mme, index))
         issued = sum(map(len, self.sqns.values()))
         repeats = issued - sum(len(set(sqns)) for sqns in self.sqns.values())
@@ -201,7 +205,7 @@ class Upgrade:
             self.report(" 0 differ" in self.lab.hss("audit"), "the sites agree")
             self.lab.hss("lab down")
 
-            restored.hss("lab up --subscribers 0 --shards 1")
+            restored.hss(f"lab up --subscribers 0 {self.shape}")
             restored.close_for_restore()
             restored.hss("restore --key", self.lab.deployment / "authority/backup.key", self.backup)
             restored.open()
