@@ -9,8 +9,13 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.alarm }}: run 'hss status'"}
       - alert: HssAlarm
-        expr: max by (alarm) (hss_alarms{alarm!~"SITE_UNREACHABLE|NO_OWNER|RECOVERY_BLOCKED|EPOCHS_LOW|DISK_STALLED|DISK_FULL"}) > 0
+        expr: max by (alarm) (hss_alarms{alarm!~"SITE_UNREACHABLE|NO_OWNER|RECOVERY_BLOCKED|EPOCHS_LOW|DISK_STALLED|DISK_FULL|NOT_FINALIZED"}) > 0
         for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.alarm }}: run 'hss status'"}
+      - alert: HssAlarm
+        expr: max by (alarm) (hss_alarms{alarm="NOT_FINALIZED"}) > 0
+        for: 24h
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.alarm }}: run 'hss status'"}
       - alert: HssAgentDown

@@ -2,12 +2,15 @@ package io.kestrel.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as one agent sees it.
  *
  * @param seenFrom the agent's site
  * @param owners each partition's owner, as an index into the sites, or -1
+ * @param level the feature level, unless no shard answers or the agent runs release 0.7.0
  */
 public record ClusterStatus(
     String seenFrom,
@@ -15,7 +18,13 @@ public record ClusterStatus(
     List<Site> sites,
     List<SiteLink> links,
     List<Integer> owners,
-    List<Alarm> alarms) {
+    List<Alarm> alarms,
+    @Nullable Integer level,
+    List<Process> processes) {
+
+  public ClusterStatus {
+    processes = Objects.requireNonNullElse(processes, List.of());
+  }
 
   /** Those of all sites. */
   public List<Shard> shards() {
@@ -71,6 +80,10 @@ public record ClusterStatus(
       return counters.getOrDefault(name, 0L);
     }
   }
+
+  /** A node or a separate agent. Its version is known while a node hears it. */
+  @SuppressWarnings("JavaLangClash")
+  public record Process(String name, String site, @Nullable String version) {}
 
   public record SiteLink(String from, String to, boolean up) {}
 

@@ -1,10 +1,13 @@
 package io.kestrel.operator;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ClusterStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -12,7 +15,7 @@ import picocli.CommandLine.Option;
 /** {@code hss status}. */
 @Command(
     name = "status",
-    description = "Shows the sites, links, ownership and alarms. Exits 1 on an alarm.")
+    description = "Shows the sites, links, ownership, versions and alarms. Exits 1 on an alarm.")
 public final class StatusCommand extends ApiCommand {
   @Option(names = "--json", description = "Print all of it, as JSON.")
   boolean json;
@@ -67,6 +70,14 @@ public final class StatusCommand extends ApiCommand {
             .collect(Collectors.joining(", "));
     say("Links: " + (links.isEmpty() ? "unknown" : links));
     say(describeMasterKey(status.shards()));
+    say("Feature level: " + (status.level() == null ? "unknown" : status.level()));
+    status.processes().stream()
+        .collect(
+            Collectors.groupingBy(
+                process -> requireNonNullElse(process.version(), "unknown"),
+                TreeMap::new,
+                Collectors.mapping(ClusterStatus.Process::name, Collectors.joining(", "))))
+        .forEach((version, names) -> say("Version " + version + ": " + names));
     if (status.alarms().isEmpty()) {
       say("No alarms.");
     }

@@ -124,6 +124,10 @@ public final class AdminServer implements AutoCloseable {
     cluster.setRoster(roster);
   }
 
+  public void setObstaclesToFinalizing(List<String> obstacles) {
+    cluster.setObstaclesToFinalizing(obstacles);
+  }
+
   public void reportCertificateExpiry(Instant expiry) {
     metrics.setCertificateExpiry(expiry);
   }

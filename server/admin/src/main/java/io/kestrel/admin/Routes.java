@@ -14,6 +14,7 @@ import io.kestrel.admin.operate.BackupRoute;
 import io.kestrel.admin.operate.CancelRoutes;
 import io.kestrel.admin.operate.ClaimsRoute;
 import io.kestrel.admin.operate.CopiesRoutes;
+import io.kestrel.admin.operate.FinalizeRoute;
 import io.kestrel.admin.operate.ForgetRoute;
 import io.kestrel.admin.operate.SiteRoutes;
 import io.kestrel.admin.operate.SurchargeRoutes;
@@ -123,6 +124,7 @@ final class Routes {
     http.put("/v1/sites/{site}/drain", sites::drain);
     http.delete("/v1/sites/{site}/drain", sites::undrain);
     http.post("/v1/sites/{site}/waive", new WaiveRoute(cluster)::post);
+    http.post("/v1/cluster/finalize", new FinalizeRoute(cluster)::post);
     http.post("/v1/partitions/{partition}/claims", new ClaimsRoute(cluster)::post);
     http.delete("/v1/peers/{host}/notices", new ForgetRoute(cluster, threads)::delete);
     http.get("/v1/audit/{partition}", new AuditRoute(cluster)::get);

@@ -24,6 +24,10 @@ public record Hosting(int coresPerSite, List<Integer> cores, @Nullable String la
     return new Hosting(coresPerSite, coresPerSite == 0 ? List.of() : allowed, launcher);
   }
 
+  Hosting withLauncher(@Nullable String other) {
+    return new Hosting(coresPerSite, cores, other);
+  }
+
   /** Empty if it may use any. */
   public List<Integer> coresOf(int site) {
     return cores.subList(site * coresPerSite, (site + 1) * coresPerSite);

@@ -1,16 +1,21 @@
 package io.kestrel.lab;
 
+import io.kestrel.api.AdminClient;
 import io.kestrel.api.ClusterStatus;
+import io.kestrel.api.Finalized;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.Member;
 import io.kestrel.config.setup.ClusterEditor;
 import io.kestrel.config.setup.FileTrees;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Grows, shrinks and restarts a running lab, by the steps that an operator takes. */
 public final class Maintenance {
@@ -95,6 +100,22 @@ public final class Maintenance {
     lab.processes().stop(List.of(member));
     lab.processes().start(List.of(member));
     lab.awaitServing();
+  }
+
+  /** Has processes start from another release's {@code bin/hss} from now on, or null for this. */
+  public void useRelease(@Nullable Path launcher) throws IOException {
+    if (launcher != null && !Files.isExecutable(launcher)) {
+      throw new LabException("--launcher needs a release's bin/hss");
+    }
+    String program = launcher == null ? null : launcher.toAbsolutePath().toString();
+    folder.writeHosting(folder.hosting().withLauncher(program));
+  }
+
+  /** Ends an upgrade, and returns the level. */
+  public int finalizeUpgrade() {
+    try (AdminClient admin = lab.admin(lab.agents().getFirst())) {
+      return Finalized.request(admin, List.of()).level();
+    }
   }
 
   private List<Member> publish()

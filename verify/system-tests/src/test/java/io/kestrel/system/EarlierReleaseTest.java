@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -61,7 +62,7 @@ class EarlierReleaseTest {
   }
 
   @Test
-  void itsDataFoldersServe() throws Exception {
+  void itsDataFoldersServeAndCanBeFinalized() throws Exception {
     LabFolder folder = OperatedLab.layOut(work.resolve("lab")).folder();
     unzip(files.resolve("data.zip"), folder.root().resolve("data"));
     Path nodeFile = folder.root().resolve("deployment/hosts/127.0.0.1/a-node1.yaml");
@@ -81,8 +82,17 @@ class EarlierReleaseTest {
       }
       assertThat(lab.ok("subscriber show +4477")).contains(CHANGED);
       assertThat(lab.ok("profile list")).containsPattern("gold .* internet, ims");
+      assertThat(lab.run("status").output()).contains("Feature level: 6", "ALARM NOT_FINALIZED");
+      assertThat(lab.run("cluster finalize --without d").output()).contains("such as a-node1");
+      Future<Run> playing = lab.play(1, 90);
+      for (int repeat = 0; repeat < 2; repeat++) {
+        assertThat(lab.ok("cluster finalize")).isEqualTo("The cluster is at level 7.");
+      }
+      assertThat(lab.run("status").output())
+          .contains("Feature level: 7")
+          .doesNotContain("NOT_FINALIZED");
+      Run load = playing.get();
       assertThat(lab.ok("audit")).contains("Compared 99 ", " 0 differ");
-      Run load = lab.play(1, 90).get();
       assertThat(load.exitCode()).as(load.output()).isZero();
       assertThat(load.output()).containsPattern("kept +every answer is well formed");
     }

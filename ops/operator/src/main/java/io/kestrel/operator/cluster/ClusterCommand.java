@@ -15,8 +15,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code hss cluster}. These change files; running processes follow once the files are copied. */
-@Command(name = "cluster", description = "Add, remove and replace nodes, and rotate secrets.")
+/** {@code hss cluster}. Most change files; running processes follow once the files are copied. */
+@Command(
+    name = "cluster",
+    description = "Add, remove and replace nodes, rotate secrets, and finalize an upgrade.",
+    subcommands = FinalizeCommand.class)
 public final class ClusterCommand {
   private static final String NODE = "A node, such as a-node2.";
 

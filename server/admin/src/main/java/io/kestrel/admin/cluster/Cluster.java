@@ -5,6 +5,7 @@ import io.kestrel.client.NodeClient;
 import io.kestrel.client.Provisioning;
 import io.kestrel.client.Writer;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
@@ -41,6 +42,7 @@ public final class Cluster {
   private final Object profileQueue = new Object();
   private volatile Topology topology;
   private volatile Roster roster = new Roster("", List.of());
+  private volatile List<String> obstaclesToFinalizing = List.of();
   private volatile boolean restoring;
   private volatile boolean starting;
   private volatile boolean closed;
@@ -73,6 +75,33 @@ public final class Cluster {
 
   public Roster roster() {
     return roster;
+  }
+
+  public void setObstaclesToFinalizing(List<String> obstacles) {
+    obstaclesToFinalizing = obstacles;
+  }
+
+  /** What the configuration must have before the next level, each as a clause for the operator. */
+  public List<String> obstaclesToFinalizing() {
+    return obstaclesToFinalizing;
+  }
+
+  public void raiseLevel(Level level) {
+    reactor.execute(() -> client.raiseLevel(level));
+  }
+
+  /** Refuses a feature, such as "Roaming profiles", while the cluster is below its level. */
+  public void require(Level level, String feature) {
+    // An agent hears the level on a link before it hears of any replica.
+    boolean informed = CompletableFuture.supplyAsync(client::reachesAnOwner, reactor).join();
+    if (!CompletableFuture.supplyAsync(client::level, reactor).join().atLeast(level)) {
+      throw informed
+          ? new ApiException(
+              ApiException.CONFLICT,
+              "%s: this needs feature level %d, and the upgrade has not been finalized. Run 'hss cluster finalize'"
+                  .formatted(feature, level.number()))
+          : new ApiException(ApiException.UNAVAILABLE, "no site within reach serves");
+    }
   }
 
   public void setRestoring(boolean restoring) {

@@ -7,6 +7,8 @@ import io.kestrel.api.ClusterStatus.Alarm;
 import io.kestrel.api.ClusterStatus.Site;
 import io.kestrel.api.ClusterStatus.SiteLink;
 import io.kestrel.api.ClusterStatus.State;
+import io.kestrel.codec.Level;
+import io.kestrel.codec.Release;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ReplicaStatus;
 import java.util.ArrayList;
@@ -41,6 +43,7 @@ final class Alarms {
     DISK_FULL("Make room or enlarge them. Delete nothing in a node's data folder."),
 
     SITE_DRAINED("After the maintenance, run `hss site undrain SITE`."),
+    NOT_FINALIZED("When every process runs the new release, run `hss cluster finalize`."),
     RESTORING("After `hss restore`, run `hss cluster open --out FOLDER`.");
 
     /** The first thing to do. SITE stands for the alarm's own. */
@@ -89,6 +92,7 @@ final class Alarms {
               + " partitions are suspended until they answer, so their nodes at other sites may reboot");
     }
     alarms.checkBlockages(survey, sites);
+    survey.releases().level().ifPresent(level -> alarms.checkLevel(level, survey.releases()));
     alarms.raiseIf(
         sites.stream()
             .flatMap(site -> site.shards().stream())
@@ -104,6 +108,17 @@ final class Alarms {
           "its link with site " + link.to() + " is down");
     }
     return alarms.raised;
+  }
+
+  private void checkLevel(Level level, Releases releases) {
+    String behind = releases.behind(Level.LATEST);
+    raiseIf(
+        !level.atLeast(Level.LATEST),
+        Kind.NOT_FINALIZED,
+        "",
+        "the cluster is at level %d, so the features of %s are off"
+                .formatted(level.number(), Release.CURRENT.version())
+            + (behind.isEmpty() ? "" : "; still to upgrade: " + behind));
   }
 
   /** A waiver is suggested only where two sites could agree to it. */

@@ -22,6 +22,14 @@ final class StatusMetrics {
     if (status.knowsSubscribers()) {
       add("subscribers", status.subscribers());
     }
+    if (status.level() != null) {
+      add("feature_level", status.level());
+    }
+    for (ClusterStatus.Process process : status.processes()) {
+      if (process.version() != null) {
+        add("process_version", 1, "process", process.name(), "version", process.version());
+      }
+    }
     for (ClusterStatus.Site site : status.sites()) {
       if (status.knowsOwned(site)) {
         add("partitions_owned", site.owned(), "site", site.name());

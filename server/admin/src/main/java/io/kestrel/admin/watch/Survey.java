@@ -4,6 +4,7 @@ import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.ClusterStatus.State;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Readiness;
@@ -29,9 +30,11 @@ public final class Survey {
   private final Topology topology;
   private final Map<Endpoint, Answer.Status> reports;
   private final boolean restoring;
+  private final Releases releases;
 
   Survey(
       List<String> siteNames,
+      List<String> agents,
       int seenFrom,
       Topology topology,
       Map<Endpoint, Answer.Status> reports,
@@ -41,6 +44,7 @@ public final class Survey {
     this.topology = topology;
     this.reports = reports;
     this.restoring = restoring;
+    releases = new Releases(siteNames, agents, topology, reports);
   }
 
   public static Survey take(Cluster cluster) {
@@ -58,7 +62,12 @@ public final class Survey {
       }
     }
     return new Survey(
-        cluster.siteNames(), cluster.site(), topology, reports, cluster.isRestoring());
+        cluster.siteNames(),
+        cluster.roster().agents(),
+        cluster.site(),
+        topology,
+        reports,
+        cluster.isRestoring());
   }
 
   public ClusterStatus status() {
@@ -82,7 +91,13 @@ public final class Survey {
         sites,
         links,
         owners,
-        Alarms.of(this, sites, links, owners));
+        Alarms.of(this, sites, links, owners),
+        releases.level().map(Level::number).orElse(null),
+        releases.processes());
+  }
+
+  public Releases releases() {
+    return releases;
   }
 
   /** Whether a site answers this agent, or any node that does. */

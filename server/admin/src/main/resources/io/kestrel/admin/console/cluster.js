@@ -8,7 +8,8 @@ import { badge, byId, count, element, withCode } from "./dom.js";
  *   noticesOwed: number, shards: Shard[]}} Site
  * @typedef {{name: string, site: string, detail: string, action: string}} Alarm
  * @typedef {{seenFrom: string, subscribers: number, sites: Site[], owners: number[],
- *   links: {from: string, to: string, up: boolean}[], alarms: Alarm[]}} Status
+ *   links: {from: string, to: string, up: boolean}[], alarms: Alarm[], level?: number,
+ *   processes: {name: string, site: string, version?: string}[]}} Status
  */
 
 /** @param {Status} status @param {Status|undefined} before @param {number} seconds */
@@ -16,6 +17,10 @@ export function showCluster(status, before, seconds) {
   const rates = status.sites.map((site, i) => calls(site, before?.sites[i]) / seconds);
   const subscribers = status.sites.some(countsEveryone) ? count(status.subscribers) : "An unknown number of";
   byId("summary").textContent = `${subscribers} subscribers, seen from site ${status.seenFrom}`;
+  byId("level").textContent = `Feature level ${status.level ?? "unknown"}`;
+  byId("versions").replaceChildren(
+    ...status.processes.map(({ name, version }) => badge(`${name} ${version ?? "unknown"}`, version ? "good" : "unknown")),
+  );
   byId("alarms").replaceChildren(...status.alarms.map(alarmLine));
   byId("sites").replaceChildren(...status.sites.map((_, i) => siteCard(status, i, rates[i])));
   byId("links").replaceChildren(

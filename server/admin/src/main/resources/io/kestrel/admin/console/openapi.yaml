@@ -209,6 +209,15 @@ paths:
       responses:
         "200": {description: Done}
         default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/finalize:
+    post:
+      summary: End an upgrade by raising the feature level. No host can be rolled back afterwards
+      description: 409 means that nothing was done, and names what is in the way. After 503 the level may be rising, so repeat the call. The answer has the `level`, and the processes that are `absent`.
+      parameters:
+        - {name: without, in: query, description: "Sites and processes, between commas, that may be silent. They can return only with this release.", schema: {type: string}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/partitions/{partition}/claims:
     parameters: [{$ref: "#/components/parameters/partition"}]
     post:
@@ -459,6 +468,11 @@ components:
           type: array
           description: Those with an end that answers this agent
           items: {type: object, properties: {from: {type: string}, to: {type: string}, up: {type: boolean}}}
+        level: {type: integer, description: "The feature level, unless no shard answers"}
+        processes:
+          type: array
+          description: Each node and separate agent. It has a version while an upgraded node hears it
+          items: {type: object, properties: {name: {type: string}, site: {type: string}, version: {type: string}}}
         owners: {type: array, description: "Each partition's owner, as an index into sites, or -1", items: {type: integer}}
         alarms:
           type: array

@@ -1,17 +1,21 @@
 package io.kestrel.admin.watch;
 
+import static io.kestrel.codec.Endpoint.Role.AGENT;
 import static io.kestrel.codec.Endpoint.Role.NODE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.admin.access.AuditLog;
+import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.ClusterStatus.Alarm;
 import io.kestrel.api.ClusterStatus.SiteLink;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
+import io.kestrel.codec.Release;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ReplicaStatus;
+import io.kestrel.protocol.Running;
 import io.kestrel.protocol.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -122,54 +126,35 @@ class SurveyTest {
   }
 
   @Test
-  void noWaiverIsSuggestedBesideAnEmptyOrRepairedDisk() {
-    var repaired =
+  void anUpgradeShowsEachProcessAndIsAnAlarmUntilItIsFinalized() {
+    var upgraded =
         new Answer.Status(
-            awaiting(1 << 2, List.of()).replicas(),
-            List.of(new Counter("files_aside", 3)),
-            List.of(B));
-    var halfFilled =
-        new Answer.Status(
-            repaired.replicas(), List.of(new Counter("replicas_being_filled", 1)), List.of(B));
-    for (Answer.Status lost :
-        List.of(replica(Readiness.RECOVERING, 0, 1 << 2, 0), repaired, halfFilled)) {
-      assertThat(blocked(seenFromA(Map.of(A, lost, B, replica(Readiness.ISOLATED, 1, 0, 0)))))
-          .singleElement()
-          .asString()
-          .contains("wait for c-node1", "only copy of changes that a-node1 lost")
-          .doesNotContain("waive");
-    }
-  }
-
-  @Test
-  void theEmptyDiskOfASuspendedSiteHasLostNothing() {
-    Answer.Status empty = replica(Readiness.RECOVERING, 0, 1 << 2, 0);
-    assertThat(blocked(seenFromA(Map.of(A, empty, B, replica(Readiness.ISOLATED, 1, 1 << 2, 1)))))
+            List.of(),
+            List.of(),
+            List.of(B),
+            Level.V6,
+            List.of(
+                new Running(A, Release.CURRENT),
+                new Running(new Endpoint(AGENT, 0, 1, 2), Release.CURRENT),
+                new Running(new Endpoint(AGENT, 2, 1, 0), Release.PREVIOUS)));
+    var old = new Answer.Status(List.of(), List.of(), List.of(A), Level.V6, List.of());
+    ClusterStatus status = seenFromA(Map.of(A, upgraded, B, old)).status();
+    assertThat(status.processes())
+        .extracting(process -> process.name() + " " + process.version())
+        .containsExactly(
+            "a-node1 " + Release.CURRENT.version(),
+            "b-node1 0.7.0",
+            "c-agent1 0.7.0",
+            "c-node1 null");
+    assertThat(status.alarms())
+        .filteredOn(alarm -> alarm.name().equals("NOT_FINALIZED"))
         .singleElement()
         .asString()
-        .contains("hss site waive c --confirm c");
-  }
-
-  private static Answer.Status replica(
-      Readiness readiness, long appliedIndex, int awaited, int suspended) {
-    var replica =
-        new ReplicaStatus(
-            0,
-            readiness,
-            -1,
-            1,
-            appliedIndex,
-            0,
-            0,
-            0,
-            0,
-            16,
-            0,
-            awaited,
-            suspended,
-            0,
-            Level.LATEST);
-    return new Answer.Status(List.of(replica), List.of(), List.of(A, B));
+        .contains("level 6", "still to upgrade: b-node1 (0.7.0), c-agent1 (0.7.0),");
+    assertThat(StatusMetrics.of(status))
+        .contains(
+            "hss_feature_level 6", "hss_process_version{process=\"b-node1\",version=\"0.7.0\"} 1");
+    assertThat(seenFromA(List.of(A)).status().alarms().toString()).doesNotContain("NOT_FINALIZED");
   }
 
   @Test
@@ -211,7 +196,7 @@ class SurveyTest {
     var topology =
         new Topology(
             1, IntStream.range(0, 3).mapToObj(at -> new Topology.Node(at, 1, 1, false)).toList());
-    return new Survey(List.of("a", "b", "c"), 0, topology, reports, false);
+    return new Survey(List.of("a", "b", "c"), List.of("c-agent1"), 0, topology, reports, false);
   }
 
   private static Answer.Status hearing(List<Endpoint> shards) {

@@ -1,7 +1,6 @@
 package io.kestrel.lab.command;
 
 import io.kestrel.config.Member;
-import io.kestrel.lab.Lab;
 import io.kestrel.lab.LabShape;
 import io.kestrel.lab.Maintenance;
 import io.kestrel.lab.Processes;
@@ -11,7 +10,6 @@ import io.kestrel.lab.trial.OverloadCommand;
 import io.kestrel.lab.trial.RelayCommand;
 import io.kestrel.lab.trial.StormCommand;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,6 +23,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       UpCommand.class,
       StatusCommand.class,
+      RestartCommand.class,
       ChaosCommand.class,
       StormCommand.class,
       OverloadCommand.class,
@@ -141,28 +140,6 @@ public final class LabCommand {
       Member node = maintenance.beginRemoval(site);
       maintenance.finishRemoval(node);
       System.out.println("removed " + node.name());
-    }
-  }
-
-  @Command(description = "Restart processes one by one (SIGTERM), each when all sites serve.")
-  void restart(
-      @Mixin LabDirOption dir,
-      @Parameters(
-              arity = "0..*",
-              paramLabel = "TARGET",
-              description = "Processes or sites (default: all).")
-          @Nullable List<String> targets)
-      throws Exception {
-    Lab lab = dir.lab();
-    List<Member> members = new ArrayList<>();
-    for (String target : targets == null ? LabShape.SITES : targets) {
-      members.addAll(lab.processes().named(target));
-    }
-    lab.network().requireRunning();
-    lab.awaitServing();
-    for (Member member : members) {
-      new Maintenance(lab).restart(member);
-      System.out.println("restarted " + member.name());
     }
   }
 }
