@@ -1,6 +1,6 @@
 # SMS centres that wait at the old HSS were not alerted once the range had moved
 
-**Fixed** for centres that begin to wait after the import, through our agents. **Open** for the rest, which has no fix.
+**A limit**, which the manual states. The partial fix below was in 0.7.0, and was [taken out again](../one-owner.md), with its tests.
 
 **Found by** an independent tester of Diameter peers, on real processes.
 

@@ -1,6 +1,6 @@
 # In a rollback, a killed agent loses its last reports of the old HSS's ULAs
 
-**Open.** The one fix was [tried and undone](parked-cancel-hits-a-phone-of-the-old-hss.md).
+**A limit**, which the manual states. The MME that was left now [gets no CLR in any case](../one-owner.md), and only the registration stays. The one fix was [tried and undone](parked-cancel-hits-a-phone-of-the-old-hss.md).
 
 **Found by** an independent tester of our fixes to migrations, on real processes.
 
@@ -8,4 +8,4 @@
 
 **Cause.** The ULA is passed on first, and its report is only in the agent's memory for the next 0.1 s. Holding the ULA until the nodes have it would make routed requests depend on them.
 
-**Test.** `MigrationTest.norDoesItGetOneFromAnAgentThatHasRestarted` is expected to fail, for the same cause.
+**Test.** `RollbackTest` loses such a report in a split, and shows that the range's Reset mends it.

@@ -1,5 +1,7 @@
 # After a rollback in a split, a parked cancel hit phones that had returned by the old HSS
 
+**Fixed** by [one owner at a time](../one-owner.md): while a route stands we send no cancel for it. `MigrationTest.norDoesItGetOneFromAnAgentThatHasRestarted` was expected to fail, and `RollbackTest` is new. The rest of this note is about 0.7.0, whose repeated reports are gone.
+
 **Found by** an independent tester of peers, on real processes.
 
 **How it showed.** Ten phones left an MME at a site that was cut off, so their CLRs were parked. The range's route was put back, and they returned to that MME by the old HSS. When the split healed, all ten were cancelled.

@@ -1,6 +1,6 @@
 # After a rollback, our CLR hit a phone that had returned at once
 
-**Fixed** for ULRs within about a second of each other. **Open** for a return that meets the CLR itself.
+**Fixed** by [one owner at a time](../one-owner.md): a ULR at the old HSS now owes no cancel. `MigrationTest.norFromAnotherAgentWhileTheReportIsUnderWay` was expected to fail, and `RollbackTest` is new. The rest of this note is about 0.7.0.
 
 **Found by** an independent tester of Diameter peers, on real processes.
 

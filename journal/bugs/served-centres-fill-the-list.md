@@ -1,6 +1,6 @@
 # Centres that the old HSS has served stay on our waiting list
 
-**Open.** No fix was tried.
+**Fixed** by [one owner at a time](../one-owner.md): we no longer copy the old HSS's waiting list.
 
 **Found by** an independent tester of the [fix for centres that wait at the old HSS](centres-wait-at-the-old-hss.md), a model, on real processes. That fix brought it.
 
@@ -8,8 +8,6 @@
 
 **Cause.** Of the routed traffic, only a ULA empties our list. A NOR or a delivery's report does not.
 
-**Why the fix stays.** Without it, every centre that waited at the old HSS was left with no alert and no word of that. This bug takes four centres for one phone, and the fifth is told.
+**Cost.** No centre that waits at the old HSS is alerted after the move, so the operator has them all retry. The manual asked for that before too.
 
-**Left to try.** Passing a routed NOR on to the nodes needs a request of its own. By the code, ours needs a serving MME here, and a delivery's report would count as word of a registration.
-
-**Test.** `MigrationTest.theNodesHearThatTheOldHssHasEndedItsWait` is expected to fail.
+**Test.** `MigrationTest.aCentreThatWaitsAtTheOldHssIsNotListedHere` and `norIsOneThatReportsAFailedTextThere`. They replace the tests of the copy.

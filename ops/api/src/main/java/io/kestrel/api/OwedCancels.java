@@ -6,7 +6,7 @@ import io.kestrel.protocol.Uncancelled;
 import java.util.Collections;
 import java.util.List;
 
-/** The cancels that a lost cluster owed to one MME. */
+/** The cancels that one MME is owed, or was by a lost cluster. */
 public record OwedCancels(MmeList.Mme mme, List<String> imsis) {
   public static final String PATH = "/v1/unlocated/cancels";
 

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
+import io.kestrel.api.CancelList;
 import io.kestrel.api.MmeList;
+import io.kestrel.api.OwedCancels;
 import io.kestrel.api.ResetResult;
 import io.kestrel.api.ResetScope;
 import java.io.IOException;
@@ -31,6 +33,8 @@ public final class ResetCommand extends EveryAgentCommand {
   private static final String UNREACHED =
       "no connection of these agents leads to it; name every agent with --also";
 
+  private static final Duration DRAIN_POLL = Duration.ofMillis(500);
+
   @Option(names = "--gap", description = "The pause between two MMEs (default: 1s).")
   Duration gap = Duration.ofSeconds(1);
 
@@ -47,19 +51,28 @@ public final class ResetCommand extends EveryAgentCommand {
           "Send nothing, and declare that every attached phone has registered since the last Reset or restore.")
   boolean finish;
 
+  @Option(
+      names = "--drain",
+      description =
+          "Send nothing, and wait until the MMEs have accepted the cancels that --prefix is owed now. Run it before a range is routed away.")
+  boolean drain;
+
+  @Option(names = "--wait", description = "How long --drain waits (default: 60s).")
+  Duration patience = Duration.ofMinutes(1);
+
   @Override
-  protected void run(AdminClient api) throws IOException {
+  protected void run(AdminClient api) throws IOException, InterruptedException {
+    if (drain) {
+      drain(api);
+      return;
+    }
     if (finish) {
       api.call("DELETE", "/v1/unlocated", null, MmeList.class);
       say("A subscriber that has not registered now counts as attached nowhere.");
       return;
     }
     String path =
-        "/v1/reset?gapMillis="
-            + gap.toMillis()
-            + prefixes.stream()
-                .map(prefix -> "&prefix=" + URLEncoder.encode(prefix, UTF_8))
-                .collect(Collectors.joining());
+        "/v1/reset?gapMillis=" + gap.toMillis() + (prefixes.isEmpty() ? "" : "&" + query());
     List<ResetScope> scopes = ask("GET", path, ResetScope.class);
     if (scopes.isEmpty()) {
       return;
@@ -69,7 +82,9 @@ public final class ResetCommand extends EveryAgentCommand {
     scopes.forEach(scope -> unasked.addAll(scope.agents()));
     scopes.forEach(scope -> unasked.remove(scope.agent()));
     // An agent that was not asked may have taken the route out, and be registering phones here.
-
+    if (unasked.isEmpty() && !scopes.getFirst().routed().isEmpty()) {
+      listDropped(api);
+    }
     report(ask("POST", path + "&release=" + unasked.isEmpty(), ResetResult.class));
     if (!unasked.isEmpty()) {
       warn(
@@ -82,6 +97,76 @@ public final class ResetCommand extends EveryAgentCommand {
         fail();
       }
     }
+  }
+
+  /** Phones keep moving, so it waits only for the cancels that were owed when it began. */
+  private void drain(AdminClient api) throws InterruptedException {
+    if (finish || prefixes.isEmpty()) {
+      throw ApiException.invalid("--drain needs --prefix, and does not go with --finish");
+    }
+    long startNanos = System.nanoTime();
+    CancelList now = cancels(api);
+    Set<String> left = linesOf(now.owed());
+    boolean knowsAll = now.unlisted() == 0;
+    while (!(knowsAll && left.isEmpty()) && System.nanoTime() - startNanos < patience.toNanos()) {
+      Thread.sleep(DRAIN_POLL);
+      now = cancels(api);
+      if (knowsAll && now.unlisted() == 0) {
+        left.retainAll(linesOf(now.owed()));
+      } else {
+        left = linesOf(now.owed());
+      }
+      knowsAll = now.unlisted() == 0;
+    }
+    if (knowsAll && left.isEmpty() && now.held().isEmpty()) {
+      say("The MMEs have accepted the cancels that were owed.");
+      return;
+    }
+    sayCancels("These cancels are still owed:", left, now.unlisted());
+    sayCancels("These are not sent, since their IMSIs are routed away:", linesOf(now.held()), 0);
+    fail();
+  }
+
+  /** It is printed first, so that a failure of the Reset cannot lose it. */
+  private void listDropped(AdminClient api) {
+    try {
+      CancelList all = cancels(api);
+      sayCancels(
+          "This Reset drops these cancels, so their MMEs may still hold the phones:",
+          linesOf(all.held()),
+          all.unlisted());
+    } catch (ApiException e) {
+      if (e.status() != ApiException.CONFLICT && e.status() != ApiException.NOT_FOUND) {
+        throw e;
+      }
+      warn("Run this again after hss cluster finalize, to drop the cancels that stay owed.");
+    }
+  }
+
+  private CancelList cancels(AdminClient api) {
+    return api.await("GET", CancelList.PATH + "?" + query(), CancelList.class);
+  }
+
+  private static Set<String> linesOf(List<OwedCancels> cancels) {
+    return cancels.stream()
+        .flatMap(owed -> owed.imsis().stream().map(imsi -> imsi + " " + owed.mme().host()))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private void sayCancels(String heading, Set<String> lines, long unlisted) {
+    if (!lines.isEmpty() || unlisted > 0) {
+      say(heading);
+      lines.forEach(this::say);
+    }
+    if (unlisted > 0) {
+      say("and up to " + unlisted + " more, which a longer --prefix would list");
+    }
+  }
+
+  private String query() {
+    return prefixes.stream()
+        .map(prefix -> "prefix=" + URLEncoder.encode(prefix, UTF_8))
+        .collect(Collectors.joining("&"));
   }
 
   private <T> List<T> ask(String method, String path, Class<T> answer) throws IOException {

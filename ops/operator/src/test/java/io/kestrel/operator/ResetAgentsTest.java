@@ -3,6 +3,8 @@ package io.kestrel.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.CancelList;
 import io.kestrel.api.Json;
 import io.kestrel.api.ResetResult;
 import io.kestrel.api.ResetScope;
@@ -21,6 +23,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** {@code hss reset} in a cluster of two played agents, whose MMEs all confirm. */
@@ -31,6 +35,7 @@ class ResetAgentsTest {
   private final List<String> resets = new CopyOnWriteArrayList<>();
   private final StringWriter output = new StringWriter();
   private List<String> scope = List.of("--prefix", "00101");
+  private int listStatus = 200;
   @TempDir Path work;
 
   @AfterEach
@@ -42,6 +47,14 @@ class ResetAgentsTest {
   void agentsThatAllRouteTheRangeAwayDropItsRegistrations() throws IOException {
     assertThat(reset(agent("a", RANGE), "--also", agent("b", RANGE))).isZero();
     assertThat(resets).hasSize(2).allMatch(query -> query.contains("release=true"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ApiException.NOT_FOUND, ApiException.CONFLICT})
+  void anUpgradeThatIsUnderWayListsNoCancels(int status) throws IOException {
+    listStatus = status;
+    assertThat(reset(agent("a", RANGE), "--also", agent("b", RANGE))).isZero();
+    assertThat(output.toString()).contains("again after hss cluster finalize");
   }
 
   @Test
@@ -93,6 +106,18 @@ class ResetAgentsTest {
           http.sendResponseHeaders(200, 0);
           try (http) {
             Json.MAPPER.writeValue(http.getResponseBody(), answer);
+          }
+        });
+    agent.createContext(
+        CancelList.PATH,
+        http -> {
+          http.sendResponseHeaders(listStatus, 0);
+          try (http) {
+            Json.MAPPER.writeValue(
+                http.getResponseBody(),
+                listStatus == 200
+                    ? new CancelList(List.of(), List.of(), 0)
+                    : new ApiException.Body("not yet"));
           }
         });
     agent.start();

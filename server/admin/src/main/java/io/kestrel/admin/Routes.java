@@ -142,6 +142,7 @@ final class Routes {
     http.post("/v1/unlocated/cancels", cancels::renew);
     http.delete("/v1/unlocated", cancels::endSuspicion);
     var agent = new AgentRoutes(cluster, threads);
+    http.get("/v1/cancels", agent::cancels);
     http.get("/v1/reset", agent::resetScope);
     http.post("/v1/reset", agent::reset);
     http.post("/v1/subscribers/{imsi}/trace", agent::trace);

@@ -82,6 +82,14 @@ public final class AgentRoutes {
     }
   }
 
+  public void cancels(Context http) {
+    List<ImsiRange> named = rangesOf(prefixes(http));
+    if (named.isEmpty()) {
+      throw ApiException.invalid("give at least one prefix");
+    }
+    http.json(new CancelRoutes(cluster).list(named, routedRanges()));
+  }
+
   private static List<String> prefixes(Context http) {
     List<String> prefixes = http.queryParams("prefix");
     if (!prefixes.stream().allMatch(prefix -> prefix.matches("[0-9]{5,15}"))) {

@@ -6,20 +6,28 @@ import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.admin.provision.Bodies;
 import io.kestrel.api.ApiException;
+import io.kestrel.api.CancelList;
 import io.kestrel.api.Fields;
 import io.kestrel.api.MmeList;
 import io.kestrel.api.OwedCancels;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Uncancelled;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Cuts a phone off, and keeps the list of MMEs that may serve phones which we lost track of. */
 public final class CancelRoutes {
@@ -80,6 +88,29 @@ public final class CancelRoutes {
     }
   }
 
+  CancelList list(List<ImsiRange> named, List<ImsiRange> routed) {
+    cluster.require(Level.V7, "Listing and dropping a range's cancels");
+    List<Answer.Cancels> parts =
+        askInTurns(partition -> new Maintenance.GetCancels(partition, named), Answer.Cancels.class)
+            .toList();
+    return new CancelList(
+        byMme(parts, imsi -> !ImsiRange.anyHas(routed, imsi)),
+        byMme(parts, imsi -> ImsiRange.anyHas(routed, imsi)),
+        parts.stream().mapToLong(Answer.Cancels::unlisted).sum());
+  }
+
+  private static List<OwedCancels> byMme(List<Answer.Cancels> parts, Predicate<Long> wanted) {
+    Map<Host, List<Long>> imsis = new TreeMap<>(Comparator.comparing(Host::name));
+    for (Uncancelled some : parts.stream().flatMap(part -> part.owed().stream()).toList()) {
+      some.imsis().stream()
+          .filter(wanted)
+          .forEach(imsi -> imsis.computeIfAbsent(some.mme(), _ -> new ArrayList<>()).add(imsi));
+    }
+    return imsis.entrySet().stream()
+        .map(at -> OwedCancels.of(at.getKey(), at.getValue().stream().sorted().toList()))
+        .toList();
+  }
+
   /** The names of the old HSS that any agent has seen, with these. */
   List<Host> shareHsses(List<Host> seen) {
     Answer answer = cluster.askAll(List.of(new Maintenance.ShareHsses(seen))).getFirst();
@@ -89,13 +120,18 @@ public final class CancelRoutes {
   /** Every MME that serves a subscriber, or may. */
   List<Host> knownMmes() {
     Map<Long, Host> mmes = new TreeMap<>();
-    IntStream.range(0, cluster.topology().partitions())
-        .mapToObj(Maintenance.GetMmes::new)
-        .gather(Gatherers.windowFixed(LISTS_AT_ONCE))
-        .flatMap(batch -> cluster.askAll(batch).stream())
-        .flatMap(answer -> Refusals.expect(answer, Answer.Mmes.class).hosts().stream())
+    askInTurns(Maintenance.GetMmes::new, Answer.Mmes.class)
+        .flatMap(answer -> answer.hosts().stream())
         .forEach(mme -> mmes.put(mme.key(), mme));
     return List.copyOf(mmes.values());
+  }
+
+  private <T extends Answer> Stream<T> askInTurns(IntFunction<Request> request, Class<T> kind) {
+    return IntStream.range(0, cluster.topology().partitions())
+        .mapToObj(request)
+        .gather(Gatherers.windowFixed(LISTS_AT_ONCE))
+        .flatMap(batch -> cluster.askAll(batch).stream())
+        .map(answer -> Refusals.expect(answer, kind));
   }
 
   private static void expectChanged(List<Answer> answers) {

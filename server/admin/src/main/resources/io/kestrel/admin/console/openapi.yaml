@@ -318,6 +318,14 @@ paths:
       responses:
         "200": {description: In the order of the partitions, content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Surcharge"}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/cancels:
+    get:
+      summary: The cancels and bars of these IMSIs that their MMEs have yet to accept, at most 4,096 for each partition
+      parameters:
+        - {name: prefix, in: query, required: true, schema: {type: array, items: {type: string}}}
+      responses:
+        "200": {description: "By MME: owed has those that are being sent, held those that are routed away, and unlisted the number of the rest", content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/reset:
     get:
       summary: This agent's name, those of all agents, and its routes to another HSS that overlap the prefixes
