@@ -1,6 +1,6 @@
 # The upgrade from 0.6.0 refuses ULRs and SRRs for a while
 
-**Open.** Nothing is lost.
+**Fixed for upgrades from 0.7.0 on,** by the [feature level](../feature-level.md). From an earlier release it stays as described here. Nothing is lost.
 
 **Found by** the check of the upgrade, and shown again by an independent tester of the operator's tools.
 
@@ -14,6 +14,4 @@
   Neither c nor that image can be told, so no fix without a link to c is sound under an old disk.
 - Speak just enough of version 5 to count as heard. A site that takes over a minute to stop, upgrade and read its data is suspended all the same, so the step would stay.
 
-**Test.** `LinksTest.theWireVersionOfTheLastReleaseIsStillSpoken` is expected to fail. It shows the cause, since the tests have no build of 0.6.0.
-
-**State.** No fix was built. One is possible, and is left to try: to take full part in the old release's log, over its wire version.
+**Test.** `LinksTest.theLastReleaseIsSpokenToUntilTheLevelHasRisen`, the simulator's upgrades, and `verify/releases/rolling.py` with the real 0.7.0.
