@@ -13,11 +13,11 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Age;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
-import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import java.util.function.LongFunction;
@@ -45,8 +45,7 @@ final class Transaction extends Call implements Handler.Caller {
   /** Also set for a request that was held up: its sender may have repeated it another way. */
   boolean retransmitted;
 
-  /** The greatest age at arrival of a request that was held up and has no T flag; else -1. */
-  private long heldUpNanos;
+  private Age age = Age.PROMPT;
 
   boolean hostRouted;
   long arrivedNanos;
@@ -83,10 +82,11 @@ final class Transaction extends Call implements Handler.Caller {
     this.arrivedNanos =
         asked.work() == Handler.Work.AUTHENTICATION ? nowNanos : arrival.arrivedNanos();
     this.retransmitted = mayBeACopy(request, arrival);
-    this.heldUpNanos =
-        retransmitted && !request.isRetransmitted()
-            ? Math.max(0, arrivedNanos - arrival.echoNanos())
-            : -1;
+    if (request.isRetransmitted()) {
+      age = Age.RETRANSMITTED;
+    } else {
+      age = retransmitted ? Age.heldUp(arrivedNanos - arrival.echoNanos()) : Age.PROMPT;
+    }
     this.hostRouted = fields.has(Avp.DESTINATION_HOST);
     this.readNanos = arrival.readNanos();
   }
@@ -126,12 +126,7 @@ final class Transaction extends Call implements Handler.Caller {
   }
 
   Request marked(Request request) {
-    if (heldUpNanos >= 0 && request instanceof Request.UpdateLocation update) {
-      return new Request.HeldUp(heldUpNanos, update);
-    }
-    return retransmitted && request instanceof PeerReport report && report.mayUndoLaterNews()
-        ? new Request.Retransmitted(report, heldUpNanos < 0 ? 0 : Math.max(1, heldUpNanos))
-        : request;
+    return age.mark(request);
   }
 
   boolean isUpdate() {

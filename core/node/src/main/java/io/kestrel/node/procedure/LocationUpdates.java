@@ -2,6 +2,7 @@ package io.kestrel.node.procedure;
 
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
+import io.kestrel.protocol.Age;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Refusal;
@@ -9,8 +10,8 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscription;
 import io.kestrel.state.PartitionState;
 import io.kestrel.state.entry.Command;
+import io.kestrel.state.eps.EpsPart;
 import io.kestrel.state.eps.Overtakings;
-import io.kestrel.state.eps.Registrations;
 import io.kestrel.state.notice.Carrier;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,14 +41,14 @@ final class LocationUpdates {
    * Registers an MME.
    *
    * @param route the way that the ULA will take
-   * @param heldUpIndex for a ULR that was held up, an entry that came before it was sent; else 0
    */
   void serve(
       Request.UpdateLocation request,
       long route,
-      long heldUpIndex,
+      Age age,
       long arrivedNanos,
       Consumer<Answer> reply) {
+    long heldUpIndex = age.isHeldUp() ? log.indexAt(arrivedNanos - age.heldUpNanos()) : 0;
     long hostKey = request.mme().host().key();
     OptionalLong sent =
         context.sendingTimes.by(
@@ -97,22 +98,16 @@ final class LocationUpdates {
     blocked.clear();
   }
 
-  private final class Update extends Submission {
+  private final class Update extends LateRequest {
     private final Request.UpdateLocation request;
     private final long route;
+
+    /** If it was held up, an entry that came before it was sent; else 0. */
     private final long heldUpIndex;
+
     private final long arrivedNanos;
-    private final Consumer<Answer> reply;
 
-    /**
-     * The entry at which it was first blocked, or a later report, or 0. It was in order until then.
-     */
-    private long blockedIndex;
-
-    /**
-     * A registration that it once yielded to, but that proved to be of an earlier request; or 0.
-     */
-    private long earlierIndex;
+    private boolean wasBlocked;
 
     private Overtakings.@Nullable Watch overtaking;
     private boolean gaveWay;
@@ -130,14 +125,19 @@ final class LocationUpdates {
         long heldUpIndex,
         long arrivedNanos,
         Consumer<Answer> reply) {
-      super(log, false, arrivedNanos);
+      super(LocationUpdates.this.log, arrivedNanos, reply);
       this.request = request;
       this.route = route;
       this.heldUpIndex = heldUpIndex;
       this.arrivedNanos = arrivedNanos;
-      this.reply = reply;
     }
 
+    @Override
+    long imsi() {
+      return request.imsi();
+    }
+
+    @Override
     void submit() {
       gaveWay = isOvertaken();
       submit(!log.state().eps.registrations.holds(request.mme()));
@@ -146,11 +146,8 @@ final class LocationUpdates {
     private void submit(boolean withNames) {
       named = withNames;
       submittedNanos = context.nowNanos();
-      log.submit(this, arrivalIndex(), sentIndex());
-    }
-
-    private long arrivalIndex() {
-      return Math.max(earlierIndex, blockedIndex > 0 ? blockedIndex : log.indexAt(arrivedNanos));
+      datedIndex = Math.max(datedIndex, log.indexAt(arrivedNanos));
+      super.submit();
     }
 
     @Override
@@ -165,9 +162,10 @@ final class LocationUpdates {
           : new Command.Register(context.site(), ulr, route);
     }
 
-    private long sentIndex() {
+    @Override
+    long sentIndex() {
       if (!request.retransmitted()) {
-        return suspect ? blockedIndex : 0;
+        return suspect ? datedIndex : 0;
       }
       long hostKey = request.mme().host().key();
       OptionalLong dated =
@@ -191,7 +189,38 @@ final class LocationUpdates {
     }
 
     @Override
-    protected void onResult(Answer outcome) {
+    boolean hasYielded(Answer result) {
+      if (!(result instanceof Answer.Refused(Refusal reason))
+          || gaveWay
+          || request.retransmitted()) {
+        return false;
+      }
+      return switch (reason) {
+        case STRAGGLER -> !isOvertaken();
+        case OLD_COPY -> suspect && !succeededEarlier();
+        default -> false;
+      };
+    }
+
+    @Override
+    boolean mayFollow(long index) {
+      EpsPart eps = log.state().eps;
+      if (suspect) {
+        // While no MME is registered, a delivered text speaks for none that a suspect could
+        // displace.
+        return context.nanosSince(arrivedNanos) <= context.timings.blockedNanos()
+            && !eps.registrations.hasMme(imsi())
+            && eps.recent.obstacle(index, datedIndex, stamp -> stamp.report) == 0;
+      }
+      // Requests that this replica had proposed before this one reached its agent are older.
+      return !eps.registrations.isRefusedAsOldSim(request)
+          && eps.recent.obstacle(
+                  index, datedIndex, stamp -> !stamp.report && stamp.askedNanos - arrivedNanos < 0)
+              == 0;
+    }
+
+    @Override
+    void conclude(Answer outcome) {
       if (!(outcome instanceof Answer.Refused(Refusal reason))) {
         stopWatching();
         reply.accept(new Answer.Registered(subscription()));
@@ -202,46 +231,14 @@ final class LocationUpdates {
         block();
       } else if (reason == Refusal.STRAGGLER && !gaveWay && isOvertaken()) {
         submit();
-      } else if (reason == Refusal.STRAGGLER && !gaveWay && datesItselfLater()) {
-        submit();
+
       } else if (reason == Refusal.OLD_COPY && !gaveWay && succeededEarlier()) {
         gaveWay = true;
         submit(true);
-      } else if ((reason == Refusal.OLD_COPY || reason == Refusal.STRAGGLER) && passesReports()) {
-        submit();
+
       } else {
         refuse(reason);
       }
-    }
-
-    /** It need not yield to requests that were here before it arrived, and shared its delay. */
-    private boolean datesItselfLater() {
-      Registrations registrations = log.state().eps.registrations;
-      if (request.retransmitted() || suspect || registrations.isRefusedAsOldSim(request)) {
-        return false;
-      }
-      long knownIndex = arrivalIndex();
-      long index = registrations.indexIfProposedBy(request.imsi(), knownIndex, arrivedNanos);
-      earlierIndex = Math.max(earlierIndex, index);
-      return index > knownIndex;
-    }
-
-    /**
-     * While no MME is registered, a delivered text speaks for none that a suspect could displace.
-     */
-    private boolean passesReports() {
-      if (!suspect
-          || gaveWay
-          || request.retransmitted()
-          || context.nanosSince(arrivedNanos) > context.timings.blockedNanos()) {
-        return false;
-      }
-      long index = log.state().eps.registrations.indexIfOnlyReported(request.imsi(), blockedIndex);
-      if (index <= blockedIndex) {
-        return false;
-      }
-      blockedIndex = index;
-      return true;
     }
 
     /** Whether an attempt that its agent gave up took effect, and was then superseded. */
@@ -271,9 +268,10 @@ final class LocationUpdates {
         refuse(Refusal.NOTICE_IN_FLIGHT);
         return;
       }
-      if (blockedIndex == 0) {
+      if (!wasBlocked) {
         context.count(Stat.UPDATES_BLOCKED);
-        blockedIndex = log.appliedIndex();
+        wasBlocked = true;
+        datedIndex = log.appliedIndex(); // It was in order until here.
       }
       // A retransmission may have taken effect before, so its place in the order is not known.
       if ((overtaking == null || gaveWay) && !request.retransmitted()) {

@@ -4,9 +4,7 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.Request;
 import io.kestrel.raft.Query;
 import io.kestrel.raft.Replica;
 import io.kestrel.state.PartitionMachine;
@@ -18,13 +16,12 @@ import java.util.function.Consumer;
 /** A partition's state, with the two ways to it through the owner: a change and a current read. */
 public final class PartitionLog {
 
-  private final Replica<Answer> replica;
+  final Replica<Answer> replica;
   private final PartitionMachine machine;
   private final Timeline timeline;
   private final ShardTables tables;
   private final Context context;
-  private final Purges purges;
-  private final LateReports reports;
+
   private boolean refusing = true;
   private boolean betterElsewhere;
   private boolean everCurrent;
@@ -42,8 +39,6 @@ public final class PartitionLog {
     this.context = context;
     this.replica = replica;
     this.machine = machine;
-    purges = new Purges(context, this, replica);
-    reports = new LateReports(context, this);
   }
 
   /** The local copy, which may be stale. */
@@ -123,25 +118,7 @@ public final class PartitionLog {
    * it, or else BUSY or FATE_UNKNOWN.
    */
   public void submit(Command command, long bornNanos, Consumer<Answer> done) {
-    long sentIndex =
-        command
-                    instanceof
-                    Command.Call(int _, Request.Retransmitted(PeerReport.Purge _, long ageNanos))
-                && ageNanos > 0
-            ? indexAt(bornNanos - ageNanos)
-            : 0;
-    submit(submission(command, bornNanos, done), 0, sentIndex);
-  }
-
-  /** The same for a PUR, which must not undo a registration that followed it. */
-  public void purge(PeerReport.Purge request, long arrivedNanos, Consumer<Answer> done) {
-    purges.serve(request, arrivedNanos, done);
-  }
-
-  /** The same for a NOR or an RDR, which may have been held up for so long before it arrived. */
-  public void report(
-      PeerReport request, long heldUpNanos, long arrivedNanos, Consumer<Answer> done) {
-    reports.serve(request, heldUpNanos, arrivedNanos, done);
+    submit(submission(command, bornNanos, done), 0, 0);
   }
 
   /**

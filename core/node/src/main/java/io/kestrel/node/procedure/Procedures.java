@@ -3,6 +3,7 @@ package io.kestrel.node.procedure;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.lane.Lane;
 import io.kestrel.node.link.KeyCheck;
+import io.kestrel.protocol.Age;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.PeerReport;
@@ -56,14 +57,11 @@ public final class Procedures {
   public void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
     switch (request) {
       case Request.Authenticate air -> authenticate(air, true, arrivedNanos, reply);
-      case Request.UpdateLocation ulr -> register(ulr, 0, arrivedNanos, reply);
+      case Request.UpdateLocation ulr -> register(ulr, Age.PROMPT, arrivedNanos, reply);
       case Request.HeldUp(long ageNanos, Request.UpdateLocation ulr) ->
-          register(ulr, log.indexAt(arrivedNanos - ageNanos), arrivedNanos, reply);
-      case PeerReport.Purge pur -> log.purge(pur, arrivedNanos, reply);
-      case PeerReport report -> log.report(report, 0, arrivedNanos, reply);
-      case Request.Retransmitted(PeerReport report, long heldUpNanos)
-          when heldUpNanos > 0 && !(report instanceof PeerReport.Purge) ->
-          log.report(report, heldUpNanos, arrivedNanos, reply);
+          register(ulr, Age.heldUp(ageNanos), arrivedNanos, reply);
+      case PeerReport report -> report(report, Age.PROMPT, arrivedNanos, reply);
+      case Request.Retransmitted copy -> report(copy.original(), Age.of(copy), arrivedNanos, reply);
       case Request.RouteSms srr -> routing.serve(srr, arrivedNanos, reply);
       case Request.FindNumber find ->
           read(find.fresh(), arrivedNanos, reply, () -> log.state().numbers.find(find.msisdn()));
@@ -153,9 +151,16 @@ public final class Procedures {
   }
 
   private void register(
-      Request.UpdateLocation request, long sentIndex, long arrivedNanos, Consumer<Answer> reply) {
-    updates.serve(
-        request, routes.applyAsLong(request.connection()), sentIndex, arrivedNanos, reply);
+      Request.UpdateLocation request, Age age, long arrivedNanos, Consumer<Answer> reply) {
+    updates.serve(request, routes.applyAsLong(request.connection()), age, arrivedNanos, reply);
+  }
+
+  private void report(PeerReport report, Age age, long arrivedNanos, Consumer<Answer> reply) {
+    LateRequest late =
+        report instanceof PeerReport.Purge pur
+            ? new Purge(context, log, pur, age, arrivedNanos, reply)
+            : new Report(context, log, report, age, arrivedNanos, reply);
+    late.submit();
   }
 
   private void authenticate(

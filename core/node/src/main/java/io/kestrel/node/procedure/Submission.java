@@ -10,7 +10,7 @@ import io.kestrel.state.entry.EntryTimes;
 
 /** The one record of a command on its way through a partition's log. */
 public abstract class Submission extends Proposal<Answer> {
-  private final PartitionLog log;
+  final PartitionLog log;
   long arrivalIndex;
   long sentIndex;
   long askedNanos;

@@ -7,9 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What this replica knows of the last entries that moved a subscriber's registered index: which
- * were mere reports, and when it asked for and answered its own. {@link Purges} places a PUR by
- * them, {@link LateReports} an RDR, and {@link Registrations} a ULR. No entry's effect depends on
- * them, and no snapshot has them.
+ * were mere reports, and when it asked for and answered its own. It places a late request among
+ * them. No entry's effect depends on them, and no snapshot has them.
  */
 public final class RecentRegistrations {
   private static final int COUNT = 256;

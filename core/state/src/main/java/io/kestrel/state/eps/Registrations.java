@@ -52,30 +52,9 @@ public final class Registrations {
     return state.mmes.held(mme.fingerprint()) != null;
   }
 
-  /**
-   * The subscriber's registered index, if this replica had first proposed by the given time each
-   * entry after {@code knownIndex} that moved it. Otherwise 0.
-   */
-  public long indexIfProposedBy(long imsi, long knownIndex, long nanos) {
+  public boolean hasMme(long imsi) {
     int row = state.subscribers.find(imsi);
-    long index = row == SubscriberTable.NO_ROW ? 0 : state.subscribers.registeredIndex(row);
-    long obstacle =
-        state.recent.obstacle(
-            index, knownIndex, stamp -> !stamp.report && stamp.askedNanos - nanos < 0);
-    return obstacle == 0 ? index : 0;
-  }
-
-  /**
-   * The subscriber's registered index, if it has no MME, and only reports have moved that index
-   * after {@code knownIndex}. Otherwise 0.
-   */
-  public long indexIfOnlyReported(long imsi, long knownIndex) {
-    int row = state.subscribers.find(imsi);
-    if (row == SubscriberTable.NO_ROW || mme(row) != null) {
-      return 0;
-    }
-    long index = state.subscribers.registeredIndex(row);
-    return state.recent.obstacle(index, knownIndex, stamp -> stamp.report) == 0 ? index : 0;
+    return row != SubscriberTable.NO_ROW && mme(row) != null;
   }
 
   /** The data for the ULA of a ULR that has just been applied as {@link Command.Overtaken}. */
@@ -141,11 +120,8 @@ public final class Registrations {
 
   /** Whether its MME may still serve a revoked SIM, while another has registered the IMSI. */
   private boolean mayDisplaceNewSim(Request.UpdateLocation request) {
-    if (!state.notices.insists(request.imsi(), request.mme().host().key())) {
-      return false;
-    }
-    int row = state.subscribers.find(request.imsi());
-    return row != SubscriberTable.NO_ROW && mme(row) != null;
+    return state.notices.insists(request.imsi(), request.mme().host().key())
+        && hasMme(request.imsi());
   }
 
   private Answer accept(
