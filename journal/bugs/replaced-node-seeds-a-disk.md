@@ -1,6 +1,6 @@
 # An empty disk recovered from a node that had been replaced
 
-**Found by** a reading of the manual, and shown on real processes by an independent tester of disks. **Fixed** for a host that is replaced with `hss cluster replace-node`, for any disk that is lost while its machine stays up, and while another node of its site remembers the successor. **Open** for the rest.
+**Found by** a reading of the manual, and shown on real processes by an independent tester of disks. **Fixed**, in four steps. The last gives up a recovery that needed no operator.
 
 **How it showed.** c was suspended, and a-node1 was replaced. A subscriber was stored, and b lost its disk. The replaced host ran again in place of its successor. b recovered from it, and the subscriber got 404.
 
@@ -28,10 +28,35 @@ An empty disk beside an old image and a suspended site now waits, where it took 
 
 **Tests.** `LinksTest.aReplacedHostLosesItsLinkAndIsToldWhileItsSuccessorGetsOne`, `DeploymentTest.eachReplacementOfAHostIsCounted` and `LostNodesTest.aReplacedHostStopsAndItsSuccessorServes`.
 For the second fix, `SecondFaultTest.aDiskThatIsLostWithoutARebootWaitsForTheSuccessor`, `itDoesNotRecoverFromAWaivedSiteEither` and `EmptyDiskTest.itIsNotFilledFromAHostThatWasReplaced`.
-For the third, `EmptyDiskTest.norIsANewMachineWhoseSiblingHasSeenTheSuccessor`. `SecondFaultTest.aNewMachineDoesNotRecoverFromAProcessThatWasReplacedUnannounced` is expected to fail.
+For the third, `EmptyDiskTest.norIsANewMachineWhoseSiblingHasSeenTheSuccessor`.
 
-**What is left.** b loses the memory of all its nodes as well as a disk, c is suspended, the successor is out of reach, and the cluster file records no replacement. Then no node within reach remembers the successor in that partition. An agent that is a process of its own may, and is not asked.
-b and the old host hold just what they would if a had been cut off for that time, and never replaced. That recovery is promised with no operator, so no rule can refuse the one and allow the other.
-If the successor returns after that, two histories with the same terms meet. In 12 runs of three replicas, it broke an invariant in 2, overwrote the later history in 3, and silently differed from b in 7. The runbook says to keep it stopped.
+## The fourth fix: the operator's word
 
-Three fixes were tried, and all are kept. For this case no fix is possible while that promise stands, and none is left to try.
+Three fixes left one case. b loses the memory of all its nodes as well as a disk, c is suspended, and the cluster file records no replacement.
+b and the old host then hold just what they would if a had never been replaced, so no rule can refuse the one recovery and allow the other. We had kept the promise that it needs no operator.
+If the successor returned after that, two histories with the same terms met. In 12 runs of three replicas, that broke an invariant in 2, overwrote the later history in 3, and silently differed from b in 7.
+
+Safety now wins. A replica whose disk is empty or damaged, and which has one source, goes on only if one of these vouches for it:
+
+| Voucher | Why it is enough |
+|---|---|
+| The witness has a position for the partition | The source must reach it. |
+| A running node of the site has seen this replica's predecessor | Its memory reaches back to before the loss, and the source must have the generation that it saw. |
+| The operator has just waived the third site, or waives this one | He has accepted a loss. |
+
+A sibling that has merely seen the source is no voucher: after a power cut it has seen only the old host. The third site's return does not end the wait either, since a suspended site has missed the successor too.
+
+| Form of the word | Verdict |
+|---|---|
+| Waive the suspended site | It cannot be given once that site is back, and it fences a site that has done nothing. |
+| A new command and message | It could not be used before an upgrade is finalized. |
+| **Waive the site that lost the disk** | Chosen. 0.7.0 ignores that order, so it needs no new format. The replica takes a waiver's step in its own generation, so the log raises SEQs and doubts the numbers, in case the operator is wrong. |
+
+That step [was once tried as an automatic rule](early-rebuild-hides-a-waiver.md), and failed for the target of a move and for two empty sites. Neither takes it now.
+
+**Cost.** At a site of one node, a new machine beside a suspended or waived site waits for a command, which uses 6% of an idle card's range. A wiped disk in a machine that stays up does not.
+
+**Limits.** A sibling that had no link to the successor vouches wrongly. An operator who gives the word beside an old host loses the changes since, as the command says.
+
+**Tests.** `SecondFaultTest.aNewMachineDoesNotRecoverFromAProcessThatWasReplacedUnannounced`, which was expected to fail, and `itTakesItsOneSourceAtTheOperatorsWordWhichCountsAsAWaiver`.
+`EmptyDiskTest.norIsOneAtASiteThatRemembersNothing` and `aNewMachineNeedsNoOperatorIfASiblingRemembersItsPredecessor`. In random runs the operator gives the word whenever a replica waits for it.

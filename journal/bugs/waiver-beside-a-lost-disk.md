@@ -1,6 +1,6 @@
 # A waiver beside a lost disk was accepted like a harmless one
 
-**Found by** a reading of the manual, and shown on real processes by an independent tester of disks. **Fixed** for an empty or damaged disk, and for an image from before the remaining site left. **No fix is possible** for a later image.
+**Found by** a reading of the manual, and shown on real processes by an independent tester of disks. **Fixed**: every waiver is now treated as one that loses changes. The first fix, below, tried to tell them apart.
 
 **How it showed.** With b down, a and c stored a subscriber. c died, and a lost its disk. The alarm advised the waiver, word for word as after a plain reboot. It got 200, and the subscriber then got 404.
 
@@ -20,9 +20,13 @@ sites have applied the log, and names it in its report. A disk that falls short 
 The target of a move that restarts while it copies also counts as an old disk.
 
 **Tests.** `LostNodesTest.aWaiverBesideAnEmptyDiskIsRefusedUntilTheLossIsAccepted`, two in `SurveyTest`, `EmptyDiskTest.itShowsUntilItIsFilledThoughItHasEntriesAndReboots` and `anImageThatIsBootedShowsAsLostAndAPlainRebootDoesNot`,
-and `SecondFaultTest.anImageFromBeforeTheThirdSiteLeftIsFoundOut`. `SecondFaultTest.aWaiverBesideAnOldImageLosesNothingUnannounced` is expected to fail.
+and `SecondFaultTest.anImageFromBeforeTheThirdSiteLeftIsFoundOut`.
 
-**What is left.** An image that holds all that b saw a store, such as one taken while b was away. Take two histories: a and c stored a change and a was put back to just before it; or there was no change, and a rebooted.
-a's and b's disks and memories are the same in both, and only c knows the difference. So the waiver must be refused in both or accepted in both, and the second is the case that waivers exist for. The runbook lists it. The waived node keeps its folder.
+**What that left.** An image that holds all that b saw a store, such as one taken while b was away. Take two histories: a and c stored a change and a was put back to just before it; or there was no change, and a rebooted.
+a's and b's disks and memories are the same in both, and only c knows the difference. So the waiver must be refused in both or accepted in both, and the second is the case that waivers exist for.
+
+**The final fix.** Since no node can tell, none tries. The alarm and the command say that any waiver may lose changes, each needs `--accept-loss`, and the log [mends the numbers](waiver-loses-claims.md) after each.
+The survey's search for lost disks is gone, and with it the tests above that named it. Dropping the option would have been simpler still, but a script that relied on the refusal would then lose changes unasked.
+`LostNodesTest.aWaiverIsRefusedUntilTheLossIsAccepted` fails without this for a reboot. `SecondFaultTest.aWaiverBesideAnOldImageLosesChangesWithNothingToShowIt` keeps the case that forces it.
 
 **An earlier script changed with it.** The one that showed repeated SQNs after a waiver waives beside such an image, and is now refused. With `--accept-loss` it goes on, and no SQN repeats.

@@ -8,7 +8,7 @@ from pathlib import Path
 from .. import sim
 from ..record import SITES
 from .processes import RECOVERY_SECONDS
-from .scene import Kind, Scene, waiver_of
+from .scene import Kind, Scene
 
 BY_HAND_SECONDS = 10
 
@@ -30,11 +30,15 @@ async def drain(s: Scene) -> None:
         await asyncio.sleep(s.seconds)
 
 
+def _waiver_of(site: str) -> str:
+    return f"site waive {site} --confirm {site} --accept-loss"
+
+
 async def waiver(s: Scene) -> None:
     """A site is lost for good, and a second reboots before that one is suspended."""
     lost = f"wipe {s.site}", f"reboot {s.second}", f"start {s.second}"
     await s.inject(*lost, stopped=s.site + s.second, restarted=s.second, rebuilt=s.site)
-    await s.operate(s.third, waiver_of(s.site), "works")
+    await s.operate(s.third, _waiver_of(s.site), "works")
     await asyncio.sleep(RECOVERY_SECONDS)
     await s.inject(stopped=s.site)  # Times registration at the other two.
 
@@ -43,7 +47,7 @@ async def mistaken_waivers(s: Scene) -> None:
     """Of sites that are well, and then of the only ones that have the data."""
 
     async def waive(through: str, sites: str) -> None:
-        await asyncio.gather(*(s.operate(through, waiver_of(n), "waives nothing") for n in sites))
+        await asyncio.gather(*(s.operate(through, _waiver_of(n), "waives nothing") for n in sites))
 
     await waive(s.site, SITES)
     for harm, state in ("wipe", "rebuilt"), ("reboot", "restarted"):

@@ -5,7 +5,7 @@ import shutil
 from pathlib import Path
 
 from ..record import SITES
-from .scene import Kind, Scene, waiver_of
+from .scene import Kind, Scene
 
 SUSPENSION_SECONDS = 62
 RECOVERY_SECONDS = 5
@@ -76,8 +76,6 @@ async def reboots_beside_dead_site(s: Scene) -> None:
     for harm, rebuilt in ("reboot", ""), ("wipe", s.second):
         cut = f"{harm} {s.second}", f"reboot {s.third}", f"start {s.second}", f"start {s.third}"
         await s.inject(*cut, stopped=SITES, restarted=s.third if rebuilt else s.second + s.third, rebuilt=rebuilt)
-        if rebuilt:  # Nothing at that site remembers whether the third is up to date.
-            await s.operate(s.third, waiver_of(rebuilt), "works")
         await asyncio.sleep(RECOVERY_SECONDS)
         await s.inject(stopped=s.site)  # Times registration at the other two.
         await asyncio.sleep(2)

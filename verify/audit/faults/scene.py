@@ -76,7 +76,3 @@ class Scene:
 
 
 Kind = Callable[[Scene], Awaitable[None]]
-
-
-def waiver_of(site: str) -> str:
-    return f"site waive {site} --confirm {site} --accept-loss"

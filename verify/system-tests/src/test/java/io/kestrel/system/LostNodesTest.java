@@ -36,6 +36,7 @@ class LostNodesTest {
         awaitServing(api, 1);
 
         lab.ok("lab wipe b");
+        lab.ok("lab reboot b");
         lab.ok("lab start b");
         awaitAlarm(api, "8 partitions have lost their disk");
         lab.ok("site waive b --confirm b --accept-loss");

@@ -107,7 +107,7 @@ class SurveyTest {
     assertThat(blocked(survey))
         .singleElement()
         .asString()
-        .contains("1 partitions wait for c-node1", "hss site waive c --confirm c");
+        .contains("1 partitions wait for c-node1", "hss site waive c --confirm c", "may lose");
   }
 
   @Test
@@ -155,6 +155,15 @@ class SurveyTest {
         .contains(
             "hss_feature_level 6", "hss_process_version{process=\"b-node1\",version=\"0.7.0\"} 1");
     assertThat(seenFromA(List.of(A)).status().alarms().toString()).doesNotContain("NOT_FINALIZED");
+  }
+
+  @Test
+  void aLostDiskThatNothingVouchesForAsksForItsOwnSitesWaiver() {
+    Survey survey = seenFromA(Map.of(A, awaiting(1, List.of(B)), B, awaiting(1, List.of(A))));
+    assertThat(blocked(survey))
+        .singleElement()
+        .asString()
+        .contains("1 partitions have lost their disk", "hss site waive a --confirm a", "may lose");
   }
 
   @Test
