@@ -19,3 +19,16 @@ and the writer takes the application from the header that it has begun.
 `Relay` knew three things about migration. It now knows a `RelayListener`, which may return a watcher for a request's answer.
 
 None of this was timed. An AIR gains one interface call for each of its S6a AVPs, at a site that sees two classes.
+
+## Tried with a throwaway Cx
+
+We added an application with one command, SAR, in a scratch copy. In the agent it took a role, one package and one entry in `Registry`, and a test peer then had its SAR answered.
+The compiler stopped us in turn at `Command.isFromHss`, the request's `operation`, both switches of `Parts`, and `CallBounds`. Its `Part` was a stub.
+
+Three omissions compiled:
+
+| Omission | Now |
+|---|---|
+| A tag that another request had. The later row won, and `OperationTest` passed. | That test demands that every request is still decoded. |
+| A row of `S6aCommand` with no case in `of`, which gave 3001 | `of` searches the rows. |
+| No entry in `Parts` for the part's reader or its snapshots | The manual says so. |

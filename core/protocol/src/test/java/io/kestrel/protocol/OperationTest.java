@@ -6,6 +6,8 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
 import java.util.Arrays;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -36,6 +38,18 @@ class OperationTest {
   @EnumSource
   void aTagIsReadAsARequestThatWritesIt(Operation operation) {
     assertThat(tagOf(blank(operation).operation())).isEqualTo(tagOf(operation));
+  }
+
+  @Test
+  void noRequestHasLostItsTagToAnother() {
+    assertThat(Stream.of(Operation.values()).<Class<?>>map(each -> blank(each).getClass()))
+        .containsAll(kindsOf(Request.class).toList());
+  }
+
+  private static Stream<Class<?>> kindsOf(Class<?> type) {
+    return type.isSealed()
+        ? Stream.of(type.getPermittedSubclasses()).flatMap(OperationTest::kindsOf)
+        : Stream.of(type);
   }
 
   @ParameterizedTest

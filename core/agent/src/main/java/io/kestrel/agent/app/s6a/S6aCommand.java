@@ -19,6 +19,8 @@ enum S6aCommand {
   PUR(Command.PURGE_UE, Work.UPDATE, Avp.USER_NAME),
   NOR(Command.NOTIFY, Work.UPDATE, Avp.USER_NAME);
 
+  private static final S6aCommand[] ALL = values();
+
   final Command command;
   final Work work;
 
@@ -32,12 +34,11 @@ enum S6aCommand {
   }
 
   static S6aCommand of(Command command) {
-    return switch (command) {
-      case AUTHENTICATION_INFORMATION -> AIR;
-      case UPDATE_LOCATION -> ULR;
-      case PURGE_UE -> PUR;
-      case NOTIFY -> NOR;
-      default -> throw new DiameterException(Result.COMMAND_UNSUPPORTED);
-    };
+    for (S6aCommand served : ALL) {
+      if (served.command == command) {
+        return served;
+      }
+    }
+    throw new DiameterException(Result.COMMAND_UNSUPPORTED);
   }
 }

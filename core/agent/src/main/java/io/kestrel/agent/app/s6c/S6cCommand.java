@@ -17,6 +17,8 @@ enum S6cCommand {
       Avp.SM_DELIVERY_OUTCOME,
       Avp.MME_SM_DELIVERY_OUTCOME);
 
+  private static final S6cCommand[] ALL = values();
+
   final Command command;
   final Work work;
 
@@ -30,10 +32,11 @@ enum S6cCommand {
   }
 
   static S6cCommand of(Command command) {
-    return switch (command) {
-      case SEND_ROUTING_INFO_FOR_SM -> SRR;
-      case REPORT_SM_DELIVERY_STATUS -> RDR;
-      default -> throw new DiameterException(Result.COMMAND_UNSUPPORTED);
-    };
+    for (S6cCommand served : ALL) {
+      if (served.command == command) {
+        return served;
+      }
+    }
+    throw new DiameterException(Result.COMMAND_UNSUPPORTED);
   }
 }
