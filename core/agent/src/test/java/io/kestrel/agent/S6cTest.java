@@ -14,6 +14,7 @@ import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.MwdStatus;
 import io.kestrel.protocol.Notice;
@@ -30,7 +31,7 @@ class S6cTest {
   private static final String MSISDN = "15550100123";
   private static final Answer CLAIM = new Answer.Claim(Digits.pack(IMSI), 1);
   private static final Answer ABSENT =
-      new Answer.Absent(Digits.pack(IMSI), Absence.PURGED, MwdStatus.MNRF);
+      new Answer.Absent(Digits.pack(IMSI), Digits.pack(MSISDN), Absence.PURGED, MwdStatus.MNRF);
 
   private final Rig rig = new Rig();
   private final TestPeer smsc = rig.open("smsc");
@@ -44,7 +45,9 @@ class S6cTest {
     rig.reply(
         new Answer.SmsRoute(
             Digits.pack(IMSI),
+            Digits.pack(MSISDN),
             new ServingNode(new Host("mme", "realm"), Digits.pack("123")),
+            Absence.UNEXPLAINED,
             MwdStatus.MCEF));
     Message sra = smsc.read();
     assertThat(at(sra, Avp.USER_NAME).text()).isEqualTo(IMSI);
@@ -58,7 +61,7 @@ class S6cTest {
   void theMmesRealmAndNumberHaveTheMBitOnS6cAlone() {
     smsc.write(srr());
     var mme = new ServingNode(new Host("mme", "realm"), Digits.pack("123"));
-    rig.reply(new Answer.SmsRoute(Digits.pack(IMSI), mme, 0));
+    rig.reply(new Answer.SmsRoute(Digits.pack(IMSI), Digits.NONE, mme, Absence.UNEXPLAINED, 0));
     Message sra = smsc.read();
     for (Avp avp : List.of(Avp.MME_REALM, Avp.MME_NUMBER_FOR_MT_SMS)) {
       assertThat(at(sra, Avp.SERVING_NODE, avp).encoded()[4] & 0xff).isEqualTo(0xc0);
@@ -83,7 +86,9 @@ class S6cTest {
   @Test
   void anAbsenceWithoutAReasonIsGivenNone() {
     smsc.write(srr());
-    rig.reply(new Answer.Absent(Digits.pack(IMSI), Absence.UNEXPLAINED, MwdStatus.MNRF));
+    rig.reply(
+        new Answer.Absent(
+            Digits.pack(IMSI), Digits.pack(MSISDN), Absence.UNEXPLAINED, MwdStatus.MNRF));
     assertThat(smsc.read().avps().find(Avp.MME_ABSENT_USER_DIAGNOSTIC_SM)).isFalse();
   }
 
@@ -94,6 +99,54 @@ class S6cTest {
     Message sra = smsc.read();
     assertThat(Result.of(sra)).isEqualTo(Result.SUCCESS);
     assertThat(at(sra, Avp.USER_NAME).text()).isEqualTo("001010000000000");
+  }
+
+  @Test
+  void everySraHasTheStoredNumberAndTheStoredReason() {
+    var mme = new ServingNode(new Host("mme", "realm"), Digits.pack("123"));
+    int reason = Absence.PURGED;
+    var route =
+        new Answer.SmsRoute(Digits.pack(IMSI), Digits.pack(MSISDN), mme, reason, MwdStatus.MNRF);
+    for (Answer answer : List.of(route, ABSENT)) {
+      smsc.write(srr());
+      rig.reply(answer);
+      Message sra = smsc.read();
+      assertThat(at(sra, Avp.USER_IDENTIFIER, Avp.MSISDN).tbcd()).isEqualTo(MSISDN);
+      assertThat(at(sra, Avp.MME_ABSENT_USER_DIAGNOSTIC_SM).int32()).isEqualTo(reason);
+    }
+  }
+
+  @Test
+  void aReportNamesTheMmeThatFailedAndItsAnswerThePresentOne() {
+    var present = new ServingNode(new Host("present", "realm"), Digits.pack("123"));
+    for (Avp node : List.of(Avp.SERVING_NODE, Avp.ADDITIONAL_SERVING_NODE)) {
+      smsc.write(rdr().beginGroup(node).putText(Avp.MME_NAME, "FORMER").endGroup());
+      rig.reply(CLAIM);
+      assertThat(rig.reply(new Answer.Reported(Digits.pack("55"), present)))
+          .isInstanceOfSatisfying(
+              PeerReport.ReportDelivery.class,
+              rdr -> assertThat(rdr.mmeKey()).isEqualTo(Hashes.hostKey("former")));
+      Message rda = smsc.read();
+      assertThat(Result.of(rda)).isEqualTo(Result.SUCCESS);
+      assertThat(at(rda, Avp.USER_IDENTIFIER, Avp.MSISDN).tbcd()).isEqualTo("55");
+      assertThat(at(rda, Avp.SERVING_NODE, Avp.MME_NAME).text()).isEqualTo("present");
+    }
+    smsc.write(rdr().beginGroup(Avp.SERVING_NODE).putTbcd(Avp.MSC_NUMBER, "1").endGroup());
+    rig.reply(CLAIM);
+    assertThat(((PeerReport.ReportDelivery) rig.reply(Answer.DONE)).namesMme()).isFalse();
+  }
+
+  @Test
+  void theTimeOfAvailabilityGoesFromTheNorToTheAlert() {
+    int time = 0xeeeeeeee;
+    TestPeer mme = rig.open("mme");
+    mme.write(
+        mme.request(Command.NOTIFY, IMSI)
+            .putInt32(Avp.ALERT_REASON, 0)
+            .putInt32(Avp.MAXIMUM_UE_AVAILABILITY_TIME, time));
+    assertThat(((PeerReport.Notify) rig.reply(Answer.DONE)).availableUntil()).isEqualTo(time);
+    rig.deliver(1, smsc, 400 * MS, new Notice.Alert(Digits.pack(MSISDN), centre.address(), time));
+    assertThat(at(smsc.read(), Avp.MAXIMUM_UE_AVAILABILITY_TIME).int32()).isEqualTo(time);
   }
 
   @Test
@@ -118,18 +171,7 @@ class S6cTest {
 
   @Test
   void aReportIsPassedOnAndTheAlertComesBack() {
-    smsc.write(
-        smsc.request(Command.REPORT_SM_DELIVERY_STATUS)
-            .beginGroup(Avp.USER_IDENTIFIER)
-            .putTbcd(Avp.MSISDN, MSISDN)
-            .endGroup()
-            .putTbcd(Avp.SC_ADDRESS, "4477")
-            .beginGroup(Avp.SM_DELIVERY_OUTCOME)
-            .beginGroup(Avp.MME_SM_DELIVERY_OUTCOME)
-            .putInt32(Avp.SM_DELIVERY_CAUSE, 0)
-            .putInt32(Avp.ABSENT_USER_DIAGNOSTIC_SM, 1)
-            .endGroup()
-            .endGroup());
+    smsc.write(rdr());
     rig.reply(CLAIM);
     assertThat(rig.reply(Answer.DONE))
         .isEqualTo(
@@ -146,6 +188,20 @@ class S6cTest {
     assertThat(alr.command()).isEqualTo(Command.ALERT_SERVICE_CENTRE);
     assertThat(at(alr, Avp.SC_ADDRESS).tbcd()).isEqualTo("4477");
     assertThat(at(alr, Avp.USER_IDENTIFIER, Avp.MSISDN).tbcd()).isEqualTo(MSISDN);
+  }
+
+  private MessageWriter rdr() {
+    return smsc.request(Command.REPORT_SM_DELIVERY_STATUS)
+        .beginGroup(Avp.USER_IDENTIFIER)
+        .putTbcd(Avp.MSISDN, MSISDN)
+        .endGroup()
+        .putTbcd(Avp.SC_ADDRESS, "4477")
+        .beginGroup(Avp.SM_DELIVERY_OUTCOME)
+        .beginGroup(Avp.MME_SM_DELIVERY_OUTCOME)
+        .putInt32(Avp.SM_DELIVERY_CAUSE, 0)
+        .putInt32(Avp.ABSENT_USER_DIAGNOSTIC_SM, 1)
+        .endGroup()
+        .endGroup();
   }
 
   private MessageWriter srr() {

@@ -7,6 +7,7 @@ import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A node's answer to a {@link Request}. */
 public sealed interface Answer extends Encodable {
@@ -73,24 +74,71 @@ public sealed interface Answer extends Encodable {
     }
   }
 
-  /** {@code mwdStatus} has the bits of {@link MwdStatus}. */
-  record SmsRoute(long imsi, ServingNode mme, int mwdStatus) implements Answer {
+  /**
+   * Where a text goes.
+   *
+   * @param absence the stored {@link Absence}, which only a text with priority passes
+   * @param mwdStatus the bits of {@link MwdStatus}
+   */
+  record SmsRoute(long imsi, long msisdn, ServingNode mme, int absence, int mwdStatus)
+      implements Answer {
+    private static final int MSISDN = 1;
+    private static final int ABSENCE = 2;
+
+    private static SmsRoute decode(Decoder in) {
+      long imsi = in.getLong();
+      ServingNode mme = ServingNode.decode(in);
+      int mwdStatus = in.getByte();
+      int absence = (int) in.getAdded(ABSENCE, Absence.UNEXPLAINED);
+      return new SmsRoute(imsi, in.getAdded(MSISDN, Digits.NONE), mme, absence, mwdStatus);
+    }
 
     @Override
     public void encode(Encoder out) {
       out.putByte(5).putLong(imsi).put(mme).putByte(mwdStatus);
+      out.putAdded(MSISDN, msisdn, Digits.NONE).putAdded(ABSENCE, absence, Absence.UNEXPLAINED);
     }
   }
 
   /** The subscriber cannot take a text now, for an {@link Absence}. */
-  record Absent(long imsi, int absence, int mwdStatus) implements Answer {
+  record Absent(long imsi, long msisdn, int absence, int mwdStatus) implements Answer {
+    private static final int MSISDN = 1;
+
     public boolean centreStored() {
       return (mwdStatus & MwdStatus.SC_ADDRESS_NOT_INCLUDED) == 0;
+    }
+
+    private static Absent decode(Decoder in) {
+      long imsi = in.getLong();
+      int absence = in.getByte();
+      int mwdStatus = in.getByte();
+      return new Absent(imsi, in.getAdded(MSISDN, Digits.NONE), absence, mwdStatus);
     }
 
     @Override
     public void encode(Encoder out) {
       out.putByte(6).putLong(imsi).putByte(absence).putByte(mwdStatus);
+      out.putAdded(MSISDN, msisdn, Digits.NONE);
+    }
+  }
+
+  /**
+   * An RDR has taken effect, and its centre is to learn more than that. It came with level 7.
+   *
+   * @param msisdn the number that alerts will name, unless the RDR had it
+   * @param otherMme the serving MME, if the RDR is about a former one
+   */
+  record Reported(long msisdn, @Nullable ServingNode otherMme) implements Answer {
+    private static Reported decode(Decoder in) {
+      return new Reported(in.getLong(), in.getBoolean() ? ServingNode.decode(in) : null);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(31).putLong(msisdn).putBoolean(otherMme != null);
+      if (otherMme != null) {
+        out.put(otherMme);
+      }
     }
   }
 
@@ -247,8 +295,8 @@ public sealed interface Answer extends Encodable {
       case 2 -> new Done();
       case 3 -> Vectors.decode(in);
       case 4 -> new Registered(Subscription.decode(in));
-      case 5 -> new SmsRoute(in.getLong(), ServingNode.decode(in), in.getByte());
-      case 6 -> new Absent(in.getLong(), in.getByte(), in.getByte());
+      case 5 -> SmsRoute.decode(in);
+      case 6 -> Absent.decode(in);
       case 7 -> new Claim(in.getLong(), in.getInt());
       case 8 -> new Found(SubscriberState.decode(in));
       case 80 -> new Dated(in.getLong());
@@ -275,6 +323,7 @@ public sealed interface Answer extends Encodable {
       case 14 -> new Forgotten(in.getInt());
       case 30 -> new Mmes(in.getAll(Host::decode));
       case 55 -> new Cancels(in.getAll(Uncancelled::decode), in.getInt());
+      case 31 -> Reported.decode(in);
       case 60 -> new Surcharged(Surcharge.decode(in));
       default -> throw MalformedException.unknown("Answer", tag);
     };

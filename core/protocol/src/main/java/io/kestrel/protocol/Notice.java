@@ -45,13 +45,34 @@ public sealed interface Notice extends Encodable {
     }
   }
 
-  /** ALR. */
-  record Alert(long msisdn, long centreAddress) implements Notice {
+  /**
+   * ALR.
+   *
+   * @param availableUntil the Maximum-UE-Availability-Time that the MME gave, or {@link #NO_TIME}
+   */
+  record Alert(long msisdn, long centreAddress, int availableUntil) implements Notice {
+    public static final int NO_TIME = 0;
+
+    private static final int AVAILABLE_UNTIL = 1;
+
+    public Alert(long msisdn, long centreAddress) {
+      this(msisdn, centreAddress, NO_TIME);
+    }
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(3).putLong(msisdn).putLong(centreAddress);
+      out.putByte(3)
+          .putLong(msisdn)
+          .putLong(centreAddress)
+          .putAdded(AVAILABLE_UNTIL, availableUntil, NO_TIME);
     }
+  }
+
+  default NoticeApplication application() {
+    return switch (this) {
+      case Cancel _, Update _ -> NoticeApplication.S6A;
+      case Alert _ -> NoticeApplication.S6C;
+    };
   }
 
   static Notice decode(Decoder in) {
@@ -59,7 +80,9 @@ public sealed interface Notice extends Encodable {
     return switch (tag) {
       case 1 -> new Cancel(in.getBoolean(), in.getBoolean());
       case 2 -> new Update(Subscription.decode(in), in.getInt(), in.getAll(Decoder::getInt));
-      case 3 -> new Alert(in.getLong(), in.getLong());
+      case 3 ->
+          new Alert(
+              in.getLong(), in.getLong(), (int) in.getAdded(Alert.AVAILABLE_UNTIL, Alert.NO_TIME));
       default -> throw MalformedException.unknown("Notice", tag);
     };
   }

@@ -58,6 +58,7 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
    *
    * @param gatewayApn the APN for which it reports a PDN gateway, or empty
    * @param gatewayContext the same by Context-Identifier, or 0
+   * @param availableUntil for the alerts that it causes; see {@link Notice.Alert}
    */
   record Notify(
       long imsi,
@@ -66,10 +67,31 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
       boolean memoryAvailable,
       boolean removeSmsRegistration,
       String gatewayApn,
-      int gatewayContext)
+      int gatewayContext,
+      int availableUntil)
       implements PeerReport {
     private static final int GATEWAY_APN = 1;
     private static final int GATEWAY_CONTEXT = 2;
+    private static final int AVAILABLE_UNTIL = 3;
+
+    public Notify(
+        long imsi,
+        long hostKey,
+        boolean readyForSm,
+        boolean memoryAvailable,
+        boolean removeSmsRegistration,
+        String gatewayApn,
+        int gatewayContext) {
+      this(
+          imsi,
+          hostKey,
+          readyForSm,
+          memoryAvailable,
+          removeSmsRegistration,
+          gatewayApn,
+          gatewayContext,
+          Notice.Alert.NO_TIME);
+    }
 
     @Override
     public long key() {
@@ -89,7 +111,8 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
           in.getBoolean(),
           in.getBoolean(),
           in.getAdded(GATEWAY_APN, ""),
-          (int) in.getAdded(GATEWAY_CONTEXT, 0));
+          (int) in.getAdded(GATEWAY_CONTEXT, 0),
+          (int) in.getAdded(AVAILABLE_UNTIL, Notice.Alert.NO_TIME));
     }
 
     @Override
@@ -102,14 +125,17 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
           .putBoolean(memoryAvailable)
           .putBoolean(removeSmsRegistration)
           .putAdded(GATEWAY_APN, gatewayApn, "")
-          .putAdded(GATEWAY_CONTEXT, gatewayContext, 0);
+          .putAdded(GATEWAY_CONTEXT, gatewayContext, 0)
+          .putAdded(AVAILABLE_UNTIL, availableUntil, Notice.Alert.NO_TIME);
     }
   }
 
   /**
-   * RDR. Answered with {@link Answer.Done}. The MSISDN is checked as in {@link Request.RouteSms}.
+   * RDR. Answered with {@link Answer.Done} or {@link Answer.Reported}. The MSISDN is checked as in
+   * {@link Request.RouteSms}.
    *
    * @param absence the {@link Absence} that it gives
+   * @param mmeKey the MME that the centre tried (TS 29.338 5.3.2.7), or {@link #NO_MME}
    */
   record ReportDelivery(
       long imsi,
@@ -117,9 +143,27 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
       ServiceCentre centre,
       DeliveryCause cause,
       boolean singleAttempt,
-      int absence)
+      int absence,
+      long mmeKey)
       implements PeerReport {
+    public static final long NO_MME = 0;
+
     private static final int ABSENCE = 1;
+    private static final int MME = 2;
+
+    public ReportDelivery(
+        long imsi,
+        long msisdn,
+        ServiceCentre centre,
+        DeliveryCause cause,
+        boolean singleAttempt,
+        int absence) {
+      this(imsi, msisdn, centre, cause, singleAttempt, absence, NO_MME);
+    }
+
+    public boolean namesMme() {
+      return mmeKey != NO_MME;
+    }
 
     @Override
     public long key() {
@@ -138,7 +182,8 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
           ServiceCentre.decode(in),
           in.getEnum(DeliveryCause.values()),
           in.getBoolean(),
-          (int) in.getAdded(ABSENCE, Absence.UNEXPLAINED));
+          (int) in.getAdded(ABSENCE, Absence.UNEXPLAINED),
+          in.getAdded(MME, NO_MME));
     }
 
     @Override
@@ -150,7 +195,8 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
           .put(centre)
           .putEnum(cause)
           .putBoolean(singleAttempt)
-          .putAdded(ABSENCE, absence, Absence.UNEXPLAINED);
+          .putAdded(ABSENCE, absence, Absence.UNEXPLAINED)
+          .putAdded(MME, mmeKey, NO_MME);
     }
   }
 }

@@ -35,6 +35,8 @@ final class CommonChunks {
 
   private static final int LAST_WRITES = 23;
 
+  private static final int ALERTS = 26;
+
   private CommonChunks() {}
 
   static void save(PartitionState state, Chunks chunks) {
@@ -60,6 +62,9 @@ final class CommonChunks {
     Parts.of(state).forEach(part -> part.save(chunks));
     chunks.addAll(NOTICES, state.notices.all());
     chunks.addAll(COPIES, state.notices.savedCopies());
+    if (state.level.atLeast(Level.V7)) {
+      chunks.addAll(ALERTS, state.notices.savedAlerts());
+    }
     chunks.addAll(
         ADDRESSES,
         state.subscribers.staticAddresses.entrySet().stream()
@@ -113,6 +118,7 @@ final class CommonChunks {
       }
       case NOTICES -> in.getAll(Owed::decode).forEach(state.notices::load);
       case COPIES -> in.getAll(OwedNotices.SavedCopy::decode).forEach(state.notices::load);
+      case ALERTS -> in.getAll(OwedNotices.SavedAlert::decode).forEach(state.notices::load);
       case ADDRESSES -> {
         for (int left = in.getInt(); left > 0; left--) {
           state.subscribers.staticAddresses.put(in.getLong(), in.getAll(StaticAddress::decode));

@@ -6,6 +6,7 @@ import io.kestrel.state.entry.Command;
 import io.kestrel.state.eps.EpsPart;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.part.Changes;
+import io.kestrel.state.part.Part;
 import io.kestrel.state.table.Epochs;
 import io.kestrel.state.table.NumberDirectory;
 import io.kestrel.state.table.ShardTables;
@@ -65,7 +66,8 @@ public final class PartitionState {
         + subscribers.lastWrites.rows.bytes()
         + numbers.rows.bytes()
         + numbers.index.bytes()
-        + notices.bytes();
+        + notices.bytes()
+        + Parts.of(this).stream().mapToLong(Part::bytes).sum();
   }
 
   /** Whatever else must follow a subscriber's life, such as another part, is told from here. */
@@ -85,5 +87,6 @@ public final class PartitionState {
     numbers.index.close();
     numbers.rows.close();
     notices.close();
+    Parts.of(this).forEach(Part::close);
   }
 }

@@ -2,6 +2,7 @@ package io.kestrel.agent.app;
 
 import io.kestrel.diameter.Application;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.NoticeApplication;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -11,10 +12,13 @@ import java.util.Objects;
 public final class Applications {
   private final List<DiameterApp> all;
   private final Map<Application, DiameterApp> byId = new EnumMap<>(Application.class);
+  private final Map<NoticeApplication, DiameterApp> byNotices =
+      new EnumMap<>(NoticeApplication.class);
 
   public Applications(List<DiameterApp> all) {
     this.all = all;
     all.forEach(app -> byId.put(app.application(), app));
+    all.forEach(app -> byNotices.put(app.notices(), app));
   }
 
   public List<DiameterApp> all() {
@@ -26,11 +30,6 @@ public final class Applications {
   }
 
   public DiameterApp senderOf(Notice notice) {
-    for (int i = 0; i < all.size(); i++) {
-      if (all.get(i).sends(notice)) {
-        return all.get(i);
-      }
-    }
-    throw new IllegalArgumentException("no application sends " + notice.getClass());
+    return Objects.requireNonNull(byNotices.get(notice.application()), "each notice has a sender");
   }
 }

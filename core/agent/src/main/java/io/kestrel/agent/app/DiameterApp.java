@@ -7,6 +7,7 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -26,17 +27,14 @@ public interface DiameterApp {
   /** The role that a peer needs to send its requests, and to get its notices. */
   Role role();
 
-  /** The key by which the shards hear that a connection lacks this application. */
-  long absenceKey();
+  /** The shards' name for it. It writes the notices that have this one. */
+  NoticeApplication notices();
 
   /** The admission class. Throws unless an HSS serves the command. */
   Handler.Work work(Command command);
 
   /** For one connection. {@code fields} will hold the shared AVPs of each request in turn. */
   Handler newHandler(RequestFields fields);
-
-  /** Whether the notice is one of this application's. */
-  boolean sends(Notice notice);
 
   void write(Notice notice, long imsi, Outbox out);
 

@@ -460,7 +460,7 @@ public final class PeerLink implements Peer.Handler {
     Origin origin = origins.adopt(new Host(remote.host(), remote.realm()), rule, tls, relay);
     for (DiameterApp app : peers.applications().all()) {
       if (!remote.applications().contains(app.application())) {
-        peers.client().reaches(id, app.absenceKey());
+        peers.client().reaches(id, app.notices().absenceKey);
       }
     }
     var description = new AgentMetrics.OpenPeer(remote.host(), remote.realm(), relay, tls);

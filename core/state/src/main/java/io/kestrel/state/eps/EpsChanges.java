@@ -8,6 +8,7 @@ import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
@@ -101,23 +102,27 @@ public final class EpsChanges {
           out.putByte(41).putShort(suspect.partition()).putAll(suspect.mmes(), out::put);
       case Maintenance.EndSuspicion end -> out.putByte(42).putShort(end.partition());
 
-      case PeerReport.Notify nor ->
-          out.putByte(50)
-              .putLong(nor.imsi())
-              .putLong(nor.hostKey())
-              .putBoolean(nor.readyForSm())
-              .putBoolean(nor.memoryAvailable())
-              .putBoolean(nor.removeSmsRegistration())
-              .putString(nor.gatewayApn())
-              .putInt(nor.gatewayContext());
-      case PeerReport.ReportDelivery rdr ->
-          out.putByte(51)
-              .putLong(rdr.imsi())
-              .putLong(rdr.msisdn())
-              .put(rdr.centre())
-              .putEnum(rdr.cause())
-              .putBoolean(rdr.singleAttempt())
-              .putByte(rdr.absence());
+      case PeerReport.Notify nor -> {
+        out.putByte(50)
+            .putLong(nor.imsi())
+            .putLong(nor.hostKey())
+            .putBoolean(nor.readyForSm())
+            .putBoolean(nor.memoryAvailable())
+            .putBoolean(nor.removeSmsRegistration())
+            .putString(nor.gatewayApn())
+            .putInt(nor.gatewayContext());
+        yield level.atLeast(Level.V7) ? out.putInt(nor.availableUntil()) : out;
+      }
+      case PeerReport.ReportDelivery rdr -> {
+        out.putByte(51)
+            .putLong(rdr.imsi())
+            .putLong(rdr.msisdn())
+            .put(rdr.centre())
+            .putEnum(rdr.cause())
+            .putBoolean(rdr.singleAttempt())
+            .putByte(rdr.absence());
+        yield level.atLeast(Level.V7) ? out.putLong(rdr.mmeKey()) : out;
+      }
     };
   }
 
@@ -149,7 +154,7 @@ public final class EpsChanges {
       case 13 -> new Provision.PutProfile(in.getShort(), Profile.decode(in));
       case 14, 77 -> new Provision.DeleteProfile(in.getShort(), in.getString(), tag == 77);
 
-      case 20 -> new Request.Retransmitted(readReport(in.getByte(), in));
+      case 20 -> new Request.Retransmitted(readReport(in.getByte(), in, level));
       case 21 -> new Maintenance.Forget(in.getShort(), in.getLong());
       case 22 -> new Request.EnforceBar(in.getLong(), in.getLong());
       case 40 -> new Maintenance.Cancel(in.getLong());
@@ -168,7 +173,7 @@ public final class EpsChanges {
       case 46, 71 -> new Request.RegisteredElsewhere(in.getLong(), in.getLong(), tag == 71);
       case 47 -> new Maintenance.ShareHsses(in.getAll(Host::decode));
 
-      case 3, 4, 6, 50, 51 -> readReport(tag, in);
+      case 3, 4, 6, 50, 51 -> readReport(tag, in, level);
       default -> null;
     };
   }
@@ -182,7 +187,7 @@ public final class EpsChanges {
   }
 
   /** Logs before format 5 have tags 4 and 6, without the last fields. */
-  private static PeerReport readReport(int tag, Decoder in) {
+  private static PeerReport readReport(int tag, Decoder in, Level level) {
     return switch (tag) {
       case 3 -> new PeerReport.Purge(in.getLong(), in.getLong());
       case 4, 50 ->
@@ -193,7 +198,8 @@ public final class EpsChanges {
               in.getBoolean(),
               in.getBoolean(),
               tag == 4 ? "" : in.getString(),
-              tag == 4 ? 0 : in.getInt());
+              tag == 4 ? 0 : in.getInt(),
+              level.atLeast(Level.V7) ? in.getInt() : Notice.Alert.NO_TIME);
       case 6, 51 ->
           new PeerReport.ReportDelivery(
               in.getLong(),
@@ -201,7 +207,8 @@ public final class EpsChanges {
               ServiceCentre.decode(in),
               in.getEnum(PeerReport.DeliveryCause.values()),
               in.getBoolean(),
-              tag == 6 ? Absence.UNEXPLAINED : in.getByte());
+              tag == 6 ? Absence.UNEXPLAINED : in.getByte(),
+              level.atLeast(Level.V7) ? in.getLong() : PeerReport.ReportDelivery.NO_MME);
       default -> throw MalformedException.unknown("change", tag);
     };
   }

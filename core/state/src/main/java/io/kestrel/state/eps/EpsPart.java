@@ -1,6 +1,7 @@
 package io.kestrel.state.eps;
 
 import static io.kestrel.codec.Level.V6;
+import static io.kestrel.codec.Level.V7;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
@@ -19,15 +20,11 @@ import io.kestrel.state.part.Chunks;
 import io.kestrel.state.part.Part;
 import io.kestrel.state.table.Catalogue;
 import io.kestrel.state.table.Epochs;
-import io.kestrel.state.table.PeerKeys;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
 
 /** What a partition holds for S6a and S6c, and the way from each change to its rule. */
 public final class EpsPart implements Part<Request.EpsChange> {
-  // With the longest names, both catalogues and the profiles still fit one message of a transfer.
-  static final int MAX_CENTRES = 8192;
-
   // The kinds of its chunks.
   private static final int UNLOCATED = 6;
   private static final int REQUESTS = 14;
@@ -37,9 +34,10 @@ public final class EpsPart implements Part<Request.EpsChange> {
   private static final int AWAITED_NUMBERS = 18;
   private static final int CLOSED_PROFILES = 19;
   private static final int RETIRED_MMES = 21;
+  private static final int FURTHER_CENTRES = 25;
 
   public final Registrations registrations = new Registrations(this);
-  public final MessageWaiting messageWaiting = new MessageWaiting(this);
+  public final MessageWaiting messageWaiting;
   public final Records records = new Records(this);
   public final Rollbacks rollbacks = new Rollbacks(this);
   public final RecentRegistrations recent = new RecentRegistrations();
@@ -54,12 +52,6 @@ public final class EpsPart implements Part<Request.EpsChange> {
   final SmsRegistrations smsRegistrations = new SmsRegistrations(this);
   final Profiles profiles;
   final Catalogue<ServingNode> mmes;
-  final Catalogue<ServiceCentre> centres =
-      new Catalogue<>(
-          MAX_CENTRES,
-          centre -> centre.host().fingerprint() + centre.address(),
-          centre -> centre,
-          new PeerKeys());
 
   public EpsPart(
       ShardTables tables,
@@ -71,6 +63,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
     this.subscribers = subscribers;
     this.epochs = epochs;
     this.notices = notices;
+    messageWaiting = new MessageWaiting(this, tables.memory);
     profiles = new Profiles(tables);
     mmes =
         new Catalogue<>(
@@ -137,6 +130,9 @@ public final class EpsPart implements Part<Request.EpsChange> {
     chunks.add(CLOSED_PROFILES, profiles::saveClosed);
     chunks.add(SWEEP_ENDS, profiles::saveEnds);
     chunks.addAll(AWAITED_NUMBERS, messageWaiting.awaitedNumbers.all());
+    if (chunks.level().atLeast(V7)) {
+      chunks.addRows(FURTHER_CENTRES, messageWaiting.lists.further);
+    }
   }
 
   @Override
@@ -151,6 +147,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
       case RETIRED_MMES -> retiredMmes.load(in);
       case CLOSED_PROFILES -> profiles.loadClosed(in);
       case SWEEP_ENDS -> profiles.loadEnds(in);
+      case FURTHER_CENTRES -> messageWaiting.lists.loadFurther(in);
       case FORMER_HSSES -> formerHsses.load(in);
       case AWAITED_NUMBERS ->
           in.getAll(AwaitedNumbers.Awaited::decode).forEach(messageWaiting.awaitedNumbers::add);
@@ -165,23 +162,31 @@ public final class EpsPart implements Part<Request.EpsChange> {
   public void saveHead(Encoder out) {
     profiles.save(out);
     mmes.save(out);
-    centres.save(out);
+    messageWaiting.lists.centres.save(out);
   }
 
   public void loadHead(Decoder in) {
     profiles.load(in);
     mmes.load(in, ServingNode::decode);
-    centres.load(in, ServiceCentre::decode);
+    messageWaiting.lists.centres.load(in, ServiceCentre::decode);
   }
 
   @Override
   public void onRowsLoaded(int firstRow) {
     for (int row = firstRow; row < subscribers.size(); row++) {
       mmes.hold(subscribers.mme(row));
-      for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
-        centres.hold(subscribers.waiting(row, place));
-      }
+      messageWaiting.lists.onRowLoaded(row);
     }
+  }
+
+  @Override
+  public long bytes() {
+    return messageWaiting.lists.bytes();
+  }
+
+  @Override
+  public void close() {
+    messageWaiting.lists.close();
   }
 
   private Answer forget(Applying entry, long hostKey) {

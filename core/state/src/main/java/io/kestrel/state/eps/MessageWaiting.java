@@ -3,13 +3,14 @@ package io.kestrel.state.eps;
 import static io.kestrel.codec.Level.V4;
 import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
-import static java.util.stream.Collectors.toMap;
+import static io.kestrel.codec.Level.V7;
 
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.MwdStatus;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -18,28 +19,25 @@ import io.kestrel.protocol.ServingNode;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
-import io.kestrel.state.table.Catalogue;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
-import java.util.ArrayList;
+import io.kestrel.store.Memory;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Where a text goes, and who is alerted when it could not (TS 29.338 5.2, TS 23.040 3.2.6). */
 public final class MessageWaiting {
-
-  // A row needs no reason for an absence while MNRF is clear. It then holds one of these in its
-  // place, if a report of a failed text may be older than the last word of the phone.
-  private static final int RETURNED = Absence.UNEXPLAINED - 1;
-  private static final int RETURNED_WITH_MEMORY = Absence.UNEXPLAINED - 2;
-
   final AwaitedNumbers awaitedNumbers = new AwaitedNumbers();
+  final WaitingLists lists;
+  final Sightings sightings;
   private final EpsPart state;
 
-  MessageWaiting(EpsPart state) {
+  MessageWaiting(EpsPart state, Memory memory) {
     this.state = state;
+    lists = new WaitingLists(state.subscribers, memory);
+    sightings = new Sightings(state.subscribers);
   }
 
   /** Answers an SRR without changing anything. */
@@ -63,21 +61,23 @@ public final class MessageWaiting {
     boolean notReachable = table.has(row, Flag.NOT_REACHABLE);
     boolean stored =
         !request.waitingCentre().isEmpty()
-            && placeOf(row, request.waitingCentre().getFirst(), byHost) >= 0;
+            && lists.has(row, request.waitingCentre().getFirst(), byHost);
     int status =
         (stored ? 0 : MwdStatus.SC_ADDRESS_NOT_INCLUDED)
             | (notReachable ? MwdStatus.MNRF : 0)
             | (table.has(row, Flag.MEMORY_FULL) ? MwdStatus.MCEF : 0);
+    long msisdn = table.msisdn(row);
     if (table.has(row, Flag.PURGED)) {
-      return new Answer.Absent(request.imsi(), Absence.PURGED, status);
+      return new Answer.Absent(request.imsi(), msisdn, Absence.PURGED, status);
     }
     if (mme == null || !state.smsRegistrations.exists(row, mme)) {
-      return new Answer.Absent(request.imsi(), Absence.DEREGISTERED, status);
+      return new Answer.Absent(request.imsi(), msisdn, Absence.DEREGISTERED, status);
     }
+    int absence = notReachable ? table.absence(row) : Absence.UNEXPLAINED;
     // A full memory alone does not hold a text back.
     return notReachable && !request.priority()
-        ? new Answer.Absent(request.imsi(), table.absence(row), status)
-        : new Answer.SmsRoute(request.imsi(), mme, status);
+        ? new Answer.Absent(request.imsi(), msisdn, absence, status)
+        : new Answer.SmsRoute(request.imsi(), msisdn, mme, absence, status);
   }
 
   /** Whether an SRR with this answer must go through the log, to store its SMS centre. */
@@ -96,101 +96,122 @@ public final class MessageWaiting {
     if (!state.subscribers.has(row, Flag.MEMORY_FULL)) {
       state.subscribers.set(row, Flag.NOT_REACHABLE, true);
     }
-    store(row, entry, request.waitingCentre().getFirst());
+    lists.add(row, entry, request.waitingCentre().getFirst());
     return route(request, entry.since(V6));
   }
 
   Answer reportDelivery(Applying entry, PeerReport.ReportDelivery report) {
-    SubscriberTable table = state.subscribers;
     int row = find(report.imsi(), report.msisdn());
     if (row == SubscriberTable.NO_ROW) {
       return Refusal.USER_UNKNOWN.answer();
     }
-    int place = placeOf(row, report.centre(), entry.since(V6));
     if (report.cause() == PeerReport.DeliveryCause.DELIVERED) {
       // The centre may be waiting anew, for a later text whose request overtook this report. So it
       // is alerted with the others. Earlier releases did that only for a late report, or never.
-      if (place >= 0 && !entry.since(V5) && !(entry.stale() && entry.since(V4))) {
-        vacate(row, place);
+      if (!entry.since(V5) && !(entry.stale() && entry.since(V4))) {
+        lists.removeAddress(row, report.centre());
       }
-      onReportedReachable(row, entry, true);
-    } else if (!report.singleAttempt()) {
-      if (table.registeredIndex(row) > entry.stragglerIndex()) {
-        return Refusal.BUSY.answer(); // The phone has been heard of since.
-      }
-      if (!store(row, entry, report.centre())) {
-        return Refusal.WAITING_LIST_FULL.answer();
-      }
-      boolean full = report.cause() == PeerReport.DeliveryCause.MEMORY_FULL;
-      if (mayBeOutdated(row, entry, full)) {
-        // Its next try reaches the MME, which will send a NOR if that fails too. A further report
-        // may be of that try or of another text, so its alert rests first.
-        if (place < 0 || !state.notices.willRepeatAlert(table.imsi(row), report.centre())) {
-          state.notices.oweAlert(table.imsi(row), report.centre(), entry.site(), entry);
-          state.notices.holdAlert(
-              table.imsi(row),
-              report.centre(),
-              place < 0 ? CopyOutcome.UNWRITTEN : CopyOutcome.ACCEPTED);
-        }
-        return Answer.DONE;
-      }
-      if (!full || !entry.since(V6)) {
-        table.setAbsence(row, report.absence());
-      } else if (table.absence(row) == RETURNED_WITH_MEMORY) {
-        table.setAbsence(row, RETURNED);
-      }
-      table.set(row, Flag.NOT_REACHABLE, !full);
-      table.set(row, Flag.MEMORY_FULL, full || table.has(row, Flag.MEMORY_FULL));
+      onReportedReachable(row, entry, true, Notice.Alert.NO_TIME);
+      return reported(row, entry, report, null);
     }
-    return Answer.DONE;
+    ServingNode mme = state.registrations.mme(row);
+    boolean ofFormerMme = report.namesMme() && mme != null && mme.host().key() != report.mmeKey();
+    if (ofFormerMme && isReachable(row)) {
+      if (!report.singleAttempt()) {
+        askToTryAgain(row, entry, report.centre());
+      }
+      return reported(row, entry, report, mme);
+    }
+    Refusal refusal = report.singleAttempt() ? null : noteFailure(row, entry, report, ofFormerMme);
+    return refusal == null ? reported(row, entry, report, null) : refusal.answer();
+  }
+
+  /** Puts the centre on the list, and sets the flags unless the report may be outdated. */
+  private @Nullable Refusal noteFailure(
+      int row, Applying entry, PeerReport.ReportDelivery report, boolean ofFormerMme) {
+    SubscriberTable table = state.subscribers;
+    if (table.registeredIndex(row) > entry.stragglerIndex()) {
+      return Refusal.BUSY; // The phone has been heard of since.
+    }
+    boolean full = report.cause() == PeerReport.DeliveryCause.MEMORY_FULL;
+    if (isReachable(row) && sightings.mayFollowFailure(row, entry, full, report.namesMme())) {
+      return askToTryAgain(row, entry, report.centre()) ? null : Refusal.WAITING_LIST_FULL;
+    }
+    if (!lists.add(row, entry, report.centre())) {
+      return Refusal.WAITING_LIST_FULL;
+    }
+    if (ofFormerMme) {
+      return null; // What is known of the phone is newer.
+    }
+    if (full && entry.since(V6)) {
+      sightings.onMemoryFull(row);
+    } else {
+      table.setAbsence(row, report.absence());
+    }
+    table.set(row, Flag.NOT_REACHABLE, !full);
+    table.set(row, Flag.MEMORY_FULL, full || table.has(row, Flag.MEMORY_FULL));
+    return null;
+  }
+
+  /**
+   * The centre's next try reaches the serving MME, which will send a NOR if that fails too. A
+   * further report may be of that try or of another text, so its alert rests first. Returns false,
+   * and alerts nobody, if the list is full.
+   */
+  private boolean askToTryAgain(int row, Applying entry, ServiceCentre centre) {
+    long imsi = state.subscribers.imsi(row);
+    boolean first = !lists.has(row, centre, true);
+    if (!lists.add(row, entry, centre)) {
+      return false;
+    }
+    if (first || !state.notices.willRepeatAlert(imsi, centre)) {
+      state.notices.oweAlert(imsi, centre, entry.site(), Notice.Alert.NO_TIME, entry);
+      state.notices.holdAlert(
+          imsi, centre, first ? CopyOutcome.UNWRITTEN : CopyOutcome.ACCEPTED, entry);
+    }
+    return true;
+  }
+
+  /** TS 29.338 table 5.2.3.1-2. An agent of a release before level 7 knows only {@code DONE}. */
+  private Answer reported(
+      int row, Applying entry, PeerReport.ReportDelivery report, @Nullable ServingNode otherMme) {
+    long msisdn = report.msisdn() == Digits.NONE ? state.subscribers.msisdn(row) : Digits.NONE;
+    return entry.since(V7) && (msisdn != Digits.NONE || otherMme != null)
+        ? new Answer.Reported(msisdn, otherMme)
+        : Answer.DONE;
+  }
+
+  /** Whether an SRR without priority gets the serving MME. */
+  private boolean isReachable(int row) {
+    return !state.subscribers.has(row, Flag.NOT_REACHABLE)
+        && !state.subscribers.has(row, Flag.PURGED)
+        && state.smsRegistrations.exists(row, state.registrations.mme(row));
   }
 
   /** A NOR or an RDR says so. Like a ULR, it overtakes late requests, such as an older "absent". */
-  void onReportedReachable(int row, Applying entry, boolean memoryAvailable) {
+  void onReportedReachable(int row, Applying entry, boolean memoryAvailable, int availableUntil) {
     if (entry.since(V4)) {
       state.registrations.stamp(row, entry.index());
       state.recent.keepAsReport(state.subscribers.imsi(row));
     }
-    onReachable(row, entry, memoryAvailable);
-  }
-
-  /** An MME has found the phone, or room in it. */
-  void onReturned(int row, Applying entry, boolean memoryAvailable) {
-    if (entry.since(V6)) {
-      boolean room = memoryAvailable || state.subscribers.absence(row) == RETURNED_WITH_MEMORY;
-      state.subscribers.setAbsence(row, room ? RETURNED_WITH_MEMORY : RETURNED);
-    }
-  }
-
-  /**
-   * Whether the text may have failed before the phone was last heard of. No MME would then end the
-   * absence, since none knows of it. An RDR names neither the MME nor the time of the failure.
-   */
-  private boolean mayBeOutdated(int row, Applying entry, boolean full) {
-    SubscriberTable table = state.subscribers;
-    return entry.since(V6)
-        && (table.absence(row) == RETURNED_WITH_MEMORY || (table.absence(row) == RETURNED && !full))
-        && table.registeredIndex(row) > entry.retransmissionIndex()
-        && !table.has(row, Flag.NOT_REACHABLE)
-        && !table.has(row, Flag.PURGED)
-        && state.smsRegistrations.exists(row, state.registrations.mme(row));
+    onReachable(row, entry, memoryAvailable, availableUntil);
   }
 
   /** The phone is back. Unless its memory is still full, every waiting centre is owed an alert. */
-  void onReachable(int row, Applying entry, boolean memoryAvailable) {
+  void onReachable(int row, Applying entry, boolean memoryAvailable, int availableUntil) {
     SubscriberTable table = state.subscribers;
     table.set(row, Flag.NOT_REACHABLE, false);
     if (table.has(row, Flag.MEMORY_FULL) && !memoryAvailable) {
       return;
     }
-    for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
-      int id = table.waiting(row, place);
-      if (id != Catalogue.NONE) {
-        state.notices.oweAlert(table.imsi(row), state.centres.get(id), entry.site(), entry);
-      }
-    }
     table.set(row, Flag.MEMORY_FULL, false);
-    vacateAll(row);
+    List<ServiceCentre> centres = lists.of(row);
+    if (!centres.isEmpty()) {
+      for (ServiceCentre centre : centres) {
+        state.notices.oweAlert(table.imsi(row), centre, entry.site(), availableUntil, entry);
+      }
+      lists.clear(row);
+    }
   }
 
   /** The centres go on waiting, for the next subscriber with the IMSI or the number. */
@@ -198,7 +219,7 @@ public final class MessageWaiting {
     state.subscribers.set(row, Flag.NOT_REACHABLE, false);
     state.subscribers.set(row, Flag.MEMORY_FULL, false);
     if (!entry.since(V6)) {
-      vacateAll(row);
+      lists.clear(row);
     }
   }
 
@@ -210,13 +231,13 @@ public final class MessageWaiting {
     if (!entry.since(V6)) {
       return;
     }
-    Set<ServiceCentre> centres = new LinkedHashSet<>(waiting(row));
+    Set<ServiceCentre> centres = new LinkedHashSet<>(lists.of(row));
     centres.addAll(awaitedNumbers.remove(msisdn));
     for (ServiceCentre centre : centres) {
       alertForNumber(msisdn, centre, entry.site(), entry);
     }
     if (!state.subscribers.has(row, Flag.PROVISIONED)) {
-      vacateAll(row);
+      lists.clear(row);
     }
   }
 
@@ -224,7 +245,7 @@ public final class MessageWaiting {
   void onNumberGiven(int row, Applying entry) {
     long msisdn = state.subscribers.msisdn(row);
     for (ServiceCentre centre : awaitedNumbers.remove(msisdn)) {
-      if (placeOf(row, centre, true) < 0) {
+      if (!lists.has(row, centre, true)) {
         alertForNumber(msisdn, centre, Carrier.site(state.subscribers.carrier(row)), entry);
       }
     }
@@ -238,7 +259,7 @@ public final class MessageWaiting {
     if (!entry.since(V6) || msisdn == Digits.NONE) {
       return;
     }
-    List<ServiceCentre> centres = waiting(row);
+    List<ServiceCentre> centres = lists.of(row);
     if (!centres.isEmpty()) {
       awaitedNumbers.add(new AwaitedNumbers.Awaited(msisdn, centres));
     }
@@ -250,57 +271,14 @@ public final class MessageWaiting {
     }
   }
 
-  /**
-   * Takes a host that will never return off every list, and says how many places it had. Another
-   * host of its address gets each, since it may have given its own up in {@link #makeRoom}.
-   */
+  /** Takes a host that will never return off every list, and says how many places it had. */
   int forget(long hostKey) {
-    int places = awaitedNumbers.forget(hostKey);
-    if (state.centres.held().noneMatch(centre -> centre.host().key() == hostKey)) {
-      return places;
-    }
-    Map<Long, ServiceCentre> heirs =
-        state
-            .centres
-            .held()
-            .filter(centre -> centre.host().key() != hostKey)
-            .collect(toMap(ServiceCentre::address, centre -> centre, (first, _) -> first));
-    for (int row = 0; row < state.subscribers.size(); row++) {
-      for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
-        int id = state.subscribers.waiting(row, place);
-        if (id != Catalogue.NONE && state.centres.get(id).host().key() == hostKey) {
-          ServiceCentre heir = heirs.get(state.centres.get(id).address());
-          vacate(row, place);
-          if (heir != null && placeOf(row, heir, true) < 0) {
-            state.subscribers.setWaiting(row, place, state.centres.acquire(heir));
-          }
-          places++;
-        }
-      }
-    }
-    return places;
+    return awaitedNumbers.forget(hostKey) + lists.forget(hostKey);
   }
 
   private void alertForNumber(long msisdn, ServiceCentre centre, int site, Applying entry) {
-    state.notices.oweAlert(Owed.subjectOf(msisdn), centre, site, entry);
-    state.notices.holdAlert(Owed.subjectOf(msisdn), centre, CopyOutcome.ACCEPTED);
-  }
-
-  private void vacateAll(int row) {
-    for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
-      vacate(row, place);
-    }
-  }
-
-  List<ServiceCentre> waiting(int row) {
-    List<ServiceCentre> centres = new ArrayList<>(0);
-    for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
-      int id = state.subscribers.waiting(row, place);
-      if (id != Catalogue.NONE) {
-        centres.add(state.centres.get(id));
-      }
-    }
-    return centres;
+    state.notices.oweAlert(Owed.subjectOf(msisdn), centre, site, Notice.Alert.NO_TIME, entry);
+    state.notices.holdAlert(Owed.subjectOf(msisdn), centre, CopyOutcome.ACCEPTED, entry);
   }
 
   private int find(long imsi, long msisdn) {
@@ -309,58 +287,5 @@ public final class MessageWaiting {
         row != SubscriberTable.NO_ROW
             && (msisdn == Digits.NONE || msisdn == state.subscribers.msisdn(row));
     return confirmed ? row : SubscriberTable.NO_ROW;
-  }
-
-  private boolean store(int row, Applying entry, ServiceCentre centre) {
-    if (placeOf(row, centre, entry.since(V6)) >= 0) {
-      return true;
-    }
-    if (state.centres.hasRoomFor(centre)) {
-      makeRoom(row, centre);
-    }
-    for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
-      if (state.subscribers.waiting(row, place) == Catalogue.NONE
-          && state.centres.hasRoomFor(centre)) {
-        state.subscribers.setWaiting(row, place, state.centres.acquire(centre));
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /**
-   * In a full list, an address with several hosts gives a place up, the newcomer's own first. It is
-   * still alerted, through its other host.
-   */
-  private void makeRoom(int row, ServiceCentre newcomer) {
-    List<ServiceCentre> all = waiting(row);
-    if (all.size() < SubscriberTable.MAX_WAITING) {
-      return;
-    }
-    int spare = placeOf(row, newcomer, false);
-    for (int place = 0; spare < 0 && place < all.size(); place++) {
-      int first = placeOf(row, all.get(place), false);
-      spare = first < place ? first : -1;
-    }
-    if (spare >= 0) {
-      vacate(row, spare);
-    }
-  }
-
-  private void vacate(int row, int place) {
-    state.centres.release(state.subscribers.waiting(row, place));
-    state.subscribers.setWaiting(row, place, Catalogue.NONE);
-  }
-
-  private int placeOf(int row, ServiceCentre centre, boolean byHost) {
-    for (int place = 0; place < SubscriberTable.MAX_WAITING; place++) {
-      int id = state.subscribers.waiting(row, place);
-      if (id != Catalogue.NONE
-          && state.centres.get(id).address() == centre.address()
-          && (!byHost || state.centres.get(id).host().key() == centre.host().key())) {
-        return place;
-      }
-    }
-    return -1;
   }
 }

@@ -61,7 +61,8 @@ public final class Records {
               owed.imsi() < 0
                   ? Owed.subjectOf(owed.imsi())
                   : state.subscribers.msisdn(state.subscribers.find(owed.imsi())),
-              owed.topic());
+              owed.topic(),
+              state.notices.availableUntil(owed));
       case UPDATE -> {
         int row = state.subscribers.find(owed.imsi());
         Subscription now = subscription(row);
@@ -193,7 +194,7 @@ public final class Records {
         table.has(row, Flag.PURGED),
         nextSeq.applyAsLong(row),
         owed,
-        state.messageWaiting.waiting(row));
+        state.messageWaiting.lists.of(row));
   }
 
   private ServingNode shown(int row, ServingNode mme) {

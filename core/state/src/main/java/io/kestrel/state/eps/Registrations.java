@@ -6,6 +6,7 @@ import static io.kestrel.codec.Level.V6;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
@@ -162,6 +163,7 @@ public final class Registrations {
       applied.rememberOnce(row, entry, request);
     }
     table.setCarrier(row, otherCarrier ? Carrier.of(Carrier.ANY_ROUTE, entry.site()) : carrier);
+    long lastIndex = table.registeredIndex(row);
     stamp(row, entry.index());
     if (copy) {
       return Answer.DONE; // RFC 6733 3: a copy must not undo a NOR or an RDR that came between.
@@ -187,8 +189,8 @@ public final class Registrations {
       state.retiredMmes.onRegistration(host);
     }
     if (!smsDenied && offered) {
-      state.messageWaiting.onReturned(row, entry, false);
-      state.messageWaiting.onReachable(row, entry, false);
+      state.messageWaiting.sightings.onUlr(row, entry, host, previous, lastIndex);
+      state.messageWaiting.onReachable(row, entry, false, Notice.Alert.NO_TIME);
     }
     return Answer.DONE;
   }
@@ -264,8 +266,9 @@ public final class Registrations {
       state.smsRegistrations.onGivenUp(row, entry);
       setMme(row, state.mmes.acquire(withoutSms));
     } else if (request.readyForSm()) {
-      state.messageWaiting.onReturned(row, entry, request.memoryAvailable());
-      state.messageWaiting.onReportedReachable(row, entry, request.memoryAvailable());
+      state.messageWaiting.sightings.onReturned(row, entry, request.memoryAvailable());
+      state.messageWaiting.onReportedReachable(
+          row, entry, request.memoryAvailable(), request.availableUntil());
     }
     boolean namesApn = !request.gatewayApn().isEmpty() || request.gatewayContext() != 0;
     return namesApn

@@ -5,6 +5,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Uncancelled;
@@ -92,7 +93,7 @@ public final class Rollbacks {
   private void onRegisteredBefore7(
       Applying entry, Request.RegisteredElsewhere ulr, int row, boolean late) {
     for (Owed owed : state.notices.of(ulr.imsi())) {
-      boolean moot = late ? owed.kind() == Owed.Kind.CANCEL : owed.kind() != Owed.Kind.ALERT;
+      boolean moot = late ? owed.kind() == Owed.Kind.CANCEL : owed.kind().isForMme();
       if (!moot || owed.target().key() != ulr.hostKey()) {
         continue;
       }
@@ -161,7 +162,7 @@ public final class Rollbacks {
   /** No word of the phone will reach us, so its waiting centres must ask the other HSS. */
   private void alertCentres(int row, Applying entry) {
     if (isAwaited(row)) {
-      state.messageWaiting.onReachable(row, entry, true);
+      state.messageWaiting.onReachable(row, entry, true, Notice.Alert.NO_TIME);
     }
   }
 
@@ -174,6 +175,6 @@ public final class Rollbacks {
   /** A deleted row has no number to alert for, so its centres wait for the next subscriber. */
   private boolean isAwaited(int row) {
     return state.subscribers.has(row, Flag.PROVISIONED)
-        && !state.messageWaiting.waiting(row).isEmpty();
+        && !state.messageWaiting.lists.of(row).isEmpty();
   }
 }

@@ -183,7 +183,7 @@ final class Unlocated {
   }
 
   private static boolean isCancelAt(Host mme, Owed owed) {
-    return owed.kind() != Owed.Kind.ALERT && owed.target().key() == mme.key();
+    return owed.kind().isForMme() && owed.target().key() == mme.key();
   }
 
   /** Call it once the row is cut off. */

@@ -3,6 +3,7 @@ package io.kestrel.state.notice;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ToNode;
@@ -10,6 +11,7 @@ import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
 import java.util.Arrays;
 import java.util.Objects;
+import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ public final class NoticeTable {
   private static final int OWED = 1 << 8;
   private static final int INSISTENT = 1 << 9;
   private static final int HELD = 1 << 10;
+  private static final int ACCEPTED_ONCE = 1 << 11;
   private static final int LEAST_BUCKETS = 64;
 
   /** A table that has grown past this gives its memory back when it is empty. */
@@ -47,6 +50,7 @@ public final class NoticeTable {
   private static final Owed.Kind[] KINDS = Owed.Kind.values();
 
   private final Int2ObjectHashMap<Withdrawn> withdrawn = new Int2ObjectHashMap<>();
+  private final Int2IntHashMap availableUntil = new Int2IntHashMap(Notice.Alert.NO_TIME);
   private final Rows rows;
   private int[] buckets = new int[LEAST_BUCKETS];
 
@@ -209,7 +213,10 @@ public final class NoticeTable {
 
   /** Of a notice that is owed. It lasts when another debt takes this one's place. */
   void setInsistent(int row, boolean insistent) {
-    rows.putShort(row, KIND, kind(row).ordinal() | OWED | (insistent ? INSISTENT : 0));
+    rows.putShort(
+        row,
+        KIND,
+        rows.getShort(row, KIND) & ~(INSISTENT | HELD) | OWED | (insistent ? INSISTENT : 0));
   }
 
   void setDebt(
@@ -235,9 +242,31 @@ public final class NoticeTable {
     withdrawn.put(row, withdrawn.get(row).withSilences(count));
   }
 
+  /** Of an alert that is owed: whether its next accepted copy may be its last. */
+  boolean wasAcceptedOnce(int row) {
+    return (rows.getShort(row, KIND) & ACCEPTED_ONCE) != 0;
+  }
+
+  void setAcceptedOnce(int row) {
+    rows.putShort(row, KIND, rows.getShort(row, KIND) | ACCEPTED_ONCE);
+  }
+
+  /** Of an alert that is owed, as in {@link Notice.Alert}. */
+  int availableUntil(int row) {
+    return availableUntil.get(row);
+  }
+
+  void setAvailableUntil(int row, int time) {
+    if (time != Notice.Alert.NO_TIME) {
+      availableUntil.put(row, time);
+    }
+  }
+
   void clearDebt(int row) {
     if (kind(row) == Owed.Kind.UPDATE) {
       withdrawn.remove(row);
+    } else if (kind(row) == Owed.Kind.ALERT) {
+      availableUntil.remove(row);
     }
     rows.putShort(row, KIND, kind(row).ordinal());
   }

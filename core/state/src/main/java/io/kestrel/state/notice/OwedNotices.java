@@ -3,6 +3,7 @@ package io.kestrel.state.notice;
 import static io.kestrel.codec.Endpoint.SITES;
 import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
+import static io.kestrel.codec.Level.V7;
 import static io.kestrel.state.notice.NoticeTable.NONE;
 
 import io.kestrel.codec.Decoder;
@@ -76,6 +77,19 @@ public final class OwedNotices {
     @Override
     public void encode(Encoder out) {
       out.putLong(imsi).putLong(id).putLong(carrier).putLong(index).putByte(flags).putBoolean(owed);
+    }
+  }
+
+  /** What level 7 has added to an alert, in a snapshot. */
+  public record SavedAlert(long imsi, long id, boolean acceptedOnce, int availableUntil)
+      implements Encodable {
+    public static SavedAlert decode(Decoder in) {
+      return new SavedAlert(in.getLong(), in.getLong(), in.getBoolean(), in.getInt());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putLong(imsi).putLong(id).putBoolean(acceptedOnce).putInt(availableUntil);
     }
   }
 
@@ -247,15 +261,22 @@ public final class OwedNotices {
 
   /**
    * An answer that tells the centre to wait may still be on its way, through any site. So no copy
-   * is final until this entry is quiet.
+   * is final until this entry is quiet, and an earlier copy has been accepted. The second rule
+   * holds even if a clock jumps.
    */
-  public void oweAlert(long imsi, ServiceCentre centre, int site, Applying entry) {
+  public void oweAlert(
+      long imsi, ServiceCentre centre, int site, int availableUntil, Applying entry) {
     int row = table.findAlert(imsi, centre, entry.since(V6));
     row = row == NONE ? table.add(imsi, centre.host(), centre.address()) : row;
     long carrier = Carrier.of(Carrier.ANY_ROUTE, site);
     long answerIndex = entry.since(V6) ? entry.index() : 0;
     table.setDebt(row, Owed.Kind.ALERT, centre.host(), carrier, answerIndex, Withdrawn.NOTHING);
+    table.setAvailableUntil(row, availableUntil);
     onDebt(row);
+  }
+
+  public int availableUntil(Owed alert) {
+    return table.availableUntil(find(alert.imsi(), alert.id()));
   }
 
   /** Whether the centre is owed an alert whose last copy has yet to be sent. */
@@ -267,9 +288,10 @@ public final class OwedNotices {
   }
 
   /** Lets an alert that this entry has made owed rest first, as after a copy that had ended so. */
-  public void holdAlert(long imsi, ServiceCentre centre, CopyOutcome asAfter) {
+  public void holdAlert(long imsi, ServiceCentre centre, CopyOutcome asAfter, Applying entry) {
     int row = table.findAlert(imsi, centre, true);
     if (due.removeInt(row)) {
+      countAnswer(row, asAfter, entry);
       leaveToClaim(row, asAfter);
     }
   }
@@ -404,6 +426,29 @@ public final class OwedNotices {
     return saved;
   }
 
+  public List<SavedAlert> savedAlerts() {
+    List<SavedAlert> saved = new ArrayList<>();
+    for (int row = 1; row < table.end(); row++) {
+      if (table.isOwed(row) && table.kind(row) == Owed.Kind.ALERT) {
+        saved.add(
+            new SavedAlert(
+                table.imsi(row),
+                table.id(row),
+                table.wasAcceptedOnce(row),
+                table.availableUntil(row)));
+      }
+    }
+    return saved;
+  }
+
+  public void load(SavedAlert alert) {
+    int row = find(alert.imsi(), alert.id());
+    table.setAvailableUntil(row, alert.availableUntil());
+    if (alert.acceptedOnce()) {
+      table.setAcceptedOnce(row);
+    }
+  }
+
   public void load(Owed notice) {
     Host target = tables.share(new ServingNode(notice.target(), Digits.NONE)).host();
     int row = table.add(notice.imsi(), target, notice.topic());
@@ -461,9 +506,11 @@ public final class OwedNotices {
   private void authorise(int row, long carrier, Applying entry, int flags) {
     boolean quiet = table.answerIndex(row) <= entry.quietIndex();
     boolean behind = Carrier.keepOrder(table.carrier(row), carrier);
+    boolean isFinal =
+        (quiet || behind)
+            && (table.kind(row).keepsOrder || table.wasAcceptedOnce(row) || !entry.since(V7));
     table.setId(row, ++lastId);
-    copies.add(
-        lastId, row, carrier, entry.index(), flags | (quiet || behind ? LiveCopies.FINAL : 0));
+    copies.add(lastId, row, carrier, entry.index(), flags | (isFinal ? LiveCopies.FINAL : 0));
     listener.onCopy(row, carrier, quiet || !behind);
   }
 
@@ -496,6 +543,9 @@ public final class OwedNotices {
     if (table.isInsistent(row) && outcome == CopyOutcome.ACCEPTED && !outdated) {
       table.setInsistent(row, false);
     }
+    if (!outdated) {
+      countAnswer(row, outcome, entry);
+    }
     if (!table.isOwed(row) || (outcome.endsDebt() && (flags & LiveCopies.FINAL) != 0)) {
       table.remove(row);
     } else if (outdated && !awaited) {
@@ -504,6 +554,13 @@ public final class OwedNotices {
       // An answer to an outdated copy says nothing of the new debt, which was never written.
       listener.onWaiting(
           row, outdated && outcome.endsDebt() ? CopyOutcome.UNWRITTEN : outcome, awaited);
+    }
+  }
+
+  /** The rest that follows such an answer does not count a clock's jumps. */
+  private void countAnswer(int row, CopyOutcome outcome, Applying entry) {
+    if (outcome.endsDebt() && !table.kind(row).keepsOrder && entry.since(V7)) {
+      table.setAcceptedOnce(row);
     }
   }
 

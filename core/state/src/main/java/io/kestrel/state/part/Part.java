@@ -30,4 +30,10 @@ public interface Part<C extends Request.Change> {
 
   /** The subscribers' rows from this one on have just been loaded, and are still in the cache. */
   void onRowsLoaded(int firstRow);
+
+  /** What its own tables take off the heap. */
+  long bytes();
+
+  /** Frees those tables. */
+  void close();
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Catalogue<T extends Encodable> {
   public static final int NONE = 0;
-  static final int ID_BITS = 14;
+  public static final int ID_BITS = 14;
 
   private final int capacity;
   private final ToLongFunction<T> fingerprint;

@@ -17,6 +17,7 @@ import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.Subscriber;
@@ -28,8 +29,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No phone is left absent that can be reached, and no centre is left waiting for it. */
 class MessageWaitingTest {
@@ -95,6 +97,111 @@ class MessageWaitingTest {
     assertThat(alerted()).containsExactlyInAnyOrder(CENTRE.host(), TWIN.host());
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"ABSENT", "MEMORY_FULL"})
+  void aReportAboutAFormerMmeHoldsNoTextBackHoweverLateItIs(PeerReport.DeliveryCause cause) {
+    phone.register(FIRST);
+    phone.register(SECOND);
+    phone.waitLong();
+    Answer before = phone.route();
+    assertThat(phone.report(CENTRE, cause, false, FIRST.key()))
+        .isEqualTo(new Answer.Reported(NUMBER, SECOND.asMme(NUMBER)));
+    assertThat(phone.route()).isInstanceOf(Answer.SmsRoute.class).isEqualTo(before);
+    assertThat(alerted()).containsExactly(CENTRE.host());
+  }
+
+  @Test
+  void aTextThatIsTriedOnceLearnsOfThePresentMmeAndLeavesNoTrace() {
+    phone.register(FIRST);
+    phone.register(SECOND);
+    assertThat(phone.report(CENTRE, ABSENT, true, FIRST.key()))
+        .isEqualTo(new Answer.Reported(NUMBER, SECOND.asMme(NUMBER)));
+    notifyReady(false);
+    phone.register(SECOND);
+    assertThat(alerted()).isEmpty();
+  }
+
+  @Test
+  void aReportAboutAFormerMmeDoesNotEndAnAbsenceAtThePresentOne() {
+    phone.register(SECOND);
+    phone.register(FIRST);
+    phone.report(CENTRE, ABSENT, false, FIRST.key());
+    Answer before = phone.route();
+    assertThat(phone.report(TWIN, MEMORY_FULL, false, SECOND.key()))
+        .isEqualTo(new Answer.Reported(NUMBER, null));
+    assertThat(phone.route()).isInstanceOf(Answer.Absent.class).isEqualTo(before);
+    notifyReady(false);
+    assertThat(alerted()).containsExactlyInAnyOrder(CENTRE.host(), TWIN.host());
+  }
+
+  /** Each digit is a ULR from that MME, "n" is a NOR, and "." is a long wait. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, true", "21, true", "12.1, true", "11., true", "1n., true",
+    "11, false", "1n, false", "121, false", "1.21, false", "1.1, false"
+  })
+  void aReportAboutThePresentMmeIsBelievedUnlessThatHasJustSeenThePhoneAgain(
+      String story, boolean believed) {
+    for (char step : story.toCharArray()) {
+      switch (step) {
+        case '1' -> phone.register(FIRST);
+        case '2' -> phone.register(SECOND);
+        case 'n' -> notifyReady(false);
+        default -> phone.waitLong();
+      }
+      phone.acceptNotices();
+      phone.reload();
+    }
+    phone.report(CENTRE, ABSENT, false, FIRST.key());
+    assertThat(phone.route() instanceof Answer.Absent).isEqualTo(believed);
+    assertThat(alerted()).hasSize(believed ? 0 : 1);
+  }
+
+  @Test
+  void anAlertHasTheTimeThatItsNorGave() {
+    phone.register(FIRST);
+    phone.waitLong();
+    phone.report(CENTRE, ABSENT);
+    phone.call(new PeerReport.Notify(IMSI, FIRST.key(), true, false, false, "", 0, 0xeeeeeeee));
+    phone.acceptNotices();
+    phone.reload();
+    assertThat(notices()).containsExactly(new Notice.Alert(NUMBER, CENTRE.address(), 0xeeeeeeee));
+
+    phone.waitLong();
+    phone.report(CENTRE, ABSENT);
+    phone.register(FIRST);
+    assertThat(notices()).containsExactly(new Notice.Alert(NUMBER, CENTRE.address()));
+  }
+
+  @Test
+  void anAlertEndsOnlyAtItsSecondAcceptanceWhateverTheTime() {
+    askToWait(CENTRE);
+    phone.register(FIRST);
+    phone.waitLong();
+    phone.acceptNotices();
+    assertThat(alerted()).containsExactly(CENTRE.host());
+    phone.reload();
+    phone.acceptNotices();
+    assertThat(alerted()).isEmpty();
+  }
+
+  @Test
+  void everyHostOfFourAddressesIsAlertedAndAFifthAddressIsRefused() {
+    List<ServiceCentre> centres =
+        IntStream.range(0, WaitingLists.MAX_HOSTS)
+            .mapToObj(
+                i -> new ServiceCentre(new Host("smsc" + i, "realm"), Digits.pack("9" + i % 4)))
+            .toList();
+    centres.forEach(this::askToWait);
+    phone.reload();
+    assertThat(phone.report(CENTRE, ABSENT, false, PeerReport.ReportDelivery.NO_MME))
+        .isEqualTo(Refusal.WAITING_LIST_FULL.answer());
+    phone.register(FIRST);
+    assertThat(alerted())
+        .containsExactlyInAnyOrderElementsOf(centres.stream().map(ServiceCentre::host).toList());
+    assertThat(phone.state().eps.messageWaiting.lists.centres.held()).isEmpty();
+  }
+
   @Test
   void eachHostOfOneAddressIsAlerted() {
     askToWait(CENTRE);
@@ -105,7 +212,7 @@ class MessageWaitingTest {
 
   @Test
   void aFullListStillTakesTheLatestHostOfAnAddress() {
-    IntStream.range(0, SubscriberTable.MAX_WAITING)
+    IntStream.range(0, WaitingLists.MAX_HOSTS)
         .forEach(i -> askToWait(new ServiceCentre(new Host("retired" + i, "realm"), NUMBER)));
     askToWait(CENTRE);
     phone.register(FIRST);
@@ -199,9 +306,6 @@ class MessageWaitingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/forget-drops-a-shared-address.md",
-      withExceptions = AssertionError.class)
   void alsoIfThatWaitsForNoOtherPhone() {
     leaveThePlaceToTheTwin();
     phone.call(new Maintenance.Forget(0, TWIN.host().key()));
@@ -210,9 +314,6 @@ class MessageWaitingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/forget-drops-a-shared-address.md",
-      withExceptions = AssertionError.class)
   void soDoesAnAlertThatIsAlreadyOwed() {
     awaitAnotherPhone();
     leaveThePlaceToTheTwin();
@@ -254,11 +355,11 @@ class MessageWaitingTest {
 
   @Test
   void oneCentresHostsKeepNoOtherOffTheList() {
-    IntStream.range(0, SubscriberTable.MAX_WAITING)
+    IntStream.range(0, WaitingLists.MAX_HOSTS)
         .forEach(i -> askToWait(new ServiceCentre(new Host("front" + i, "realm"), IMSI)));
     askToWait(CENTRE);
     phone.register(FIRST);
-    assertThat(alerted()).contains(CENTRE.host()).hasSize(SubscriberTable.MAX_WAITING);
+    assertThat(alerted()).contains(CENTRE.host()).hasSize(WaitingLists.MAX_HOSTS);
   }
 
   @Test

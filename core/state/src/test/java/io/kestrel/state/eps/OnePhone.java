@@ -76,11 +76,16 @@ final class OnePhone {
   }
 
   void report(ServiceCentre centre, PeerReport.DeliveryCause cause) {
-    assertThat(
-            call(
-                new PeerReport.ReportDelivery(
-                    IMSI, Digits.NONE, centre, cause, false, Absence.UNEXPLAINED)))
-        .isEqualTo(Answer.DONE);
+    assertThat(report(centre, cause, false, PeerReport.ReportDelivery.NO_MME))
+        .isEqualTo(new Answer.Reported(NUMBER, null));
+  }
+
+  /** By IMSI. */
+  Answer report(
+      ServiceCentre centre, PeerReport.DeliveryCause cause, boolean singleAttempt, long mmeKey) {
+    return call(
+        new PeerReport.ReportDelivery(
+            IMSI, Digits.NONE, centre, cause, singleAttempt, Absence.UNEXPLAINED, mmeKey));
   }
 
   Answer route() {

@@ -75,7 +75,7 @@ class PartitionMachineTest {
       report(ALICE, centre, PeerReport.DeliveryCause.DELIVERED);
       call(new Maintenance.Forget(0, centre.host().key()));
     }
-    assertThat(machine.state().eps.messageWaiting.waiting(row(BOB))).containsExactly(steady);
+    assertThat(machine.state().eps.messageWaiting.lists.of(row(BOB))).containsExactly(steady);
   }
 
   @Test
@@ -116,7 +116,7 @@ class PartitionMachineTest {
     call(new PeerReport.Notify(ALICE, host(1).key(), false, false, true, "", 0));
     assertThat(call(update)).isEqualTo(Answer.DONE);
     assertThat(servingNode(ALICE)).isEqualTo(mme(1));
-    assertThat(machine.state().eps.messageWaiting.waiting(row(ALICE))).containsExactly(centre);
+    assertThat(machine.state().eps.messageWaiting.lists.of(row(ALICE))).containsExactly(centre);
   }
 
   @ParameterizedTest
@@ -137,7 +137,7 @@ class PartitionMachineTest {
         index,
         stale,
         guardsReports);
-    assertThat(machine.state().eps.messageWaiting.waiting(row(ALICE))).isEmpty();
+    assertThat(machine.state().eps.messageWaiting.lists.of(row(ALICE))).isEmpty();
     assertThat(machine.state().notices.of(ALICE)).hasSize(alerts);
   }
 

@@ -136,7 +136,9 @@ final class RandomCommands {
     long mme = oneOf(MMES).key();
     return switch (random.nextInt(5)) {
       case 0 -> new PeerReport.Purge(imsi(), mme);
-      case 1 -> new PeerReport.Notify(imsi(), mme, random.nextBoolean(), rarely(), rarely(), "", 0);
+      case 1 ->
+          new PeerReport.Notify(
+              imsi(), mme, random.nextBoolean(), rarely(), rarely(), "", 0, random.nextInt(3));
       default ->
           new PeerReport.ReportDelivery(
               imsi(),
@@ -144,7 +146,8 @@ final class RandomCommands {
               centre(),
               oneOf(List.of(PeerReport.DeliveryCause.values())),
               rarely(),
-              Absence.UNEXPLAINED);
+              Absence.UNEXPLAINED,
+              random.nextBoolean() ? mme : PeerReport.ReportDelivery.NO_MME);
     };
   }
 

@@ -99,6 +99,7 @@ class ReplicaAgreementTest {
         notices,
         notices.stream().flatMap(each -> messageFor(state, each)).toList(),
         state.notices.savedCopies(),
+        Set.copyOf(state.notices.savedAlerts()),
         state.eps.messageWaiting.awaitedNumbers.all(),
         state.eps.profiles.closed(),
         fieldsOf(state.epochs),

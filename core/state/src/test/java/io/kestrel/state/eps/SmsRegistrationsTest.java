@@ -121,9 +121,10 @@ class SmsRegistrationsTest {
     call(
         new PeerReport.ReportDelivery(ALICE, NUMBER, CENTRE, DeliveryCause.ABSENT, false, absence));
     int status = MNRF | SC_ADDRESS_NOT_INCLUDED;
-    assertThat(route(false)).isEqualTo(new Answer.Absent(ALICE, absence, status));
+    assertThat(route(false)).isEqualTo(new Answer.Absent(ALICE, NUMBER, absence, status));
     assertThat(route(true))
-        .isEqualTo(new Answer.SmsRoute(ALICE, new ServingNode(MME, NUMBER), status));
+        .isEqualTo(
+            new Answer.SmsRoute(ALICE, NUMBER, new ServingNode(MME, NUMBER), absence, status));
   }
 
   @Test

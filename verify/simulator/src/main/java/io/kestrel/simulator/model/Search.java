@@ -27,6 +27,7 @@ final class Search {
   private static final Step WITHDRAW = new Step.Withdraw();
   private static final Step FORGET_MEMORY = new Step.Age(Waiting.News.RETURNED);
   private static final Step FORGET_RETURN = new Step.Age(Waiting.News.NONE);
+  private static final Step TRUST_MOVE = new Step.TrustMove();
   private static final Step DETACH = new Step.Detach();
 
   private final int width;
@@ -205,6 +206,10 @@ final class Search {
       if (isOld(returnedNanos)) {
         unseen.accept(FORGET_RETURN);
       }
+    }
+    if (Stream.concat(open.values().stream(), doubts.keySet().stream())
+        .anyMatch(step -> step instanceof Step.Report rdr && rdr.mme() != Step.Report.NO_MME)) {
+      unseen.accept(TRUST_MOVE);
     }
     doubts.keySet().forEach(unseen);
     open.forEach((call, step) -> {

@@ -3,6 +3,7 @@ package io.kestrel.simulator.model;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.protocol.Profile;
+import io.kestrel.simulator.model.Waiting.Arrival;
 import io.kestrel.simulator.model.Waiting.News;
 import java.util.Comparator;
 import java.util.List;
@@ -153,6 +154,18 @@ public sealed interface Step {
     }
   }
 
+  /** The HSS may know that the phone's new MME had not had it lately. */
+  record TrustMove() implements Step {
+    @Override
+    public Effect applyToKnown(Account account) {
+      Waiting waiting = account.waiting();
+      return done(
+          waiting.arrival() == Arrival.MAY_BE_A_RETURN
+              ? account.with(waiting.with(Arrival.NO_RETURN))
+              : account);
+    }
+  }
+
   /** An MME turns down a change of the subscription, which then need not reach it. */
   record Reject(int mme) implements Step {
     @Override
@@ -197,7 +210,8 @@ public sealed interface Step {
       boolean kept = visit.texts() == Visit.Texts.UNSAID && old.isServedBy(mme) && old.sms();
       boolean sms = profile.sms() && (kept || visit.texts() == Visit.Texts.REQUIRED);
       Waiting waiting = account.waiting();
-      waiting = sms ? waiting.heard(News.RETURNED).reachable(false) : waiting;
+      Arrival how = old.mme() == mme ? Arrival.SAME_MME : Arrival.MAY_BE_A_RETURN;
+      waiting = sms ? waiting.heard(News.RETURNED, how).reachable(false) : waiting;
       return done(
           account.with(new Attachment(mme, sms, false, visit.abroad(), false)).with(waiting));
     }
@@ -218,7 +232,10 @@ public sealed interface Step {
   record Ready(int mme, boolean memoryAvailable) implements Step {
     @Override
     public Effect applyToKnown(Account account) {
-      Waiting waiting = account.waiting().heard(memoryAvailable ? News.HAS_MEMORY : News.RETURNED);
+      Waiting waiting =
+          account
+              .waiting()
+              .heard(memoryAvailable ? News.HAS_MEMORY : News.RETURNED, Arrival.SAME_MME);
       return notified(account, mme, account.with(waiting.reachable(memoryAvailable)));
     }
   }
@@ -264,10 +281,19 @@ public sealed interface Step {
 
   /**
    * RDR (TS 29.338 5.2.3.3). A delivery alerts every waiting centre, its own too. A failure that
-   * may be older than an MME's last news sets no flag, and its centre is asked to try once more.
+   * may be older than an MME's last news sets no flag, and its centre is asked to try once more. So
+   * is one that names a former MME, and its centre is told of the present one.
+   *
+   * @param mme the one that it names, or {@link #NO_MME}
    */
-  record Report(long msisdn, int centre, DeliveryCause cause, boolean singleAttempt)
+  record Report(long msisdn, int centre, DeliveryCause cause, boolean singleAttempt, int mme)
       implements Step {
+    public static final int NO_MME = -1;
+
+    public Report(long msisdn, int centre, DeliveryCause cause, boolean singleAttempt) {
+      this(msisdn, centre, cause, singleAttempt, NO_MME);
+    }
+
     @Override
     public Effect applyToKnown(Account account) {
       if (msisdn != account.provisioned().msisdn()) {
@@ -276,17 +302,28 @@ public sealed interface Step {
       if (cause == DeliveryCause.DELIVERED) {
         return done(account.with(account.waiting().reachable(true)));
       }
+      Attachment at = account.attachment();
+      Waiting waiting = account.waiting().with(centre);
+      boolean ofFormerMme = mme != NO_MME && at.mme() != NO_MME && at.mme() != mme;
+      if (ofFormerMme && at.sms() && !at.purged() && !waiting.notReachable()) {
+        boolean retries = !singleAttempt && waiting.has(centre);
+        return new Effect(
+            retries ? account.with(waiting.retrying(centre)) : account,
+            routed(at.mme(), false, false));
+      }
       if (singleAttempt) {
         return done(account);
       }
-      Waiting waiting = account.waiting().with(centre);
       if (!waiting.has(centre)) {
         return new Effect(account, "e5558");
       }
+      if (ofFormerMme) {
+        return done(account.with(waiting));
+      }
       // A phone that reports a full memory has been reached.
       boolean full = cause == DeliveryCause.MEMORY_FULL;
-      Attachment at = account.attachment();
       if (at.sms()
+          && (mme == NO_MME || waiting.arrival() != Arrival.NO_RETURN)
           && !at.purged()
           && waiting.news().compareTo(full ? News.HAS_MEMORY : News.RETURNED) >= 0) {
         return done(account.with(waiting.retrying(centre)));

@@ -6,9 +6,16 @@ package io.kestrel.simulator.model;
  * @param due the centres that are owed an alert, and have not had it
  * @param released the centres that were ever owed one, and so may get a copy
  * @param news what an MME has lately said, and a report of a failed text may be older than
+ * @param arrival whether that news was of a move
  */
 public record Waiting(
-    int centres, boolean notReachable, boolean memoryFull, int due, int released, News news) {
+    int centres,
+    boolean notReachable,
+    boolean memoryFull,
+    int due,
+    int released,
+    News news,
+    Arrival arrival) {
   /** Each includes the one before. */
   public enum News {
     NONE,
@@ -16,8 +23,15 @@ public record Waiting(
     HAS_MEMORY
   }
 
+  /** A report that names the serving MME cannot be older than a move to it, but for a return. */
+  public enum Arrival {
+    SAME_MME,
+    MAY_BE_A_RETURN,
+    NO_RETURN
+  }
+
   private static final int MAX_CENTRES = 4;
-  static final Waiting NONE = new Waiting(0, false, false, 0, 0, News.NONE);
+  static final Waiting NONE = new Waiting(0, false, false, 0, 0, News.NONE, Arrival.SAME_MME);
 
   boolean has(int centre) {
     return (centres & 1 << centre) != 0;
@@ -29,18 +43,22 @@ public record Waiting(
   }
 
   Waiting withFlags(boolean absent, boolean full) {
-    return new Waiting(centres, absent, full, due, released, news);
+    return new Waiting(centres, absent, full, due, released, news, arrival);
   }
 
   /** The phone is back. Nobody is alerted while its memory stays full. */
   Waiting reachable(boolean memoryAvailable) {
     return memoryFull && !memoryAvailable
         ? withFlags(false, true)
-        : new Waiting(0, false, false, due | centres, released | centres, news);
+        : new Waiting(0, false, false, due | centres, released | centres, news, arrival);
   }
 
-  Waiting heard(News latest) {
-    return withNews(latest.compareTo(news) > 0 ? latest : news);
+  Waiting heard(News latest, Arrival how) {
+    return withNews(latest.compareTo(news) > 0 ? latest : news).with(how);
+  }
+
+  Waiting with(Arrival next) {
+    return new Waiting(centres, notReachable, memoryFull, due, released, news, next);
   }
 
   Waiting believingAtMost(News most) {
@@ -48,29 +66,31 @@ public record Waiting(
   }
 
   private Waiting withNews(News next) {
-    return new Waiting(centres, notReachable, memoryFull, due, released, next);
+    return new Waiting(centres, notReachable, memoryFull, due, released, next, arrival);
   }
 
   /** The centre is asked to try again, and stays on the list. */
   Waiting retrying(int centre) {
     int bit = 1 << centre;
-    return new Waiting(centres | bit, notReachable, memoryFull, due | bit, released | bit, news);
+    return new Waiting(
+        centres | bit, notReachable, memoryFull, due | bit, released | bit, news, arrival);
   }
 
   Waiting alerted(int centre) {
-    return new Waiting(centres, notReachable, memoryFull, due & ~(1 << centre), released, news);
+    return new Waiting(
+        centres, notReachable, memoryFull, due & ~(1 << centre), released, news, arrival);
   }
 
   Waiting deleted() {
-    return new Waiting(centres, false, false, 0, released, news);
+    return new Waiting(centres, false, false, 0, released, news, arrival);
   }
 
   Waiting forgotten() {
-    return new Waiting(0, notReachable, memoryFull, 0, released, news);
+    return new Waiting(0, notReachable, memoryFull, 0, released, news, arrival);
   }
 
   Waiting withoutAlerts() {
-    return new Waiting(centres, notReachable, memoryFull, 0, 0, news);
+    return new Waiting(centres, notReachable, memoryFull, 0, 0, news, arrival);
   }
 
   /**
@@ -82,6 +102,6 @@ public record Waiting(
   }
 
   private Waiting withCentres(int next) {
-    return new Waiting(next, notReachable, memoryFull, due, released, news);
+    return new Waiting(next, notReachable, memoryFull, due, released, news, arrival);
   }
 }

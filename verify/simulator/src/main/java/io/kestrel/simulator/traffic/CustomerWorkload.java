@@ -92,8 +92,15 @@ public final class CustomerWorkload extends Mix {
   private void report() {
     int customer = customer();
     DeliveryCause cause = world.pick(List.of(DeliveryCause.values()));
-    var report = new Step.Report(number(customer), centre(), cause, world.chance(0.1));
-    change(customer, report, List.of(site()));
+    int site = site();
+    Mme tried = world.chance(0.5) ? likelyServing(customer) : mme();
+    // Below level 7 the name is not read.
+    int named =
+        clients.operator().datesWrites(site) && world.chance(0.5)
+            ? tried.number()
+            : Step.Report.NO_MME;
+    var report = new Step.Report(number(customer), centre(), cause, world.chance(0.1), named);
+    change(customer, report, List.of(site));
   }
 
   /** Most lines are left usable, so that the other traffic has something to do. */

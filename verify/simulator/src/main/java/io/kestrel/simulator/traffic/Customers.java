@@ -145,6 +145,7 @@ public final class Customers {
               Step.Withdraw _,
               Step.Reject _,
               Step.Detach _,
+              Step.TrustMove _,
               Step.Age _ ->
               throw new IllegalArgumentException(step + " is no one customer's request");
         };

@@ -110,6 +110,11 @@ final class Messages {
       return Step.routed(
           servingMme(answer), (status & NOT_REACHABLE) != 0, (status & MEMORY_FULL) != 0);
     }
+    if (result.isSuccess()
+        && answer.command() == Command.REPORT_SM_DELIVERY_STATUS
+        && answer.avps().find(Avp.SERVING_NODE)) {
+      return Step.routed(servingMme(answer), false, false);
+    }
     if (result.isSuccess() && answer.command() == Command.PURGE_UE) {
       return result + (answer.avps().require(Avp.PUA_FLAGS).int32() == 0 ? " unfrozen" : "");
     }

@@ -129,17 +129,21 @@ public final class SmsCentre {
   }
 
   MessageWriter rdr(Step.Report report) {
-    return Messages.begin(Command.REPORT_SM_DELIVERY_STATUS, HOST, ++lastEndToEndId)
-        .beginGroup(Avp.USER_IDENTIFIER)
-        .putTbcd(Avp.MSISDN, Digits.unpack(report.msisdn()))
-        .endGroup()
-        .putTbcd(Avp.SC_ADDRESS, ADDRESS_PREFIX + report.centre())
-        .beginGroup(Avp.SM_DELIVERY_OUTCOME)
-        .beginGroup(Avp.MME_SM_DELIVERY_OUTCOME)
-        .putInt32(Avp.SM_DELIVERY_CAUSE, report.cause().ordinal())
-        .endGroup()
-        .endGroup()
-        .putInt32(Avp.RDR_FLAGS, report.singleAttempt() ? 1 : 0);
+    MessageWriter out =
+        Messages.begin(Command.REPORT_SM_DELIVERY_STATUS, HOST, ++lastEndToEndId)
+            .beginGroup(Avp.USER_IDENTIFIER)
+            .putTbcd(Avp.MSISDN, Digits.unpack(report.msisdn()))
+            .endGroup()
+            .putTbcd(Avp.SC_ADDRESS, ADDRESS_PREFIX + report.centre())
+            .beginGroup(Avp.SM_DELIVERY_OUTCOME)
+            .beginGroup(Avp.MME_SM_DELIVERY_OUTCOME)
+            .putInt32(Avp.SM_DELIVERY_CAUSE, report.cause().ordinal())
+            .endGroup()
+            .endGroup()
+            .putInt32(Avp.RDR_FLAGS, report.singleAttempt() ? 1 : 0);
+    return report.mme() == Step.Report.NO_MME
+        ? out
+        : out.beginGroup(Avp.SERVING_NODE).putText(Avp.MME_NAME, Mme.host(report.mme())).endGroup();
   }
 
   private Reply followWait(int subscriber, Reply reply) {

@@ -20,7 +20,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ways to forget an SMS centre that waits for a phone, or to keep it waiting for nothing. */
 class MessageWaitingTrapsTest {
@@ -133,10 +132,6 @@ class MessageWaitingTrapsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/clock-jump-hurries-the-last-alert.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the numbers that still wait]")
   void alsoIfBothHappen() {
     tell(s -> {
       s.clients.centre().refuseNextAlert();

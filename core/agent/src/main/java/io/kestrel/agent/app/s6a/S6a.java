@@ -11,8 +11,8 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.ToNode;
 import org.jspecify.annotations.Nullable;
 
 /** Serves AIR, ULR, PUR and NOR, and sends CLR, IDR and DSR. */
@@ -40,8 +40,8 @@ public final class S6a implements DiameterApp {
   }
 
   @Override
-  public long absenceKey() {
-    return ToNode.Reaches.NO_S6A;
+  public NoticeApplication notices() {
+    return NoticeApplication.S6A;
   }
 
   @Override
@@ -52,11 +52,6 @@ public final class S6a implements DiameterApp {
   @Override
   public Handler newHandler(RequestFields fields) {
     return new S6aHandler(this, fields);
-  }
-
-  @Override
-  public boolean sends(Notice notice) {
-    return notice instanceof Notice.Cancel || notice instanceof Notice.Update;
   }
 
   @Override

@@ -34,6 +34,7 @@ final class S6aFields {
   long smsNumber;
   int smsRegisterRequest;
   int alertReason;
+  int availableUntil;
   String apn = "";
   int contextId;
   int emergencyServices;
@@ -67,6 +68,7 @@ final class S6aFields {
           utranVectors = readVectorRequest(common.once(avps).group());
       case MME_NUMBER_FOR_MT_SMS -> smsNumber = DigitAvps.tbcd(common.once(avps));
       case SMS_REGISTER_REQUEST -> smsRegisterRequest = common.once(avps).int32();
+      case MAXIMUM_UE_AVAILABILITY_TIME -> availableUntil = common.once(avps).int32();
       case ALERT_REASON -> alertReason = common.once(avps).int32();
       case MIP6_AGENT_INFO -> common.note(avps.avp());
       case SERVICE_SELECTION -> apn = apnName(common.once(avps));

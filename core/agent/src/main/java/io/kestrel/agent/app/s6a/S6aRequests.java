@@ -5,6 +5,7 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Request;
 
@@ -79,7 +80,10 @@ final class S6aRequests {
         ready && fields.has(Avp.ALERT_REASON) && fields.alertReason == MEMORY_AVAILABLE,
         (fields.flags & NOR_REMOVE_SMS_REGISTRATION) != 0,
         gateway ? fields.apn : "",
-        gateway ? fields.contextId : 0);
+        gateway ? fields.contextId : 0,
+        fields.has(Avp.MAXIMUM_UE_AVAILABILITY_TIME)
+            ? fields.availableUntil
+            : Notice.Alert.NO_TIME);
   }
 
   /**

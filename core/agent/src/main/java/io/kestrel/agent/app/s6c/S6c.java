@@ -11,8 +11,8 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.ToNode;
 import org.jspecify.annotations.Nullable;
 
 /** Serves SRR and RDR, and sends ALR. */
@@ -28,8 +28,8 @@ public final class S6c implements DiameterApp {
   }
 
   @Override
-  public long absenceKey() {
-    return ToNode.Reaches.NO_S6C;
+  public NoticeApplication notices() {
+    return NoticeApplication.S6C;
   }
 
   @Override
@@ -40,11 +40,6 @@ public final class S6c implements DiameterApp {
   @Override
   public Handler newHandler(RequestFields fields) {
     return new S6cHandler(fields);
-  }
-
-  @Override
-  public boolean sends(Notice notice) {
-    return notice instanceof Notice.Alert;
   }
 
   @Override
@@ -59,7 +54,11 @@ public final class S6c implements DiameterApp {
     } else {
       alr.putTbcd(Avp.MSISDN, Digits.unpack(alert.msisdn()));
     }
-    out.send(alr.endGroup());
+    alr.endGroup();
+    if (alert.availableUntil() != Notice.Alert.NO_TIME) {
+      alr.putInt32(Avp.MAXIMUM_UE_AVAILABILITY_TIME, alert.availableUntil());
+    }
+    out.send(alr);
   }
 
   @Override

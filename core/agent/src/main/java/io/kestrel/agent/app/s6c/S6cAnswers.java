@@ -12,6 +12,8 @@ import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.ServingNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answers to one kind of request from an SMS centre.
@@ -62,23 +64,45 @@ record S6cAnswers(S6cCommand kind, int identityDigits) implements Asked {
   public void putBody(MessageWriter out, Answer answer) {
     switch (kind) {
       case SRR -> putSra(out, answer);
-      case RDR -> {}
+      case RDR -> putRda(out, answer);
     }
   }
 
+  /** TS 29.338 table 5.2.1.1-2, in the order of 5.3.2.4. */
   private void putSra(MessageWriter out, Answer answer) {
     if (answer instanceof Answer.SmsRoute route) {
-      if (identityDigits > 0) {
-        putIdentity(out, route.imsi());
-      } else {
-        putRoute(out, route);
-      }
+      putSra(out, route.imsi(), route.msisdn(), route.mme(), route.mwdStatus(), route.absence());
     } else if (answer instanceof Answer.Absent absent) {
-      if (identityDigits > 0) {
-        putIdentity(out, absent.imsi());
-      } else {
-        putAbsence(out, absent);
-      }
+      putSra(out, absent.imsi(), absent.msisdn(), null, absent.mwdStatus(), absent.absence());
+    }
+  }
+
+  private void putSra(
+      MessageWriter out,
+      long imsi,
+      long msisdn,
+      @Nullable ServingNode mme,
+      int mwdStatus,
+      int absence) {
+    if (identityDigits > 0) {
+      putIdentity(out, imsi);
+      putNumber(out, msisdn);
+      return;
+    }
+    DigitAvps.putText(out, Avp.USER_NAME, imsi);
+    putServingNode(out, mme);
+    putNumber(out, msisdn);
+    out.putInt32(Avp.MWD_STATUS, mwdStatus);
+    if (absence != Absence.UNEXPLAINED) {
+      out.putInt32(Avp.MME_ABSENT_USER_DIAGNOSTIC_SM, absence);
+    }
+  }
+
+  /** TS 29.338 table 5.2.3.1-2. */
+  private static void putRda(MessageWriter out, Answer answer) {
+    if (answer instanceof Answer.Reported reported) {
+      putNumber(out, reported.msisdn());
+      putServingNode(out, reported.otherMme());
     }
   }
 
@@ -89,21 +113,19 @@ record S6cAnswers(S6cCommand kind, int identityDigits) implements Asked {
     out.putText(Avp.USER_NAME, digits.substring(0, shown) + "0".repeat(digits.length() - shown));
   }
 
-  private static void putRoute(MessageWriter out, Answer.SmsRoute route) {
-    DigitAvps.putText(out, Avp.USER_NAME, route.imsi())
-        .beginGroup(Avp.SERVING_NODE)
-        .putOctets(Avp.MME_NAME, route.mme().host().nameOctets())
-        .putOctets(Avp.MME_REALM, route.mme().host().realmOctets());
-    DigitAvps.putTbcd(out, Avp.MME_NUMBER_FOR_MT_SMS, route.mme().smsNumber())
-        .endGroup()
-        .putInt32(Avp.MWD_STATUS, route.mwdStatus());
+  private static void putServingNode(MessageWriter out, @Nullable ServingNode mme) {
+    if (mme != null) {
+      out.beginGroup(Avp.SERVING_NODE)
+          .putOctets(Avp.MME_NAME, mme.host().nameOctets())
+          .putOctets(Avp.MME_REALM, mme.host().realmOctets());
+      DigitAvps.putTbcd(out, Avp.MME_NUMBER_FOR_MT_SMS, mme.smsNumber()).endGroup();
+    }
   }
 
-  private static void putAbsence(MessageWriter out, Answer.Absent absent) {
-    DigitAvps.putText(out, Avp.USER_NAME, absent.imsi())
-        .putInt32(Avp.MWD_STATUS, absent.mwdStatus());
-    if (absent.absence() != Absence.UNEXPLAINED) {
-      out.putInt32(Avp.MME_ABSENT_USER_DIAGNOSTIC_SM, absent.absence());
+  /** A centre matches our alerts by this number. */
+  private static void putNumber(MessageWriter out, long msisdn) {
+    if (msisdn != Digits.NONE) {
+      DigitAvps.putTbcd(out.beginGroup(Avp.USER_IDENTIFIER), Avp.MSISDN, msisdn).endGroup();
     }
   }
 }

@@ -6,11 +6,14 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Absence;
+import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.PeerReport;
 
 /** The S6c AVPs of one connection's request in hand. */
 final class S6cFields {
   final RequestFields common;
+
+  long failedMmeKey;
 
   // Each of these is meaningful only if its AVP was seen.
   int flags;
@@ -25,6 +28,7 @@ final class S6cFields {
 
   void clear() {
     flags = 0;
+    failedMmeKey = PeerReport.ReportDelivery.NO_MME;
   }
 
   void read(AvpReader avps) {
@@ -33,12 +37,20 @@ final class S6cFields {
       case SC_ADDRESS -> centreAddress = DigitAvps.tbcd(common.once(avps));
       case SM_DELIVERY_NOT_INTENDED -> deliveryNotIntended = common.once(avps).int32();
       case SM_DELIVERY_OUTCOME -> readOutcome(common.once(avps).group());
+      case SERVING_NODE, ADDITIONAL_SERVING_NODE -> readFailedNode(common.once(avps).group());
       default -> avps.ignore();
     }
   }
 
   boolean has(Avp avp) {
     return common.has(avp);
+  }
+
+  /** A node without an MME's name may be an SMS router, which tried an MME that it hides. */
+  private void readFailedNode(AvpReader node) {
+    if (node.find(Avp.MME_NAME)) {
+      failedMmeKey = Hashes.hostKey(node.text());
+    }
   }
 
   /** The MME stands in the MSC's place (TS 23.272 annex C), so either outcome is about it. */

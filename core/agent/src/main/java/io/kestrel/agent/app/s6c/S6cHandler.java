@@ -95,7 +95,8 @@ final class S6cHandler implements Handler {
     PeerReport.DeliveryCause cause = fields.deliveryCause;
     boolean singleAttempt = (fields.flags & RDR_SINGLE_ATTEMPT) != 0;
     int absence = fields.absence;
+    long mmeKey = fields.failedMmeKey;
     return imsi ->
-        new PeerReport.ReportDelivery(imsi, msisdn, centre, cause, singleAttempt, absence);
+        new PeerReport.ReportDelivery(imsi, msisdn, centre, cause, singleAttempt, absence, mmeKey);
   }
 }
