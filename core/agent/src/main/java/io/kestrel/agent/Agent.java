@@ -242,6 +242,7 @@ public final class Agent implements Core {
     if (redialler != null) {
       redialler.poll();
     }
+    client.setOverloaded(admission.shedsAttaches());
     metrics.publish(
         new AgentMetrics.Gauges(admission.isOverloaded(), client.inFlight(), peers.describe()));
     if (!peers.isEmpty()) {

@@ -140,7 +140,9 @@ final class Transactions {
       link.begin();
     } else if (verdict == Verdict.REFUSE) {
       Result busy = Transaction.busy(origin.rule(), work, Transaction.mayBeACopy(request, arrival));
-      refuse(link, origin, request, envelope, busy, arrival);
+      boolean nowhere = client.isOverloadedEverywhere() && busy.equals(Result.TOO_BUSY);
+      Result result = nowhere ? request.command().overloadResult() : busy;
+      refuse(link, origin, request, envelope, result, arrival);
     }
     return verdict == Verdict.SERVE;
   }

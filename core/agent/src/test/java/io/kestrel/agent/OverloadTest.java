@@ -10,6 +10,7 @@ import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.aka.Vector;
 import io.kestrel.client.Window;
+import io.kestrel.codec.Link;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -264,6 +266,31 @@ class OverloadTest {
   }
 
   @Test
+  void noneIsSentOnOnceEverySiteInReachIsOverloaded() {
+    Link b = rig.linkToSite(1);
+    Link c = rig.linkToSite(2);
+    storm(2000, Map.of(b, true, c, false));
+    assertThat(storm(500, Map.of(b, true, c, false))).containsExactly("3004");
+    storm(200, Map.of(b, true, c, true));
+    assertThat(storm(500, Map.of(b, true, c, true))).containsExactly("e4181");
+    assertThat(storm(500, Map.of(b, true))).containsExactly("e4181");
+    storm(200, Map.of(b, false));
+    assertThat(storm(500, Map.of(b, false))).containsExactly("3004");
+  }
+
+  /** Other sites' shards say whether theirs is overloaded too. Returns the refusals' codes. */
+  private List<String> storm(int millis, Map<Link, Boolean> overloaded) {
+    run(
+        millis,
+        () -> {
+          overloaded.forEach((link, is) ->
+              rig.tell(link, new ToAgent.Heartbeat(rig.nowNanos, true, rig.nowNanos, is)));
+          repeat(30, () -> mme(0).write(mme(0).air(imsi())));
+        });
+    return Stream.of("3004", "e4181").filter(code -> total(code) > 0).toList();
+  }
+
+  @Test
   void everyClassGetsAShare() {
     Runnable load =
         () -> {
@@ -442,6 +469,26 @@ class OverloadTest {
     assertThat(at(lastAnswer, Avp.OC_OLR, Avp.OC_SEQUENCE_NUMBER).int64()).isGreaterThan(sequence);
     run(50, () -> mme(0).write(mme(0).air(imsi())));
     assertThat(lastAnswer.avps().find(Avp.OC_SUPPORTED_FEATURES)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {15, 30, 130})
+  void doicHoldsTheLoadNearCapacityWithoutSwinging(int wantedPerMs) {
+    SplittableRandom random = new SplittableRandom(1);
+    Runnable obedient =
+        () ->
+            repeat(
+                (int) random.ints(wantedPerMs, 0, 100).filter(n -> n >= reduction()).count(),
+                () ->
+                    mme(0)
+                        .write(
+                            mme(0).air(imsi()).beginGroup(Avp.OC_SUPPORTED_FEATURES).endGroup()));
+    run(5000, obedient);
+    for (int i = 0; i < 12; i++) {
+      run(250, obedient);
+      assertThat(total("2001")).isGreaterThan(245 * CAPACITY_PER_MS);
+      assertThat(total("3004")).isLessThan(total("2001") / 4);
+    }
   }
 
   @Test

@@ -162,7 +162,35 @@ final class Rig implements Link {
   }
 
   void tell(ToAgent message) {
-    agent.onMessage(this, new Decoder(Encoder.bytesOf(message)));
+    tell(this, message);
+  }
+
+  void tell(Link from, ToAgent message) {
+    agent.onMessage(from, new Decoder(Encoder.bytesOf(message)));
+  }
+
+  /** Opens a link to a shard that hosts nothing, and drops what it is sent. */
+  Link linkToSite(int site) {
+    Link link =
+        new Link() {
+          @Override
+          public Endpoint peer() {
+            return new Endpoint(Endpoint.Role.NODE, site, 1, 0);
+          }
+
+          @Override
+          public void send(Encodable message) {}
+
+          @Override
+          public boolean isWritable() {
+            return true;
+          }
+
+          @Override
+          public void close() {}
+        };
+    agent.onOpen(link);
+    return link;
   }
 
   void advance(long nanos) {

@@ -58,6 +58,8 @@ public final class NodeClient implements Core {
   private long backlogNanos;
 
   private long sinceHeartbeatNanos;
+  private boolean overloaded;
+  private boolean othersOverloaded;
 
   public NodeClient(int site, Topology topology, Timings timings) {
     this.site = site;
@@ -176,6 +178,18 @@ public final class NodeClient implements Core {
     return window;
   }
 
+  /** The shards tell the other sites' agents. */
+  public void setOverloaded(boolean overloaded) {
+    this.overloaded = overloaded;
+  }
+
+  /**
+   * Whether this thread is overloaded, and so is each other site that it hears, if it hears any.
+   */
+  public boolean isOverloadedEverywhere() {
+    return overloaded && othersOverloaded;
+  }
+
   public int inFlight() {
     return dispatcher.inFlight();
   }
@@ -224,7 +238,8 @@ public final class NodeClient implements Core {
       case ToAgent.Deliver deliver -> notices.accept(link, deliver);
       case ToAgent.Retired(long hostKey) -> retired.accept(hostKey);
       case ToAgent.Hosting hosting -> onHosting(shard, hosting);
-      case ToAgent.Heartbeat(long nanos, boolean hearsYou, long echoNanos) -> {
+      case ToAgent.Heartbeat(long nanos, boolean hearsYou, long echoNanos, boolean overloaded) -> {
+        shard.siteOverloaded = overloaded;
         // One that waited out a pause of ours would make every new call look as old as the pause.
         boolean fresh = backlogNanos == 0 && !endsAPause();
         if (!shard.connected || fresh) {
@@ -272,6 +287,7 @@ public final class NodeClient implements Core {
     if (sinceHeartbeatNanos >= timings.heartbeatNanos()) {
       sinceHeartbeatNanos = 0;
       sendHeartbeats();
+      othersOverloaded = areOthersOverloaded();
     }
     for (int i = 0; i < shards.size(); i++) {
       ShardLink shard = shards.get(i);
@@ -342,6 +358,18 @@ public final class NodeClient implements Core {
     };
   }
 
+  private boolean areOthersOverloaded() {
+    int heard = 0;
+    int full = 0;
+    for (ShardLink shard : shards) {
+      int bit =
+          shard.isUsable() && shard.link.peer().site() != site ? 1 << shard.link.peer().site() : 0;
+      heard |= bit;
+      full |= shard.siteOverloaded ? bit : 0;
+    }
+    return heard != 0 && heard == full;
+  }
+
   private int missedSites() {
     int[] lacking = new int[Endpoint.SITES];
     topology.nodes().forEach(node -> lacking[node.site()] += node.shards());
@@ -365,7 +393,7 @@ public final class NodeClient implements Core {
           translated.add(new ToNode.Sample(one.hostKey(), one.endToEndId(), nanos));
         }
       }
-      shard.link.send(new ToNode.Heartbeat(nowNanos, translated, missedSites));
+      shard.link.send(new ToNode.Heartbeat(nowNanos, translated, missedSites, overloaded));
     }
     samples.clear();
   }

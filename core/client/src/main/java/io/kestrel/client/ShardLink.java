@@ -22,6 +22,9 @@ final class ShardLink {
   /** When it last said that it hears us, by the listening clock. */
   long heardUsNanos;
 
+  /** What its last heartbeat said of the agents at its site. */
+  boolean siteOverloaded;
+
   int attempts;
 
   /** The calls on this link are counted from 1: the last sent, the last taken, the last probe. */

@@ -44,6 +44,16 @@ public enum Command {
     return abbreviation;
   }
 
+  /**
+   * The refusal when a repeat by another way would only add to an overload (RFC 7683 section 8). It
+   * must make the sender ask again later, which 3004 does where there is no better code.
+   */
+  public Result overloadResult() {
+    return this == AUTHENTICATION_INFORMATION
+        ? Result.AUTHENTICATION_DATA_UNAVAILABLE
+        : Result.TOO_BUSY;
+  }
+
   /** Whether it is an HSS that sends the request. */
   public boolean isFromHss() {
     return switch (this) {

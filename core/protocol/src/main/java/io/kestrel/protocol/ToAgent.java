@@ -9,18 +9,31 @@ import org.jspecify.annotations.Nullable;
 /** What a shard sends on its link to an agent. */
 public sealed interface ToAgent extends Encodable {
 
-  /** The sender's clock: first on a new link, then at every heartbeat interval. */
-  record Heartbeat(long nanos, boolean hearsYou, long echoNanos) implements ToAgent {
+  /**
+   * The sender's clock: first on a new link, then at every heartbeat interval.
+   *
+   * @param siteOverloaded whether an agent of the sender's site says that it is
+   */
+  record Heartbeat(long nanos, boolean hearsYou, long echoNanos, boolean siteOverloaded)
+      implements ToAgent {
+    private static final int SITE_OVERLOADED = 1;
+
     /** In place of the time in the agent's last heartbeat, before there is one. */
     public static final long NO_ECHO = 0;
 
     public Heartbeat(long nanos, boolean hearsYou) {
-      this(nanos, hearsYou, NO_ECHO);
+      this(nanos, hearsYou, NO_ECHO, false);
+    }
+
+    static Heartbeat decode(Decoder in) {
+      return new Heartbeat(
+          in.getLong(), in.getBoolean(), in.getLong(), in.getAdded(SITE_OVERLOADED, 0) != 0);
     }
 
     @Override
     public void encode(Encoder out) {
       out.putByte(1).putLong(nanos).putBoolean(hearsYou).putLong(echoNanos);
+      out.putAdded(SITE_OVERLOADED, siteOverloaded ? 1 : 0, 0);
     }
   }
 
@@ -105,7 +118,7 @@ public sealed interface ToAgent extends Encodable {
   static ToAgent decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
-      case 1 -> new Heartbeat(in.getLong(), in.getBoolean(), in.getLong());
+      case 1 -> Heartbeat.decode(in);
       case 2 ->
           new Hosting(
               in.getShort(),

@@ -13,15 +13,25 @@ public sealed interface ToNode extends Encodable {
    * The sender's clock: first on a new link, then at every heartbeat interval.
    *
    * @param missedSites a bit for each site with a shard that the agent cannot use
+   * @param overloaded whether it is refusing new attaches for want of capacity
    */
-  record Heartbeat(long nanos, List<Sample> samples, int missedSites) implements ToNode {
+  record Heartbeat(long nanos, List<Sample> samples, int missedSites, boolean overloaded)
+      implements ToNode {
+    private static final int OVERLOADED = 1;
+
     public Heartbeat(long nanos) {
-      this(nanos, List.of(), 0);
+      this(nanos, List.of(), 0, false);
+    }
+
+    static Heartbeat decode(Decoder in) {
+      return new Heartbeat(
+          in.getLong(), in.getAll(Sample::decode), in.getByte(), in.getAdded(OVERLOADED, 0) != 0);
     }
 
     @Override
     public void encode(Encoder out) {
       out.putByte(1).putLong(nanos).putAll(samples, out::put).putByte(missedSites);
+      out.putAdded(OVERLOADED, overloaded ? 1 : 0, 0);
     }
   }
 
@@ -122,7 +132,7 @@ public sealed interface ToNode extends Encodable {
   static ToNode decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
-      case 1 -> new Heartbeat(in.getLong(), in.getAll(Sample::decode), in.getByte());
+      case 1 -> Heartbeat.decode(in);
       case 2 -> new Call(in.getLong(), in.getLong(), Request.decode(in));
       case 3 -> new Reaches(in.getLong(), in.getLong());
       case 4 -> new Disconnected(in.getLong());

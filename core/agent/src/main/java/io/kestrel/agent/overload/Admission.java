@@ -161,6 +161,10 @@ public final class Admission {
     sender.report.put(out, hostRouted, nowNanos);
   }
 
+  public boolean shedsAttaches() {
+    return gate(Work.AUTHENTICATION).isOverloaded();
+  }
+
   public boolean isOverloaded() {
     return gates.stream().anyMatch(Gate::isOverloaded);
   }

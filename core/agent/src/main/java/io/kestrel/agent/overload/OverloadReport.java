@@ -79,11 +79,16 @@ final class OverloadReport {
     }
   }
 
-  /** What still comes is cut by the share that we refused; with none refused, it grows by half. */
+  /**
+   * A tenth more may come than we have taken. So a few refusals go on while the overload lasts, and
+   * keep the report steady. With none, half as much again may come.
+   */
   private int nextPercent() {
     long passing = 100L - percent;
     passing =
-        refused == 0 ? passing * 3 / 2 + 5 : Math.ceilDiv(passing * (offered - refused), offered);
+        refused == 0
+            ? passing * 3 / 2 + 5
+            : Math.ceilDiv(passing * (offered - refused) * 11, 10L * offered);
     return Math.clamp(100 - passing, 0, MAX_PERCENT);
   }
 }

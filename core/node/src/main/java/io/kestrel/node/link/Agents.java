@@ -44,9 +44,14 @@ public final class Agents {
     final long number = linksOpened++;
     long echoNanos = ToAgent.Heartbeat.NO_ECHO;
     int missedSites;
+    boolean overloaded;
 
     Agent(Link link) {
       this.link = link;
+    }
+
+    boolean isHeardAtThisSite() {
+      return link.peer().site() == context.site() && contact.isHeard();
     }
 
     boolean isUsable() {
@@ -177,6 +182,7 @@ public final class Agents {
     agent.clock.observe(heartbeat.nanos(), context.nowNanos());
     agent.echoNanos = heartbeat.nanos();
     agent.missedSites = heartbeat.missedSites();
+    agent.overloaded = heartbeat.overloaded();
     agent.contact.onMessage(); // Calls do not count, which spares each a look-up.
   }
 
@@ -249,9 +255,14 @@ public final class Agents {
   }
 
   public void sendHeartbeats() {
+    boolean overloaded = false;
+    for (Agent agent : agents.values()) {
+      overloaded |= agent.overloaded && agent.isHeardAtThisSite();
+    }
     for (Agent agent : agents.values()) {
       agent.link.send(
-          new ToAgent.Heartbeat(context.nowNanos(), agent.contact.isHeard(), agent.echoNanos));
+          new ToAgent.Heartbeat(
+              context.nowNanos(), agent.contact.isHeard(), agent.echoNanos, overloaded));
     }
   }
 
@@ -262,9 +273,7 @@ public final class Agents {
   }
 
   public long heardAtThisSite() {
-    return agents.values().stream()
-        .filter(agent -> agent.link.peer().site() == context.site() && agent.contact.isHeard())
-        .count();
+    return agents.values().stream().filter(Agent::isHeardAtThisSite).count();
   }
 
   public void broadcast(ToAgent message) {

@@ -2,6 +2,7 @@ package io.kestrel.process.warmup;
 
 import io.kestrel.agent.Agent;
 import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.settings.Limits;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.client.NodeClient;
@@ -55,6 +56,9 @@ final class ScratchCluster implements Closeable {
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
+  /** So few that requests wait, and that a small flood is an overload. */
+  private static final int MAX_IN_FLIGHT = 1024;
+
   private static final long SEGMENT_BYTES = 1 << 20;
   private static final Topology TOPOLOGY =
       new Topology(
@@ -102,7 +106,10 @@ final class ScratchCluster implements Closeable {
     var self = new Endpoint(Endpoint.Role.AGENT, 0, 1, 0);
     var settings =
         AgentSettings.of(
-            "hss." + REALM, REALM, List.of(PeerRule.of("*." + REALM, Role.MME, Role.SMS_CENTRE)));
+                "hss." + REALM,
+                REALM,
+                List.of(PeerRule.of("*." + REALM, Role.MME, Role.SMS_CENTRE)))
+            .with(Limits.DEFAULT.withMaxInFlight(MAX_IN_FLIGHT));
     var agent =
         new Agent(
             self,

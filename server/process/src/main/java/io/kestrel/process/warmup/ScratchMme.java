@@ -18,6 +18,7 @@ import java.util.random.RandomGenerator;
 /** An MME and SMS centre in one. Each attach is an AIR, a ULR and an SRR, and then the next. */
 final class ScratchMme implements Peer.Handler {
   private static final int ATTACHES_AT_ONCE = 8;
+  private static final int FLOOD_AIRS = 600;
   private static final int HOME_PLMN = 0x00f110;
   private static final int EUTRAN = 1004;
   private static final int OVER_S6A = 1 << 1;
@@ -31,6 +32,9 @@ final class ScratchMme implements Peer.Handler {
   private final RandomGenerator random;
   private final Runnable attached;
   private int requests;
+
+  /** How many of the AIAs to come begin no attach. */
+  private int flood;
 
   ScratchMme(Connection connection, String host, RandomGenerator random, Runnable attached) {
     this.connection = connection;
@@ -53,6 +57,9 @@ final class ScratchMme implements Peer.Handler {
     for (int i = 0; i < ATTACHES_AT_ONCE; i++) {
       authenticate();
     }
+    for (; flood < FLOOD_AIRS; flood++) {
+      authenticate();
+    }
   }
 
   /** Each request's Hop-by-Hop id is the number of its subscriber. */
@@ -61,7 +68,11 @@ final class ScratchMme implements Peer.Handler {
     if (message.isRequest()) {
       send(Envelope.of(message).beginAnswer(out, Result.SUCCESS).putEncoded(origin));
     } else if (message.command() == Command.AUTHENTICATION_INFORMATION) {
-      register(message.hopByHopId());
+      if (flood > 0) {
+        flood--;
+      } else {
+        register(message.hopByHopId());
+      }
     } else if (message.command() == Command.UPDATE_LOCATION) {
       route(random.nextInt(8) == 0 ? random.nextInt(WarmUp.SUBSCRIBERS) : message.hopByHopId());
     } else {

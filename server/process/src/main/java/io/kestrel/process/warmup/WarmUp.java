@@ -24,9 +24,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Plays attaches against a scratch cluster, through the loss and the rebuild of a site. A process
- * gets its whole share the moment that it serves, which the interpreter cannot carry. And code that
- * was compiled without having seen a failover is thrown away at the first one.
+ * Plays attaches against a scratch cluster, through an overload and the loss and rebuild of a site.
+ * A process gets its whole share the moment that it serves, which the interpreter cannot carry. And
+ * code that was compiled without having seen an overload or a failover is thrown away at the first
+ * one.
  */
 public final class WarmUp {
   static final int SUBSCRIBERS = 4000;
