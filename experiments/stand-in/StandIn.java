@@ -21,7 +21,7 @@ public class StandIn implements Runnable {
   static final int MMES = Integer.getInteger("mmes", 200);
   /** The AIRs and SRRs that a thread serves in a second. It refuses the rest, with this code. */
   static final int SERVES = Integer.getInteger("serves", Integer.MAX_VALUE), BUSY = Integer.getInteger("busy", 3004);
-  static final long DELAY = 60_000_000, PACE = 200_000;
+  static final long DELAY = 60_000_000, PACE = 1000L * Integer.getInteger("pace", 200);
   static final byte[] ORIGIN = new LocalNode("hss." + REALM, REALM, List.of(), 0).origin();
 
   static final byte[] REFUSAL = new MessageWriter().putResult(new Result(BUSY, BUSY == 4181)).putEncoded(ORIGIN).toBytes();

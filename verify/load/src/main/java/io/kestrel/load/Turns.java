@@ -23,12 +23,19 @@ final class Turns implements Executor, AutoCloseable {
   /** One long turn, such as after a pause, must not slow the next hundred. */
   private static final int SMOOTHING_TURNS = 32;
 
+  /**
+   * A burst of answers must not hold requests up, so a turn reads for its pace, or for this many
+   * times what the last one took to make and write its requests.
+   */
+  private static final int READ_TIMES = 3;
+
   /** What the thread does besides reading and writing. */
   interface Work {
     /** Between the reads and the writes. */
     void turn();
 
-    void endTurn(long startNanos, long endNanos);
+    /** After the writes. */
+    void endTurn();
   }
 
   final TurnClock clock;
@@ -41,6 +48,7 @@ final class Turns implements Executor, AutoCloseable {
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final long paceNanos;
   private long workNanos;
+  private long sendNanos;
   private volatile boolean closing;
 
   /** The pace is the longest gap between the starts of two turns that leave time for a nap. */
@@ -77,7 +85,8 @@ final class Turns implements Executor, AutoCloseable {
         } catch (IOException | RuntimeException | Error e) {
           failure.completeExceptionally(e);
         }
-        LockSupport.parkNanos(napNanos(clock.tick() - startNanos));
+        long napNanos = napNanos(clock.tick() - startNanos);
+ LockSupport.parkNanos(sockets.hasUnread() ? 0 : napNanos);
       }
     } finally {
       ended.complete(null);
@@ -89,11 +98,12 @@ final class Turns implements Executor, AutoCloseable {
       clock.tick();
       task.run();
     }
-    sockets.read();
-    clock.tick();
+    sockets.read(startNanos + Math.max(paceNanos, READ_TIMES * sendNanos));
+    long readNanos = clock.tick();
     work.turn();
     sockets.write();
-    work.endTurn(startNanos, clock.tick());
+    sendNanos = clock.tick() - readNanos;
+    work.endTurn();
   }
 
   private long napNanos(long turnNanos) {

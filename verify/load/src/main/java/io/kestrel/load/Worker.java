@@ -101,7 +101,7 @@ final class Worker implements Turns.Work, History, AutoCloseable {
             share.mmes(),
             share.subscribers(),
             sims,
-            new Meter(network.sites(), target.roundTrip().toNanos(), timeline),
+            new Meter(network.sites(), target.roundTrip().toNanos(), timeline, turns.sockets::emptiedNanos),
             this);
     sweep = new Sweep(pool);
     workload =
@@ -195,8 +195,8 @@ final class Worker implements Turns.Work, History, AutoCloseable {
   }
 
   @Override
-  public void endTurn(long startNanos, long endNanos) {
-    pool.meter().endTurn(startNanos, endNanos);
+  public void endTurn() {
+    pool.meter().endTurn(pool.nowNanos());
   }
 
   private void inBackground(Runnable task) {

@@ -1,5 +1,6 @@
 package io.kestrel.load.measure;
 
+import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,24 +20,29 @@ public final class Meter {
   private final Resumption registrations = new Resumption();
   private final Resumption attaches = new Resumption();
   private final LongArrayList unwrittenDueNanos = new LongArrayList();
-  private long polledNanos;
+  private final LongSupplier emptiedNanos;
+  private Ledger ledger;
   private Tally[] thisSecond = emptySecond();
   private int second;
 
-  public Meter(int sites, long roundTripNanos, Timeline timeline) {
+  /** The supplier tells when the sockets were last known to hold nothing. */
+  public Meter(int sites, long roundTripNanos, Timeline timeline, LongSupplier emptiedNanos) {
+ this.emptiedNanos = emptiedNanos;
     this.sites = sites;
     this.targetNanos = roundTripNanos + ALLOWANCE_NANOS;
     this.timeline = timeline;
-    beginPhase();
+    ledger = new Ledger(sites);
+ ledgers.add(ledger);
   }
 
   public void beginPhase() {
-    ledgers.add(new Ledger(sites));
+    ledger = new Ledger(sites);
+ ledgers.add(ledger);
   }
 
   /** The ledger of the current phase. A request keeps the one in which it began. */
   public Ledger ledger() {
-    return ledgers.getLast();
+    return ledger;
   }
 
   public List<Ledger> ledgers() {
@@ -58,12 +64,11 @@ public final class Meter {
 
   /** Notes an answer that was read now. */
   public void read(long nowNanos) {
-    ledger().unread().add(nowNanos - polledNanos, true, true);
+    ledger().unread().add(nowNanos - emptiedNanos.getAsLong(), true, true);
   }
 
-  /** A turn, which polled the sockets when it started, has written its requests. */
-  public void endTurn(long startNanos, long nowNanos) {
-    polledNanos = startNanos;
+  /** A turn has written its requests. */
+  public void endTurn(long nowNanos) {
     for (int i = 0; i < unwrittenDueNanos.size(); i++) {
       ledger().lateness().add(nowNanos - unwrittenDueNanos.getLong(i), true, true);
     }

@@ -16,6 +16,9 @@ final class Inbox {
 
   Runnable beforeBatch = () -> {};
 
+  /** A read filled its buffer, so that its socket may hold more. */
+  boolean leftSome;
+
   private final TurnClock clock;
   private final ByteBuffer received = ByteBuffer.allocateDirect(READ_BYTES);
   private final byte[] bytes = new byte[2 * (Message.MAX_BYTES + READ_BYTES)];
@@ -39,6 +42,7 @@ final class Inbox {
     if (read < 0) {
       throw new EOFException();
     }
+    leftSome |= read == READ_BYTES;
     clock.tick();
     int at = count == 0 ? 0 : usedBytes;
     System.arraycopy(partial, 0, bytes, at, partial.length);

@@ -1,5 +1,7 @@
 package io.kestrel.load.socket;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.load.peer.Dialler;
 import java.io.IOException;
@@ -36,6 +38,10 @@ public final class Sockets implements Dialler, AutoCloseable {
   private final Selector selector = Selector.open();
   private final List<Dial> dials = new ArrayList<>();
   private final List<TcpConnection> connections = new ArrayList<>();
+  private final Queue<TcpConnection> readable = new ArrayDeque<>();
+  private final Consumer<SelectionKey> onReadable = key -> readable.add((TcpConnection) key.attachment());
+  private long selectedNanos;
+  private long emptiedNanos;
 
   /** The owner runs tasks on this thread, later. */
   public Sockets(TurnClock clock, Executor owner) throws IOException {
@@ -68,15 +74,39 @@ public final class Sockets implements Dialler, AutoCloseable {
     inbox.beforeBatch = task;
   }
 
-  /** Hands on what has arrived, without waiting. */
-  public void read() throws IOException {
-    selector.selectNow(key -> ((TcpConnection) key.attachment()).read());
+  /**
+   * Hands on what has arrived, without waiting. Once the time has come it begins no further
+   * connection, and the next call goes on with those.
+   */
+  public void read(long untilNanos) throws IOException {
+    if (readable.isEmpty()) {
+      emptiedNanos = inbox.leftSome ? emptiedNanos : selectedNanos;
+      inbox.leftSome = false;
+      selectedNanos = clock.getAsLong();
+      selector.selectNow(onReadable);
+    }
+    while (!readable.isEmpty()) {
+      readable.remove().read();
+      if (clock.getAsLong() >= untilNanos) {
+        break;
+      }
+    }
     inbox.deliver();
     for (int i = dials.size() - 1; i >= 0; i--) {
       if (hasEnded(dials.get(i))) {
         dials.remove(i);
       }
     }
+  }
+
+  /** Whether the last read ran out of time. */
+  public boolean hasUnread() {
+    return !readable.isEmpty();
+  }
+
+  /** All that had arrived by this time had been read before the message in hand. */
+  public long emptiedNanos() {
+    return emptiedNanos;
   }
 
   /** One write for each connection that has something to send. */

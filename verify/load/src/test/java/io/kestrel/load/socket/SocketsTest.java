@@ -69,7 +69,7 @@ class SocketsTest {
             ends.get(i).getOutputStream().write(new byte[Message.HEADER_BYTES]);
           }
         }
-        sockets.read();
+        sockets.read(random.nextBoolean() ? 0 : Long.MAX_VALUE);
       }
     }
     for (int i = 0; i < CONNECTIONS; i++) {
