@@ -5,6 +5,7 @@ import io.kestrel.check.Fault;
 import io.kestrel.load.measure.Timeline;
 import io.kestrel.load.report.LoadReport;
 import io.kestrel.load.report.TextReport;
+import io.kestrel.load.workload.Comeback;
 import io.kestrel.load.workload.Rates;
 import io.kestrel.load.workload.Traffic;
 import java.io.IOException;
@@ -95,6 +96,33 @@ public final class Load implements AutoCloseable {
   /** Adds this many attaches to the rates, spread over about this long. It returns at once. */
   public void reattach(int phones, Duration over) {
     tellTraffic(traffic -> traffic.reattach(Math.ceilDiv(phones, threads), over.toNanos()));
+  }
+
+  /**
+   * Ends the other traffic, and has every phone attach within about this long, and try again until
+   * it succeeds. It returns their number once they have begun. Phones must not have been set to
+   * retry before.
+   */
+  public long comeBack(Duration over) throws InterruptedException {
+    setRates(Rates.NONE);
+    await(worker -> worker.share.adversary() != null || worker.isIdle(), DRAIN_LIMIT);
+    return ask(
+            worker -> traffic(worker).map(traffic -> traffic.comeBack(over.toNanos())).orElse(0L))
+        .stream()
+        .mapToLong(Long::longValue)
+        .sum();
+  }
+
+  public Comeback comeback() {
+    return ask(worker -> traffic(worker).map(Traffic::comeback)).stream()
+        .flatMap(Optional::stream)
+        .reduce(Comeback::and)
+        .orElseThrow();
+  }
+
+  /** Lets this much time pass at once, for the phones. It must be within their idle time. */
+  public void skip(Duration time) {
+    tellTraffic(traffic -> traffic.skip(time.toNanos()));
   }
 
   /** Stops or starts one of the adversaries in the options. */
@@ -221,11 +249,14 @@ public final class Load implements AutoCloseable {
   }
 
   private void tellTraffic(Consumer<Traffic> task) {
-    tell(worker -> {
-      if (worker.share.adversary() == null && worker.workload instanceof Traffic traffic) {
-        task.accept(traffic);
-      }
-    });
+    tell(worker -> traffic(worker).ifPresent(task));
+  }
+
+  /** The ordinary traffic, if that is the worker's. */
+  private static Optional<Traffic> traffic(Worker worker) {
+    return worker.share.adversary() == null && worker.workload instanceof Traffic traffic
+        ? Optional.of(traffic)
+        : Optional.empty();
   }
 
   private void tell(Consumer<Worker> task) {

@@ -86,7 +86,7 @@ final class Turns implements Executor, AutoCloseable {
           failure.completeExceptionally(e);
         }
         long napNanos = napNanos(clock.tick() - startNanos);
- LockSupport.parkNanos(sockets.hasUnread() ? 0 : napNanos);
+        LockSupport.parkNanos(sockets.hasUnread() ? 0 : napNanos);
       }
     } finally {
       ended.complete(null);

@@ -101,7 +101,11 @@ final class Worker implements Turns.Work, History, AutoCloseable {
             share.mmes(),
             share.subscribers(),
             sims,
-            new Meter(network.sites(), target.roundTrip().toNanos(), timeline, turns.sockets::emptiedNanos),
+            new Meter(
+                network.sites(),
+                target.roundTrip().toNanos(),
+                timeline,
+                turns.sockets::emptiedNanos),
             this);
     sweep = new Sweep(pool);
     workload =

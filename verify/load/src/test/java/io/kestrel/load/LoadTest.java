@@ -214,6 +214,28 @@ class LoadTest {
     }
   }
 
+  @Test
+  void aComebackEndsWhenEveryPhoneHasAttachedOnce() throws Exception {
+    LoadOptions options = options();
+    options.threads = 2;
+    try (var hss = new ModelHss(SUBSCRIBERS, Bug.NONE);
+        Load load = Load.start(hss.target(), options)) {
+      hss.refusesAirs = true;
+      assertThat(load.comeBack(Duration.ofMillis(100))).isEqualTo(SUBSCRIBERS);
+      waitUntil(() -> load.comeback().idleNanos() > 0, Duration.ofSeconds(60));
+      assertThat(load.comeback().away()).isEqualTo(SUBSCRIBERS);
+      hss.refusesAirs = false;
+      load.skip(Duration.ofNanos(load.comeback().idleNanos()));
+      waitUntil(() -> load.comeback().away() == 0, Duration.ofSeconds(60));
+      assertThat(load.comeback().lastNanos()).isGreaterThan(Duration.ofSeconds(10).toNanos());
+      LoadReport report = load.finish();
+      assertThat(report.passed()).isTrue();
+      assertThat(hss.registered()).isEqualTo(SUBSCRIBERS);
+      assertThat(report.phases().getFirst().traffic().requests().get(Kind.ULR).all().count())
+          .isEqualTo(SUBSCRIBERS);
+    }
+  }
+
   private static List<Promise> brokenBy(Bug bug) throws Exception {
     LoadOptions options = options();
     options.adversaries = EnumSet.of(Adversary.RACES);

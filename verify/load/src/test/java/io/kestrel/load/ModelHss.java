@@ -91,6 +91,10 @@ final class ModelHss implements AutoCloseable {
     return new Target(REALM, sites, List.of(), "", seqs.length, 1, Duration.ZERO);
   }
 
+  long registered() {
+    return Arrays.stream(serving).filter(session -> session != null).count();
+  }
+
   @Override
   public void close() {
     listeners.forEach(DiameterListener::close);

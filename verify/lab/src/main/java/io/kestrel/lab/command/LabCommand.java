@@ -5,6 +5,7 @@ import io.kestrel.lab.LabShape;
 import io.kestrel.lab.Maintenance;
 import io.kestrel.lab.Processes;
 import io.kestrel.lab.chaos.ChaosCommand;
+import io.kestrel.lab.trial.ComebackCommand;
 import io.kestrel.lab.trial.NeighboursCommand;
 import io.kestrel.lab.trial.OverloadCommand;
 import io.kestrel.lab.trial.RelayCommand;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Parameters;
       ChaosCommand.class,
       StormCommand.class,
       OverloadCommand.class,
+      ComebackCommand.class,
       NeighboursCommand.class,
       RelayCommand.class,
       WanCommand.class,

@@ -15,7 +15,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Measures phases, and prints their stable lines of {@code phase subject name=value ...}. */
 final class BenchSummary {
@@ -34,21 +33,31 @@ final class BenchSummary {
     this.lateMillis = lateMillis;
   }
 
-  /** Plays a phase, and notes what the processes used in it. */
-  void measure(Trial trial, String phase, Duration time) throws InterruptedException {
-    measure(trial, phase, null, time);
+  /** What happens in a phase. */
+  interface Scene {
+    void play() throws InterruptedException;
   }
 
-  /** The same at other rates, unless they are null. */
-  void measure(Trial trial, String phase, @Nullable Rates rates, Duration time)
-      throws InterruptedException {
+  void measure(Trial trial, String phase, Duration time) throws InterruptedException {
+    measure(trial, phase, () -> trial.watch(time));
+  }
+
+  void measure(Trial trial, String phase, Rates rates, Duration time) throws InterruptedException {
+    measure(
+        trial,
+        phase,
+        () -> {
+          trial.load().setRates(rates);
+          trial.watch(time);
+        });
+  }
+
+  /** Plays a phase, and notes what the processes used in it. */
+  void measure(Trial trial, String phase, Scene scene) throws InterruptedException {
     subscribers = trial.lab().folder().shape().subscribers();
     var used = new Usage(trial.lab());
     trial.phase(phase);
-    if (rates != null) {
-      trial.load().setRates(rates);
-    }
-    trial.watch(time);
+    scene.play();
     used.sample();
     usage.put(phase, used);
   }
@@ -93,8 +102,10 @@ final class BenchSummary {
         shortfall.ifPresent(why -> out.println(phase.name() + ": " + why));
       }
     }
-    Figures.resumedSeconds(report)
-        .ifPresent(seconds -> out.printf(Locale.ROOT, "handover resumed_s=%.2f%n", seconds));
+    if (Figures.named(report, Outage.HANDOVER).isPresent()) {
+      Figures.resumedSeconds(report)
+          .ifPresent(seconds -> out.printf(Locale.ROOT, "handover resumed_s=%.2f%n", seconds));
+    }
   }
 
   /** The start of a line about some requests of a phase. */

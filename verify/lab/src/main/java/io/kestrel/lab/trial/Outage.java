@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 /** The death of site a, and its return under load. */
 final class Outage {
   private static final String PHASE = "return";
-  private static final String HANDOVER = "handover";
+  static final String HANDOVER = "handover";
 
   /** The MMEs are all home this long after their site serves. */
   private static final Duration HOMECOMING = Duration.ofSeconds(5);

@@ -19,11 +19,14 @@ import io.kestrel.load.workload.Rates;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 
@@ -49,11 +52,13 @@ public final class Trial {
   private final Lab lab;
   private final Load load;
   private final Faults faults;
+  private final Starvation starvation;
 
   /** A site will restart under the load. Set it before the warm-up. */
   boolean returnsSite;
 
-  private Trial(Lab lab, Load load) {
+  private Trial(Lab lab, Load load, Starvation starvation) {
+    this.starvation = starvation;
     this.lab = lab;
     this.load = load;
     faults = new Faults(lab, load::mark);
@@ -85,12 +90,13 @@ public final class Trial {
       Files.createDirectories(options.report);
     }
     traffic.faultsMarked = true;
+    var starvation = new Starvation(Path.of("/proc"));
     LoadReport report;
     try (var stage = new Stage(options.dir)) {
       try {
         stage.lab().up(shape, options.shape.hosting(stage.lab()), OUT::println);
         placeTools(stage.lab(), options.siteAStaysDead, traffic);
-        report = play(stage.lab(), approach.to(stage.lab()), traffic, script);
+        report = play(stage.lab(), approach.to(stage.lab()), traffic, script, starvation);
         placeTools(stage.lab(), false, traffic);
       } catch (IOException | RuntimeException e) {
         stage.keepFiles(true);
@@ -102,7 +108,7 @@ public final class Trial {
       OUT.println("report: " + report.write(options.report));
     }
     summary.accept(report, OUT);
-    return judge(report);
+    return judge(report, starvation.findings());
   }
 
   /** Rates that this machine carries with ease, beside the three sites. */
@@ -130,6 +136,7 @@ public final class Trial {
 
   /** Begins a phase of the report. */
   public void phase(String name) {
+    sampleStarvation(name);
     load.phase(name);
     OUT.println("-- " + name);
   }
@@ -186,6 +193,18 @@ public final class Trial {
     return load.progress() + (violations > 0 ? "  VIOLATIONS " + violations : "");
   }
 
+  private void sampleStarvation(String nextPhase) {
+    Map<String, Long> processes = new LinkedHashMap<>();
+    for (Member member : lab.folder().cluster().members()) {
+      lab.folder()
+          .daemon(member.name())
+          .stat()
+          .ifPresent(stat -> processes.put(member.name(), stat.pid()));
+    }
+    processes.put("the load", ProcessHandle.current().pid());
+    starvation.beginPhase(nextPhase, processes, load.nowNanos());
+  }
+
   /** Keeps the load off the cores of the sites that will serve it. */
   private static void placeTools(Lab lab, boolean siteAStaysDead, LoadOptions traffic)
       throws IOException, InterruptedException {
@@ -203,12 +222,14 @@ public final class Trial {
     return cores;
   }
 
-  private static LoadReport play(Lab lab, Target target, LoadOptions traffic, Script script)
+  private static LoadReport play(
+      Lab lab, Target target, LoadOptions traffic, Script script, Starvation starvation)
       throws IOException, InterruptedException, GeneralSecurityException {
     try (Load load = Load.start(target, traffic);
         var footprint = new Footprint(lab, load)) {
-      var trial = new Trial(lab, load);
+      var trial = new Trial(lab, load, starvation);
       script.play(trial);
+      trial.sampleStarvation("sweep");
       OUT.println("-- asking every site where the subscribers are");
       LoadReport report = load.finish();
       trial.faults.requireNoOtherDeaths();
@@ -221,15 +242,21 @@ public final class Trial {
     return Math.min(1, Runtime.getRuntime().availableProcessors() / 32.0);
   }
 
-  private static int judge(LoadReport report) {
+  private static int judge(LoadReport report, List<String> starved) {
     // An HSS that answers nothing breaks no promise, and must not pass for that.
     boolean served = REQUESTS.stream().allMatch(kind -> isServedOrUnasked(report, kind));
     String verdict =
         !report.passed()
             ? "FAILED, a promise was broken"
             : served ? "passed" : "FAILED, one kind of request never succeeded";
-    OUT.println("verdict: " + verdict);
-    return report.passed() && served ? 0 : 1;
+    boolean passed = report.passed() && served;
+    if (!starved.isEmpty()) {
+      OUT.println(
+          "the host was starved of cores, which makes requests late and can make them fail:");
+      starved.forEach(finding -> OUT.println("  " + finding));
+    }
+    OUT.println("verdict: " + verdict + (passed || starved.isEmpty() ? "" : ", on a starved host"));
+    return passed ? 0 : 1;
   }
 
   private static boolean isServedOrUnasked(LoadReport report, Kind kind) {

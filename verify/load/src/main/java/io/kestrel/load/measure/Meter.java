@@ -1,8 +1,8 @@
 package io.kestrel.load.measure;
 
-import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.agrona.collections.LongArrayList;
 
@@ -27,17 +27,17 @@ public final class Meter {
 
   /** The supplier tells when the sockets were last known to hold nothing. */
   public Meter(int sites, long roundTripNanos, Timeline timeline, LongSupplier emptiedNanos) {
- this.emptiedNanos = emptiedNanos;
+    this.emptiedNanos = emptiedNanos;
     this.sites = sites;
     this.targetNanos = roundTripNanos + ALLOWANCE_NANOS;
     this.timeline = timeline;
     ledger = new Ledger(sites);
- ledgers.add(ledger);
+    ledgers.add(ledger);
   }
 
   public void beginPhase() {
     ledger = new Ledger(sites);
- ledgers.add(ledger);
+    ledgers.add(ledger);
   }
 
   /** The ledger of the current phase. A request keeps the one in which it began. */

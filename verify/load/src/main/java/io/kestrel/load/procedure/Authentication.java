@@ -2,6 +2,7 @@ package io.kestrel.load.procedure;
 
 import io.kestrel.check.Event;
 import io.kestrel.check.Freshness;
+import io.kestrel.check.Procedure;
 import io.kestrel.load.measure.Kind;
 import io.kestrel.load.peer.Client;
 
@@ -61,7 +62,7 @@ public final class Authentication extends VectorRequest implements Exchange.Done
       end(false, request);
       return;
     }
-    boolean resynchronised = request != this;
+    boolean resynchronised = request.procedure == Procedure.RESYNCHRONISE;
     Freshness verdict = pool.sims().challenge(subscriber, sqns[0]);
     pool.add(new Event.Challenged(pool.nowNanos(), subscriber, sqns[0], verdict, resynchronised));
     boolean fresh = verdict == Freshness.FRESH;

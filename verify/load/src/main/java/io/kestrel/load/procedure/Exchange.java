@@ -71,7 +71,12 @@ public abstract class Exchange extends Transaction {
 
   /** Reads fields that lie in each of its cache lines. */
   final long prefetch() {
-    return sentNanos() + call + subscriber + (done == Done.IGNORED ? 1 : 0) + (procedure == Procedure.QUERY ? 1 : 0) + dueNanos;
+    return sentNanos()
+        + call
+        + subscriber
+        + (done instanceof Exchange ? 1 : 0)
+        + (procedure == Procedure.QUERY ? 1 : 0)
+        + dueNanos;
   }
 
   /** Whether this result carries what was asked for. */

@@ -1,7 +1,5 @@
 package io.kestrel.load.socket;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.load.peer.Dialler;
 import java.io.IOException;
@@ -11,8 +9,10 @@ import java.net.StandardSocketOptions;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -39,7 +39,6 @@ public final class Sockets implements Dialler, AutoCloseable {
   private final List<Dial> dials = new ArrayList<>();
   private final List<TcpConnection> connections = new ArrayList<>();
   private final Queue<TcpConnection> readable = new ArrayDeque<>();
-  private final Consumer<SelectionKey> onReadable = key -> readable.add((TcpConnection) key.attachment());
   private long selectedNanos;
   private long emptiedNanos;
 
@@ -83,7 +82,7 @@ public final class Sockets implements Dialler, AutoCloseable {
       emptiedNanos = inbox.leftSome ? emptiedNanos : selectedNanos;
       inbox.leftSome = false;
       selectedNanos = clock.getAsLong();
-      selector.selectNow(onReadable);
+      selector.selectNow(key -> readable.add((TcpConnection) key.attachment()));
     }
     while (!readable.isEmpty()) {
       readable.remove().read();

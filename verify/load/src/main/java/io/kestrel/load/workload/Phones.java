@@ -4,7 +4,9 @@ import io.kestrel.check.Checker;
 import io.kestrel.check.Words;
 import io.kestrel.load.procedure.Pool;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
+import org.agrona.collections.MutableLong;
 
 /**
  * Chooses phones, by their index in a pool. They attach for the first time in order, so those that
@@ -25,6 +27,9 @@ final class Phones {
   /** A phone stays at an MME for about a second, at least. */
   private static final int REST_TICKS = 9;
 
+  /** A prime above any count of phones. */
+  private static final long STRIDE = 2_654_435_761L;
+
   private final RandomGenerator random;
   private final int first;
   private final int count;
@@ -32,6 +37,7 @@ final class Phones {
   /** The attaches that failed in a row, the tick of the last, BUSY, and the MME's index plus 1. */
   private final Words states;
 
+  private final Consumer<int[]> forState;
   private final Draws toQuery;
   private final Draws toAuthenticate;
   private final Draws toAttach;
@@ -45,7 +51,7 @@ final class Phones {
     first = pool.subscribers().first();
     count = pool.subscribers().count();
     states = Words.resident(count);
-    Consumer<int[]> forState =
+    forState =
         batch ->
             prefetched += prefetch(batch, batch.length) + checker.prefetchAirs(batch, batch.length);
     Consumer<int[]> forLocation =
@@ -58,6 +64,14 @@ final class Phones {
   /** How many have tried to attach. */
   int attached() {
     return attached;
+  }
+
+  /** Gives each phone once, in a scattered order. None may be busy. */
+  IntSupplier everybody() {
+    attached = count;
+    var turn = new MutableLong();
+    var draws = new Draws(() -> first + (int) (turn.getAndIncrement() * STRIDE % count), forState);
+    return () -> draws.next() - first;
   }
 
   /** One that has attached, nine times in ten. It may be busy. */

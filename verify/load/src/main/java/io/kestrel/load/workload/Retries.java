@@ -1,5 +1,6 @@
 package io.kestrel.load.workload;
 
+import java.util.stream.Stream;
 import org.agrona.collections.IntArrayQueue;
 import org.agrona.collections.LongArrayQueue;
 
@@ -43,7 +44,7 @@ final class Retries {
     Timers timers = barred ? barring : failures < ATTEMPTS ? t3411 : t3402;
     timers.phones().offerInt(phone);
     timers.dueNanos().offerLong(nowNanos + skippedNanos + timers.nanos());
-    return timers == t3411 ? failures : 0;
+    return barred ? 0 : failures % ATTEMPTS;
   }
 
   /** Begins so many of the attaches that are due, at most. */
@@ -55,6 +56,10 @@ final class Retries {
     }
   }
 
+  long size() {
+    return Stream.of(all).mapToLong(timers -> timers.phones().size()).sum();
+  }
+
   /** How long it is until the next timer runs out, or NEVER. */
   long idleNanos(long nowNanos) {
     long dueNanos = NEVER;
@@ -62,6 +67,11 @@ final class Retries {
       dueNanos = Math.min(dueNanos, timers.dueNanos().peekLong());
     }
     return dueNanos == NEVER ? NEVER : Math.max(0, dueNanos - skippedNanos - nowNanos);
+  }
+
+  /** The time on the phones' clock. */
+  long phoneNanos(long nowNanos) {
+    return nowNanos + skippedNanos;
   }
 
   /** Lets this much time pass for the phones, at once. */

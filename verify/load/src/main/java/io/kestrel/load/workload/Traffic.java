@@ -11,6 +11,8 @@ import io.kestrel.load.procedure.Exchange;
 import io.kestrel.load.procedure.LocationUpdate;
 import io.kestrel.load.procedure.Pool;
 import io.kestrel.load.procedure.RoutingQuery;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Ordinary traffic: attaches, further authentications or location updates, and SMS queries. */
 public final class Traffic implements Workload {
@@ -36,12 +38,12 @@ public final class Traffic implements Workload {
   private final Arrivals updates;
   private final Arrivals queries;
   private final Arrivals reattaches;
-  private final boolean phonesRetry;
   private final Retries retries = new Retries();
   private final Retries.Attach retry = this::retry;
   private final Exchange.Done onAttached = this::onAttached;
   private final Exchange.Done onRegistered = this::onRegistered;
   private final Exchange.Done onAuthenticated;
+  private boolean phonesRetry;
   private Rates rates = Rates.NONE;
   private Rates from = Rates.NONE;
   private Rates to = Rates.NONE;
@@ -49,6 +51,10 @@ public final class Traffic implements Workload {
   private long rampNanos;
   private long phonesToReattach;
   private double reattachesPerSecond;
+  private @Nullable IntSupplier everybody;
+  private long away;
+  private long comebackNanos;
+  private long lastBackNanos;
 
   /** Racing phones add this share to the ULRs. */
   public Traffic(Pool pool, Checker checker, double racingShare, boolean phonesRetry) {
@@ -79,6 +85,30 @@ public final class Traffic implements Workload {
   public void reattach(long count, long nanos) {
     phonesToReattach += count;
     reattachesPerSecond = phonesToReattach * 1e9 / Math.max(1, nanos);
+  }
+
+  /**
+   * Has every phone attach, within about this long, and try again until it succeeds. The rates must
+   * be 0, and no phone be busy. Returns their number.
+   */
+  public long comeBack(long nanos) {
+    phonesRetry = true;
+    everybody = phones.everybody();
+    away = pool.subscribers().count();
+    comebackNanos = retries.phoneNanos(pool.nowNanos());
+    lastBackNanos = comebackNanos;
+    reattach(away, nanos);
+    return away;
+  }
+
+  public Comeback comeback() {
+    long idleNanos = retries.size() < away ? 0 : retries.idleNanos(pool.nowNanos());
+    return new Comeback(away, lastBackNanos - comebackNanos, idleNanos);
+  }
+
+  /** Lets this much time pass at once, for the phones that wait to try again. */
+  public void skip(long nanos) {
+    retries.skip(nanos);
   }
 
   @Override
@@ -115,7 +145,11 @@ public final class Traffic implements Workload {
   private void reattachOne(long dueNanos) {
     if (phonesToReattach > 0) {
       phonesToReattach--;
-      register(dueNanos, true);
+      if (everybody == null) {
+        register(dueNanos, true);
+      } else {
+        register(everybody.getAsInt(), dueNanos, true);
+      }
     }
   }
 
@@ -146,6 +180,10 @@ public final class Traffic implements Workload {
 
   /** A phone that waits to try again stays busy. */
   private void onAttached(boolean success, Exchange last) {
+    if (success && away > 0) {
+      away--;
+      lastBackNanos = retries.phoneNanos(pool.nowNanos());
+    }
     if (success || !phonesRetry) {
       onRegistered(success, last);
       return;
