@@ -73,8 +73,9 @@ public final class AdminServer implements AutoCloseable {
     http = Javalin.create(config -> configure(config, settings));
     var routes = new Routes(http, cluster);
     routes.guard(gate, audit);
-    http.before("/v1/*", audit::begin);
-    http.beforeMatched(new Contract()::admit);
+    var contract = new Contract();
+    http.beforeMatched("/v1/*", request -> audit.begin(request, contract.mayChange(request)));
+    http.beforeMatched(contract::admit);
     http.beforeMatched("/v1/*", AdminServer::refuseAbandoned);
     routes.watch(metrics, counts, new Pulse(agents.stream().map(AgentThread::executor).toList()));
     routes.provision();

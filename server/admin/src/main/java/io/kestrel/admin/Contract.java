@@ -55,6 +55,10 @@ final class Contract {
     }
   }
 
+  boolean mayChange(Context http) {
+    return !entryOf(http).path("x-changes-nothing").asBoolean();
+  }
+
   private JsonNode entryOf(Context http) {
     String method = TokenCheck.isRead(http) ? "get" : http.method().name().toLowerCase(Locale.ROOT);
     return document.path("paths").path(http.endpointHandlerPath()).path(method);

@@ -11,10 +11,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +26,9 @@ import org.slf4j.LoggerFactory;
 final class AuditFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
   private static final long PATIENCE_MILLIS = 1000;
-  private static final int MAX_QUEUED_LINES = 50_000;
+
+  /** Room for the outcomes of all the writes that can be under way when the disk hangs. */
+  private static final int MAX_QUEUED_LINES = 200_000;
 
   private final Path path;
   private final OutputStream file;
@@ -37,8 +42,8 @@ final class AuditFile implements AutoCloseable {
           new LinkedBlockingQueue<>(MAX_QUEUED_LINES),
           Thread.ofPlatform().daemon().name("audit-log").factory());
 
-  /** Counts down once the last line that somebody stopped waiting for is written. */
-  private volatile CountDownLatch overdue = new CountDownLatch(0);
+  /** The last line that somebody stopped waiting for. */
+  private volatile Future<Boolean> overdue = CompletableFuture.completedFuture(true);
 
   AuditFile(Path path) throws IOException {
     // It holds IMSIs and numbers.
@@ -52,34 +57,42 @@ final class AuditFile implements AutoCloseable {
     file = new FileOutputStream(path.toFile(), true);
   }
 
-  /** Returns once the line is written. While the disk is behind, the line only joins the queue. */
-  void append(byte[] line) {
-    var written = new CountDownLatch(1);
+  /** For a line that must come before its change. While the disk hangs, it is not even queued. */
+  boolean tryAppend(byte[] line) {
+    return overdue.isDone() && append(line);
+  }
+
+  /** Returns whether the line is in the file. While the disk hangs, it only joins the queue. */
+  boolean append(byte[] line) {
     try {
-      writer.execute(() -> {
-        write(line);
-        written.countDown();
-      });
-      if (overdue.getCount() == 0 && !written.await(PATIENCE_MILLIS, MILLISECONDS)) {
+      Future<Boolean> written = writer.submit(() -> write(line));
+      try {
+        return overdue.isDone() && written.get(PATIENCE_MILLIS, MILLISECONDS);
+      } catch (TimeoutException _) {
         overdue = written;
       }
     } catch (RejectedExecutionException e) {
       lose(writer.isShutdown() ? "it is closed" : "its disk hangs");
+    } catch (ExecutionException e) {
+      lose(String.valueOf(e.getMessage()));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    return false;
   }
 
   long lost() {
     return lost.get();
   }
 
-  private void write(byte[] line) {
+  private boolean write(byte[] line) {
     try {
       file.write(line);
+      return true;
     } catch (IOException e) {
       lose(String.valueOf(e.getMessage()));
       dropTornLine();
+      return false;
     }
   }
 

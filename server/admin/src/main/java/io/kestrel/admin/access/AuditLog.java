@@ -17,11 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lines of JSON for each change that a token's holder asked for, served or not. A change is
- * announced before it is sent, since the process may not live to write its outcome.
+ * sent only once the file announces it, since the process may not live to write its outcome.
  */
 public final class AuditLog implements AutoCloseable {
   /** The status of a line that announces a request or a write. */
-  public static final int BEGUN = 102;
+  private static final int BEGUN = 102;
+
+  public static final String UNWRITABLE = "this agent cannot write its audit log";
 
   private static final String DETAIL = "auditDetail";
   private static final String TRAIL = "auditTrail";
@@ -36,11 +38,40 @@ public final class AuditLog implements AutoCloseable {
       int status,
       @Nullable Object detail) {}
 
-  /** Writes entries for one request, from any thread, also after the request has ended. */
-  @FunctionalInterface
-  public interface Trail {
-    /** The detail must hold no key. */
-    void add(int status, @Nullable Object detail);
+  /**
+   * Writes entries for one request, from any thread, also after the request has ended. A detail
+   * must hold no key.
+   */
+  public final class Trail {
+    private final String request = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+    private final String holder;
+    private final String from;
+    private final String method;
+    private final String path;
+
+    private Trail(Context http) {
+      holder = requireNonNull(TokenCheck.holder(http));
+      from = http.ip();
+      method = http.method().name();
+      path = http.path();
+    }
+
+    /** Returns whether the file has the entry. If not, the change must not be sent. */
+    public boolean announce(@Nullable Object detail) {
+      return file.tryAppend(line(BEGUN, detail));
+    }
+
+    public void add(int status, @Nullable Object detail) {
+      file.append(line(status, detail));
+    }
+
+    private byte[] line(int status, @Nullable Object detail) {
+      String now = Instant.now().toString();
+      byte[] json = Json.bytes(new Entry(now, request, holder, from, method, path, status, detail));
+      byte[] line = Arrays.copyOf(json, json.length + 1);
+      line[json.length] = '\n';
+      return line;
+    }
   }
 
   private final AuditFile file;
@@ -59,7 +90,9 @@ public final class AuditLog implements AutoCloseable {
   public static void announce(Context http, Object values) {
     if (!values.equals(http.attribute(DETAIL))) {
       note(http, values);
-      trailOf(http).add(BEGUN, values);
+      if (!trailOf(http).announce(values)) {
+        throw unwritable();
+      }
     }
   }
 
@@ -68,12 +101,19 @@ public final class AuditLog implements AutoCloseable {
     return requireNonNull(http.attribute(TRAIL));
   }
 
-  /** From now on the request gets its last entry even if the log is closed before it ends. */
-  public void begin(Context http) {
+  /**
+   * From now on the request gets its last entry even if the log is closed before it ends.
+   *
+   * @param changes whether it must be refused if it cannot be announced. A backup is most needed
+   *     when a disk fails.
+   */
+  public void begin(Context http, boolean changes) {
     if (!TokenCheck.isRead(http)) {
-      Trail trail = newTrail(http);
-      trail.add(BEGUN, null);
+      var trail = new Trail(http);
       http.attribute(TRAIL, trail);
+      if (!trail.announce(null) && changes) {
+        throw unwritable();
+      }
       open.add(trail);
     }
   }
@@ -83,25 +123,13 @@ public final class AuditLog implements AutoCloseable {
     if (TokenCheck.holder(http) != null
         && !TokenCheck.isRead(http)
         && (begun == null || open.remove(begun))) {
-      (begun == null ? newTrail(http) : begun).add(http.statusCode(), http.attribute(DETAIL));
+      (begun == null ? new Trail(http) : begun).add(http.statusCode(), http.attribute(DETAIL));
     }
   }
 
-  private Trail newTrail(Context http) {
-    String request = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
-    String holder = requireNonNull(TokenCheck.holder(http));
-    String from = http.ip();
-    String method = http.method().name();
-    String path = http.path();
-    return (status, detail) -> {
-      byte[] json =
-          Json.bytes(
-              new Entry(
-                  Instant.now().toString(), request, holder, from, method, path, status, detail));
-      byte[] line = Arrays.copyOf(json, json.length + 1);
-      line[json.length] = '\n';
-      file.append(line);
-    };
+  private static ApiException unwritable() {
+    return new ApiException(
+        ApiException.UNAVAILABLE, UNWRITABLE + ", so it has not sent the change: use another agent");
   }
 
   /** How many entries could not be written. It does not wait for a write that hangs. */

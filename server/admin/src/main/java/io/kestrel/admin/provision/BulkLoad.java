@@ -57,6 +57,9 @@ final class BulkLoad {
   interface Turn {
     void refuse(String error);
 
+    /** Ends the whole load. */
+    void breakOff(String why);
+
     /** Goes on once no earlier row can still ask for a number that this one is about to free. */
     void beforeFreeing(long msisdn, Runnable next);
 
@@ -95,6 +98,13 @@ final class BulkLoad {
     @Override
     public void refuse(String reason) {
       replies.add(() -> onError(this, reason));
+    }
+
+    @Override
+    public void breakOff(String why) {
+      replies.add(() -> {
+        throw brokenOff(why);
+      });
     }
 
     @Override

@@ -115,7 +115,7 @@ final class BulkWrites {
               done.accept(answer);
             }
           };
-      provisioning.putLikelyNew(fresh, audited(fresh, null, otherwise));
+      audited(fresh, null, otherwise, turn, logged -> provisioning.putLikelyNew(fresh, logged));
     }
 
     private void add(Consumer<Answer> done, BulkLoad.Turn turn) {
@@ -175,7 +175,7 @@ final class BulkWrites {
           };
       int version = before == null ? Provisioning.ABSENT : before.version();
       Runnable write =
-          () -> provisioning.put(wanted, OptionalInt.of(version), audited(wanted, before, noted));
+          () -> audited(wanted, before, noted, turn, logged -> provisioning.put(wanted, OptionalInt.of(version), logged));
       long held = before == null ? Digits.NONE : before.subscriber().msisdn();
       if (held == Digits.NONE || held == wanted.msisdn()) {
         write.run();
@@ -219,28 +219,31 @@ final class BulkWrites {
     }
 
     /**
-     * Announces a change that is about to be sent, and logs it as it ends, even if the load has
+     * Announces a change, sends it, and logs it as it ends, even if the load has
      * broken off by then. New subscribers come in millions, so they are only counted, unless they
      * are barred.
      */
-    private Consumer<Answer> audited(
-        Subscriber wanted, @Nullable SubscriberState before, Consumer<Answer> done) {
+    private void audited(
+        Subscriber wanted, @Nullable SubscriberState before, Consumer<Answer> done, BulkLoad.Turn turn, Cluster.Operation write) {
       boolean notable =
           before == null
               ? wanted.barred()
               : !wanted.changesNothingIn(before.subscriber()) || wanted.seq() >= before.nextSeq();
       if (notable && !Change.to(wanted).equals(announced)) {
         announced = Change.to(wanted);
-        audit.add(AuditLog.BEGUN, announced);
+        if (!audit.announce(announced)) {
+          turn.breakOff(AuditLog.UNWRITABLE + ", so use another. It stopped");
+          return;
+        }
       }
-      return answer -> {
+      write.start(answer -> {
         if (Refusal.FATE_UNKNOWN.matches(answer)) {
           audit.add(ApiException.UNAVAILABLE, Change.to(wanted));
         } else if (notable && answer instanceof Answer.Stored(_, boolean created)) {
           audit.add((created ? HttpStatus.CREATED : HttpStatus.OK).getCode(), Change.to(wanted));
         }
         done.accept(answer);
-      };
+      });
     }
   }
 

@@ -9,15 +9,11 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pipe that nobody reads stands for a hung disk, once it is full. */
 class AuditFileTest {
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  @ExpectedToFail(
-      value = "journal/bugs/hung-disk-hangs-the-admin-api.md",
-      withExceptions = AssertionError.class)
   void noLineIsLostWhileTheDiskHangs(@TempDir Path folder) throws Exception {
     Path log = folder.resolve("audit.log");
     if (new ProcessBuilder("mkfifo", log.toString()).start().waitFor() != 0) {
@@ -30,6 +26,7 @@ class AuditFileTest {
         file.append(line);
       }
       assertThat(file.lost()).as("the lines that are lost").isZero();
+      assertThat(file.tryAppend(line)).as("a new change is announced").isFalse();
     }
   }
 }
