@@ -9,8 +9,12 @@
 **Fix.** Every unreadable answer to anything but a GET says that the change may have been made.
 
 An independent tester of that fix put a gateway in front whose 504 had JSON of its own. Any object read as an error with no text, so the command printed only an exception's name.
-Now `null`, and an error without `error`, are unreadable. Every 5xx but 503 gets the doubt too. A gateway's 503 with an `error` field cannot be told from an agent's, and is shown as it is.
+Now `null`, and an error without `error`, are unreadable. Every 5xx but 503 gets the doubt too. A gateway's 503 with an `error` field still looked like an agent's.
 
-**Cost.** None.
+So agents now repeat each refusal's status in the header `Hss-Refusal`, and the commands and the console hold every other failure to be in doubt, whatever its status. A gateway's 404 no longer reads as "no such subscriber".
 
-**Test.** `AdminClientTest.aChangeThatGetsNoAnswerIsNotCalledAFailure`. Its case with a status failed without the fix, as did all six of `aGatewaysJsonLeavesAChangeInDoubt`. `soDoesA503ThatLooksLikeAnAgents` is expected to fail. No fix for it was reached.
+Release 0.7.0's agents set no such header, and doubting all their refusals would have misled in each upgrade. They are known by their exact Content-Security-Policy, which later agents no longer send.
+
+**Cost.** Behind a gateway that strips the header, every refusal is reported as in doubt.
+
+**Test.** `AdminClientTest.aChangeThatGetsNoAnswerIsNotCalledAFailure` and `aGatewaysJsonLeavesAChangeInDoubt`, which now has the 503 that was expected to fail. `anAgentsOwnRefusalIsTakenAtItsWord` covers both releases.

@@ -39,6 +39,13 @@ public final class AdminClient implements AutoCloseable {
   private static final int CHUNK_BYTES = 64 * 1024;
   private static final long CHUNK_NANOS = 10_000_000;
 
+  /** Release 0.7.0's agents set no {@link ApiException#MARK}, and they alone set this policy. */
+  private static final String POLICY_OF_0_7_0 =
+      "default-src 'self'; frame-ancestors 'none'; form-action 'none'";
+
+  /** An answer, and its ETag without the quotes. */
+  public record Tagged<T>(T body, String etag) {}
+
   private final URI base;
   private final Connections http;
 
@@ -190,6 +197,14 @@ public final class AdminClient implements AutoCloseable {
     return read(method, open(method, path, jsonOrNothing(body), CALL_TIMEOUT, headers), answer);
   }
 
+  /** As {@link #call}, for a subscriber or a profile. */
+  public <T> Tagged<T> callTagged(
+      String method, String path, @Nullable Object body, Class<T> answer, String... headers) {
+    Exchange exchange = open(method, path, jsonOrNothing(body), CALL_TIMEOUT, headers);
+    return new Tagged<>(
+        read(method, exchange, answer), String.valueOf(exchange.header("ETag")).replace("\"", ""));
+  }
+
   /** A call with no body, whose JSON answer may take any time. */
   public <T> T await(String method, String path, Class<T> answer) {
     return read(method, download(method, path, null), answer);
@@ -227,7 +242,7 @@ public final class AdminClient implements AutoCloseable {
     return body == null ? null : Json.bytes(body);
   }
 
-  private InputStream open(
+  private Exchange open(
       String method, String path, byte @Nullable [] body, Duration timeout, String... headers) {
     return bodyOf(http.send(method, base.resolve(path), body, headers), method, timeout);
   }
@@ -242,14 +257,21 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
-  private InputStream bodyOf(Exchange exchange, String method, Duration timeout) {
+  private Exchange bodyOf(Exchange exchange, String method, Duration timeout) {
     int status = statusOf(exchange, method, timeout);
     if (status / 100 != 2) {
       String error = read(method, exchange, ApiException.Body.class).error();
       if (error == null) {
         throw unreadable(method);
       }
-      // Only an agent's 503 says for itself what became of the change. Others may be a gateway's.
+      if (!String.valueOf(status).equals(exchange.header(ApiException.MARK))
+          && !POLICY_OF_0_7_0.equals(exchange.header("Content-Security-Policy"))) {
+        throw new ApiException(
+            ApiException.UNAVAILABLE,
+            "%s answered %d (%s), but not as an agent does%s"
+                .formatted(base, status, error, doubtOf(method)));
+      }
+      // An agent's 503 says for itself what became of the change.
       boolean inDoubt = status / 100 == 5 && status != ApiException.UNAVAILABLE;
       throw new ApiException(status, inDoubt ? error + doubtOf(method) : error);
     }

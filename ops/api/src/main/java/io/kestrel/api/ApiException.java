@@ -10,6 +10,12 @@ public final class ApiException extends RuntimeException {
   public static final int PRECONDITION_FAILED = 412;
   public static final int UNAVAILABLE = 503;
 
+  /**
+   * The header in which an agent repeats the status of its refusal. A failure without it comes from
+   * something in between, which cannot know what became of a change.
+   */
+  public static final String MARK = "Hss-Refusal";
+
   private static final long serialVersionUID = 1;
 
   /** The body of every error answer. */

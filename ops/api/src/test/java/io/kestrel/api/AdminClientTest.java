@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.RestoreSystemProperties;
 
 /** Making a client opens no connection. */
@@ -86,7 +85,7 @@ class AdminClientTest {
           send(caller, "HTTP/1.1 100 Continue\r\n\r\n");
           // The later answers all come within the first chunk.
           caller.getInputStream().skipNBytes(1000L * (i <= 300 ? i : 1 + i % 60));
-          send(caller, "HTTP/1.1 503 Busy\r\nContent-Length: 19\r\n\r\n{\"error\":\"stopped\"}");
+          send(caller, "HTTP/1.1 503 Busy\r\nHss-Refusal: 503\r\nContent-Length: 19\r\n\r\n{\"error\":\"stopped\"}");
         }
         assertThatThrownBy(load::get).hasRootCauseMessage("stopped");
       }
@@ -171,7 +170,7 @@ class AdminClientTest {
     agent.start();
     try (var api =
         new AdminClient(URI.create("http://127.0.0.1:" + agent.getAddress().getPort()), "token")) {
-      assertThatThrownBy(() -> api.delete("001010000000001")).hasMessage("not here");
+      assertThatThrownBy(() -> api.delete("001010000000001")).hasMessageContaining("not here");
       assertThat(requests).hasValue(1);
     } finally {
       agent.stop(0);
@@ -187,7 +186,10 @@ class AdminClientTest {
         "504|null",
         "200|null",
         "502|{\"error\":\"Bad Gateway\"}",
-        "504|{\"error\":\"Gateway Timeout\"}"
+        "504|{\"error\":\"Gateway Timeout\"}",
+        "503|{\"error\":\"Service Unavailable\"}",
+        "408|{\"error\":\"Request Timeout\"}",
+        "404|{\"error\":\"no route\"}"
       })
   void aGatewaysJsonLeavesAChangeInDoubt(int status, String body) throws IOException {
     var gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -204,19 +206,41 @@ class AdminClientTest {
       assertThatThrownBy(() -> api.call("PATCH", "/v1/subscribers/1", null, Written.class))
           .hasMessageContaining("may or may not");
       assertThatThrownBy(api::status)
-          .isInstanceOf(ApiException.class)
+          .isInstanceOfSatisfying(ApiException.class, e -> assertThat(e.status()).isEqualTo(503))
           .hasMessageNotContaining("may or may not");
     } finally {
       gateway.stop(0);
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/unreadable-answer-hides-a-doubt.md",
-      withExceptions = AssertionError.class)
-  void soDoesA503ThatLooksLikeAnAgents() throws IOException {
-    aGatewaysJsonLeavesAChangeInDoubt(503, "{\"error\":\"Service Unavailable\"}");
+  @ParameterizedTest
+  @CsvSource({
+    "409, Hss-Refusal, 409, false",
+    "503, Hss-Refusal, 503, false",
+    "500, Hss-Refusal, 500, true",
+    "503, Hss-Refusal, 409, true",
+    "409, Content-Security-Policy, default-src 'self'; frame-ancestors 'none'; form-action 'none', false",
+    "409, Content-Security-Policy, default-src 'self', true"
+  })
+  void anAgentsOwnRefusalIsTakenAtItsWord(int status, String header, String value, boolean inDoubt)
+      throws IOException {
+    var agent = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    agent.createContext(
+        "/",
+        exchange -> {
+          exchange.getResponseHeaders().add(header, value);
+          exchange.sendResponseHeaders(status, 0);
+          exchange.getResponseBody().write("{\"error\": \"no\"}".getBytes(US_ASCII));
+          exchange.close();
+        });
+    agent.start();
+    try (var api =
+        new AdminClient(URI.create("http://127.0.0.1:" + agent.getAddress().getPort()), "token")) {
+      assertThatThrownBy(() -> api.delete("001010000000001"))
+          .hasMessageMatching(inDoubt ? ".*may or may not.*" : "no");
+    } finally {
+      agent.stop(0);
+    }
   }
 
   /** Jetty's own 500 has no JSON. */

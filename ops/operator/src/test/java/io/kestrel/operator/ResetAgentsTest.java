@@ -111,6 +111,7 @@ class ResetAgentsTest {
     agent.createContext(
         CancelList.PATH,
         http -> {
+          http.getResponseHeaders().add(ApiException.MARK, Integer.toString(listStatus));
           http.sendResponseHeaders(listStatus, 0);
           try (http) {
             Json.MAPPER.writeValue(

@@ -57,7 +57,7 @@ final class Routes {
             .header("X-Content-Type-Options", "nosniff")
             .header(
                 "Content-Security-Policy",
-                "default-src 'self'; frame-ancestors 'none'; form-action 'none'"));
+                "default-src 'self'; base-uri 'none'; frame-ancestors 'none'; form-action 'none'"));
     http.before("/v1/*", gate::admit);
     http.before("/v1/*", BoundedConnector::keep);
     http.after("/v1/*", audit::record);
@@ -177,6 +177,7 @@ final class Routes {
     if (status == ApiException.UNAVAILABLE) {
       request.header("Retry-After", "1");
     }
+    request.header(ApiException.MARK, Integer.toString(status));
     request.status(status).json(new ApiException.Body(reason));
   }
 }

@@ -43,7 +43,7 @@ public final class Exchange extends InputStream {
   /** Nothing is sent unless this succeeds. */
   private final CompletableFuture<AsyncExecRuntime> connection = new CompletableFuture<>();
 
-  private final CompletableFuture<Integer> status = new CompletableFuture<>();
+  private final CompletableFuture<HttpResponse> status = new CompletableFuture<>();
 
   /** Succeeds once the whole answer has arrived. */
   private final CompletableFuture<Boolean> arrived = new CompletableFuture<>();
@@ -85,7 +85,13 @@ public final class Exchange extends InputStream {
   }
 
   public int awaitStatus(Duration timeout) throws IOException {
-    return await(status, timeout, "request timed out");
+    return await(status, timeout, "request timed out").getCode();
+  }
+
+  /** A header of the answer, once its status has come. */
+  public @Nullable String header(String name) {
+    Header header = status.resultNow().getFirstHeader(name);
+    return header == null ? null : header.getValue();
   }
 
   /** Final once this has been closed. */
@@ -172,7 +178,7 @@ public final class Exchange extends InputStream {
       if (entity == null) {
         streamEnd(null);
       }
-      status.complete(response.getCode());
+      status.complete(response);
     }
 
     @Override
