@@ -28,6 +28,10 @@ public record Subscriber(
     return new Subscriber(imsi, msisdn, keys, amf, newSeq, profile, barred, staticAddresses);
   }
 
+  public Subscriber withKeys(byte[] others) {
+    return new Subscriber(imsi, msisdn, others, amf, seq, profile, barred, staticAddresses);
+  }
+
   /** Whether an MME would be told the same of both. */
   public boolean hasServiceOf(Subscriber other) {
     return msisdn == other.msisdn

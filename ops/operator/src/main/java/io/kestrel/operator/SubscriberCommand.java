@@ -3,6 +3,7 @@ package io.kestrel.operator;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.aka.Sqn;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -65,19 +67,21 @@ public final class SubscriberCommand {
     @Override
     protected void run(AdminClient api) {
       String path = who.startsWith("+") ? numberPath(who) : AdminClient.subscriberPath(who);
-      Optional<SubscriberView> confirmed = confirmed(api, path);
+      Optional<AdminClient.Tagged<SubscriberView>> confirmed = confirmed(api, path);
       SubscriberAtSites found =
           api.call(
               "GET",
-              confirmed.map(view -> AdminClient.subscriberPath(view.imsi())).orElse(path)
+              confirmed.map(read -> AdminClient.subscriberPath(read.body().imsi())).orElse(path)
                   + "/sites",
               null,
               SubscriberAtSites.class);
       if (json) {
-        sayJson(found);
+        ObjectNode all = Json.MAPPER.valueToTree(found);
+        confirmed.ifPresent(read -> all.put("etag", read.etag()));
+        sayJson(all);
         return;
       }
-      confirmed.ifPresent(this::describe);
+      confirmed.ifPresent(read -> describe(read.body(), read.etag()));
       say(
           "Partition "
               + found.partition()
@@ -93,9 +97,9 @@ public final class SubscriberCommand {
     }
 
     /** Without the owner's word the copies are still worth seeing, but they are no answer. */
-    private Optional<SubscriberView> confirmed(AdminClient api, String path) {
+    private Optional<AdminClient.Tagged<SubscriberView>> confirmed(AdminClient api, String path) {
       try {
-        return Optional.of(api.call("GET", path, null, SubscriberView.class));
+        return Optional.of(api.callTagged("GET", path, null, SubscriberView.class));
       } catch (ApiException e) {
         if (e.status() == ApiException.NOT_FOUND && !who.startsWith("+")) {
           throw new ApiException(
@@ -110,7 +114,7 @@ public final class SubscriberCommand {
       }
     }
 
-    private void describe(SubscriberView view) {
+    private void describe(SubscriberView view, String etag) {
       say(
           "IMSI %s, MSISDN %s, profile %s, AMF %s%s"
               .formatted(
@@ -121,6 +125,7 @@ public final class SubscriberCommand {
                   view.barred() ? ", BARRED" : ""));
       view.staticAddresses()
           .forEach((apn, address) -> say("Static address " + address + " on " + apn));
+      say("ETag " + etag);
     }
 
     private static List<Object> row(SubscriberAtSites.Copy copy) {
@@ -220,13 +225,15 @@ public final class SubscriberCommand {
       var write =
           new SubscriberWrite(
               null, msisdn, keys.k, keys.op, keys.opc, amf, sqn, profile, barred, addresses, null);
-      Written written =
-          api.call(method, AdminClient.subscriberPath(imsi), write, Written.class, headers);
+      AdminClient.Tagged<Written> written =
+          api.callTagged(method, AdminClient.subscriberPath(imsi), write, Written.class, headers);
       say(
-          (written.created() ? "Added " : "Changed ")
-              + written.imsi()
-              + ", now at version "
-              + written.version());
+          "%s %s, now at version %d, with ETag %s"
+              .formatted(
+                  written.body().created() ? "Added" : "Changed",
+                  written.body().imsi(),
+                  written.body().version(),
+                  written.etag()));
     }
   }
 
@@ -242,12 +249,11 @@ public final class SubscriberCommand {
       name = "set",
       description = "Changes the given fields: bars, swaps the SIM, changes the number.")
   static final class Change extends Write {
-    @Option(names = "--if-version", description = "Only if the subscriber is at this version.")
-    @Nullable Integer version;
+    @Mixin IfMatch condition = new IfMatch();
 
     @Override
     protected void run(AdminClient api) throws IOException {
-      send(api, "PATCH", ifMatch(version));
+      send(api, "PATCH", condition.headers());
     }
   }
 
@@ -280,12 +286,11 @@ public final class SubscriberCommand {
     @Parameters(paramLabel = "IMSI")
     String imsi = "";
 
-    @Option(names = "--if-version", description = "Only if the subscriber is at this version.")
-    @Nullable Integer version;
+    @Mixin IfMatch condition = new IfMatch();
 
     @Override
     protected void run(AdminClient api) {
-      api.call("DELETE", AdminClient.subscriberPath(imsi), null, JsonNode.class, ifMatch(version));
+      api.call("DELETE", AdminClient.subscriberPath(imsi), null, JsonNode.class, condition.headers());
       say("Deleted " + imsi);
     }
   }
@@ -301,7 +306,15 @@ public final class SubscriberCommand {
     return "/v1/numbers/" + Digits.unpack(Fields.msisdn(number));
   }
 
-  private static String[] ifMatch(@Nullable Integer version) {
-    return version == null ? new String[0] : new String[] {"If-Match", "\"" + version + "\""};
+  static final class IfMatch {
+    @Option(
+        names = "--if-match",
+        paramLabel = "ETAG",
+        description = "Only if the subscriber still has this ETag, which 'show' prints.")
+    @Nullable String etag;
+
+    String[] headers() {
+      return etag == null ? new String[0] : new String[] {"If-Match", etag};
+    }
   }
 }

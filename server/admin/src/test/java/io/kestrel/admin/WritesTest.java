@@ -114,6 +114,31 @@ class WritesTest {
     assertThat(node.served).noneMatch(Provision.Put.class::isInstance);
   }
 
+  /** A restore or a waiver takes versions back, as a second node does here. */
+  @ParameterizedTest
+  @CsvSource({"4477, 0, false, 412", "'', 1, false, 412", "'', 0, true, 412", "'', 0, false, 200"})
+  void anETagMatchesNoOtherRecordOfItsVersion(String msisdn, byte key, boolean barred, int status) {
+    String etag = etagOf(send("GET", ALICE, ""));
+    byte[] keys = new byte[32];
+    keys[31] = key;
+    long imsi = Digits.pack(IMSI);
+    node.subscribers.put(
+        imsi, new Subscriber(imsi, Digits.pack(msisdn), keys, 0, 99, "default", barred, List.of()));
+    assertThat(status("PATCH", ALICE, "{'amf': '9000'}", "If-Match", etag)).isEqualTo(status);
+  }
+
+  @Test
+  void aWriteThatChangesNothingStillChangesTheETag() {
+    String read = etagOf(send("GET", ALICE, ""));
+    assertThat(etagOf(send("PATCH", ALICE, "{}", "If-Match", read))).isNotEqualTo(read);
+    assertThat(send("PATCH", ALICE, "{}", "If-Match", "\"2\"").join().body())
+        .contains("a version is no ETag");
+  }
+
+  private static String etagOf(CompletableFuture<HttpResponse<String>> answer) {
+    return answer.join().headers().firstValue("ETag").orElseThrow();
+  }
+
   @Test
   void aTombstoneTakesNoSqnThatAPatchWouldRefuse() {
     assertThat(status("PUT", ALICE + "/tombstone", "{'sqn': 281474976710655}")).isEqualTo(400);
@@ -129,7 +154,7 @@ class WritesTest {
 
   @Test
   void theRepeatOfAConditionalProfileChangeThatBrokeOffFinishesIt() {
-    String etag = send("PUT", GOLD, "{}").join().headers().firstValue("ETag").orElseThrow();
+    String etag = etagOf(send("PUT", GOLD, "{}"));
     Profile old = node.profiles.getLast().get("gold");
     assertThat(status("PUT", GOLD, "{'roaming': false}", "If-Match", etag)).isEqualTo(200);
     node.profiles.getLast().put("gold", old);

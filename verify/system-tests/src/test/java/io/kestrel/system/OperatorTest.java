@@ -72,10 +72,12 @@ class OperatorTest {
     assertThat(lab.run("subscriber add 001017000000001 --keys-file", keys).exitCode()).isOne();
     assertThat(lab.run("subscriber add 001017000000002 --msisdn 4470 --keys-file", keys).output())
         .contains("belongs to 001017000000001");
-    int version = api.get("001017000000001").version();
-    lab.ok(
-        "subscriber set 001017000000001 --msisdn 4471 --barred true --sqn 0 --if-version", version);
-    assertThat(lab.run("subscriber delete 001017000000001 --if-version", version).output())
+    String etag = lab.ok("subscriber show 001017000000001").replaceAll("(?s).*ETag (\\w+).*", "$1");
+    String written =
+        lab.ok("subscriber set 001017000000001 --msisdn 4471 --barred true --sqn 0 --if-match", etag);
+    assertThat(lab.ok("subscriber show --json 001017000000001"))
+        .contains(written.replaceAll("(?s).*ETag (\\w+).*", "\"etag\" : \"$1\""));
+    assertThat(lab.run("subscriber delete 001017000000001 --if-match", etag).output())
         .contains("has changed");
     assertThat(lab.ok("subscriber show +4471")).contains("001017000000001", "BARRED");
     assertThat(lab.run("subscriber show +4470").output()).contains("no such subscriber");

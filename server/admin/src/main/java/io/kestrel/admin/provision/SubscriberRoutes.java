@@ -31,7 +31,7 @@ import java.util.OptionalInt;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and changes one subscriber. The ETag is the record's version. */
+/** Reads and changes one subscriber. */
 public final class SubscriberRoutes {
   private static final Duration RACE_PATIENCE = Duration.ofSeconds(20);
 
@@ -114,7 +114,12 @@ public final class SubscriberRoutes {
       if (stored == null && http.method() == HandlerType.PATCH) {
         return Refusal.USER_UNKNOWN.answer();
       }
-      if (!condition.holdsFor(stored == null ? null : Integer.toString(stored.version()))) {
+      if (!condition.holdsFor(stored == null ? null : ETags.of(stored))) {
+        if (stored != null && Integer.toString(stored.version()).equals(condition.match())) {
+          throw new ApiException(
+              ApiException.PRECONDITION_FAILED,
+              "a version is no ETag: read the subscriber again, and give its ETag header in If-Match");
+        }
         return Refusal.CONFLICT.answer();
       }
       Answer answer = write.apply(stored);
@@ -142,7 +147,12 @@ public final class SubscriberRoutes {
       Context http, SubscriberWrite body, Subscriber wanted, @Nullable SubscriberState stored) {
     Subscriber subscriber = stored == null ? wanted : withoutShownSqn(body, wanted, stored);
     check(subscriber, stored == null ? null : stored.subscriber());
-    return write(http, subscriber, versionOf(stored));
+    Answer answer = write(http, subscriber, versionOf(stored));
+    if (answer instanceof Answer.Stored now) {
+      boolean keepsKeys = stored != null && subscriber.keys().length == 0;
+      tag(http, ETags.of(keepsKeys ? subscriber.withKeys(stored.subscriber().keys()) : subscriber, now.version()));
+    }
+    return answer;
   }
 
   private Answer write(Context http, Subscriber subscriber, OptionalInt ifVersion) {
@@ -169,7 +179,7 @@ public final class SubscriberRoutes {
 
   private static void answer(Context http, Answer answer) {
     Answer.Stored stored = Refusals.expect(answer, Answer.Stored.class);
-    tag(http, stored.version())
+    http
         .status(stored.created() ? HttpStatus.CREATED : HttpStatus.OK)
         .json(new Written(Digits.unpack(imsi(http)), stored.version(), stored.created()));
   }
@@ -186,11 +196,11 @@ public final class SubscriberRoutes {
   }
 
   private void show(Context http, SubscriberState state) {
-    tag(http, state.version()).json(cluster.sqnMark().view(state));
+    tag(http, ETags.of(state)).json(cluster.sqnMark().view(state));
   }
 
-  private static Context tag(Context http, int version) {
-    return http.header("ETag", "\"" + version + "\"");
+  private static Context tag(Context http, String etag) {
+    return http.header("ETag", "\"" + etag + "\"");
   }
 
   private static long imsi(Context http) {

@@ -62,6 +62,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/subscribers:check:
     post:
+      x-changes-nothing: true
       summary: For each of up to 10,000 lines of a bulk load, the stored subscriber, whether the keys differ, and who has the number
       requestBody:
         required: true
@@ -72,7 +73,7 @@ paths:
   /v1/subscribers/{imsi}:
     parameters: [{$ref: "#/components/parameters/imsi"}]
     get:
-      summary: Read a subscriber. The ETag is its version
+      summary: Read a subscriber. The ETag is a keyed hash of its version and its record
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Subscriber"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -115,6 +116,7 @@ paths:
   /v1/subscribers/{imsi}/trace:
     parameters: [{$ref: "#/components/parameters/imsi"}]
     post:
+      x-changes-nothing: true
       summary: Record the subscriber's Diameter messages at this agent, masked, and answer at the end
       parameters:
         - {name: seconds, in: query, schema: {type: integer, minimum: 1, maximum: 3600, default: 60}}
@@ -246,6 +248,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/backup:
     post:
+      x-changes-nothing: true
       summary: Stream a backup, encrypted to the agent's backup key
       responses:
         "200": {description: Done, content: {application/octet-stream: {schema: {type: string, format: binary}}}}
@@ -361,6 +364,8 @@ components:
       description: >
         400 bad input, 401 no valid token, 403 a read-only token, 404 not found, 409 a conflict such
         as a number that is taken, 412 a failed condition, 503 try again.
+      headers:
+        Hss-Refusal: {description: "The status again. A failure without it is not the agent's, and leaves a change in doubt", schema: {type: integer}}
       content: {application/json: {schema: {type: object, properties: {error: {type: string}}}}}
   schemas:
     Surcharge:
