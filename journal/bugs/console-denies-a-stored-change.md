@@ -6,8 +6,11 @@
 
 **Cause.** The page judged each try alone.
 
-**Fix.** It remembers whom a change is in doubt for, until the form is filled again, and then says that the earlier try may be the cause.
+**First fix.** It remembered whom a change was in doubt for. But Chromium repeats a call by itself if a connection that it has used before is reset, and the page never sees the first try.
 
-**Cost.** None.
+**Fix.** A 412 alone proves nothing, so the page reads the record again. If that has the change, it says so. Keys cannot be read, so it has the agent compare them.
+It says "Nothing was stored" only if exactly one write has come between, and that is not this one.
 
-**Test.** `ConsoleTest.theRepeatOfAChangeInDoubtDoesNotDenyTheFirst`.
+**Cost.** One or two more calls after a 412.
+
+**Test.** `ConsoleTest.aCallThatTheBrowserRepeatsIsNotDenied` resets real connections under Add, Save and Delete. `theRepeatOfAChangeInDoubtDoesNotDenyTheFirst` and `newKeysAreNotCalledSavedBecauseTheRestAgrees` cover the rest.

@@ -6,6 +6,8 @@
 
 **Fix.** Each poll marks the open subscriber, and disables its form, while its partition has no owner within reach.
 
-**Cost.** None.
+That took the mark off when the split healed, though the record was as old as before, or deleted. Now the mark stays until the owner has been asked again. What was typed is kept if the record is unchanged.
 
-**Test.** `ConsoleTest.aLoneSiteShowsItsOwnCopiesAndNoFiguresForTheOthers`.
+**Cost.** One read when a split heals.
+
+**Test.** `ConsoleTest.aLoneSiteShowsItsOwnCopiesAndNoFiguresForTheOthers` and `whatWasOpenInASplitIsReadAgainWhenItHeals`.

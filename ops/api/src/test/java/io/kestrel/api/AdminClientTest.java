@@ -85,7 +85,9 @@ class AdminClientTest {
           send(caller, "HTTP/1.1 100 Continue\r\n\r\n");
           // The later answers all come within the first chunk.
           caller.getInputStream().skipNBytes(1000L * (i <= 300 ? i : 1 + i % 60));
-          send(caller, "HTTP/1.1 503 Busy\r\nHss-Refusal: 503\r\nContent-Length: 19\r\n\r\n{\"error\":\"stopped\"}");
+          send(
+              caller,
+              "HTTP/1.1 503 Busy\r\nHss-Refusal: 503\r\nContent-Length: 19\r\n\r\n{\"error\":\"stopped\"}");
         }
         assertThatThrownBy(load::get).hasRootCauseMessage("stopped");
       }

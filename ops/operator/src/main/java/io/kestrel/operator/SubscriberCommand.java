@@ -290,7 +290,8 @@ public final class SubscriberCommand {
 
     @Override
     protected void run(AdminClient api) {
-      api.call("DELETE", AdminClient.subscriberPath(imsi), null, JsonNode.class, condition.headers());
+      api.call(
+          "DELETE", AdminClient.subscriberPath(imsi), null, JsonNode.class, condition.headers());
       say("Deleted " + imsi);
     }
   }

@@ -41,7 +41,8 @@ class HungAuditLogTest {
     List<SubscriberWrite> bars = new ArrayList<>();
     for (int i = 0; i < SUBSCRIBERS; i++) {
       String imsi = "00101%010d".formatted(i);
-      bars.add(new SubscriberWrite(imsi, null, null, null, null, null, null, null, true, null, null));
+      bars.add(
+          new SubscriberWrite(imsi, null, null, null, null, null, null, null, true, null, null));
       node.store(
           new Subscriber(Digits.pack(imsi), 0, new byte[32], 0, 1, "default", false, List.of()));
     }
@@ -65,7 +66,11 @@ class HungAuditLogTest {
       assertThat(barred).hasSizeLessThan(SUBSCRIBERS);
       assertThat(node.subscribers).hasSize(SUBSCRIBERS);
 
-      Thread.ofPlatform().daemon().start(new FutureTask<>(() -> new BufferedReader(new InputStreamReader(in, UTF_8)).lines().count()));
+      Thread.ofPlatform()
+          .daemon()
+          .start(
+              new FutureTask<>(
+                  () -> new BufferedReader(new InputStreamReader(in, UTF_8)).lines().count()));
       while (catchThrowable(barAll) != null) {
         Thread.sleep(10);
       }

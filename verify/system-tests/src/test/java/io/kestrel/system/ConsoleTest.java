@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.SubscriberView;
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.api.Written;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
@@ -17,6 +20,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The web console, in Chromium, on one lab of real processes. Each test has subscribers of its own,
@@ -166,8 +171,81 @@ class ConsoleTest {
     browser.await("#outcome", "may or may not be stored");
     browser.intercept("(call, send) => send()");
     browser.press("#edit .primary");
-    browser.await("#outcome", "has changed");
-    assertThat(browser.text("#outcome")).contains("your earlier try").doesNotContain("Nothing");
+    browser.await("#outcome.good", "Saved " + imsi(90));
+  }
+
+  /** Chromium itself sends a call again if a connection that it has used before is reset. */
+  @Test
+  void aCallThatTheBrowserRepeatsIsNotDenied() throws Exception {
+    try (var relay = new ResettingRelay(lab.admin())) {
+      browser.open(relay.address());
+      browser.enter("#token", lab.token());
+      browser.await("#summary", "100 subscribers");
+      browser.press("#new");
+      browser.await("#identity", "A new subscriber");
+      browser.fill("[name=k]", KEY);
+      browser.fill("[name=opc]", KEY);
+      relay.resetAtTheAnswerTo("PUT");
+      browser.enter("[name=imsi]", imsi(502));
+      awaitChange("Added " + imsi(502) + " at two sites, by this change or", imsi(502));
+      relay.resetAtTheAnswerTo("PATCH");
+      browser.enter("[name=msisdn]", "+447700900502");
+      awaitChange("Saved " + imsi(502) + " at two sites, by this change or", imsi(502));
+      assertThat(api.get(imsi(502)).msisdn()).isEqualTo("447700900502");
+      relay.resetAtTheAnswerTo("DELETE");
+      browser.press("#delete");
+      browser.dialog().accept();
+      browser.await("#outcome.good", "Deleted " + imsi(502) + " at two sites, by this change or");
+    }
+  }
+
+  @Test
+  void newKeysAreNotCalledSavedBecauseTheRestAgrees() throws Exception {
+    find(imsi(87), imsi(87));
+    lab.ok("subscriber set " + imsi(87) + " --barred false");
+    browser.fill("[name=k]", KEY);
+    browser.enter("[name=opc]", KEY);
+    browser.await("#outcome.bad", "Nothing was stored");
+  }
+
+  @Test
+  void aGatewaysRefusalLeavesAChangeInDoubt() throws Exception {
+    find(imsi(86), imsi(86));
+    browser.intercept(
+        "(call, send) => send().then(answer => call.startsWith('PATCH') ? Response.json({error: 'try again'}, {status: 503}) : answer)");
+    browser.enter("[name=msisdn]", "447700900086");
+    browser.await("#outcome", "may or may not be stored");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {83, 84, 85})
+  @Order(LAST - 4)
+  void whatWasOpenInASplitIsReadAgainWhenItHeals(int number) throws Exception {
+    String imsi = imsi(number);
+    find(imsi, imsi);
+    browser.fill("[name=msisdn]", "447700900999");
+    lab.ok("lab split a b,c");
+    try (var other = new AdminClient(lab.admin(1), lab.token())) {
+      OperatedLab.await("what was open is marked", browser.find("#unconfirmed")::isDisplayed);
+      OperatedLab.await("b and c own all", () -> !other.status().owners().contains(-1));
+      if (number == 83) {
+        other.delete(imsi);
+      } else if (number == 84) {
+        other.call(
+            "PATCH", AdminClient.subscriberPath(imsi), Map.of("msisdn", "4484"), Written.class);
+      }
+    } finally {
+      lab.ok("lab heal");
+    }
+    OperatedLab.await("the mark has gone", () -> !browser.find("#unconfirmed").isDisplayed());
+    if (number == 83) {
+      assertThat(browser.find("#subscriber").isDisplayed()).isFalse();
+      assertThat(browser.text("#outcome")).contains(imsi + " was deleted");
+      api.put(imsi, SubscriberWrite.of(imsi, "", KEY, KEY, "8000", 0));
+    } else {
+      assertThat(browser.find("[name=msisdn]").getDomProperty("value"))
+          .isEqualTo(number == 84 ? "4484" : "447700900999");
+    }
   }
 
   @Test

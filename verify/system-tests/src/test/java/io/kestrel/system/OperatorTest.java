@@ -74,7 +74,8 @@ class OperatorTest {
         .contains("belongs to 001017000000001");
     String etag = lab.ok("subscriber show 001017000000001").replaceAll("(?s).*ETag (\\w+).*", "$1");
     String written =
-        lab.ok("subscriber set 001017000000001 --msisdn 4471 --barred true --sqn 0 --if-match", etag);
+        lab.ok(
+            "subscriber set 001017000000001 --msisdn 4471 --barred true --sqn 0 --if-match", etag);
     assertThat(lab.ok("subscriber show --json 001017000000001"))
         .contains(written.replaceAll("(?s).*ETag (\\w+).*", "\"etag\" : \"$1\""));
     assertThat(lab.run("subscriber delete 001017000000001 --if-match", etag).output())

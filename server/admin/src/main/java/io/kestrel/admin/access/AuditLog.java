@@ -16,8 +16,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lines of JSON for each change that a token's holder asked for, served or not. A change is
- * sent only once the file announces it, since the process may not live to write its outcome.
+ * Lines of JSON for each change that a token's holder asked for, served or not. A change is sent
+ * only once the file announces it, since the process may not live to write its outcome.
  */
 public final class AuditLog implements AutoCloseable {
   /** The status of a line that announces a request or a write. */
@@ -43,7 +43,8 @@ public final class AuditLog implements AutoCloseable {
    * must hold no key.
    */
   public final class Trail {
-    private final String request = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+    private final String request =
+        HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
     private final String holder;
     private final String from;
     private final String method;
@@ -129,7 +130,8 @@ public final class AuditLog implements AutoCloseable {
 
   private static ApiException unwritable() {
     return new ApiException(
-        ApiException.UNAVAILABLE, UNWRITABLE + ", so it has not sent the change: use another agent");
+        ApiException.UNAVAILABLE,
+        UNWRITABLE + ", so it has not sent the change: use another agent");
   }
 
   /** How many entries could not be written. It does not wait for a write that hangs. */

@@ -175,7 +175,13 @@ final class BulkWrites {
           };
       int version = before == null ? Provisioning.ABSENT : before.version();
       Runnable write =
-          () -> audited(wanted, before, noted, turn, logged -> provisioning.put(wanted, OptionalInt.of(version), logged));
+          () ->
+              audited(
+                  wanted,
+                  before,
+                  noted,
+                  turn,
+                  logged -> provisioning.put(wanted, OptionalInt.of(version), logged));
       long held = before == null ? Digits.NONE : before.subscriber().msisdn();
       if (held == Digits.NONE || held == wanted.msisdn()) {
         write.run();
@@ -219,12 +225,15 @@ final class BulkWrites {
     }
 
     /**
-     * Announces a change, sends it, and logs it as it ends, even if the load has
-     * broken off by then. New subscribers come in millions, so they are only counted, unless they
-     * are barred.
+     * Announces a change, sends it, and logs it as it ends, even if the load has broken off by
+     * then. New subscribers come in millions, so they are only counted, unless they are barred.
      */
     private void audited(
-        Subscriber wanted, @Nullable SubscriberState before, Consumer<Answer> done, BulkLoad.Turn turn, Cluster.Operation write) {
+        Subscriber wanted,
+        @Nullable SubscriberState before,
+        Consumer<Answer> done,
+        BulkLoad.Turn turn,
+        Cluster.Operation write) {
       boolean notable =
           before == null
               ? wanted.barred()

@@ -150,7 +150,11 @@ public final class SubscriberRoutes {
     Answer answer = write(http, subscriber, versionOf(stored));
     if (answer instanceof Answer.Stored now) {
       boolean keepsKeys = stored != null && subscriber.keys().length == 0;
-      tag(http, ETags.of(keepsKeys ? subscriber.withKeys(stored.subscriber().keys()) : subscriber, now.version()));
+      tag(
+          http,
+          ETags.of(
+              keepsKeys ? subscriber.withKeys(stored.subscriber().keys()) : subscriber,
+              now.version()));
     }
     return answer;
   }
@@ -179,8 +183,7 @@ public final class SubscriberRoutes {
 
   private static void answer(Context http, Answer answer) {
     Answer.Stored stored = Refusals.expect(answer, Answer.Stored.class);
-    http
-        .status(stored.created() ? HttpStatus.CREATED : HttpStatus.OK)
+    http.status(stored.created() ? HttpStatus.CREATED : HttpStatus.OK)
         .json(new Written(Digits.unpack(imsi(http)), stored.version(), stored.created()));
   }
 

@@ -22,13 +22,15 @@ export function hasStatus(error, ...statuses) {
   return error instanceof ApiError && statuses.includes(error.status);
 }
 
-/**
- * Calls the API with the token of this tab.
- * @param {string} path
- * @param {{method?: string, body?: string, headers?: Record<string, string>}} [request]
- * @returns {Promise<any>}
- */
-export async function call(path, request = {}) {
+/** @typedef {{method?: string, body?: string, headers?: Record<string, string>}} Request */
+
+/** Calls the API with the token of this tab. @param {string} path @param {Request} [request] @returns {Promise<any>} */
+export async function call(path, request) {
+  return (await callTagged(path, request)).body;
+}
+
+/** @param {string} path @param {Request} [request] @returns {Promise<{body: any, etag: string}>} */
+export async function callTagged(path, request = {}) {
   let response, body;
   try {
     response = await fetch(`v1/${path}`, {
@@ -41,7 +43,10 @@ export async function call(path, request = {}) {
     throw new ApiError(NO_ANSWER, "this agent does not answer");
   }
   if (!response.ok) {
-    throw new ApiError(response.status, body.error);
+    // A gateway in between cannot know what became of a change.
+    throw response.headers.get("Hss-Refusal") === `${response.status}`
+      ? new ApiError(response.status, body.error)
+      : new ApiError(NO_ANSWER, `a gateway answered ${response.status} for this agent`);
   }
-  return body;
+  return { body, etag: response.headers.get("ETag") ?? "" };
 }

@@ -1,12 +1,12 @@
 // @ts-check
-import { call, hasStatus, NOT_FOUND, UNAVAILABLE } from "./api.js";
+import { call, callTagged, hasStatus, NOT_FOUND, UNAVAILABLE } from "./api.js";
 
 /**
  * @typedef {{mme?: string, registeredForSms: boolean, purged: boolean, nextSeq: number,
  *   noticesOwed: string[], waitingCentres: string[]}} State
- * @typedef {{imsi: string, msisdn?: string, profile: string, barred: boolean, version: number, state: State}} Subscriber
+ * @typedef {{imsi: string, msisdn?: string, amf: string, profile: string, barred: boolean, version: number, state: State}} Subscriber
  * @typedef {{partition: number, owner?: string, sites: {site: string, subscriber?: Subscriber, error?: string}[]}} Copies
- * @typedef {{subscriber: Subscriber, copies: Copies, confirmed: boolean}} Found confirmed, if by its owner
+ * @typedef {{subscriber: Subscriber, copies: Copies, confirmed: boolean, etag: string}} Found confirmed, if by its owner
  */
 
 /** A number without the marks that people write into one, such as a "(0)" after the country code. Every field reads numbers so. @param {string} typed */
@@ -41,8 +41,8 @@ export async function lookUp(typed) {
 /** Gives the owner's word or, failing that, the newest copy. @param {string} path @returns {Promise<Found>} */
 export async function read(path) {
   try {
-    const subscriber = await call(path);
-    return { subscriber, copies: await call(`subscribers/${subscriber.imsi}/sites`), confirmed: true };
+    const { body: subscriber, etag } = await callTagged(path);
+    return { subscriber, copies: await call(`subscribers/${subscriber.imsi}/sites`), confirmed: true, etag };
   } catch (error) {
     if (!hasStatus(error, UNAVAILABLE)) {
       throw error;
@@ -53,6 +53,6 @@ export async function read(path) {
     if (!newest) {
       throw error;
     }
-    return { subscriber: newest, copies, confirmed: false };
+    return { subscriber: newest, copies, confirmed: false, etag: "" };
   }
 }

@@ -6,12 +6,13 @@ import { lookUp, plainNumber, read } from "./lookup.js";
 /**
  * @typedef {import("./lookup.js").Found} Found
  * @typedef {{found?: Found, profiles: string[]}} View without a subscriber, the form for a new one
+ * @typedef {ReturnType<typeof fields> & {amf?: string, sqn?: number}} Change
  */
 
 const panel = /** @type {HTMLFieldSetElement} */ (byId("panel"));
 const form = /** @type {HTMLFormElement} */ (byId("edit"));
 
-/** Whom the form is for; nobody, if it adds one. @type {import("./lookup.js").Subscriber|undefined} */
+/** Whom the form is for; nobody, if it adds one. @type {Found|undefined} */
 let shown;
 
 /** Counts what the operator has asked to see. Only the latest may fill the form, whichever is answered last. */
@@ -20,15 +21,50 @@ let asked = 0;
 /** The subscriber that the Reload button reads. */
 let doubted = "";
 
-/** What the form was filled from. @type {Found|undefined} */
-let source;
+/** Whether the owner is being asked to confirm what is shown. */
+let confirming = false;
 
-/** Whom a change may have been stored for, since the form was filled. @type {Set<string>} */
-const inDoubt = new Set();
-
-/** Marks a subscriber whose owner has gone out of reach since it was read. @param {number[]} owners */
+/** Marks a subscriber whose owner is out of reach, until the owner has been asked again. @param {number[]} owners */
 export function showOwners(owners) {
-  markUnconfirmed(!!source && (!source.confirmed || owners[source.copies.partition] < 0));
+  if (shown && owners[shown.copies.partition] < 0) {
+    shown.confirmed = false;
+    markUnconfirmed(true);
+  } else if (shown?.confirmed === false && !confirming && !byId("subscriber").hidden) {
+    confirming = true;
+    confirmAgain(shown).finally(() => (confirming = false));
+  }
+}
+
+/** If this fails, the mark stays and the next poll tries again. @param {Found} stale */
+async function confirmAgain(stale) {
+  const turn = asked;
+  const { imsi } = stale.subscriber;
+  try {
+    const found = await read(`subscribers/${imsi}`);
+    const profiles = await profileNames(found);
+    if (turn !== asked || panel.disabled || !found.confirmed) {
+      return;
+    }
+    if (found.etag === stale.etag) {
+      // What the operator has typed still applies.
+      shown = found;
+      showCopies(found);
+      markUnconfirmed(false);
+    } else {
+      show({ found, profiles });
+      say(`${imsi} was read again, now that its owner answers.`, "muted");
+    }
+  } catch (error) {
+    if (turn === asked && hasStatus(error, NOT_FOUND)) {
+      showDeleted(`${imsi} was deleted while its owner was out of reach.`, "bad");
+    }
+  }
+}
+
+/** @param {string} text @param {"good"|"bad"} tone */
+function showDeleted(text, tone) {
+  byId("subscriber").hidden = true;
+  say(text, tone);
 }
 
 /** @param {boolean} unconfirmed */
@@ -109,10 +145,11 @@ function fields() {
   };
 }
 
-/** @param {import("./lookup.js").Subscriber} subscriber */
-async function save({ imsi, version }) {
-  if (await change(imsi, "PATCH", { "If-Match": `"${version}"` }, fields())) {
-    await reopen(imsi, `Saved ${imsi} at two sites.`);
+/** @param {Found} found */
+async function save({ subscriber: { imsi }, etag }) {
+  const done = await change(imsi, "PATCH", { "If-Match": etag }, `Saved ${imsi} at two sites.`, fields());
+  if (done) {
+    await reopen(imsi, done);
   }
 }
 
@@ -123,57 +160,91 @@ async function add() {
     return;
   }
   const body = { ...fields(), amf: form.amf.value.trim(), sqn: form.sqn.valueAsNumber };
-  if (await change(imsi, "PUT", { "If-None-Match": "*" }, body)) {
-    await reopen(imsi, `Added ${imsi} at two sites.`);
+  const done = await change(imsi, "PUT", { "If-None-Match": "*" }, `Added ${imsi} at two sites.`, body);
+  if (done) {
+    await reopen(imsi, done);
   }
 }
 
-/** @param {import("./lookup.js").Subscriber} subscriber */
-async function remove({ imsi, msisdn, version }) {
+/** @param {Found} found */
+async function remove({ subscriber: { imsi, msisdn }, etag }) {
   const question = `Delete ${imsi}${msisdn ? ` (+${msisdn})` : ""}? Its phone is cut off, and its keys are gone for good.`;
-  if (confirm(question) && (await change(imsi, "DELETE", { "If-Match": `"${version}"` }))) {
-    byId("subscriber").hidden = true;
-    say(`Deleted ${imsi} at two sites.`, "good");
+  const done = confirm(question) && (await change(imsi, "DELETE", { "If-Match": etag }, `Deleted ${imsi} at two sites.`));
+  if (done) {
+    showDeleted(done, "good");
   }
 }
 
 /**
- * Tells whether a change is known to be stored. Nothing else can be asked meanwhile, so its outcome is always seen.
- * @param {string} imsi @param {string} method @param {Record<string, string>} headers @param {object} [body]
+ * Gives what to say of a change that is known to be stored, or else explains why not. Nothing else can be asked
+ * meanwhile, so its outcome is always seen.
+ * @param {string} imsi @param {string} method @param {Record<string, string>} headers @param {string} done @param {Change} [body]
+ * @returns {Promise<string|undefined>}
  */
-async function change(imsi, method, headers, body) {
+async function change(imsi, method, headers, done, body) {
   panel.disabled = true;
   say(`Changing ${imsi}…`, "muted");
   try {
     await call(`subscribers/${imsi}`, { method, headers, body: JSON.stringify(body) });
-    return true;
+    return done;
   } catch (error) {
-    if (hasStatus(error, NO_ANSWER, UNAVAILABLE)) {
-      inDoubt.add(imsi);
+    if (hasStatus(error, PRECONDITION_FAILED)) {
+      return await judgeByRecord(imsi, body).catch(() => sayInDoubt(imsi, "It cannot be read again"));
     }
     if (hasStatus(error, NO_ANSWER)) {
-      say(`No answer came, so the change to ${imsi} may or may not be stored. Reload it to see.`, "bad", imsi);
-    } else if (hasStatus(error, PRECONDITION_FAILED)) {
-      const why = shown ? "has changed since it was shown" : "already exists";
-      const text = inDoubt.has(imsi)
-        ? `${imsi} ${why}, perhaps by your earlier try. Reload it to see.`
-        : `Nothing was stored: ${imsi} ${why}. Reload it, and then make your change.`;
-      say(text, "bad", imsi);
-    } else {
-      const mayHaveChanged = hasStatus(error, NOT_FOUND, UNAVAILABLE);
-      say(`${imsi}: ${/** @type {Error} */ (error).message}.`, "bad", mayHaveChanged ? imsi : "");
+      return sayInDoubt(imsi, "No answer came");
     }
-    return false;
+    const mayHaveChanged = hasStatus(error, NOT_FOUND, UNAVAILABLE);
+    say(`${imsi}: ${/** @type {Error} */ (error).message}.`, "bad", mayHaveChanged ? imsi : "");
+    return undefined;
   } finally {
     panel.disabled = false;
   }
 }
 
+/** @param {string} imsi @param {string} why @returns {undefined} */
+function sayInDoubt(imsi, why) {
+  say(`${why}, so the change to ${imsi} may or may not be stored. Reload it to see.`, "bad", imsi);
+}
+
+/**
+ * A 412 may answer the repeat of a call that was stored: a browser repeats one unasked if its connection is reset.
+ * @param {string} imsi @param {Change} [wanted] none for a deletion @returns {Promise<string|undefined>}
+ */
+async function judgeByRecord(imsi, wanted) {
+  /** @type {import("./lookup.js").Subscriber|undefined} */
+  const now = await call(`subscribers/${imsi}`).catch((error) => (hasStatus(error, NOT_FOUND) ? undefined : Promise.reject(error)));
+  if (!now && !wanted) {
+    return `Deleted ${imsi} at two sites, by this change or another.`;
+  }
+  if (now && wanted && (await holds(now, wanted))) {
+    return `${shown ? "Saved" : "Added"} ${imsi} at two sites, by this change or another like it.`;
+  }
+  const why = !now ? "has been deleted" : shown ? "has changed since it was shown" : "already exists";
+  // Every write raises the version. After more than one, an earlier of them may have been ours.
+  const oneWrite = now?.version === (shown?.subscriber.version ?? 0) + 1;
+  const text = oneWrite ? `Nothing was stored: ${imsi} ${why}.` : `${imsi} ${why}, and does not have your change now.`;
+  say(`${text} Reload it, and then make your change.`, "bad", imsi);
+  return undefined;
+}
+
+/** @param {import("./lookup.js").Subscriber} now @param {Change} wanted @returns {Promise<boolean>} */
+async function holds(now, wanted) {
+  const { imsi, msisdn = "", profile, barred, amf, state } = now;
+  const body = JSON.stringify({ imsi, k: wanted.k, opc: wanted.opc });
+  return (
+    msisdn === wanted.msisdn.replace("+", "") &&
+    profile === wanted.profile &&
+    barred === wanted.barred &&
+    amf === (wanted.amf?.toLowerCase() ?? amf) &&
+    state.nextSeq * 32 >= (wanted.sqn || 0) &&
+    !(wanted.k && (await call("subscribers:check", { method: "POST", body })).rows[0].otherKeys)
+  );
+}
+
 /** @param {View} view */
 function show({ found, profiles }) {
-  source = found;
-  shown = found?.subscriber;
-  inDoubt.clear();
+  shown = found;
   form.reset();
   form.profile.replaceChildren(...profiles.map((name) => new Option(name, name, name === "default", name === "default")));
   markUnconfirmed(found?.confirmed === false);
@@ -186,13 +257,16 @@ function show({ found, profiles }) {
   }
   byId("identity").textContent = "A new subscriber";
   if (found) {
-    showFound(found);
+    showCopies(found);
+    form.profile.value = found.subscriber.profile;
+    form.msisdn.value = found.subscriber.msisdn ?? "";
+    form.barred.checked = found.subscriber.barred;
   }
   byId("subscriber").hidden = false;
 }
 
 /** @param {Found} found */
-function showFound({ subscriber, copies }) {
+function showCopies({ subscriber, copies }) {
   const owner = copies.owner ? `owned by site ${copies.owner}` : "with no owner within reach";
   byId("identity").textContent = `IMSI ${subscriber.imsi}, in partition ${copies.partition}, ${owner}`;
   fillTable(
@@ -213,7 +287,4 @@ function showFound({ subscriber, copies }) {
         : [site, "–", `(${error})`, "–", "–", "–", "–", "–"],
     ),
   );
-  form.profile.value = subscriber.profile;
-  form.msisdn.value = subscriber.msisdn ?? "";
-  form.barred.checked = subscriber.barred;
 }
