@@ -42,10 +42,23 @@ The tester then had `/srv/by_imsi/` stop a file, which now passes. A comment tha
 **An option that lost.** Splitting the line would give the same result as a clean file. But nothing shows where `12345678` ends and a title that begins with a digit starts, and
 a wrong cut would store a wrong cell.
 
-**What is left.** A warning that is joined onto a card, with no header below it, cannot be told from a remark. That test is expected to fail.
-The other way round, a remark such as Transport for London stops the import if a second header follows it. No fix is possible: an empty remark with a title joined to it gives the same bytes,
-and to let that pass would store ciphertext as keys. `aRemarkAboveASecondHeaderIsNoWarning` is expected to fail. srsRAN's files have no header, so a comment that is joined onto one's last card only gets that card refused.
-A title that runs into a card's last cell, and leaves it valid, is stored with it: no bytes tell the two apart, and `aTitleOfDigitsIsNoPartOfTheNumberAboveIt` is expected to fail. A header behind `#` below srsRAN's cards is taken for the stock comment, which names columns too.
+**One rule in place of the seams.** Seven rounds had each asked what a seam looks like, and the answers had begun to stop sound files. `Doubt` asks what a sound line looks like: a card, the same header again,
+a comment, or empty. After any other line no card is taken until the header comes again. `Seams` is gone, and so is the change of header in mid-file, since `hss import` now takes several files.
+With no second header, nothing need read a card's last cell as a title, so a remark such as Transport for London passes.
+
+| Tried | Result |
+|---|---|
+| Stop at every line that is no card | One mistyped key would end an import of millions, and so would a total. A line with card data, a card's width and no word IMSI is now only refused, and the stop waits for the next card. |
+| Trust every comment | `# end of batch` without a line break hides the next file's header. A comment that lists columns otherwise still raises the doubt. |
+| Demand every cell of the header, which would make a joined line always too wide | Editors drop empty cells at the end. In its place, a card whose remarks read like a header may not be followed by a narrower one. |
+| Delete most of `KeySigns` | Its words judge the titles above the header, where the rule says nothing. Only its memory of those titles went. |
+
+The property test passed 4,000 joins, and then failed twice in a run of 300,000: a `var_Out` fits into one dropped cell. With a check for that, all 300,000 passed.
+
+**Cost.** A file whose header changes, or that has a title between cards with no header behind it, must be split. A comment such as `# IMSI/Ki/OPc, as OP was lost` stops an import.
+
+**What is left.** `# IMSI Secret Operator` has the shape of `# IMSI range 2`, and is a comment. A file that begins so cannot be imported by itself either. That test is expected to fail.
+A title that runs into a card's last cell, and leaves it valid, is stored with it, since no bytes tell the two apart. It is caught only where the first file begins with a digit too, and the cell is a number.
 
 **Test.** `MisreadFilesTest.aFileThatWasJoinedOntoTheLastCardsLineStopsTheImport`, seen to fail first, as were 8 of the 9 cases of `soDoesOneWithQuotesOrAShortRowOrItsKeysFirst`; `aWarningThatWasJoinedOntoTheLastCardsLineCounts` and `aRemarkBehindACardIsNoOtherFile`.
-`JoinedFilesTest` joins generated files of all four formats. Its property, and the five cases of `theLineAndTheRemedyAreNamed`, were seen to fail first.
+`JoinedFilesTest` joins generated files of all four formats. `aRemarkAboveASecondHeaderIsNoWarning`, `aJoinedWarningCountsWithNoHeaderBelowIt`, `aTitleOfDigitsIsNoPartOfTheNumberAboveIt` and `aRemarkInTheShapeOfAHeaderCostsNoCard` failed before the one rule. Its property, and the five cases of `theLineAndTheRemedyAreNamed`, were seen to fail first.

@@ -68,8 +68,8 @@ class EncryptedKeysTest extends Reading {
     assertThatThrownBy(() -> read(Format.CSV, TABLE.replace("ki", "Ki (encrypted)")))
         .hasMessageContaining("--transport-key-file");
     for (String column : List.of("key_index", "K4SNO", "algorithm")) {
-      List<Row> rows =
-          read(Format.CSV, "imsi,ki,opc," + column + "\n$IMSI,$K,$OPC,AES\n$IMSI,$K,$OPC,0");
+      String cards = "\n$IMSI,$K,$OPC,AES\n$IMSI,$K,$OPC," + (column.startsWith("a") ? "" : "0");
+      List<Row> rows = read(Format.CSV, "imsi,ki,opc," + column + cards);
       assertThat(error(rows)).contains("--transport-key-file");
       card(rows.subList(1, 2));
     }

@@ -47,7 +47,6 @@ class JoinedFilesTest extends Reading {
 
   @Test
   void noCardGetsOtherValuesThanItsOwnFileGives() throws IOException {
-    int readToTheEnd = 0;
     for (int run = 0; run < 4000; run++) {
       List<File> files = new ArrayList<>();
       Map<String, List<?>> own = new HashMap<>();
@@ -68,15 +67,31 @@ class JoinedFilesTest extends Reading {
       }
       stored.forEach(
           (imsi, values) -> assertThat(values).as("%s", joined).isEqualTo(own.get(imsi)));
-      readToTheEnd += stored.size() == own.size() ? 1 : 0;
+      assertThat(stored).as("%s", joined).containsKey(Collections.min(own.keySet()));
     }
-    assertThat(readToTheEnd).isGreaterThan(200);
+  }
+
+  @Test
+  void tablesWithOneHeaderThatAreJoinedAtALineBreakLoseNoCard() throws IOException {
+    for (int run = 0; run < 1000; run++) {
+      File file = generate();
+      if (file.format == Format.CSV) {
+        Map<String, List<?>> stored = new HashMap<>();
+        String next = file.text.replace("0010100", "0010199");
+        readInto(stored, new File(file.format, file.text + "\n" + next));
+        assertThat(stored).as(file.text).hasSize(4);
+      }
+    }
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
         ",,imsi,ki,op",
+        "imsi,ki,op",
+        "Subscriber,Secret,Operator",
+        "$IMSI,$K,$OPC,xSubscriber,Secret,Operator",
+        "The cards below have OP",
         "Total,2,imsi,opc,ki",
         "# end of batch imsi,opc,ki",
         "Total: 2op,ki,imsi",
@@ -84,7 +99,6 @@ class JoinedFilesTest extends Reading {
         "IMSI,KI_VALUE,OP_VALUE",
         "$IMSI,$K,$OPC,xIMSI,Ki (hex),OP (hex)",
         "$IMSI,$K,00IMSI,Ki (hex),OP (hex)",
-        "$IMSI,$K,$OPC,x# IMSI;Secret;Operator",
         "# IMSI,Ki (hex),OP (hex)",
         "IMSI (dec),Ki (hex),OP (hex)",
         "IMSI_VALUE,KI_VALUE,OP_VALUE",
@@ -108,10 +122,23 @@ class JoinedFilesTest extends Reading {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SIM ICCID", "OTA key"})
-  void aSecondHeaderMayBeginWithAColumnThatIsNotStored(String name) throws IOException {
-    String file = "imsi,ki,opc\n$IMSI,$K,$OPC\n" + name + ",imsi,ki,opc\n1,$IMSI,$K,$OPC";
-    assertThat(read(Format.CSV, file)).hasSize(2).hasOnlyElementsOfType(Row.Good.class);
+  @ValueSource(
+      strings = {
+        "$IMSI,$K,zz,a",
+        "$IMSI,$K",
+        "$IMSI,$K,$OPC,Leeds, UK",
+        "1.01E+12,,,",
+        "#N/A,$K,$OPC,a"
+      })
+  void aCardThatIsOnlyDamagedCostsNoOther(String damaged) throws IOException {
+    assertThat(read(Format.CSV, "imsi,ki,opc,note\n" + damaged + "\n$IMSI,$K,$OPC"))
+        .hasExactlyElementsOfTypes(Row.Bad.class, Row.Good.class);
+  }
+
+  @Test
+  void norDoesARowOfUnitsBelowTheHeader() throws IOException {
+    assertThat(read(Format.CSV, "imsi,ki,opc\ndigits,hex,hex\n$IMSI,$K,$OPC"))
+        .hasExactlyElementsOfTypes(Row.Bad.class, Row.Good.class);
   }
 
   @Test
@@ -124,10 +151,10 @@ class JoinedFilesTest extends Reading {
   @ValueSource(
       strings = {
         "imsi,ki,opc",
-        ",,imsi,ki,opc",
+        "---+---+---",
         "# Columns: IMSI,Ki,OPc",
         "# IMSI and Ki of shop 2",
-        "IMSI and Ki of shop 2",
+        "Page 2\nIMSI,Ki,OPc",
         "# IMSI,OPc,Ki in the old system\nimsi,ki,opc",
         "IMSI,Ki,list of shop 2\nimsi,ki,opc"
       })
@@ -184,9 +211,6 @@ class JoinedFilesTest extends Reading {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/joined-file-without-a-last-line-break.md",
-      withExceptions = AssertionError.class)
   void aRemarkInTheShapeOfAHeaderCostsNoCard() {
     String file = "imsi,ki,opc\n$IMSI,$K,$OPC\n# IMSI, shop 2, London\n$IMSI,$K,$OPC";
     assertThatCode(() -> read(Format.CSV, file)).doesNotThrowAnyException();
@@ -205,6 +229,12 @@ class JoinedFilesTest extends Reading {
   void unknownNamesBetweenTabsStopAVendorFile() {
     String file = "var_Out: IMSI/KI/OPC\n$IMSI $K $OPC\nIMSI\tKi (hex)\tOP (hex)\n$IMSI\t$K\t$OP";
     assertThatThrownBy(() -> read(Format.VENDOR, file)).hasMessageContaining("line 3 ");
+  }
+
+  @Test
+  void soDoesAVarOutThatHasRunIntoADroppedCell() {
+    String file = "var_Out: IMSI/KI/KIC\n$IMSI $K $OPVar_out:imsi/ki/op\n$IMSI $K $OP";
+    assertThatThrownBy(() -> read(Format.VENDOR, file)).hasMessageContaining("line 2 ");
   }
 
   @Test

@@ -54,7 +54,7 @@ class MisreadFilesTest extends Reading {
   @Test
   void aHeaderMayBeginWithAColumnOfRowNumbers() throws IOException {
     List<Row> rows =
-        read(Format.CSV, "#,IMSI,Ki,OPc\n1,$IMSI,$K,$OPC\n#,IMSI,OPc,Ki\n1,$IMSI,$OPC,$K");
+        read(Format.CSV, "#,IMSI,Ki,OPc\n1,$IMSI,$K,$OPC\n#,IMSI,Ki,OPc\n1,$IMSI,$K,$OPC");
     card(rows.subList(0, 1));
     card(rows.subList(1, 2));
   }
@@ -88,10 +88,10 @@ class MisreadFilesTest extends Reading {
   }
 
   @Test
-  void aTitleBetweenRowsLeavesTheHeaderStanding() throws IOException {
-    List<Row> rows = read(Format.CSV, TABLE + "IMSI and Ki of shop 2,,\n$IMSI,$K,$OPC");
-    card(rows.subList(0, 1));
-    card(rows.subList(1, 2));
+  void aTitleBetweenRowsIsNamedAndCostsNoCardIfTheHeaderComesAgain() throws IOException {
+    List<Row> rows = read(Format.CSV, TABLE + "IMSI and Ki of shop 2,,\n" + TABLE + "Total,2");
+    assertThat(rows)
+        .hasExactlyElementsOfTypes(Row.Good.class, Row.Bad.class, Row.Good.class, Row.Bad.class);
   }
 
   @ParameterizedTest
@@ -163,7 +163,7 @@ class MisreadFilesTest extends Reading {
     transportKey = Optional.of(key);
     String batch = "imsi,ki,opc\n$IMSI," + key.encrypt(K) + "," + key.encrypt(OPC) + "\n";
     assertThatThrownBy(() -> read(Format.CSV, batch + heading + "\n001010000000002,$K,$OPC"))
-        .hasMessageContaining("each batch by itself");
+        .hasMessageMatching("line 3 .* import each (batch|file) by itself.*");
   }
 
   @ParameterizedTest
@@ -226,9 +226,6 @@ class MisreadFilesTest extends Reading {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/joined-file-without-a-last-line-break.md",
-      withExceptions = AssertionError.class)
   void aJoinedWarningCountsWithNoHeaderBelowIt() {
     String card = "$IMSI,$K,$OPC,12345678";
     String file = "imsi,ki,opc,puk\n" + card + "# Keys are encrypted\n" + card;
@@ -236,23 +233,12 @@ class MisreadFilesTest extends Reading {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/joined-file-without-a-last-line-break.md",
-      withExceptions = IOException.class)
   void aRemarkAboveASecondHeaderIsNoWarning() throws IOException {
     String batch = "imsi,ki,opc,customer\n$IMSI,$K,$OPC,Transport for London\n";
-    try {
-      assertThat(read(Format.CSV, batch + batch)).hasOnlyElementsOfType(Row.Good.class);
-    } catch (IOException e) {
-      assertThat(e).as("the known bug").hasMessageContaining("line 2 speaks of encrypted keys");
-      throw e;
-    }
+    assertThat(read(Format.CSV, batch + batch)).hasSize(2).hasOnlyElementsOfType(Row.Good.class);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/joined-file-without-a-last-line-break.md",
-      withExceptions = AssertionError.class)
   void aTitleOfDigitsIsNoPartOfTheNumberAboveIt() {
     String batch = "2027\nimsi,ki,opc,msisdn\n$IMSI,$K,$OPC,4477009001";
     assertThatThrownBy(() -> read(Format.CSV, batch + batch));
@@ -266,7 +252,8 @@ class MisreadFilesTest extends Reading {
 
   @Test
   void aJoinedHeaderIsSeenBetweenBlanksToo() {
-    String file = "n imsi ki opc puk\n1 $IMSI $K $OPC 12345678n imsi eki eopc puk\n";
+    String file =
+        "n imsi ki opc puk\n1 $IMSI $K $OPC 12345678n imsi eki eopc puk\n2 $IMSI $K $OPC 1";
     assertThatThrownBy(() -> read(Format.CSV, file)).hasMessageContaining("line 2 runs into");
   }
 

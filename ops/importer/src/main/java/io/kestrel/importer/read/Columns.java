@@ -51,23 +51,23 @@ final class Columns {
 
   private final Map<Column, Integer> indexes = new HashMap<>();
 
-  /** The names of the columns that tell of each row's encryption or algorithm, by index. */
-  private final Map<Integer, String> signColumns = new TreeMap<>();
+  /** The columns that tell of each row's encryption. */
+  private final List<Integer> signColumns = new ArrayList<>();
 
-  private final Map<Integer, String> algorithmColumns = new TreeMap<>();
+  private final Map<Integer, KeyUse> useColumns = new TreeMap<>();
+  private final List<Integer> remarkColumns = new ArrayList<>();
   private final KeySigns signs;
   private final ReadOptions options;
   private final int width;
   private final int leastCells;
   private final boolean namesEncryptedKeys;
-  private final List<String> operatorKeyNames;
 
   Columns(Header named, KeySigns signs, ReadOptions options, BiConsumer<Long, String> notes) {
     List<String> header = named.cells();
     this.signs = signs;
     this.options = options;
     width = header.size();
-    List<String> ignored = new ArrayList<>();
+    List<Integer> others = new ArrayList<>();
     for (int i = 0; i < width; i++) {
       String name = plain(header.get(i));
       Optional<Column> column = columnOf(name);
@@ -82,14 +82,17 @@ final class Columns {
           && options.transportKey().isEmpty()) {
         throw ApiException.invalid("column " + name + " is encrypted: give --transport-key-file");
       } else if (column.isEmpty() && KeySigns.isSign(header.get(i)) && !name.contains("kcv")) {
-        signColumns.put(i, "column " + (i + 1));
-      } else if (column.isEmpty() && (name.contains("alg") || name.startsWith("auth"))) {
-        algorithmColumns.put(i, "column " + (i + 1));
-        ignored.add(Json.printable(name));
-      } else if (column.isEmpty() && !name.isEmpty()) {
-        ignored.add(Json.printable(name));
+        signColumns.add(i);
+      } else if (column.isEmpty()) {
+        others.add(i);
       }
     }
+    sortOthers(header, others);
+    List<String> ignored =
+        others.stream()
+            .map(i -> Json.printable(plain(header.get(i))))
+            .filter(name -> !name.isEmpty())
+            .toList();
     if (!indexes.containsKey(Column.IMSI)) {
       throw ApiException.invalid("the header has no imsi column");
     }
@@ -108,25 +111,43 @@ final class Columns {
     namesEncryptedKeys =
         indexes.containsKey(Column.K)
             && ENCRYPTED.matcher(plain(header.get(indexes.get(Column.K)))).matches();
-    operatorKeyNames =
-        Stream.of(Column.OP, Column.OPC)
-            .flatMap(column -> Stream.ofNullable(indexes.get(column)))
-            .map(index -> plain(header.get(index)))
+  }
+
+  /** Sorts the columns that are not stored into those that say how keys are used, and the rest. */
+  private void sortOthers(List<String> header, List<Integer> others) {
+    String operatorKey = indexes.containsKey(Column.OPC) ? "opc" : "op";
+    for (int i : others) {
+      KeyUse.of(header.get(i), operatorKey)
+          .ifPresentOrElse(use -> useColumns.put(i, use), () -> remarkColumns.add(i));
+    }
+    List<Integer> algorithms =
+        others.stream()
+            .filter(i -> useColumns.containsKey(i) && useColumns.get(i).isAlgorithm())
             .toList();
+    List<Integer> forGsm = algorithms.stream().filter(i -> KeyUse.isForGsm(header.get(i))).toList();
+    if (forGsm.size() < algorithms.size()) {
+      forGsm.forEach(useColumns::remove);
+    }
   }
 
-  /** Whether a card that has proved how those columns are encrypted has proved it for these. */
-  boolean isEncryptedAs(Columns proven) {
-    return namesEncryptedKeys && operatorKeyNames.equals(proven.operatorKeyNames);
+  boolean namesEncryptedKeys() {
+    return namesEncryptedKeys;
   }
 
-  /** What may be another file's title: the row's last cell without its digits, and any beyond. */
-  String tailOf(List<String> cells, boolean sound) {
-    int last = Math.min(width, cells.size()) - 1;
-    boolean judged = signColumns.containsKey(last) || algorithmColumns.containsKey(last);
-    return last < 0 || (judged && sound)
-        ? ""
-        : String.join(" ", cells.subList(last, cells.size())).replaceFirst("^[0-9]+", "");
+  /** Whether the last column takes a number of any length. */
+  boolean endsInNumber() {
+    return Stream.of(Column.MSISDN, Column.SQN)
+        .anyMatch(column -> indexes.getOrDefault(column, -1) == width - 1);
+  }
+
+  /** Not if they are one cell, or enough for a card and a header that has run into it. */
+  boolean couldBeOneCard(List<String> cells) {
+    return cells.size() > 1 && cells.size() <= width + leastCells - 2;
+  }
+
+  /** The cells that are dropped, and so may hold any text. */
+  List<String> remarksOf(List<String> cells) {
+    return remarkColumns.stream().filter(i -> i < cells.size()).map(cells::get).toList();
   }
 
   static int indexOfImsi(List<String> header) {
@@ -139,39 +160,39 @@ final class Columns {
     return named.contains(Column.IMSI) && named.size() > 1;
   }
 
-  /**
-   * Where the shortest header that ends the cells begins, or -1. Other text may have run into its
-   * first name.
-   */
-  static int lastHeader(List<String> cells) {
+  /** Whether a header ends the cells. Other text may have run into its first name. */
+  static boolean endsInHeader(List<String> cells) {
     Set<Column> behind = EnumSet.noneOf(Column.class);
-    for (int i = cells.size() - 1; i >= 0; i--) {
+    for (String cell : cells.reversed()) {
       Set<Column> named = EnumSet.copyOf(behind);
-      columnOf(lastName(cells.get(i))).ifPresent(named::add);
+      columnOf(lastName(cell)).ifPresent(named::add);
       if (named.contains(Column.IMSI) && named.size() > 1) {
-        return i;
+        return true;
       }
-      columnOf(plain(cells.get(i))).ifPresent(behind::add);
+      columnOf(plain(cell)).ifPresent(behind::add);
     }
-    return -1;
+    return false;
   }
 
-  /** Whether the last cells repeat the header. Other text may have run into its first name. */
-  static boolean endsIn(List<String> cells, List<String> header) {
-    List<String> names = plain(header);
-    List<String> all = plain(cells);
-    List<String> tail = all.subList(Math.max(0, all.size() - names.size()), all.size());
-    return tail.size() == names.size()
-        && tail.getFirst().endsWith(names.getFirst())
-        && lastName(tail.getFirst()).equals(lastName(names.getFirst()))
-        && tail.subList(1, tail.size()).equals(names.subList(1, names.size()));
+  /** Whether the last cells have the header's stored columns, each in its place and by its name. */
+  static boolean endsAs(List<String> cells, List<String> header) {
+    List<String> names = plain(header).stream().map(Columns::lastName).toList();
+    List<String> all = plain(cells).stream().map(Columns::lastName).toList();
+    return all.subList(Math.max(0, all.size() - names.size()), all.size()).equals(names);
   }
 
-  /** Whether the first cell ends in the name of a column that is stored, and that no cell names. */
-  static boolean hidesName(List<String> cells) {
-    return columnOf(lastName(cells.getFirst()))
-        .filter(column -> column != Column.ICCID && !namedBy(cells).contains(column))
-        .isPresent();
+  /** Whether the words name the IMSI and two keys, and the header has not those in that order. */
+  static boolean ordersKeysOtherwise(String words, List<String> header) {
+    List<Column> named =
+        Arrays.stream(words.split("[^a-z]+", -1))
+            .flatMap(word -> columnOf(word).stream())
+            .filter(EnumSet.of(Column.IMSI, Column.K, Column.OP, Column.OPC)::contains)
+            .distinct()
+            .toList();
+    Stream<Column> standing = plain(header).stream().flatMap(name -> columnOf(name).stream());
+    return named.contains(Column.IMSI)
+        && named.size() > 2
+        && !standing.filter(named::contains).toList().equals(named);
   }
 
   /** The longest name of a column that the cell ends in, or an empty one. */
@@ -182,10 +203,6 @@ final class Columns {
         .filter(text::endsWith)
         .max(Comparator.comparingInt(String::length))
         .orElse("");
-  }
-
-  static int countNames(List<String> cells) {
-    return namedBy(cells).size();
   }
 
   private static Set<Column> namedBy(List<String> cells) {
@@ -221,18 +238,17 @@ final class Columns {
   }
 
   private void checkKindOfKeys(List<String> cells) {
-    signColumns.forEach(
-        (index, name) -> signs.onCell(name, index < cells.size() ? cells.get(index) : ""));
-    algorithmColumns.forEach((index, name) -> {
-      String cell = index < cells.size() ? cells.get(index) : "";
-      if (KeySigns.namesOtherAlgorithm("algorithm " + cell)) {
-        throw ApiException.invalid(
-            name + " names an algorithm other than Milenage, the only one supported");
-      }
-      if (KeySigns.isSign("algorithm " + cell)) {
-        signs.onCell(name, cell);
-      }
-    });
+    signColumns.forEach(index -> signs.onCell(nameOf(index), cellAt(cells, index)));
+    useColumns.forEach((index, use) -> signs.onUse(nameOf(index), use, cellAt(cells, index)));
+    remarkColumns.forEach(index -> KeyUse.checkRemark(nameOf(index), cellAt(cells, index)));
+  }
+
+  private static String cellAt(List<String> cells, int index) {
+    return index < cells.size() ? cells.get(index) : "";
+  }
+
+  private static String nameOf(int index) {
+    return "column " + (index + 1);
   }
 
   private void fill(Draft draft, Column column, String cell) {
@@ -275,7 +291,7 @@ final class Columns {
     }
   }
 
-  private static List<String> plain(List<String> names) {
+  static List<String> plain(List<String> names) {
     return names.stream().map(Columns::plain).toList().reversed().stream()
         .dropWhile(String::isEmpty)
         .toList()

@@ -3,10 +3,9 @@ package io.kestrel.importer.read;
 import io.kestrel.api.ApiException;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -20,7 +19,7 @@ final class KeySigns {
   private static final Pattern NO_WORD = Pattern.compile("[^a-z0-9]+");
   private static final Pattern ENCRYPTION =
       Pattern.compile(
-          "(en|de)cr[yi]pt|crypted|c[iy]pher|^transport|transport ?(key|alg|enc)"
+          "(en|de)cr[yi]pt|crypted|c[iy]pher|^transport( [0-9]+)?$|transport ?(key|alg|enc)"
               + "|(key|\\bki) ?(index|idx|num|no\\b|id\\b|label|name|ref|version)"
               + "|\\b(aes ?[0-9]*|3 ?des|des ?3|tdes|triple ?des|cbc|ecb|enc|encki|kienc|eki|eopc?"
               + "|k4\\w*|kek|tk|wrapped|wrapping|kcv)\\b|(alg\\w*|method|mode) des\\b");
@@ -69,12 +68,15 @@ final class KeySigns {
       Pattern.compile("\\b(alg|auth).*\\b(tuak|xor|comp ?128)");
   private static final Pattern FOR_GSM_ALONE =
       Pattern.compile("(?!.*\\b([345]g|lte|umts|usim)\\b).*\\b(2g|gsm)\\b.*");
-  private static final Pattern CARD_DATA = Pattern.compile("\\p{XDigit}{12,}");
-  private static final Pattern KEY = Pattern.compile("\\p{XDigit}{24}");
+
+  /** In free text such as a customer's name, a sign counts only beside one of these. */
+  private static final Pattern OF_KEYS = Pattern.compile("(?i)key|\\b(ki|opc?)\\b|crypted|[:=]");
+
+  private static final Pattern NUMBERED =
+      Pattern.compile("([^:=]{1,60})[:=]\\s*((0x)?\\p{XDigit}+)\\W*");
   private static final int MAX_SETTING_CHARS = 15;
 
   private final boolean decrypting;
-  private final Set<String> heading = new HashSet<>();
   private final Map<String, String> firstCells = new HashMap<>();
   private boolean cardsBegan;
 
@@ -91,7 +93,7 @@ final class KeySigns {
   }
 
   /** Whether the text, as in {@code Algo: TUAK}, says that the cards do not run Milenage. */
-  static boolean namesOtherAlgorithm(String text) {
+  private static boolean namesOtherAlgorithm(String text) {
     // srsRAN's stock comment lists the choices.
     String words = words(text).replaceAll("valid algorithms.*|not milenage", "");
     return OTHER_ALGORITHM.matcher(words).find()
@@ -99,14 +101,8 @@ final class KeySigns {
         && !words.matches(".*\\bmil(enage)?\\b.*");
   }
 
-  /** Whether the line has an IMSI or a key, as a row does even when it is damaged. */
-  static boolean hasCardData(String line) {
-    return CARD_DATA.matcher(line).find();
-  }
-
-  /** Whether the line has a key and more, as no title does. */
-  static boolean isCard(String line) {
-    return CARD_DATA.matcher(line).results().count() > 1 && KEY.matcher(line).find();
+  static boolean isOfOtherSecret(String words) {
+    return OTHER_SECRET.matcher(words).find();
   }
 
   /** Takes a comment, or a line of a title or a vendor's header. */
@@ -114,6 +110,11 @@ final class KeySigns {
     if (namesOtherAlgorithm(line)) {
       throw new IOException(
           "line " + number + " names an algorithm other than Milenage, the only one supported");
+    }
+    if (!isSign(line) && numbersOtherUse(line)) {
+      throw new IOException(
+          "line %d gives a number that is not known to mean the usual Milenage: remove the line if it does"
+              .formatted(number));
     }
     if (!isSign(line) && !(decrypting && SAYS_CLEAR.matcher(words(line)).find())) {
       return;
@@ -123,23 +124,31 @@ final class KeySigns {
           "line %d speaks of encrypted keys: %s, or remove the line if you know that they are in the clear"
               .formatted(number, GIVE_KEY));
     }
-    if (!cardsBegan) {
-      heading.add(words(line));
-    } else if (decrypting && !heading.contains(words(line))) {
+    if (decrypting && cardsBegan) {
       throw new IOException(
           "line %d speaks of other encryption than the top of the file: import each batch by itself"
               .formatted(number));
     }
   }
 
-  /** Takes each row. One that is refused may be the heading of a file that was joined on. */
-  Row onRow(Row row, String line) throws IOException {
-    if (row instanceof Row.Good) {
-      cardsBegan = true;
-    } else if (!isCard(line)) {
-      onHeading(row.line(), line);
+  /** Takes a card's free text, which may also be the title of a file that was joined on. */
+  void onRemark(long number, String text) throws IOException {
+    if (!decrypting && OF_KEYS.matcher(text).find()) {
+      onHeading(number, text);
     }
-    return row;
+  }
+
+  void onCard() {
+    cardsBegan = true;
+  }
+
+  /** Takes a row's value in a column that says how keys are used. An algorithm may be a cipher. */
+  void onUse(String column, KeyUse use, String cell) {
+    if (use.isAlgorithm() && !use.allows(cell) && isSign("algorithm " + cell)) {
+      onCell(column, cell);
+    } else {
+      use.check(column, cell);
+    }
   }
 
   /** Takes a row's value in a column that {@link #isSign}, such as a key index. */
@@ -156,7 +165,17 @@ final class KeySigns {
     }
   }
 
-  private static String words(String text) {
+  /** As in {@code Auth_Algo: 7} or {@code R1: 32}. */
+  private static boolean numbersOtherUse(String line) {
+    Matcher setting = NUMBERED.matcher(line);
+    return setting.matches()
+        && !KeyUse.isForGsm(setting.group(1))
+        && KeyUse.ofParameter(setting.group(1))
+            .filter(use -> !use.allows(setting.group(2)))
+            .isPresent();
+  }
+
+  static String words(String text) {
     String apart = CAMEL_HUMP.matcher(text).replaceAll(" ").toLowerCase(Locale.ROOT);
     return NO_WORD.matcher(apart).replaceAll(" ").strip();
   }

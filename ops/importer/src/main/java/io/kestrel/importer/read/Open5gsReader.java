@@ -70,8 +70,9 @@ final class Open5gsReader implements RowReader {
 
   private void fill(Draft draft, JsonNode document) {
     JsonNode security = document.path("security");
-    checkSigns(document);
-    checkSigns(security);
+    String operatorKey = Bson.isBlank(security.path("opc")) ? "op" : "opc";
+    checkSigns(document, operatorKey);
+    checkSigns(security, operatorKey);
     draft.imsi = Bson.text(document, "imsi");
     JsonNode numbers = document.path("msisdn");
     if (!numbers.isMissingNode()) {
@@ -102,11 +103,19 @@ final class Open5gsReader implements RowReader {
     });
   }
 
-  private void checkSigns(JsonNode parent) {
+  private void checkSigns(JsonNode parent, String operatorKey) {
     parent.forEachEntry((name, value) -> {
-      boolean known = FIELDS.contains(name) || SECURITY_FIELDS.contains(name);
-      if (!known && KeySigns.isSign(name) && !Bson.isBlank(value)) {
-        signs.onCell(Json.printable(name), value.isValueNode() ? value.asText() : value.toString());
+      if (FIELDS.contains(name) || SECURITY_FIELDS.contains(name) || Bson.isBlank(value)) {
+        return;
+      }
+      String field = Json.printable(name);
+      String text = value.isValueNode() ? value.asText() : value.toString();
+      if (KeySigns.isSign(name)) {
+        signs.onCell(field, text);
+      } else {
+        KeyUse.of(name, operatorKey)
+            .ifPresentOrElse(
+                use -> signs.onUse(field, use, text), () -> KeyUse.checkRemark(field, text));
       }
     });
   }

@@ -30,11 +30,12 @@ public interface RowReader {
     }
     var bytes = new WithoutCtrlZ(in);
     var signs = new KeySigns(options);
+    var text = new Text(bytes, signs, notes);
     RowReader rows =
         switch (format) {
-          case CSV -> new CsvReader(new Text(bytes, signs, notes), signs, options, notes);
-          case VENDOR -> new VendorReader(new Text(bytes, signs, notes), signs, options, notes);
-          case SRSRAN -> new SrsranReader(new Text(bytes, signs, notes), signs, options);
+          case CSV -> new TableReader(text, Header.find(text), signs, options, notes);
+          case VENDOR -> new VendorReader(text, signs, options, notes);
+          case SRSRAN -> new SrsranReader(text, signs, options);
           case OPEN5GS -> new Open5gsReader(bytes, signs, options);
         };
     return options.knownCard().isEmpty() ? rows : new ProvenReader(rows, options.knownCard().get());

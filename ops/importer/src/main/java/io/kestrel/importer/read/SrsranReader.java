@@ -41,51 +41,40 @@ final class SrsranReader implements RowReader {
   private static final List<Cell> LEFT_OUT = List.of(Cell.AUTH, Cell.SQN);
 
   private static final Pattern IP_ALLOC = Pattern.compile("(?i)dynamic|([0-9]+\\.){3}[0-9]+");
-  private static final Pattern DAMAGED_IMSI = Pattern.compile("[0-9][eE]\\+1[0-9]");
   private static final int MAX_QCI = 254;
 
   private final Text text;
-  private final KeySigns signs;
+  private final Doubt doubt;
   private final ReadOptions options;
   private boolean cardsBegan;
   private @Nullable String header;
 
   SrsranReader(Text text, KeySigns signs, ReadOptions options) {
     this.text = text;
-    this.signs = signs;
+    doubt = new Doubt(signs);
     this.options = options;
   }
 
   @Override
   public @Nullable Row next() throws IOException {
-    Text.Line line = nextRecord();
-    if (line == null) {
-      return null;
-    }
-    Row row = Draft.read(line.number(), options, draft -> fill(draft, named(cells(line.text()))));
-    if (row instanceof Row.Bad && !line.text().equals(header)) {
-      Seams.refuseHeader(line);
-    }
-    return signs.onRow(row, line.text());
-  }
-
-  /** Skips titles and headers above the first card, and comments that a spreadsheet has quoted. */
-  private Text.@Nullable Line nextRecord() throws IOException {
     for (Text.Line line; (line = text.readUncommented()) != null; ) {
-      if (!line.text().startsWith("\"#") && (cardsBegan || isRow(line.text()))) {
-        cardsBegan = true;
-        return line;
-      }
-      if (!cardsBegan) {
+      // A spreadsheet quotes comments. Above the first card stand titles, and perhaps a header.
+      if (line.text().startsWith("\"#")) {
+        text.skip(line);
+      } else if (!cardsBegan && !line.hasCardData()) {
         header = line.text();
+        text.skip(line);
+      } else if (!line.text().equals(header)) {
+        cardsBegan = true;
+        return read(line);
       }
-      text.skip(line);
     }
     return null;
   }
 
-  private static boolean isRow(String line) {
-    return KeySigns.hasCardData(line) || DAMAGED_IMSI.matcher(line).find();
+  private Row read(Text.Line line) throws IOException {
+    Row row = Draft.read(line.number(), options, draft -> fill(draft, named(cells(line.text()))));
+    return doubt.onRow(line, row, true);
   }
 
   private static List<String> cells(String record) {

@@ -29,12 +29,30 @@ final class Text {
   private static final int MAX_RECORD_CHARS = 64 * 1024;
   private static final Pattern BARE_NUMBER = Pattern.compile("\\W*\\p{XDigit}{12,}\\s*");
   private static final Pattern BLANK_RUN = Pattern.compile("\\s+");
-  private static final Pattern EMPTY_ROW = Pattern.compile("[\",;\t| ]*");
+  private static final Pattern EMPTY_ROW = Pattern.compile("[\\p{Punct}\\s]*");
+  private static final Pattern CARD_DATA = Pattern.compile("\\p{XDigit}{12,}|[0-9][eE]\\+1[0-9]");
+  private static final Pattern KEY = Pattern.compile("\\p{XDigit}{24}");
+  private static final Pattern IMSI = Pattern.compile("(?i)imsi");
   private static final CsvFactory CSV = new CsvFactory().enable(CsvParser.Feature.TRIM_SPACES);
 
   record Line(long number, String text) {
     boolean isComment() {
       return text.stripLeading().startsWith("#");
+    }
+
+    /** Whether it has an IMSI or a key, as a row does even when it is damaged. */
+    boolean hasCardData() {
+      return CARD_DATA.matcher(text).find();
+    }
+
+    /** Whether it has a key and more, as no title does. */
+    boolean isCard() {
+      return Text.isCard(text);
+    }
+
+    /** Every header does. */
+    boolean mentionsImsi() {
+      return IMSI.matcher(text).find();
     }
   }
 
@@ -54,7 +72,7 @@ final class Text {
     reader = new InputStreamReader(in, UTF_8);
   }
 
-  /** The next line that has something on it, or null at the end. */
+  /** The next line that has more than marks on it, or null at the end. */
   @Nullable Line read() throws IOException {
     Line line;
     do {
@@ -72,6 +90,14 @@ final class Text {
     return line;
   }
 
+  @Nullable Line peek() throws IOException {
+    Line line = read();
+    if (line != null) {
+      unread.addFirst(line);
+    }
+    return line;
+  }
+
   void unread(List<Line> ahead) {
     ahead.reversed().forEach(unread::addFirst);
   }
@@ -79,7 +105,7 @@ final class Text {
   /** Passes over a comment or a title, which may still speak of the keys or hold a card. */
   void skip(Line line) throws IOException {
     signs.onHeading(line.number, line.text);
-    if (KeySigns.hasCardData(line.text)) {
+    if (line.hasCardData()) {
       notes.accept(line.number, "the line is skipped as a comment or title, but may hold a card");
     }
   }
@@ -114,9 +140,13 @@ final class Text {
     return cells;
   }
 
+  private static boolean isCard(String text) {
+    return CARD_DATA.matcher(text).results().count() > 1 && KEY.matcher(text).find();
+  }
+
   private static boolean isRowLike(String text, char separator) {
     return text.indexOf(separator) >= 0
-        && (KeySigns.isCard(text)
+        && (isCard(text)
             || Arrays.stream(text.split("[\n\"" + separator + "]", -1))
                 .anyMatch(cell -> BARE_NUMBER.matcher(cell).matches()));
   }

@@ -6,8 +6,12 @@ import io.kestrel.config.setup.PrivateFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.StringJoiner;
 
-/** How far the import of a file has got. Rows may be sent twice, so a lost note costs only time. */
+/**
+ * How far the import of some files has got. Rows may be sent twice, so a lost note costs only time.
+ */
 final class Checkpoint {
   private static final int VERSION = 2;
 
@@ -35,11 +39,19 @@ final class Checkpoint {
   private final String cluster;
 
   /** The rows so far count only for the same options, and in the same life of one cluster. */
-  Checkpoint(Path file, Path note, String options, String cluster) throws IOException {
+  Checkpoint(List<Path> files, Path note, String options, String cluster) throws IOException {
     this.note = note;
     this.options = options;
     this.cluster = cluster;
-    source = Files.size(file) + " bytes, changed " + Files.getLastModifiedTime(file);
+    var sources = new StringJoiner("; ");
+    for (Path file : files) {
+      sources.add(
+          Files.size(file)
+              + " bytes, changed "
+              + Files.getLastModifiedTime(file)
+              + (files.size() > 1 ? ", " + file.getFileName() : ""));
+    }
+    source = sources.toString();
   }
 
   Counts load() throws IOException {

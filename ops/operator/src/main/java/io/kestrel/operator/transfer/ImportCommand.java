@@ -20,7 +20,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
-import java.io.InputStream;
+import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,7 +40,7 @@ import picocli.CommandLine.Parameters;
 /** {@code hss import}. */
 @Command(
     name = "import",
-    description = "Loads subscribers from a file. Exits 1 if any row is refused.",
+    description = "Loads subscribers from files. Exits 1 if any row is refused.",
     sortOptions = false)
 public final class ImportCommand extends ApiCommand {
   enum Base {
@@ -48,8 +48,8 @@ public final class ImportCommand extends ApiCommand {
     HEX
   }
 
-  @Parameters(paramLabel = "FILE")
-  Path file = Path.of("");
+  @Parameters(paramLabel = "FILE", arity = "1..*", description = "Each is read by its own header.")
+  List<Path> files = new ArrayList<>();
 
   @Option(names = "--format", description = "csv (the default), vendor, srsran or open5gs.")
   Format format = Format.CSV;
@@ -99,8 +99,8 @@ public final class ImportCommand extends ApiCommand {
       names = "--known-card",
       paramLabel = "FILE",
       description =
-          "JSON with one card's imsi, and its k and opc or a rand and res. It proves that the keys are read rightly, and encrypted ones need it.")
-  @Nullable Path knownCard;
+          "JSON with one card's imsi, and its k and opc or a rand and res. It proves that the keys are read rightly, and encrypted ones need it. Give one for each file, in their order.")
+  List<Path> knownCards = new ArrayList<>();
 
   @Option(names = "--profile", description = "Give every row this profile.")
   @Nullable String profile;
@@ -123,19 +123,25 @@ public final class ImportCommand extends ApiCommand {
 
   @Option(
       names = "--resume",
-      description = "Go on where an interrupted import of this file stopped.")
+      description = "Go on where an interrupted import of these files stopped.")
   boolean resume;
 
   @Option(
       names = "--progress-file",
       paramLabel = "FILE",
-      description = "Where to note how far it got (default: FILE.progress).")
+      description = "Where to note how far it got (default: the first FILE.progress).")
   @Nullable Path progressFile;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (Files.isDirectory(file)) {
-      throw new IOException(file + " is a folder: name one file");
+    for (Path file : files) {
+      file.getFileSystem().provider().checkAccess(file, AccessMode.READ);
+      if (Files.isDirectory(file)) {
+        throw new IOException(file + " is a folder: name the files in it");
+      }
+    }
+    if (!knownCards.isEmpty() && knownCards.size() != files.size()) {
+      throw new IOException("a card proves only its own file: give one --known-card for each");
     }
     if ((dryRun || show) && !connection.isGiven()) {
       rehearse(null);
@@ -156,12 +162,11 @@ public final class ImportCommand extends ApiCommand {
   private void rehearse(@Nullable AdminClient api) throws IOException {
     Consumer<SubscriberWrite> taken = show ? write -> say(describe(write)) : _ -> {};
     Checkpoint.Counts counts;
-    try (TerminalProgress progress = TerminalProgress.ofBytes("Check", Files.size(file));
-        InputStream in = Files.newInputStream(file);
-        Notes rows = open(progress.watch(in), options(), api)) {
+    try (TerminalProgress progress = TerminalProgress.ofBytes("Check", totalBytes());
+        InputFiles input = input(progress, options());
+        Notes rows = open(input, api)) {
       counts = new DryRun(api, rows, existing(), taken, this::refuse).run();
     }
-    requireRows(counts.rows());
     if (api != null || counts.created() + counts.failed() < counts.rows()) {
       say(
           "%s, %,d would be added, %,d updated and %,d left as they are."
@@ -176,10 +181,23 @@ public final class ImportCommand extends ApiCommand {
             .formatted(counts.rows() - counts.failed(), counts.failed()));
   }
 
-  private Notes open(InputStream in, ReadOptions options, @Nullable AdminClient api)
-      throws IOException {
-    RowReader rows =
-        RowReader.open(format, in, options, (line, note) -> warnAt(line, "note: " + note));
+  private long totalBytes() throws IOException {
+    long bytes = 0;
+    for (Path file : files) {
+      bytes += Files.size(file);
+    }
+    return bytes;
+  }
+
+  private InputFiles input(TerminalProgress progress, List<ReadOptions> options) {
+    return new InputFiles(
+        files,
+        (index, in, notes) -> RowReader.open(format, progress.watch(in), options.get(index), notes),
+        (place, note) -> warnAt(place, "note: " + note));
+  }
+
+  private Notes open(InputFiles input, @Nullable AdminClient api) {
+    RowReader rows = input;
     if (api != null && keepsService()) {
       rows = new KeptService(rows, api, format, profile == null);
     }
@@ -192,17 +210,17 @@ public final class ImportCommand extends ApiCommand {
 
   private void upload(AdminClient api) throws IOException {
     long began = System.nanoTime();
-    ReadOptions options = options();
+    List<ReadOptions> options = options();
     var checkpoint =
         new Checkpoint(
-            file,
-            requireNonNullElse(progressFile, Path.of(file + ".progress")),
-            meaning(options),
+            files,
+            requireNonNullElse(progressFile, Path.of(files.getFirst() + ".progress")),
+            meaning(options.getFirst()),
             lifeOf(api));
     Checkpoint.Counts counts;
-    try (TerminalProgress progress = TerminalProgress.ofBytes("Import", Files.size(file));
-        InputStream in = Files.newInputStream(file);
-        Notes rows = open(progress.watch(in), options, api)) {
+    try (TerminalProgress progress = TerminalProgress.ofBytes("Import", totalBytes());
+        InputFiles input = input(progress, options);
+        Notes rows = open(input, api)) {
       counts =
           new Upload(
                   api,
@@ -213,7 +231,6 @@ public final class ImportCommand extends ApiCommand {
                   this::refuse)
               .run(checkpoint, resume);
     }
-    requireRows(counts.rows());
     say(
         "%,d added, %,d updated, %,d already there, %,d refused, in %.1f s."
             .formatted(
@@ -280,37 +297,40 @@ public final class ImportCommand extends ApiCommand {
     return () -> limit == 0 ? Long.MAX_VALUE : limit;
   }
 
-  private void requireRows(long rows) throws IOException {
-    if (rows == 0) {
-      throw new IOException(file + " has no subscribers in it");
-    }
-  }
-
-  private void refuse(long line, String error) {
-    warnAt(line, error);
+  private void refuse(long place, String error) {
+    warnAt(place, error);
     fail();
   }
 
-  private void warnAt(long line, String text) {
-    warn(file + ":" + line + ": " + text);
+  private void warnAt(long place, String text) {
+    warn(files.get(InputFiles.fileOf(place)) + ":" + InputFiles.lineOf(place) + ": " + text);
   }
 
-  private ReadOptions options() throws IOException {
+  /** Those of each file. */
+  private List<ReadOptions> options() throws IOException {
     Optional<String> op =
         opFile == null ? Optional.empty() : Optional.of(Files.readString(opFile).strip());
     op.ifPresent(text -> Fields.key("the text of --op-file", text));
-    return new ReadOptions(
-        sqnBase == null ? OptionalInt.empty() : OptionalInt.of(sqnBase == Base.HEX ? 16 : 10),
-        homePrefixes,
-        op,
-        transport.key(),
-        clearOpc,
-        knownCard == null
-            ? Optional.empty()
-            : Optional.of(Json.parse(Files.readAllBytes(knownCard), KnownCard.class).checked()),
-        Optional.ofNullable(profile),
-        Fields.inRange("--seq-jump", seqJump, 0, Sqn.MAX_SEQ),
-        update);
+    Optional<TransportKey> key = transport.key();
+    List<ReadOptions> options = new ArrayList<>();
+    for (int i = 0; i < files.size(); i++) {
+      options.add(
+          new ReadOptions(
+              sqnBase == null ? OptionalInt.empty() : OptionalInt.of(sqnBase == Base.HEX ? 16 : 10),
+              homePrefixes,
+              op,
+              key,
+              clearOpc,
+              knownCards.isEmpty() ? Optional.empty() : Optional.of(readCard(knownCards.get(i))),
+              Optional.ofNullable(profile),
+              Fields.inRange("--seq-jump", seqJump, 0, Sqn.MAX_SEQ),
+              update));
+    }
+    return options;
+  }
+
+  private static KnownCard readCard(Path file) throws IOException {
+    return Json.parse(Files.readAllBytes(file), KnownCard.class).checked();
   }
 
   private String describe(SubscriberWrite write) {

@@ -31,6 +31,8 @@ final class Notes implements RowReader, AutoCloseable {
   /** The notes of the last row. */
   private final Map<String, Run> runs = new LinkedHashMap<>();
 
+  private int file;
+
   Notes(RowReader rows, boolean singly, BiConsumer<Long, String> atLine) {
     this.rows = rows;
     this.singly = singly;
@@ -41,8 +43,10 @@ final class Notes implements RowReader, AutoCloseable {
   public @Nullable Row next() throws IOException {
     Row row = rows.next();
     List<String> notes = row instanceof Row.Good good ? good.notes() : List.of();
-    endRunsBut(singly ? List.of() : notes);
+    boolean runsGoOn = !singly && row != null && InputFiles.fileOf(row.line()) == file;
+    endRunsBut(runsGoOn ? notes : List.of());
     if (row != null) {
+      file = InputFiles.fileOf(row.line());
       notes.forEach(note -> add(row.line(), note));
     }
     return row;
@@ -72,7 +76,7 @@ final class Notes implements RowReader, AutoCloseable {
         atLine.accept(
             run.lastLine,
             "note for all %,d rows from line %d to here: %s"
-                .formatted(run.rows, run.firstLine, note));
+                .formatted(run.rows, InputFiles.lineOf(run.firstLine), note));
       }
     });
     runs.keySet().retainAll(notes);
