@@ -31,4 +31,6 @@ My first plan had a `RaiseLevel` command. It left a window in which an agent at 
 - The snapshot's head has the profiles and both catalogues behind the common fields. That format is frozen, so `CommonChunks` calls `eps` for them by name.
 - A subscriber's row has `eps`'s columns beside the common ones. A later part gets a table of its own, by row, as `LastWrites` has.
 - The rules of old releases are still tests of `entry.since(...)` inside today's rules. Copies of the old rules would have doubled the code that they touch.
+- `Unlocated` keeps its four bit sets. I had expected five or six states for an enum. But 3,000 runs of 300 random commands reached 14 of the 16 combinations, by 68 transitions,
+  and a snapshot at level 6 must tell them all apart. They are four facts about a row, not one state.
 - `Changes` has one method, and one listener: the index of the last change of keys. An archive will also need each entry's bytes, and word of a snapshot.
