@@ -1,8 +1,10 @@
 package io.kestrel.agent;
 
+import io.kestrel.agent.border.HomeNetworks;
 import io.kestrel.agent.border.RealmRights;
 import io.kestrel.agent.messages.DigitAvps;
 import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.settings.AgentSettings;
@@ -37,9 +39,11 @@ final class OtherHss {
     this.relay = relay;
   }
 
-  /** Hears of the request in hand as it takes a route. */
-  void onRouted(PeerLink link, Route route) {
-    if (!route.isByImsi() && link.handler().registersSender()) {
+  /** Hears of the request in hand as it takes a route. A partner's MME cannot claim IMSIs so. */
+  void onRouted(PeerLink link, Origin origin, Route route) {
+    if (!route.isByImsi()
+        && link.handler().registersSender()
+        && HomeNetworks.haveHost(link.fields().hostNetwork(), origin.rule(), peers.settings())) {
       realms.get().onUlr(link.fields().imsi(), route);
     }
   }

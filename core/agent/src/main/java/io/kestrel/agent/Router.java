@@ -92,7 +92,7 @@ final class Router {
       // The next hop must read what our guards have read.
       fields.requireSound(GUARDED);
       Origin origin = transactions.authorise(link, request.command());
-      otherHss.onRouted(link, settings.routes().get(route));
+      otherHss.onRouted(link, origin, settings.routes().get(route));
       relay.forwardOnRoute(link, origin, proxiable(request), arrival, route);
     } else if (settings.servesRealm(fields.destinationRealm())
         || settings.isOurHost(fields.destinationHost())) {

@@ -216,6 +216,16 @@ class BorderTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"dra.example, mme." + FRENCH, LISTED + ", unlisted.example"})
+  void butNotThatOfAPartnersOwnUlrs(String name, String host) {
+    TestPeer relay = open(name);
+    relay.originHost = host;
+    relay.destinationRealm = FRENCH;
+    relay.write(relay.ulr("505010000000001", FRANCE, 1004, 0x22));
+    assertThat(cancels("hub.hss.example", FRENCH, "505010000000001")).isFalse();
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "hub.hss.example, hss." + FRENCH + ", " + FRENCH + ", 20801, true",
     "hub.hss.example, hss." + FRENCH + ", " + FRENCH + ", 00101, false",

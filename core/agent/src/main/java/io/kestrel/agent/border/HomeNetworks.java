@@ -2,6 +2,7 @@ package io.kestrel.agent.border;
 
 import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.settings.PeerRule;
 import java.util.List;
 
 /** The networks that our realms' names and homePlmns say are ours. */
@@ -23,6 +24,17 @@ public final class HomeNetworks {
       ours = network == Plmn.network(plmns.get(i));
     }
     return ours;
+  }
+
+  /** Whether a host with this network in its name, and this entry, may be one of ours. */
+  public static boolean haveHost(int named, PeerRule rule, AgentSettings settings) {
+    if (named != Plmn.NO_NETWORK && !include(named, settings)) {
+      return false;
+    }
+    return rule.plmns().isEmpty()
+        || rule.plmns().stream()
+            .anyMatch(
+                plmn -> plmn.equals(PeerRule.ANY_PLMN) || include(Plmn.network(plmn), settings));
   }
 
   /** Whether an IMSI begins with one of them. */
