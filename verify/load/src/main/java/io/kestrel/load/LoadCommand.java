@@ -3,9 +3,9 @@ package io.kestrel.load;
 import io.kestrel.load.report.LoadReport;
 import io.kestrel.load.report.Shortfall;
 import io.kestrel.load.workload.Rates;
+import io.kestrel.store.file.Folders;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
@@ -81,7 +81,7 @@ public final class LoadCommand implements Callable<Integer> {
       options.holdTo(Target.loadCores(target.dir));
     }
     if (reportDir != null) {
-      Files.createDirectories(reportDir);
+      Folders.create(reportDir);
     }
     PrintWriter out = spec.commandLine().getOut();
     LoadReport report;

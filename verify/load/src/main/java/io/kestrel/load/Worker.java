@@ -23,8 +23,8 @@ import io.kestrel.load.workload.Sweep;
 import io.kestrel.load.workload.Traffic;
 import io.kestrel.load.workload.Workload;
 import io.kestrel.protocol.Timings;
+import io.kestrel.store.file.Folders;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,8 +72,7 @@ final class Worker implements Turns.Work, History, AutoCloseable {
         options.history == null
             ? null
             : new HistoryWriter(
-                Files.createDirectories(options.history).resolve(name + HistoryWriter.SUFFIX),
-                conditions);
+                Folders.create(options.history).resolve(name + HistoryWriter.SUFFIX), conditions);
     turns = new Turns(originNanos, 1000L * options.paceMicros);
     Dialler deaf = (address, opened, failed) -> DeafConnection.dial(turns, address, opened, failed);
     var sims = new Sims(share.subscribers(), target.seed(), options.ageLimit, this::inBackground);

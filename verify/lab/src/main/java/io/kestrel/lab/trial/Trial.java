@@ -16,9 +16,9 @@ import io.kestrel.load.measure.Kind;
 import io.kestrel.load.measure.Tally;
 import io.kestrel.load.report.LoadReport;
 import io.kestrel.load.workload.Rates;
+import io.kestrel.store.file.Folders;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
@@ -87,7 +87,7 @@ public final class Trial {
       throws IOException, InterruptedException, GeneralSecurityException {
     LabShape shape = options.shape.shape();
     if (options.report != null) {
-      Files.createDirectories(options.report);
+      Folders.create(options.report);
     }
     traffic.faultsMarked = true;
     var starvation = new Starvation(Path.of("/proc"));

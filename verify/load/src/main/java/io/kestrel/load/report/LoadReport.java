@@ -7,6 +7,7 @@ import io.kestrel.load.measure.Kind;
 import io.kestrel.load.measure.Ledger;
 import io.kestrel.load.measure.Tally;
 import io.kestrel.load.measure.Timeline;
+import io.kestrel.store.file.Folders;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -119,7 +120,7 @@ public record LoadReport(
 
   /** Writes report.json and report.html, and returns the second. */
   public Path write(Path folder) throws IOException {
-    Files.createDirectories(folder);
+    Folders.create(folder);
     Files.write(folder.resolve("report.json"), Json.bytes(this));
     return Files.writeString(folder.resolve("report.html"), HtmlReport.of(this));
   }
