@@ -1,6 +1,6 @@
 # Forgetting a host dropped the last place of a shared SC-Address
 
-**Fixed** if another host of that address waits for any phone of the partition. **Open** if none does, or if the alert is already owed.
+**Fixed** at level 7: [each host keeps a place of its own](../reports-and-alerts.md#several-hosts-of-one-address). The rest of this note is about 0.7.0.
 
 **Found by** an independent tester of the operator's tools, a model, on real processes.
 
@@ -17,6 +17,4 @@ An independent tester of the fix showed that an alert which is already owed to t
 
 **Cost.** The other host can get an alert for a phone that it did not wait for.
 
-**Avoiding the rest.** After forgetting a host that shared its SC-Address, have the remaining centre retry the texts that it holds.
-
-**Tests.** `MessageWaitingTest.itsPlaceGoesToAnotherHostOfItsAddress` failed without the fix. `alsoIfThatWaitsForNoOtherPhone` and `soDoesAnAlertThatIsAlreadyOwed` are expected to fail.
+**Tests.** `MessageWaitingTest.itsPlaceGoesToAnotherHostOfItsAddress` failed without the fix. `alsoIfThatWaitsForNoOtherPhone` and `soDoesAnAlertThatIsAlreadyOwed` failed until level 7.
