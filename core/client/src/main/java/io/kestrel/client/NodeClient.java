@@ -50,6 +50,7 @@ public final class NodeClient implements Core {
   private BiConsumer<Link, ToAgent.Deliver> notices = (_, _) -> {};
   private LongPredicate routedAway = _ -> false;
   private LongConsumer retired = _ -> {};
+  private @Nullable Mender mender;
   private Topology topology;
   private long nowNanos;
   private long lastTurnNanos;
@@ -136,6 +137,19 @@ public final class NodeClient implements Core {
   /** Names who hears of each peer that an operator has retired, through any agent. */
   public void onRetired(LongConsumer listener) {
     retired = listener;
+  }
+
+  /**
+   * Whether some partition may have lost changes, and the numbers are yet to be mended. A number
+   * that leads to nobody may then have a subscriber all the same.
+   */
+  public boolean doubtsNumbers() {
+    return replicas.doubtsNumbers();
+  }
+
+  /** Has this thread mend the numbers when a shard asks. One thread of each agent must. */
+  public void mendNumbers(Consumer<String> log) {
+    mender = new Mender(this, replicas, log);
   }
 
   /** Whether every partition has a SERVING replica at this site. */
@@ -237,6 +251,11 @@ public final class NodeClient implements Core {
       case ToAgent.Reply reply -> dispatcher.onReply(shard, reply, nowNanos);
       case ToAgent.Deliver deliver -> notices.accept(link, deliver);
       case ToAgent.Retired(long hostKey) -> retired.accept(hostKey);
+      case ToAgent.Mend(int partition) -> {
+        if (mender != null) {
+          mender.onAsked(partition);
+        }
+      }
       case ToAgent.Hosting hosting -> onHosting(shard, hosting);
       case ToAgent.Heartbeat(long nanos, boolean hearsYou, long echoNanos, boolean overloaded) -> {
         shard.siteOverloaded = overloaded;
@@ -299,6 +318,9 @@ public final class NodeClient implements Core {
         shard.demoted = false;
         dispatcher.abandon(shard, call -> isBetterElsewhere(call, shard), nowNanos);
       }
+    }
+    if (mender != null) {
+      mender.tick();
     }
     dispatcher.endTurn(nowNanos);
   }

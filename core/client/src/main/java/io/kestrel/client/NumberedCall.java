@@ -12,6 +12,9 @@ public abstract class NumberedCall extends Call {
   private boolean fresh;
   private boolean finding;
 
+  /** Whether the current directory was read while it may have lacked the number. */
+  private boolean inDoubt;
+
   protected NumberedCall(NodeClient client, long msisdn) {
     this.client = client;
     this.msisdn = msisdn;
@@ -31,6 +34,7 @@ public abstract class NumberedCall extends Call {
   protected final void onAnswer(Answer answer) {
     if (finding && answer instanceof Answer.Claim claim) {
       finding = false;
+      inDoubt = fresh && client.doubtsNumbers();
       if (claim.imsi() == Digits.NONE) {
         onAnswer(Refusal.USER_UNKNOWN.answer());
       } else {
@@ -40,7 +44,7 @@ public abstract class NumberedCall extends Call {
       fresh = true;
       start(arrivedNanos);
     } else {
-      onResult(answer);
+      onResult(inDoubt && Refusal.USER_UNKNOWN.matches(answer) ? Refusal.BUSY.answer() : answer);
     }
   }
 }

@@ -60,16 +60,41 @@ public final class Provisioning {
   }
 
   /**
-   * Claims a stored subscriber's number as a {@link #put} does, and leaves the record alone. The
-   * answer is {@link Answer.Done} in place of {@link Answer.Stored}.
+   * Has a stored subscriber's number lead to it, and leaves the record alone. The answer is {@link
+   * Answer.Done} if it had to be claimed; CONFLICT if there was nothing to mend; the {@link
+   * Answer.Claim} of another subscriber who has it too; or a transient refusal.
    */
-  public void claimNumber(Subscriber stored, Consumer<Answer> done) {
-    new Put(stored, OptionalInt.empty(), done) {
+  public static void mendNumber(NodeClient client, Subscriber stored, Consumer<Answer> done) {
+    client.call(
+        new Request.FindNumber(stored.msisdn(), true),
+        client.nowNanos(),
+        answer -> {
+          if (!(answer instanceof Answer.Claim claim)) {
+            done.accept(answer);
+          } else if (claim.imsi() == stored.imsi()) {
+            done.accept(Refusal.CONFLICT.answer());
+          } else {
+            new Provisioning(client).reclaim(stored, done);
+          }
+        });
+  }
+
+  private void reclaim(Subscriber scanned, Consumer<Answer> done) {
+    new Put(scanned, OptionalInt.empty(), done) {
+      @Override
+      void writeOn(int version, boolean exists) {
+        if (storedMsisdn == scanned.msisdn()) {
+          super.writeOn(version, exists);
+        } else {
+          giveUp(Refusal.CONFLICT.answer()); // It has given the number up since.
+        }
+      }
+
       @Override
       void onClaimed(int version) {
         done.accept(Answer.DONE);
       }
-    }.writeOn(0, true);
+    }.begin();
   }
 
   /** The answer is {@link Answer.Done} or a refusal: USER_UNKNOWN, CONFLICT or a transient one. */
@@ -104,6 +129,7 @@ public final class Provisioning {
     private final Consumer<Answer> done;
     private int races;
     WriteDate date = writer.undated();
+    long storedMsisdn = Digits.NONE;
 
     Write(long imsi, OptionalInt ifVersion, Consumer<Answer> done) {
       this.imsi = imsi;
@@ -117,6 +143,10 @@ public final class Provisioning {
       call(
           Provision.Get.beforeWrite(imsi),
           answer -> {
+            storedMsisdn =
+                answer instanceof Answer.Found found
+                    ? found.state().subscriber().msisdn()
+                    : Digits.NONE;
             switch (answer) {
               case Answer.Found found -> onVersion(found.state().version(), true);
               case Answer.Missing missing -> onVersion(missing.version(), false);
@@ -199,10 +229,12 @@ public final class Provisioning {
           answer -> {
             if (!(answer instanceof Answer.Claim claim)) {
               giveUp(answer);
-            } else if (claim.imsi() == subscriber.imsi()) {
-              onClaimed(version);
-            } else {
+            } else if (claim.imsi() != subscriber.imsi()) {
               afterRace(() -> takeOver(claim, version));
+            } else if (storedMsisdn != subscriber.msisdn() && client.doubtsNumbers()) {
+              giveUp(Refusal.BUSY.answer()); // Its holder's claim may have been lost.
+            } else {
+              onClaimed(version);
             }
           });
     }

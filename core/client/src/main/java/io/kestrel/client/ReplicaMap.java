@@ -3,9 +3,11 @@ package io.kestrel.client;
 import static io.kestrel.codec.Endpoint.SITES;
 
 import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ToAgent;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,16 +18,24 @@ final class ReplicaMap {
     Readiness readiness = Readiness.GONE;
     boolean cutOff;
     long keysIndex;
+    long doubt;
     @Nullable ShardLink shard;
 
     // Kept apart, since a recovering replica may announce no generation.
     @Nullable ShardLink recovering;
     long recoveringKeysIndex;
+
+    boolean isInDoubt() {
+      return doubt != 0 && shard != null && shard.isConnected() && shard.contact.isHeard();
+    }
   }
 
   private final int homeSite;
   private final int partitions;
   private final Replica[] replicas;
+
+  /** The replicas that have last announced a doubt, whether or not they are still in reach. */
+  private int doubting;
 
   ReplicaMap(int homeSite, int partitions) {
     this.homeSite = homeSite;
@@ -52,6 +62,8 @@ final class ReplicaMap {
       replica.cutOff = hosting.cutOff();
       replica.keysIndex = hosting.keysIndex();
       replica.shard = from;
+      doubting += (hosting.doubt() == 0 ? 0 : 1) - (replica.doubt == 0 ? 0 : 1);
+      replica.doubt = hosting.doubt();
     }
     if (hosting.readiness() == Readiness.RECOVERING) {
       replica.recovering = from;
@@ -117,6 +129,24 @@ final class ReplicaMap {
       }
     }
     return false;
+  }
+
+  boolean doubtsNumbers() {
+    for (int i = 0; i < replicas.length && doubting > 0; i++) {
+      if (replicas[i].isInDoubt()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** What would end each doubt that a replica in reach has announced, by partition. */
+  List<Maintenance.EndDoubt> doubts() {
+    return IntStream.range(0, replicas.length)
+        .filter(i -> replicas[i].isInDoubt())
+        .mapToObj(i -> new Maintenance.EndDoubt(i / SITES, replicas[i].doubt))
+        .distinct()
+        .toList();
   }
 
   boolean isServingAtHome() {

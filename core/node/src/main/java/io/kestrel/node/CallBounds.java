@@ -84,6 +84,7 @@ public final class CallBounds {
           Maintenance.GetMmes _,
           Maintenance.GetCancels _,
           Maintenance.EndSurcharge _,
+          Maintenance.EndDoubt _,
           Maintenance.GetSurcharge _ -> {}
     }
   }

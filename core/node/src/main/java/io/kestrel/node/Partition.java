@@ -3,6 +3,7 @@ package io.kestrel.node;
 import static io.kestrel.codec.Invariant.check;
 
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.disk.Checkpoints;
@@ -19,6 +20,7 @@ import io.kestrel.node.procedure.Procedures;
 import io.kestrel.node.procedure.Timeline;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Operation;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Refusal;
@@ -58,6 +60,7 @@ final class Partition implements Checkpoints.Subject {
   private Checkpoints.Mark mark;
   private ToShard.Hosting announced;
   private boolean announcedCutOff;
+  private long announcedDoubt;
   private Phase phase = Phase.RECOVERING;
 
   // In listening time: our own pause cuts nobody off.
@@ -132,6 +135,12 @@ final class Partition implements Checkpoints.Subject {
       reply.accept(Refusal.BUSY.answer());
     } else if (restsOnVersions(request) && mayLackACover()) {
       reply.accept(Refusal.BUSY.answer());
+    } else if (request instanceof Maintenance.EndDoubt && announcedDoubt == 0) {
+      reply.accept(Refusal.NOT_HERE.answer());
+    } else if (restsOnClaims(request)) {
+      Refusal refusal = request instanceof Request.Change ? Refusal.FATE_UNKNOWN : Refusal.BUSY;
+      procedures.serve(
+          request, arrivedNanos, answer -> reply.accept(hidesADoubt() ? refusal.answer() : answer));
     } else {
       procedures.serve(request, arrivedNanos, reply);
     }
@@ -156,7 +165,7 @@ final class Partition implements Checkpoints.Subject {
       enter(Phase.SUPERSEDED);
     }
     ToShard.Hosting hosting = hosting();
-    if (!hosting.equals(announced) || isCutOff() != announcedCutOff) {
+    if (!hosting.equals(announced) || isCutOff() != announcedCutOff || doubt() != announcedDoubt) {
       announce(hosting);
     }
   }
@@ -175,7 +184,12 @@ final class Partition implements Checkpoints.Subject {
   }
 
   ToAgent announcedToAgents() {
-    return announced.forAgents(announcedCutOff);
+    return announced.forAgents(announcedCutOff, announcedDoubt);
+  }
+
+  /** Whether the agents have been told that numbers may lack their claims. */
+  boolean isInDoubt() {
+    return announcedDoubt != 0;
   }
 
   boolean isRecovering() {
@@ -355,6 +369,26 @@ final class Partition implements Checkpoints.Subject {
         || request instanceof Maintenance.GetSurcharge;
   }
 
+  private static boolean restsOnClaims(Request request) {
+    return request.operation() == Operation.FIND_NUMBER
+        || request.operation() == Operation.CLAIM_NUMBER;
+  }
+
+  /** Whether changes may have been lost, and the agents have yet to hear so. */
+  private boolean hidesADoubt() {
+    long doubt = log.state().numbers.doubt();
+    return (doubt != 0 && doubt != announcedDoubt) || awaitsACover() || mayLackACover();
+  }
+
+  /** A replica that lags would keep the whole cluster in a doubt that has ended. */
+  private long doubt() {
+    return announced.readiness() == Readiness.SERVING ? log.state().numbers.doubt() : 0;
+  }
+
+  private boolean awaitsACover() {
+    return context.level().atLeast(Level.V7) && log.state().epochs.isNew(replica.waiver());
+  }
+
   /**
    * A waiver or two lost disks may have set versions back. The first recovery to end lifts them,
    * and until then no other site runs but a waived one.
@@ -406,6 +440,10 @@ final class Partition implements Checkpoints.Subject {
       recoverLane();
       return;
     }
+    // While the other site is recovering, its entry will do this.
+    if (log.isOwner() && awaitsACover() && shard.neighbours.anotherSiteRuns(id)) {
+      laneChore.submit(new Command.CoverWaiver(replica.waiver()));
+    }
     Command report = lane.report(state.epochs);
     if (report != null) {
       laneChore.submit(report);
@@ -438,6 +476,7 @@ final class Partition implements Checkpoints.Subject {
   private void announce(ToShard.Hosting hosting) {
     announced = hosting;
     announcedCutOff = isCutOff();
+    announcedDoubt = doubt();
     shard.neighbours.broadcast(hosting);
     shard.agents.broadcast(announcedToAgents());
   }

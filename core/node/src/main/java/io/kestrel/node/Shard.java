@@ -116,6 +116,9 @@ public final class Shard implements Core {
                 .filter(p -> p.isRecovering() && (p.lane.isNew() || p.lane.isDamaged()))
                 .count()));
 
+    counters.add(
+        new Counter(
+            "replicas_in_doubt", partitions.all().stream().filter(Partition::isInDoubt).count()));
     counters.addAll(processCounters.get());
     counters.add(
         new Counter(
@@ -233,6 +236,7 @@ public final class Shard implements Core {
       heartbeatNanos = context.nowNanos();
       services.agents.sendHeartbeats();
       partitions.fetchMissing();
+      askForMending();
     }
     services.backlog.tick();
     services.detours.tick();
@@ -246,6 +250,14 @@ public final class Shard implements Core {
       onStopped = null;
       services.log.afterFlush(stopped);
     }
+  }
+
+  private void askForMending() {
+    partitions.all().stream()
+        .filter(partition -> partition.isInDoubt() && partition.log.isOwner())
+        .mapToInt(Partition::id)
+        .min()
+        .ifPresent(id -> services.agents.sendToOneProcess(new ToAgent.Mend(id)));
   }
 
   private void fromAgent(Link link, ToNode message) {

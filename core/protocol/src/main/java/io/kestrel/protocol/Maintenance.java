@@ -58,9 +58,10 @@ public sealed interface Maintenance extends Request {
   }
 
   /**
-   * Lets the receiving shard's replicas give up a silent site that they wait for. Nothing happens
-   * unless the third site gets the same order within {@link Timings#callNanos}. Answered with
-   * {@link Answer.Done} at once; {@link ReplicaStatus#waivedSites} shows the outcome.
+   * Lets the receiving shard's replicas give up their own site's lost disk, or a silent site, if
+   * they wait for that. For a silent one, nothing happens unless the third site gets the same order
+   * within {@link Timings#callNanos}. Answered with {@link Answer.Done} at once; {@link
+   * ReplicaStatus#waivedSites} shows the outcome.
    */
   record Waive(int site, long orderId) implements Maintenance {
     @Override
@@ -283,6 +284,26 @@ public sealed interface Maintenance extends Request {
     @Override
     public void encode(Encoder out) {
       operation().begin(out).putShort(partition);
+    }
+  }
+
+  /**
+   * Declares that every number has been mended since the loss of changes that has this mark. From
+   * level 7 on. Answered with {@link Answer.Done}.
+   */
+  record EndDoubt(int partition, long mark) implements Maintenance, Partitioned, CommonChange {
+    @Override
+    public Operation operation() {
+      return Operation.END_DOUBT;
+    }
+
+    static EndDoubt decode(Decoder in) {
+      return new EndDoubt(in.getShort(), in.getLong());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putShort(partition).putLong(mark);
     }
   }
 

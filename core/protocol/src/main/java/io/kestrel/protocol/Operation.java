@@ -46,6 +46,7 @@ public enum Operation {
   FIND_NUMBER(7, READ, HARMLESS, TOLD_AT_ONCE, PATIENT, Request.FindNumber::decode),
   GUESS_NUMBER(7, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Request.FindNumber::decode),
   CLAIM_NUMBER(8, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.ClaimNumber::decode),
+  END_DOUBT(85, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.EndDoubt::decode),
   DISOWN(9, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Disown::decode),
 
   // Subscribers and profiles

@@ -49,6 +49,7 @@ public sealed interface Request extends Encodable
           Maintenance.EndSuspicion,
           Maintenance.RaiseSurcharge,
           Maintenance.EndSurcharge,
+          Maintenance.EndDoubt,
           Maintenance.GetSurcharge,
           Maintenance.GetCancels,
           Maintenance.GetMmes {
@@ -61,6 +62,7 @@ public sealed interface Request extends Encodable
   /** A change to what all applications share. */
   sealed interface CommonChange extends Change
       permits Provision.ClaimNumber,
+          Maintenance.EndDoubt,
           Maintenance.Drain,
           Maintenance.RaiseSurcharge,
           Maintenance.EndSurcharge {}

@@ -43,10 +43,21 @@ public sealed interface ToAgent extends Encodable {
    *
    * @param cutOff it hears no other site, so its keys may have been replaced
    * @param keysIndex the last change of keys that it has applied
+   * @param doubt the mark of a loss of changes after which the numbers are yet to be mended, or 0
    */
   record Hosting(
-      int partition, long generation, Readiness readiness, boolean cutOff, long keysIndex)
+      int partition,
+      long generation,
+      Readiness readiness,
+      boolean cutOff,
+      long keysIndex,
+      long doubt)
       implements ToAgent {
+    public Hosting(
+        int partition, long generation, Readiness readiness, boolean cutOff, long keysIndex) {
+      this(partition, generation, readiness, cutOff, keysIndex, 0);
+    }
+
     public Hosting(int partition, long generation, Readiness readiness) {
       this(partition, generation, readiness, false, 0);
     }
@@ -58,7 +69,8 @@ public sealed interface ToAgent extends Encodable {
           .putLong(generation)
           .putEnum(readiness)
           .putBoolean(cutOff)
-          .putVarLong(keysIndex);
+          .putVarLong(keysIndex)
+          .putAdded(1, doubt, 0);
     }
   }
 
@@ -115,6 +127,14 @@ public sealed interface ToAgent extends Encodable {
     }
   }
 
+  /** The owner of a partition that is in doubt asks this agent to mend the numbers. */
+  record Mend(int partition) implements ToAgent {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(20).putShort(partition);
+    }
+  }
+
   static ToAgent decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
@@ -125,7 +145,8 @@ public sealed interface ToAgent extends Encodable {
               in.getLong(),
               in.getEnum(Readiness.values()),
               in.getBoolean(),
-              in.getVarLong());
+              in.getVarLong(),
+              in.getAdded(1, 0));
       case 3 -> new Reply(in.getLong(), Answer.decode(in));
       case 4 ->
           new Deliver(
@@ -137,6 +158,7 @@ public sealed interface ToAgent extends Encodable {
               in.getBoolean() ? Host.decode(in) : null,
               Notice.decode(in));
       case 5 -> new Retired(in.getLong());
+      case 20 -> new Mend(in.getShort());
       default -> throw MalformedException.unknown("ToAgent", tag);
     };
   }

@@ -2,6 +2,7 @@ package io.kestrel.state;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
@@ -20,6 +21,7 @@ final class CommonChanges {
       }
       case Maintenance.RaiseSurcharge raise ->
           state.epochs.raiseSurcharge(raise.least(), raise.liftsStored());
+      case Maintenance.EndDoubt end -> state.numbers.endDoubt(end.mark());
       case Maintenance.EndSurcharge _ -> state.epochs.endSurcharge();
       case Maintenance.Drain drain ->
           state.drainedSites =
@@ -28,7 +30,7 @@ final class CommonChanges {
     return Answer.DONE;
   }
 
-  static Encoder write(Request.CommonChange change, Encoder out) {
+  static Encoder write(Request.CommonChange change, Level level, Encoder out) {
     return switch (change) {
       case Provision.ClaimNumber claim ->
           out.putByte(8)
@@ -45,6 +47,10 @@ final class CommonChanges {
               .putShort(raise.partition())
               .put(raise.least())
               .putBoolean(raise.liftsStored());
+      case Maintenance.EndDoubt end -> {
+        level.require(Level.V7);
+        yield out.putByte(85).putShort(end.partition()).putLong(end.mark());
+      }
       case Maintenance.EndSurcharge end -> out.putByte(61).putShort(end.partition());
     };
   }
@@ -57,6 +63,7 @@ final class CommonChanges {
       case 60 ->
           new Maintenance.RaiseSurcharge(in.getShort(), Surcharge.decode(in), in.getBoolean());
       case 61 -> new Maintenance.EndSurcharge(in.getShort());
+      case 85 -> new Maintenance.EndDoubt(in.getShort(), in.getLong());
       default -> null;
     };
   }

@@ -32,6 +32,7 @@ final class CommonChunks {
   // These came with level 7. The level comes first, so that a release without its level reads no
   // further.
   private static final int LEVEL = 22;
+  private static final int DOUBT = 35;
 
   private static final int LAST_WRITES = 23;
 
@@ -59,6 +60,9 @@ final class CommonChunks {
     chunks.add(RECOVERIES, state.epochs::saveRecoveries);
     chunks.add(FORGOTTEN, out -> out.putLong(state.notices.forgottenIndex));
     chunks.add(KEYS_INDEX, out -> out.putLong(state.keysIndex));
+    if (state.numbers.doubt() != 0) {
+      chunks.add(DOUBT, out -> out.putLong(state.numbers.doubt()));
+    }
     Parts.of(state).forEach(part -> part.save(chunks));
     chunks.addAll(NOTICES, state.notices.all());
     chunks.addAll(COPIES, state.notices.savedCopies());
@@ -94,6 +98,7 @@ final class CommonChunks {
       case RECOVERIES -> state.epochs.loadRecoveries(in);
       case FORGOTTEN -> state.notices.forgottenIndex = in.getLong();
       case KEYS_INDEX -> state.keysIndex = in.getLong();
+      case DOUBT -> state.numbers.beginDoubt(in.getLong());
       case SIZES -> {
         state.subscribers.index.reserve(in.getInt());
         state.numbers.index.reserve(in.getInt());

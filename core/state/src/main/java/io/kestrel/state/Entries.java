@@ -55,6 +55,10 @@ public final class Entries {
               .putLong(lane.waiver())
               .putLong(lane.id())
               .put(lane.overlap());
+      case Command.CoverWaiver cover -> {
+        level.require(Level.V7);
+        yield out.putByte(62).putLong(cover.waiver());
+      }
       case Command.Sweep _ -> out.putByte(7);
       case Command.BeginMove move -> out.putByte(8).putByte(move.site());
       case Command.EndMove move -> out.putByte(9).putByte(move.site());
@@ -93,6 +97,7 @@ public final class Entries {
           new Command.RecoverLane(
               in.getByte(), in.getInt(), in.getLong(), in.getLong(), Overlap.decode(in));
       case 61 -> new Command.Walk(in.getLong(), in.getByte(), in.getLong());
+      case 62 -> new Command.CoverWaiver(in.getLong());
       default -> readEarlier(tag, in);
     };
   }

@@ -93,8 +93,9 @@ public final class PartitionMachine implements StateMachine<Answer> {
           state.subscribers.raiseOffset(
               state.subscribers.findOrAdd(raise.imsi()), state.epochs.offsetFor(raise.seq()));
       case Command.ReportEpoch report -> state.epochs.report(report);
+      case Command.CoverWaiver cover -> coverLoss(() -> state.epochs.coverWaiver(cover.waiver()));
       case Command.RecoverLane lane -> {
-        state.eps.passLostVersions(() -> state.epochs.recover(lane));
+        coverLoss(() -> state.epochs.recover(lane));
         endMove(lane.site());
       }
       case Command.Sweep _ -> state.eps.sweep(entry);
@@ -156,7 +157,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
   }
 
   private Answer walk(Command.Walk walk) {
-    state.eps.passLostVersions(() -> state.epochs.coverWaiver(walk.waiver()));
+    coverLoss(() -> state.epochs.coverWaiver(walk.waiver()));
     int most = entry.since(V6) ? SubscriberTable.MAX_WALKS : MAX_EARLIER_WALKS;
     int row = state.subscribers.find(walk.imsi());
     if (row == SubscriberTable.NO_ROW || state.subscribers.walks(row) + walk.vectors() > most) {
@@ -164,6 +165,16 @@ public final class PartitionMachine implements StateMachine<Answer> {
     }
     state.subscribers.setWalks(row, state.subscribers.walks(row) + walk.vectors());
     return Answer.DONE;
+  }
+
+  /** Runs what may find that changes were lost. If it does, numbers may have lost their claims. */
+  private void coverLoss(Runnable mayCover) {
+    long before = state.epochs.surcharge().totalSeqs();
+    state.eps.passLostVersions(mayCover);
+    if (entry.since(Level.V7) && state.epochs.surcharge().totalSeqs() != before) {
+      // A loss sets the index back, but never the count of waivers, which lies in the upper bits.
+      state.numbers.beginDoubt(state.epochs.coveredWaiver + entry.index());
+    }
   }
 
   private void endMove(int site) {

@@ -31,7 +31,7 @@ final class Parts {
 
   static Encoder write(Request.Change change, Level level, Encoder out) {
     return switch (change) {
-      case Request.CommonChange common -> CommonChanges.write(common, out);
+      case Request.CommonChange common -> CommonChanges.write(common, level, out);
       case Request.EpsChange eps -> EpsChanges.write(eps, level, out);
     };
   }

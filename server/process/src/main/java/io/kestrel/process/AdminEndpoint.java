@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import org.slf4j.LoggerFactory;
 
 /** An agent's admin API, on a reactor and links of its own so that it never delays Diameter. */
 final class AdminEndpoint implements Closeable {
@@ -43,6 +44,7 @@ final class AdminEndpoint implements Closeable {
     int site = configuration.self().site();
     // It announces no Diameter connection, so no notice comes to it.
     client = new NodeClient(site, cluster.topology(), cluster.timings());
+    client.mendNumbers(LoggerFactory.getLogger(NodeClient.class)::warn);
     client.routeAway(configuration.agentSettings()::routesAway);
     links.start(
         reactor, client, configuration.self().agentEndpoint(configuration.agent().threads()));

@@ -21,7 +21,10 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The records of a quiet cluster. The three sites must hold the same, and no number twice. */
+/**
+ * The records of a quiet cluster. The three sites must hold the same, and each number must lead to
+ * its one subscriber.
+ */
 final class Stored {
   private final Simulation simulation;
   private final Map<Integer, SubscriberState> records = new HashMap<>();
@@ -77,6 +80,11 @@ final class Stored {
         Line line = Line.of(state.subscriber());
         if (line.msisdn() != Digits.NONE && !numbers.add(line.msisdn())) {
           throw new Violation("AGREEMENT two subscribers have " + Digits.unpack(line.msisdn()));
+        }
+        if (line.msisdn() != Digits.NONE
+            && ask(site, new Request.FindNumber(line.msisdn(), false), Answer.Claim.class).imsi()
+                != state.subscriber().imsi()) {
+          throw new Violation("AGREEMENT nobody is found by " + Digits.unpack(line.msisdn()));
         }
         records.put(TestSubscribers.ofPackedImsi(state.subscriber().imsi()), state);
         lines.add(

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
+import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.SubscriberView;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,41 +53,55 @@ class LostClaimsTest {
   }
 
   @Test
-  void aWaiverMendsTheNumbersThatItLostAndNamesThoseThatTwoHave() {
-    Run waiver = lab.run("site waive c --confirm c --accept-loss");
+  void theNodesMendTheNumbersAndNoneIsUnknownMeanwhile() throws Exception {
+    assertThat(lab.ok("site waive c --confirm c --accept-loss"))
+        .contains("may lack acknowledged changes", "The nodes now mend");
+    OperatedLab.await(
+        "a and b serve",
+        () ->
+            api.status().sites().stream()
+                .limit(2)
+                .allMatch(site -> site.state() == ClusterStatus.State.SERVING));
     Map<String, List<SubscriberView>> byNumber =
         subscribers().stream().collect(groupingBy(SubscriberView::msisdn));
-    byNumber.forEach((number, holders) -> {
-      assertThat(holders).extracting(SubscriberView::imsi).contains(holderOf(number).orElse(""));
-      assertThat(waiver.output().contains("+" + number + " belongs to both"))
-          .as("%s is named in: %s", number, waiver.output())
-          .isEqualTo(holders.size() > 1);
-    });
-    assertThat(waiver.exitCode()).as(waiver.output()).isOne();
-    assertThat(waiver.output()).containsPattern("numbers: [1-9]\\d* had lost");
+    OperatedLab.await(
+        "every number leads to a subscriber, and the doubt has ended",
+        () ->
+            byNumber.keySet().stream().filter(this::isFound).count() == byNumber.size()
+                && api.status().alarms().stream()
+                    .noneMatch(alarm -> alarm.name().equals("NUMBERS_IN_DOUBT")));
+
+    Run listing = lab.run("subscriber mend-numbers");
+    byNumber.forEach((number, holders) ->
+        assertThat(listing.output().contains("+" + number + " belongs to both"))
+            .as("%s is named in: %s", number, listing.output())
+            .isEqualTo(holders.size() > 1));
+    assertThat(listing.exitCode()).as(listing.output()).isOne();
+    assertThat(listing.output()).contains("numbers: 0 had lost");
 
     byNumber.values().stream()
         .filter(holders -> holders.size() > 1)
         .forEach(holders -> api.delete(holders.getFirst().imsi()));
     lab.ok("subscriber mend-numbers");
-    assertThat(subscribers())
-        .allMatch(one -> holderOf(one.msisdn()).equals(Optional.of(one.imsi())));
+    assertThat(subscribers()).allMatch(one -> holderOf(one.msisdn()).equals(one.imsi()));
   }
 
   private List<SubscriberView> subscribers() {
     return api.list(null, 10 * COUNT).subscribers();
   }
 
-  private Optional<String> holderOf(String number) {
+  /** It may be busy, but never unknown. */
+  private boolean isFound(String number) {
     try {
-      return Optional.of(
-          api.call("GET", "/v1/numbers/" + number, null, SubscriberView.class).imsi());
+      return !holderOf(number).isEmpty();
     } catch (ApiException e) {
-      if (e.status() != ApiException.NOT_FOUND) {
-        throw e;
-      }
-      return Optional.empty();
+      assertThat(e.status()).as(number).isEqualTo(ApiException.UNAVAILABLE);
+      return false;
     }
+  }
+
+  private String holderOf(String number) {
+    return api.call("GET", "/v1/numbers/" + number, null, SubscriberView.class).imsi();
   }
 
   private void write(String method, String imsi, Map<String, String> fields) {

@@ -1,5 +1,6 @@
 package io.kestrel.node.link;
 
+import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
 import io.kestrel.codec.PeerClock;
 import io.kestrel.node.context.Context;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
@@ -278,6 +280,22 @@ public final class Agents {
 
   public void broadcast(ToAgent message) {
     agents.keySet().forEach(link -> link.send(message));
+  }
+
+  /** Sends to every thread of the first agent that is heard, of our own site if there is one. */
+  public void sendToOneProcess(ToAgent message) {
+    ToIntFunction<Link> rank =
+        link ->
+            Math.floorMod(link.peer().site() - context.site(), Endpoint.SITES) << Short.SIZE
+                | link.peer().process();
+    agents.values().stream()
+        .filter(agent -> agent.contact.isHeard())
+        .mapToInt(agent -> rank.applyAsInt(agent.link))
+        .min()
+        .ifPresent(first ->
+            agents.keySet().stream()
+                .filter(link -> rank.applyAsInt(link) == first)
+                .forEach(link -> link.send(message)));
   }
 
   /** The log's name for the route of a connection, or {@link Carrier#ANY_ROUTE} if it has none. */

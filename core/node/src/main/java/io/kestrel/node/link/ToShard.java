@@ -61,8 +61,8 @@ public sealed interface ToShard extends Encodable {
       long waiver,
       long keysIndex)
       implements ToShard {
-    public ToAgent forAgents(boolean cutOff) {
-      return new ToAgent.Hosting(partition, generation, readiness, cutOff, keysIndex);
+    public ToAgent forAgents(boolean cutOff, long doubt) {
+      return new ToAgent.Hosting(partition, generation, readiness, cutOff, keysIndex, doubt);
     }
 
     @Override

@@ -110,6 +110,9 @@ public sealed interface Command {
    */
   record Walk(long imsi, int vectors, long waiver) implements Command {}
 
+  /** Names the waivers so far, for one that no recovery follows. From level 7 on. */
+  record CoverWaiver(long waiver) implements Command {}
+
   /** A lane has taken an epoch by itself. */
   record ReportEpoch(int site, long epoch, int restarts) implements Command {}
 

@@ -23,10 +23,30 @@ public final class NumberDirectory {
 
   public final Rows rows;
   public final KeyIndex index;
+  private long doubt;
 
   public NumberDirectory(Memory memory) {
     rows = new Rows(VERSION.end(), memory);
     index = new KeyIndex(rows, MSISDN, memory);
+  }
+
+  /**
+   * Not 0 while any number may lack its claim, because this partition may have lost changes. Each
+   * loss has a mark of its own.
+   */
+  public long doubt() {
+    return doubt;
+  }
+
+  public void beginDoubt(long mark) {
+    doubt = mark;
+  }
+
+  /** A mending that began before the latest loss ends nothing. */
+  public void endDoubt(long mark) {
+    if (mark == doubt) {
+      doubt = 0;
+    }
   }
 
   public Answer.Claim find(long msisdn) {

@@ -60,7 +60,11 @@ final class RandomCommands {
   }
 
   private Command ofALane() {
-    return switch (random.nextInt(6)) {
+    return switch (random.nextInt(8)) {
+      case 6 -> new Command.CoverWaiver(state.epochs.coveredWaiver + random.nextInt(2));
+      case 7 ->
+          new Command.Call(
+              site(), new Maintenance.EndDoubt(0, state.numbers.doubt() - random.nextInt(2)));
       case 0 -> new Command.RaiseOffset(imsi(), random.nextLong(1L << 30));
       case 1 -> new Command.Walk(imsi(), 1, random.nextInt(3));
       case 2 -> new Command.ReportEpoch(site(), state.epochs.epoch() + 1, random.nextInt(3));

@@ -6,6 +6,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.state.Logged;
@@ -67,7 +68,11 @@ class ReplicaAgreementTest {
 
   private static byte[] entry(SplittableRandom random, long index, Command command) {
     // Once a partition has the level, a proposer may still lag.
-    Level level = index > ENTRIES / 3 && random.nextInt(8) > 0 ? Level.V7 : Level.V6;
+    boolean lags = index <= ENTRIES / 3 || random.nextInt(8) == 0;
+    boolean isNew =
+        command instanceof Command.CoverWaiver
+            || command instanceof Command.Call(int _, Maintenance.EndDoubt _);
+    Level level = lags && !isNew ? Level.V6 : Level.V7;
     byte[] entry = Logged.proposal(command, level);
     long arrival = Math.max(0, index - 1 - (random.nextBoolean() ? 0 : random.nextInt(10)));
     new EntryTimes(
@@ -104,6 +109,7 @@ class ReplicaAgreementTest {
         state.eps.profiles.closed(),
         fieldsOf(state.epochs),
         state.notices.lastId,
+        state.numbers.doubt(),
         state.level(),
         IntStream.range(0, state.subscribers.size())
             .mapToObj(state.subscribers.lastWrites::index)

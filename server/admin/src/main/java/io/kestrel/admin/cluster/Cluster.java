@@ -10,6 +10,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
 import java.util.ArrayList;
@@ -178,6 +179,20 @@ public final class Cluster {
       sqnMark = known;
     }
     return known;
+  }
+
+  /** Call it before saying that a number is free or unknown. */
+  public void requireSoundNumbers() {
+    if (CompletableFuture.supplyAsync(client::doubtsNumbers, reactor).join()) {
+      throw new ApiException(
+          ApiException.UNAVAILABLE,
+          "changes may have been lost, and the numbers are still being mended: try again later");
+    }
+  }
+
+  /** See {@link Provisioning#mendNumber}. */
+  public Operation mendNumber(Subscriber stored) {
+    return done -> Provisioning.mendNumber(client, stored, done);
   }
 
   public boolean isReady() {

@@ -71,9 +71,14 @@ public final class WaiveRoute {
     }
     http.json(
         Map.of(
-            "waived", name,
-            "partitions", waived,
-            "ofSilentNodes", silent.size()));
+            "waived",
+            name,
+            "partitions",
+            waived,
+            "ofSilentNodes",
+            silent.size(),
+            "mendsNumbers",
+            before.mendsNumbers()));
   }
 
   /** The partitions that wait for silent nodes of the site, and can do without them. */

@@ -36,6 +36,7 @@ public final class CheckRoute {
 
   /** One request at a time, which leaves room for changes among the client's calls. */
   private synchronized List<RowStanding> standings(List<Subscriber> rows) {
+    cluster.requireSoundNumbers();
     List<Request.FindNumber> finds =
         rows.stream()
             .filter(row -> row.msisdn() != Digits.NONE)

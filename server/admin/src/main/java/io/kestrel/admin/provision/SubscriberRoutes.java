@@ -51,6 +51,7 @@ public final class SubscriberRoutes {
     // A claim outlives its use, so the record has the last word.
     SubscriberState state = imsi == Digits.NONE ? null : read(imsi);
     if (state == null || state.subscriber().msisdn() != msisdn) {
+      cluster.requireSoundNumbers();
       throw Refusals.explain(Refusal.USER_UNKNOWN.answer());
     }
     show(http, state);

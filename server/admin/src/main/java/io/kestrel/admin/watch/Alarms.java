@@ -33,6 +33,7 @@ final class Alarms {
     NO_OWNER("Restore a link between any two sites, or start a site that is down."),
     RECOVERING("Let this finish before any maintenance at another site."),
     RECOVERY_BLOCKED("The runbook says what a waiver would lose in each case."),
+    NUMBERS_IN_DOUBT("Wait until it ends, and then run `hss subscriber mend-numbers`."),
     REPLICATION_LAG("Check its disks, its CPU and the links' bandwidth, and slow any import."),
     NOTICE_BACKLOG(
         "Reconnect any MME that has no link. For one that is gone for good, run `hss forget`."),
@@ -94,9 +95,12 @@ final class Alarms {
     alarms.checkBlockages(survey, sites);
     survey.releases().level().ifPresent(level -> alarms.checkLevel(level, survey.releases()));
     alarms.raiseIf(
-        sites.stream()
-            .flatMap(site -> site.shards().stream())
-            .anyMatch(shard -> shard.counter("notices_refused_lately") > 0),
+        anyShardHas(sites, "replicas_in_doubt"),
+        Kind.NUMBERS_IN_DOUBT,
+        "",
+        "changes may have been lost, so unknown and new numbers get busy until all are mended");
+    alarms.raiseIf(
+        anyShardHas(sites, "notices_refused_lately"),
         Kind.NOTICES_REFUSED,
         "",
         "a peer has refused a CLR, IDR, DSR or ALR in the last five minutes");
@@ -119,6 +123,12 @@ final class Alarms {
         "the cluster is at level %d, so the features of %s are off"
                 .formatted(level.number(), Release.CURRENT.version())
             + (behind.isEmpty() ? "" : "; still to upgrade: " + behind));
+  }
+
+  private static boolean anyShardHas(List<Site> sites, String counter) {
+    return sites.stream()
+        .flatMap(site -> site.shards().stream())
+        .anyMatch(shard -> shard.counter(counter) > 0);
   }
 
   /** A waiver is suggested only where two sites could agree to it. */

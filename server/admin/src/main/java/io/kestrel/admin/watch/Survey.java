@@ -154,6 +154,11 @@ public final class Survey {
         site, sitesBy((at, replica) -> replica.awaitedSites() == 0 ? 1 << at : 0));
   }
 
+  /** Whether the cluster's level lets the log mark the numbers as doubtful. */
+  public boolean mendsNumbers() {
+    return reports.values().stream().anyMatch(report -> report.level().atLeast(Level.V7));
+  }
+
   /** The partitions in which some replica takes a site as waived. */
   public IntStream waived(int site) {
     return partitionsWith(site, sitesBy((_, replica) -> replica.waivedSites()));

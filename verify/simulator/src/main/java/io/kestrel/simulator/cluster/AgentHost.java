@@ -61,7 +61,9 @@ public final class AgentHost extends Host {
   }
 
   public boolean isReady() {
-    return isWorking() && front().agent.isReady() && (admin == null || admin.client.isReady());
+    return isWorking()
+        && front().agent.isReady()
+        && (admin == null || (admin.client.isReady() && !admin.client.doubtsNumbers()));
   }
 
   /** Opens a Diameter connection, and returns the caller's end. The agent must be up. */
@@ -155,6 +157,7 @@ public final class AgentHost extends Host {
       Loop adminLoop = process().newLoop();
       Endpoint adminSelf = new Endpoint(Endpoint.Role.AGENT, site(), id(), 1);
       NodeClient client = new NodeClient(site(), topology(), Timings.DEFAULT);
+      client.mendNumbers(this::trace);
       admin =
           new Admin(client, adminLoop, new Station(mesh, adminSelf, release(), adminLoop, client));
       admin.station.dial(topology().endpoints());

@@ -57,11 +57,10 @@ final class Story {
   final Mme second;
   private final Simulation simulation;
 
-  private Story(long seed, int nodesPerSite, Tuning tuning, int subscribers) {
+  private Story(long seed, Shape shape, int subscribers) {
     world = new World(seed, null);
-    cluster =
-        new Cluster(world, new Shape(1, nodesPerSite, 1, 1, 28 * MS, MS, tuning, 1 << 16, 1 << 20));
-    History history = new History(world, subscribers, tuning);
+    cluster = new Cluster(world, shape);
+    History history = new History(world, subscribers, shape.tuning());
     clients = Clients.create(world, cluster, history, subscribers, 3, false);
     simulation = new Simulation(world, cluster, history, clients);
     network = cluster.network();
@@ -79,9 +78,22 @@ final class Story {
   }
 
   static void tell(int nodesPerSite, Tuning tuning, int subscribers, Consumer<Story> plot) {
+    tell(shape(1, nodesPerSite, tuning), subscribers, plot);
+  }
+
+  /** Two nodes at each site share them. {@link #node} and {@link #replica} are the first's. */
+  static void tellOfPartitions(int partitions, Tuning tuning, Consumer<Story> plot) {
+    tell(shape(partitions, 2, tuning), ALICE + 1, plot);
+  }
+
+  private static Shape shape(int partitions, int nodesPerSite, Tuning tuning) {
+    return new Shape(partitions, nodesPerSite, 1, 1, 28 * MS, MS, tuning, 1 << 16, 1 << 20);
+  }
+
+  private static void tell(Shape shape, int subscribers, Consumer<Story> plot) {
     List<Throwable> failures = new ArrayList<>();
     for (int seed = 1; seed <= TELLINGS; seed++) {
-      Story story = new Story(seed, nodesPerSite, tuning, subscribers);
+      Story story = new Story(seed, shape, subscribers);
       try {
         story.simulation.start(_ -> 0);
         story.simulation.require("site a owns", () -> story.replica(B).owner() == A);

@@ -1,0 +1,238 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.check.TestSubscribers.packedImsi;
+import static io.kestrel.check.TestSubscribers.packedMsisdn;
+import static io.kestrel.simulator.traps.SickSiteTest.IMPATIENT;
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.client.NodeClient;
+import io.kestrel.client.NumberedCall;
+import io.kestrel.client.Provisioning;
+import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.simulator.world.Disk;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Half of the partitions lose their last changes, and a number's is seldom its subscriber's. */
+class LostNumbersTest {
+  private static final int PARTITIONS = 4;
+  private static final int COUNT = 16;
+
+  // The first indexes of subscribers that the checker does not watch, and of their numbers.
+  private static final int OLD = 500;
+  private static final int NEW = OLD + COUNT;
+  private static final int STRANGER = NEW + COUNT;
+
+  private enum Loss {
+    WAIVER_BESIDE_AN_EMPTY_DISK,
+    WAIVER_BESIDE_AN_IMAGE,
+    TWO_EMPTY_DISKS
+  }
+
+  private interface Call extends BiConsumer<NodeClient, Consumer<Answer>> {}
+
+  @ParameterizedTest
+  @EnumSource
+  void aStoredNumberIsNeitherUnknownNorGivenAway(Loss loss) {
+    Story.tellOfPartitions(
+        PARTITIONS,
+        Tuning.DEFAULT,
+        s -> {
+          Map<Integer, Integer> numbers = lose(s, loss);
+          Map<Integer, Integer> kept = new HashMap<>(numbers);
+          kept.keySet().removeIf(each -> isLost(s, each));
+          for (int round = 0; !isServed(s); round++) {
+            assertThat(round).as("rounds until a and b serve").isLessThan(100);
+            probe(s, kept);
+          }
+          probe(s, numbers);
+          awaitMending(s, numbers);
+        });
+  }
+
+  @Test
+  void anotherAgentGoesOnIfTheMendersDie() {
+    Story.tellOfPartitions(
+        PARTITIONS,
+        Tuning.DEFAULT,
+        s -> {
+          Map<Integer, Integer> numbers = lose(s, Loss.WAIVER_BESIDE_AN_EMPTY_DISK);
+          s.world.runUntil(() -> s.cluster.total("replicas_in_doubt") > 0, 10 * SECOND);
+          s.runUpTo(300);
+          s.agent(A).kill();
+          s.agent(B).kill();
+          s.agent(C).kill();
+          s.cluster.nodes(B).forEach(NodeHost::restart);
+          s.run(5000);
+          s.agent(B).start();
+          s.run(300);
+          probe(s, numbers);
+          awaitMending(s, numbers);
+        });
+  }
+
+  /** Nobody reboots, so no recovery names it. */
+  @Test
+  void aWaiverBesideASuspendedSiteIsCoveredToo() {
+    Story.tellOfPartitions(
+        PARTITIONS,
+        IMPATIENT,
+        s -> {
+          long epoch = s.replica(A).epoch();
+          s.cluster.nodes(C).forEach(NodeHost::kill);
+          s.run(4500);
+          s.cluster.nodes(B).forEach(NodeHost::kill);
+          s.run(1000);
+          s.cluster.nodes(C).forEach(NodeHost::start);
+          s.run(2000);
+          s.operator.waive(A, B, shard -> shard.site() != B);
+          s.run(5000);
+          assertThat(s.replica(A).epoch()).isGreaterThan(epoch + 1000);
+          assertThat(all(s, A, List.of(put(STRANGER, STRANGER))).getFirst())
+              .isInstanceOf(Answer.Stored.class);
+          all(s, A, List.of(delete(STRANGER)));
+          rebuild(s, B);
+        });
+  }
+
+  /**
+   * While b is away, each subscriber gets a new number, and a new subscriber gets the old one.
+   * Returns the number that each subscriber has after the loss.
+   */
+  private static Map<Integer, Integer> lose(Story s, Loss loss) {
+    store(s, i -> put(OLD + i, OLD + i));
+    s.run(500);
+    s.cluster.nodes(B).forEach(NodeHost::kill);
+    s.run(1500);
+    List<Disk.Copy> image = s.node(A).copyDisks();
+    store(s, i -> put(OLD + i, NEW + i));
+    store(s, i -> put(NEW + i, OLD + i));
+    s.cluster.nodes(C).forEach(NodeHost::kill);
+    s.node(A).losePower();
+    s.restore(A, loss == Loss.WAIVER_BESIDE_AN_IMAGE ? image : List.of(Disk.Copy.EMPTY));
+    s.cluster.nodes(B).forEach(NodeHost::start);
+    s.run(2000);
+    if (loss == Loss.TWO_EMPTY_DISKS) {
+      s.wipe(C);
+      s.cluster.nodes(C).forEach(NodeHost::start);
+    } else {
+      s.operator.waive(A, C, shard -> shard.site() != C);
+    }
+    Map<Integer, Integer> numbers = new HashMap<>();
+    for (int i = 0; i < COUNT; i++) {
+      numbers.put(OLD + i, isLost(s, OLD + i) ? OLD + i : NEW + i);
+      if (!isLost(s, NEW + i)) {
+        numbers.put(NEW + i, OLD + i);
+      }
+    }
+    return numbers;
+  }
+
+  private static boolean isLost(Story s, int subscriber) {
+    int partition = s.cluster.topology().partitionOf(packedImsi(subscriber));
+    return s.cluster.holder(A, partition).equals(s.node(A));
+  }
+
+  private static boolean isServed(Story s) {
+    return s.cluster.hasRecovered(A) && s.cluster.hasRecovered(B);
+  }
+
+  /** Looks each number up, and offers it to a stranger. */
+  private static void probe(Story s, Map<Integer, Integer> numbers) {
+    List<Call> calls = new ArrayList<>();
+    numbers.values().forEach(number -> calls.add(find(number)));
+    numbers.values().stream()
+        .distinct()
+        .forEach(number -> calls.add(put(STRANGER + number - OLD, number)));
+    assertThat(all(s, B, calls))
+        .as("the answers for stored numbers")
+        .noneMatch(
+            answer -> Refusal.USER_UNKNOWN.matches(answer) || answer instanceof Answer.Stored);
+  }
+
+  private static void awaitMending(Story s, Map<Integer, Integer> numbers) {
+    s.run(5000);
+    assertThat(all(s, B, numbers.values().stream().map(LostNumbersTest::find).toList()))
+        .as("the answers after the mending")
+        .allMatch(Answer.Absent.class::isInstance);
+    assertThat(all(s, B, List.of(find(STRANGER)))).allMatch(Refusal.USER_UNKNOWN::matches);
+    all(s, B, numbers.keySet().stream().map(LostNumbersTest::delete).toList());
+    rebuild(s, C);
+  }
+
+  private static void rebuild(Story s, int site) {
+    for (NodeHost node : s.cluster.nodes(site)) {
+      if (!node.isUp()) {
+        node.wipe();
+      }
+    }
+  }
+
+  private static void store(Story s, IntFunction<Call> put) {
+    assertThat(all(s, A, IntStream.range(0, COUNT).mapToObj(put).toList()))
+        .allMatch(Answer.Stored.class::isInstance);
+  }
+
+  private static Call put(int subscriber, int number) {
+    var record =
+        new Subscriber(
+            packedImsi(subscriber),
+            packedMsisdn(number),
+            new TestSubscribers(1).keys(subscriber),
+            TestSubscribers.AMF,
+            0,
+            "default",
+            false,
+            List.of());
+    return (client, done) -> new Provisioning(client).put(record, OptionalInt.empty(), done);
+  }
+
+  private static Call delete(int subscriber) {
+    return (client, done) ->
+        new Provisioning(client).delete(packedImsi(subscriber), OptionalInt.empty(), done);
+  }
+
+  /** As an agent serves an SRR. */
+  private static Call find(int number) {
+    long msisdn = packedMsisdn(number);
+    return (client, done) ->
+        new NumberedCall(client, msisdn) {
+          @Override
+          protected Request requestFor(long imsi) {
+            return new Request.RouteSms(imsi, msisdn, List.of(), false);
+          }
+
+          @Override
+          protected void onResult(Answer answer) {
+            done.accept(answer);
+          }
+        }.start(client.nowNanos());
+  }
+
+  private static List<Answer> all(Story s, int site, List<Call> calls) {
+    List<Answer> answers = new ArrayList<>();
+    calls.forEach(call -> s.agent(site).administer(call, answers::add));
+    assertThat(s.world.runUntil(() -> answers.size() == calls.size(), 30 * SECOND)).isTrue();
+    return answers;
+  }
+}
