@@ -19,9 +19,9 @@ sites:
     nodes:
       - {id: 1, host: 192.0.2.31}
 diameter:
-  # Only these may connect. The first match counts.
+  # Only these may connect, and only from their addresses. The first match counts.
   # An Open5GS MME needs "busyCode: 5012, fateUnknownCode: 5012", or a refusal
   # keeps its phone away for hours.
   peers:
-    - {host: smsc.epc.mnc001.mcc001.3gppnetwork.org, roles: [sms-centre]}
-    - {host: '*.mme.epc.mnc001.mcc001.3gppnetwork.org', roles: [mme]}
+    - {host: smsc.epc.mnc001.mcc001.3gppnetwork.org, roles: [sms-centre], addresses: [198.51.100.7]}
+    - {host: '*.mme.epc.mnc001.mcc001.3gppnetwork.org', roles: [mme], addresses: [203.0.113.0/24]}

@@ -24,5 +24,5 @@ diameter:
   # An Open5GS MME needs "busyCode: 5012, fateUnknownCode: 5012", or a refusal
   # keeps its phone away for hours.
   peers:
-    - {host: smsc.epc.mnc001.mcc001.3gppnetwork.org, roles: [sms-centre]}
-    - {host: '*.mme.epc.mnc001.mcc001.3gppnetwork.org', roles: [mme]}
+    - {host: smsc.epc.mnc001.mcc001.3gppnetwork.org, roles: [sms-centre], requireTls: true}
+    - {host: '*.mme.epc.mnc001.mcc001.3gppnetwork.org', roles: [mme], addresses: [203.0.113.0/24]}

@@ -7,7 +7,6 @@ import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
-import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Result;
@@ -25,17 +24,6 @@ class OpenPeerBugsTest {
           List.of(new Route("", "001019", "001019", List.of("old.epc.example"))));
 
   private final Rig rig = new Rig(SETTINGS);
-
-  @Test
-  @ExpectedToFail(
-      value = "Over plain TCP, a name is only a claim",
-      withExceptions = AssertionError.class)
-  void aStrangerCannotConnectInAnMmesName() {
-    rig.open("mme1");
-    TestPeer stranger = rig.accept("mme1");
-    stranger.write(stranger.cer().putApplication(Application.S6A));
-    assertThat(stranger.result()).isNotEqualTo(Result.SUCCESS);
-  }
 
   @Test
   @ExpectedToFail(

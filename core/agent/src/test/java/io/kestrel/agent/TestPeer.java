@@ -23,6 +23,7 @@ final class TestPeer implements Connection {
   String originRealm = Rig.REALM;
   String destinationRealm = Rig.REALM;
   List<String> certified = List.of();
+  List<byte[]> addresses = List.of();
   boolean writable = true;
   boolean behind;
   boolean delivers = true;
@@ -130,6 +131,11 @@ final class TestPeer implements Connection {
   @Override
   public byte[] localAddress() {
     return new byte[] {127, 0, 0, 1};
+  }
+
+  @Override
+  public List<byte[]> remoteAddresses() {
+    return addresses;
   }
 
   @Override

@@ -240,6 +240,12 @@ public record ClusterConfig(
     public Address diameterAddress() {
       return diameter == null ? new Address(host, 3868) : diameter;
     }
+
+    private boolean listensBeyondLoopback() {
+      return !diameterAddress().onLoopback()
+          || (diameterTls != null && !diameterTls.onLoopback())
+          || (diameterSctp != null && !diameterSctp.stream().allMatch(Address::onLoopback));
+    }
   }
 
   public static ClusterConfig read(Path file) {
@@ -249,6 +255,35 @@ public record ClusterConfig(
   /** Checks a text before it becomes the contents of {@code file}. */
   public static ClusterConfig parse(Path file, String text) {
     return new YamlFile(file, text).as(ClusterConfig.class);
+  }
+
+  /**
+   * What to do, if a stranger could connect in a listed peer's name. Release 0.7.0 knows no {@code
+   * addresses}, so a cluster may lack them until its upgrade is finalized.
+   */
+  public Optional<String> objectionToPeers() {
+    List<String> open =
+        diameter.peers().stream()
+            .filter(peer -> peer.addresses().isEmpty() && !peer.requireTls())
+            .map(DiameterConfig.PeerEntry::host)
+            .toList();
+    return open.isEmpty()
+            || sites.stream()
+                .flatMap(site -> site.allAgents().stream())
+                .noneMatch(Agent::listensBeyondLoopback)
+        ? Optional.empty()
+        : Optional.of(
+            "anyone who reaches the Diameter port could claim to be "
+                + String.join(", ", open)
+                + ": in the cluster file, give each such entry of diameter.peers 'addresses: [192.0.2.0/24]' or 'requireTls: true', or on a trusted network 'addresses: [any]'");
+  }
+
+  /** Refuses the file if there is {@link #objectionToPeers}. */
+  public void checkPeers() {
+    objectionToPeers()
+        .ifPresent(objection -> {
+          throw new ConfigException(objection);
+        });
   }
 
   public Topology topology() {

@@ -2,6 +2,7 @@ package io.kestrel.config;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.kestrel.agent.settings.AddressRange;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.DialledPeer;
 import io.kestrel.agent.settings.DialledPeer.Transport;
@@ -36,6 +37,7 @@ public record DiameterConfig(
         new PeerEntry(
             host,
             List.of(roles),
+            List.of(),
             PeerRule.DEFAULT_BUSY_CODE,
             PeerRule.DEFAULT_FATE_UNKNOWN_CODE,
             false,
@@ -52,6 +54,7 @@ public record DiameterConfig(
   public record PeerEntry(
       String host,
       List<Role> roles,
+      @OneOrMore @Default("[]") List<String> addresses,
       @Default("" + PeerRule.DEFAULT_BUSY_CODE) int busyCode,
       @Default("" + PeerRule.DEFAULT_FATE_UNKNOWN_CODE) int fateUnknownCode,
       @Default("false") boolean requireTls,
@@ -61,6 +64,8 @@ public record DiameterConfig(
       @Default("false") boolean disconnectWhenCutOff,
       @Default("false") boolean oneIdCounter)
       implements Entry<PeerRule> {
+    private static final String ANY_ADDRESS = "any";
+
     @Override
     public PeerRule toSetting() {
       return new PeerRule(
@@ -73,7 +78,14 @@ public record DiameterConfig(
           maxRequestsPerSecond,
           plmns,
           disconnectWhenCutOff,
-          oneIdCounter);
+          oneIdCounter,
+          InvalidSetting.at("addresses", this::ranges));
+    }
+
+    private List<AddressRange> ranges() {
+      return addresses.equals(List.of(ANY_ADDRESS))
+          ? List.of()
+          : addresses.stream().map(AddressRange::parse).toList();
     }
   }
 

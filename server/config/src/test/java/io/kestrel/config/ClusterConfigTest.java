@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.protocol.Topology;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,6 +68,8 @@ class ClusterConfigTest {
           [mme]           | [sgsn]          | f:28: diameter.peers[1].roles[0]: use one of [mme, sms-
           [mme]           | []              | f:28: diameter.peers[1]: give the peer
           [mme]           | mme             | f:28: diameter.peers[1].roles: use a list
+          203.0.113.0/24  | mme.example     | f:28: diameter.peers[1].addresses: use an IP address
+          203.0.113.0/24  | any, 192.0.2.1  | f:28: diameter.peers[1].addresses: use an IP address
           [mme]           | [mme            | f:28: correct the YAML here
           """)
   void aMistakeIsNamedWithItsLine(String right, String wrong, String message) {
@@ -74,6 +77,22 @@ class ClusterConfigTest {
         .isInstanceOf(ConfigException.class)
         .hasMessageStartingWith(message)
         .hasMessageNotContaining("\n");
+  }
+
+  @Test
+  void aListenerBeyondLoopbackNeedsAddressesOrTlsOfEachPeer() {
+    assertThat(parse(EXAMPLE).objectionToPeers()).isEmpty();
+    assertThat(parse(EXAMPLE.replace("[203.0.113.0/24]", "any")).objectionToPeers()).isEmpty();
+    String open = EXAMPLE.replace("203.0.113.0/24", "");
+    assertThat(parse(open).objectionToPeers().orElseThrow())
+        .contains("*.mme.", "addresses: [any]")
+        .doesNotContain("smsc");
+    String local = open.replace("192.0.2.", "127.0.0.");
+    assertThat(parse(local).objectionToPeers()).isEmpty();
+    for (String listener : List.of("diameterTls", "diameterSctp")) {
+      String wider = local.replace("threads: 4", listener + ": '0.0.0.0:5868'");
+      assertThat(parse(wider).objectionToPeers()).isPresent();
+    }
   }
 
   @Test

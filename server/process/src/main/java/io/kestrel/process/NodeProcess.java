@@ -66,6 +66,9 @@ final class NodeProcess implements Service {
   NodeProcess(Configuration configuration, boolean create)
       throws IOException, InterruptedException {
     started = configuration;
+    if (create) {
+      configuration.cluster().checkPeers();
+    }
     ClusterConfig.Node node = configuration.node();
     List<byte[]> masterKeys = configuration.masterKeys();
     keys = new Keyring(masterKeys.getFirst(), masterKeys);

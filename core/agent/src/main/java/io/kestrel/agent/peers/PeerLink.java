@@ -444,6 +444,9 @@ public final class PeerLink implements Peer.Handler {
     if (!expectedHost.isEmpty() && !expectedHost.equalsIgnoreCase(host)) {
       return "we dialled " + expectedHost;
     }
+    if (!rule.allows(connection.remoteAddresses())) {
+      return "its entry lacks an address of the connection with " + connection.remoteAddress();
+    }
     if (certified.isEmpty()) {
       return rule.requireTls() ? "it must use TLS, with a certificate for its name" : "";
     }

@@ -20,6 +20,7 @@ import java.util.Set;
  * @param oneIdCounter whether it draws all its End-to-End ids from one counter. They then date a
  *     retransmitted ULR, which spares nearly all 3002s at a failover. It is off by default, since a
  *     host with two counters could so take a phone back (journal/narrow-refusals.md).
+ * @param addresses where the other end of its connections must be; none sets no limit
  */
 public record PeerRule(
     String host,
@@ -31,7 +32,8 @@ public record PeerRule(
     int maxRequestsPerSecond,
     List<String> plmns,
     boolean disconnectWhenCutOff,
-    boolean oneIdCounter) {
+    boolean oneIdCounter,
+    List<AddressRange> addresses) {
   public static final String ANY_PLMN = "*";
   public static final int DEFAULT_BUSY_CODE = 3004;
   public static final int DEFAULT_FATE_UNKNOWN_CODE = 3002;
@@ -46,6 +48,32 @@ public record PeerRule(
     }
     Checks.require(maxRequestsPerSecond >= 0, "a rate limit cannot be negative");
     plmns.stream().filter(plmn -> !plmn.equals(ANY_PLMN)).forEach(Checks::requirePlmn);
+  }
+
+  /** An entry for peers at any address. */
+  public PeerRule(
+      String host,
+      Set<Role> roles,
+      int busyCode,
+      int fateUnknownCode,
+      boolean requireTls,
+      boolean strictWatchdog,
+      int maxRequestsPerSecond,
+      List<String> plmns,
+      boolean disconnectWhenCutOff,
+      boolean oneIdCounter) {
+    this(
+        host,
+        roles,
+        busyCode,
+        fateUnknownCode,
+        requireTls,
+        strictWatchdog,
+        maxRequestsPerSecond,
+        plmns,
+        disconnectWhenCutOff,
+        oneIdCounter,
+        List.of());
   }
 
   public static PeerRule of(String host, Role... roles) {
@@ -76,7 +104,16 @@ public record PeerRule(
             perSecond,
             networks,
             disconnectWhenCutOff,
-            oneIdCounter);
+            oneIdCounter,
+            addresses);
+  }
+
+  /** All of a connection's addresses must be listed, since an SCTP peer can claim further ones. */
+  public boolean allows(List<byte[]> remoteAddresses) {
+    return addresses.isEmpty()
+        || (!remoteAddresses.isEmpty()
+            && remoteAddresses.stream()
+                .allMatch(remote -> addresses.stream().anyMatch(range -> range.contains(remote))));
   }
 
   public boolean has(Role role) {

@@ -63,6 +63,12 @@ final class DeploymentOptions {
     for (Path file : deployment().clearDeparted()) {
       System.out.println("deleted the keys of a process that has left or moved; kept " + file);
     }
+    cluster()
+        .objectionToPeers()
+        .ifPresent(objection ->
+            System.err.println(
+                "Only an upgrade from 0.7.0 that is not finalized runs with this file, since "
+                    + objection));
     adviseCopy();
   }
 

@@ -83,6 +83,11 @@ public final class Deployment {
       throws IOException, GeneralSecurityException {
     String text = YamlFile.textOf(clusterFile);
     ClusterConfig cluster = ClusterConfig.parse(clusterFile, text);
+    // A file with no addresses at all may be that of an upgrade, which 0.7.0 must still read.
+    if (!isFounded()
+        || cluster.diameter().peers().stream().anyMatch(peer -> !peer.addresses().isEmpty())) {
+      cluster.checkPeers();
+    }
     List<Member> known = new ArrayList<>(cluster.members());
     if (isFounded()) {
       cluster.checkSuccessorOf(cluster());
@@ -140,7 +145,7 @@ public final class Deployment {
               + " already holds a cluster's keys, and a restore needs new ones; name a new folder with --out");
     }
     String text = YamlFile.textOf(clusterFile);
-    ClusterConfig.parse(clusterFile, text);
+    ClusterConfig.parse(clusterFile, text).checkPeers();
     found(text, BackupPair.read(backupKey), true);
   }
 

@@ -75,6 +75,18 @@ class DeploymentTest {
   }
 
   @Test
+  void onlyAClusterThatExistsMayKeepTheFileOfAnEarlierRelease() throws Exception {
+    String example = Files.readString(clusterFile);
+    Files.writeString(clusterFile, example.replace("requireTls: true", "requireTls: false"));
+    assertThatThrownBy(this::update).hasMessageContaining("could claim to be smsc.");
+    Files.writeString(clusterFile, example.replace(", addresses: [203.0.113.0/24]", ""));
+    assertThat(update()).isEmpty();
+    deployment = new Deployment(dir.resolve("fresh"));
+    assertThatThrownBy(this::update).hasMessageContaining("could claim to be *.mme.");
+    assertThat(dir.resolve("fresh")).doesNotExist();
+  }
+
+  @Test
   void theExampleHasAnAgentInsideEachNode() throws Exception {
     deployment = new Deployment(dir.resolve("fresh"));
     host = dir.resolve("fresh/hosts/192.0.2.11");
