@@ -142,8 +142,8 @@ class MessageWaitingTest {
   })
   void aReportAboutThePresentMmeIsBelievedUnlessThatHasJustSeenThePhoneAgain(
       String story, boolean believed) {
-    for (char step : story.toCharArray()) {
-      switch (step) {
+    for (int i = 0; i < story.length(); i++) {
+      switch (story.charAt(i)) {
         case '1' -> phone.register(FIRST);
         case '2' -> phone.register(SECOND);
         case 'n' -> notifyReady(false);
