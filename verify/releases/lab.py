@@ -101,7 +101,8 @@ class Lab:
             wait_until("all sites serve", lambda: {row["state"] for row in self.api("status")["sites"]} == {"SERVING"})
 
     def close_for_restore(self) -> None:
-        for file in self.deployment.glob("hosts/*/*-node1.yaml"):
+        agents = list(self.deployment.glob("hosts/*/*-agent*.yaml"))
+        for file in agents or self.deployment.glob("hosts/*/*-node*.yaml"):
             file.write_text(file.read_text() + "restoring: true\n")
         wait_until("the agents are closed", lambda: self._restoring() == {True})
 

@@ -109,7 +109,7 @@ class Upgrade:
             yield
             self.report(load.poll() is None, "the load outlasted the upgrade")
             load.wait()
-            print(output.read_text())
+            print(*(line for line in output.read_text().splitlines() if not line.endswith("failed 0")), sep="\n")
             self.report(load.returncode == 0, "every promise that 'hss load' checks")
         finally:
             load.kill()
