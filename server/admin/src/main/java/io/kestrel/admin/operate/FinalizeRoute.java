@@ -47,14 +47,15 @@ public final class FinalizeRoute {
       cluster.raiseLevel(Level.LATEST);
     }
     long deadlineNanos = cluster.nowNanos() + WAIT_NANOS;
-    Releases releases;
-    while (!(releases = Survey.take(cluster).releases()).isEverywhere(Level.LATEST)) {
+    Releases releases = survey.releases();
+    while (!releases.isEverywhere(Level.LATEST)) {
       if (cluster.isClosed() || cluster.nowNanos() - deadlineNanos > 0) {
         throw new ApiException(
             ApiException.UNAVAILABLE,
             "the level is rising, so roll no host back. Some partitions have yet to store it: see 'hss status', and repeat this");
       }
       LockSupport.parkNanos(POLL_NANOS);
+      releases = Survey.take(cluster).releases();
     }
     http.json(new Finalized(Level.LATEST.number(), names(silent(releases.processes()))));
   }
