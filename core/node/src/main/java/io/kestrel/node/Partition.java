@@ -366,7 +366,7 @@ final class Partition implements Checkpoints.Subject {
   private static boolean restsOnVersions(Request request) {
     return request instanceof Provision.Put
         || request instanceof Provision.Delete
-        || request instanceof Maintenance.GetSurcharge;
+        || request.operation() == Operation.GET_SURCHARGE;
   }
 
   private static boolean restsOnClaims(Request request) {

@@ -281,10 +281,19 @@ public sealed interface Answer extends Encodable {
     }
   }
 
-  record Surcharged(Surcharge surcharge) implements Answer {
+  record Surcharged(Surcharge surcharge, long stalenessNanos) implements Answer {
+    /** The staleness of a copy that has not been current since its process started. */
+    public static final long NEVER_CURRENT = Long.MAX_VALUE;
+
+    private static final int STALENESS = 1;
+
+    public Surcharged(Surcharge surcharge) {
+      this(surcharge, 0);
+    }
+
     @Override
     public void encode(Encoder out) {
-      out.putByte(60).put(surcharge);
+      out.putByte(60).put(surcharge).putAdded(STALENESS, stalenessNanos, 0);
     }
   }
 
@@ -324,7 +333,7 @@ public sealed interface Answer extends Encodable {
       case 30 -> new Mmes(in.getAll(Host::decode));
       case 55 -> new Cancels(in.getAll(Uncancelled::decode), in.getInt());
       case 31 -> Reported.decode(in);
-      case 60 -> new Surcharged(Surcharge.decode(in));
+      case 60 -> new Surcharged(Surcharge.decode(in), in.getAdded(Surcharged.STALENESS, 0));
       default -> throw MalformedException.unknown("Answer", tag);
     };
   }

@@ -232,19 +232,25 @@ public sealed interface Maintenance extends Request {
   }
 
   /** Answered with the {@link Answer.Mmes} that serve a subscriber, or may. */
-  record GetMmes(int partition) implements Maintenance, Partitioned {
+  record GetMmes(int partition, boolean fresh) implements Maintenance, Partitioned {
+    private static final int FRESH = 1;
+
+    public GetMmes(int partition) {
+      this(partition, true);
+    }
+
     @Override
     public Operation operation() {
-      return Operation.GET_MMES;
+      return fresh ? Operation.GET_MMES : Operation.GET_MMES_LOCALLY;
     }
 
     static GetMmes decode(Decoder in) {
-      return new GetMmes(in.getShort());
+      return new GetMmes(in.getShort(), in.getAdded(FRESH, 1) == 1);
     }
 
     @Override
     public void encode(Encoder out) {
-      operation().begin(out).putShort(partition);
+      operation().begin(out).putShort(partition).putAdded(FRESH, fresh ? 1 : 0, 1);
     }
   }
 
@@ -308,19 +314,25 @@ public sealed interface Maintenance extends Request {
   }
 
   /** Answered with {@link Answer.Surcharged}. */
-  record GetSurcharge(int partition) implements Maintenance, Partitioned {
+  record GetSurcharge(int partition, boolean fresh) implements Maintenance, Partitioned {
+    private static final int FRESH = 1;
+
+    public GetSurcharge(int partition) {
+      this(partition, true);
+    }
+
     @Override
     public Operation operation() {
-      return Operation.GET_SURCHARGE;
+      return fresh ? Operation.GET_SURCHARGE : Operation.GET_SURCHARGE_LOCALLY;
     }
 
     static GetSurcharge decode(Decoder in) {
-      return new GetSurcharge(in.getShort());
+      return new GetSurcharge(in.getShort(), in.getAdded(FRESH, 1) == 1);
     }
 
     @Override
     public void encode(Encoder out) {
-      operation().begin(out).putShort(partition);
+      operation().begin(out).putShort(partition).putAdded(FRESH, fresh ? 1 : 0, 1);
     }
   }
 }

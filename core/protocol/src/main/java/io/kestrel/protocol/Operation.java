@@ -59,6 +59,8 @@ public enum Operation {
   DELETE_PROFILE(
       14, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.DeleteProfile::decode),
   GET_PROFILES(15, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.GetProfiles::decode),
+  GET_PROFILES_LOCALLY(
+      15, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.GetProfiles::decode),
   SCAN(16, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Scan::decode),
   SCAN_LOCALLY(16, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Scan::decode),
   CANCEL(40, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Cancel::decode),
@@ -70,6 +72,7 @@ public enum Operation {
   END_SUSPICION(
       42, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.EndSuspicion::decode),
   GET_MMES(43, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.GetMmes::decode),
+  GET_MMES_LOCALLY(43, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.GetMmes::decode),
   GET_CANCELS(55, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.GetCancels::decode),
   RELEASE(45, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Release::decode),
   SHARE_HSSES(
@@ -79,6 +82,8 @@ public enum Operation {
   END_SURCHARGE(
       61, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.EndSurcharge::decode),
   GET_SURCHARGE(62, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.GetSurcharge::decode),
+  GET_SURCHARGE_LOCALLY(
+      62, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.GetSurcharge::decode),
 
   // The cluster
   DRAIN(17, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Drain::decode),

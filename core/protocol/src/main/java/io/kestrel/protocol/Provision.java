@@ -245,19 +245,25 @@ public sealed interface Provision extends Request {
   }
 
   /** Answered with {@link Answer.Profiles}. */
-  record GetProfiles(int partition) implements Provision, Partitioned {
+  record GetProfiles(int partition, boolean fresh) implements Provision, Partitioned {
+    private static final int FRESH = 1;
+
+    public GetProfiles(int partition) {
+      this(partition, true);
+    }
+
     @Override
     public Operation operation() {
-      return Operation.GET_PROFILES;
+      return fresh ? Operation.GET_PROFILES : Operation.GET_PROFILES_LOCALLY;
     }
 
     static GetProfiles decode(Decoder in) {
-      return new GetProfiles(in.getShort());
+      return new GetProfiles(in.getShort(), in.getAdded(FRESH, 1) == 1);
     }
 
     @Override
     public void encode(Encoder out) {
-      operation().begin(out).putShort(partition);
+      operation().begin(out).putShort(partition).putAdded(FRESH, fresh ? 1 : 0, 1);
     }
   }
 

@@ -33,6 +33,11 @@ import org.jspecify.annotations.Nullable;
 public final class AdminClient implements AutoCloseable {
   public static final String NOT_A_URL = "an admin API is a URL such as https://host:8080";
 
+  /**
+   * The header of a local backup: the seconds since its site's copy was last known to be current.
+   */
+  public static final String COPY_AGE = "Hss-Copy-Age";
+
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration NO_TIMEOUT = ChronoUnit.FOREVER.getDuration();
@@ -76,8 +81,16 @@ public final class AdminClient implements AutoCloseable {
 
   /** Whether the agent answers, and every partition is served at its site. */
   public boolean isReady() {
+    return answers("/readyz");
+  }
+
+  public boolean isAlive() {
+    return answers("/healthz");
+  }
+
+  private boolean answers(String path) {
     try {
-      call("GET", "/readyz", null, JsonNode.class);
+      call("GET", path, null, JsonNode.class);
       return true;
     } catch (ApiException e) {
       return false;
@@ -105,11 +118,14 @@ public final class AdminClient implements AutoCloseable {
   }
 
   public SubscriberPage list(@Nullable String cursor, int limit) {
-    return page("/v1/subscribers", cursor, limit);
+    return page("/v1/subscribers?", cursor, limit);
   }
 
-  public SubscriberPage listPartition(int partition, @Nullable String cursor, int limit) {
-    return page("/v1/partitions/" + partition + "/subscribers", cursor, limit);
+  /** A local page comes from the copy at the agent's own site, and may be stale. */
+  public SubscriberPage listPartition(
+      int partition, boolean local, @Nullable String cursor, int limit) {
+    String path = "/v1/partitions/" + partition + "/subscribers?";
+    return page(local ? path + "local=true&" : path, cursor, limit);
   }
 
   public ProfileSpec.Catalogue profiles() {
@@ -211,7 +227,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /** Any call whose answer is a stream, which the caller closes. */
-  public InputStream download(String method, String path, @Nullable Object body) {
+  public Exchange download(String method, String path, @Nullable Object body) {
     return open(method, path, jsonOrNothing(body), NO_TIMEOUT);
   }
 
@@ -235,7 +251,7 @@ public final class AdminClient implements AutoCloseable {
 
   private SubscriberPage page(String path, @Nullable String cursor, int limit) {
     String from = cursor == null ? "" : "&cursor=" + URLEncoder.encode(cursor, UTF_8);
-    return call("GET", path + "?limit=" + limit + from, null, SubscriberPage.class);
+    return call("GET", path + "limit=" + limit + from, null, SubscriberPage.class);
   }
 
   private static byte @Nullable [] jsonOrNothing(@Nullable Object body) {

@@ -62,7 +62,11 @@ public final class ApiOptions {
     AdminClient chosen =
         clients.size() == 1
             ? clients.getFirst()
-            : clients.stream().filter(AdminClient::isReady).findFirst().orElse(clients.getFirst());
+            : clients.stream()
+                .filter(AdminClient::isReady)
+                .findFirst()
+                .or(() -> clients.stream().filter(AdminClient::isAlive).findFirst())
+                .orElse(clients.getFirst());
     clients.stream().filter(client -> !client.equals(chosen)).forEach(AdminClient::close);
     return chosen;
   }

@@ -34,10 +34,10 @@ class LargeProfileTest {
         @Override
         Answer serve(Request request) {
           return switch (request) {
-            case Provision.GetProfiles(int partition)
+            case Provision.GetProfiles(int partition, _)
                 when busyReads.merge(partition, -1, Integer::sum) >= 0 ->
                 Refusal.BUSY.answer();
-            case Provision.GetProfiles(int partition) ->
+            case Provision.GetProfiles(int partition, _) ->
                 new Answer.Profiles(List.of(copies.getOrDefault(partition, Profile.DEFAULT)));
             case Provision.PutProfile(int partition, Profile copy) -> {
               copies.put(partition, copy);

@@ -54,7 +54,7 @@ class ManyPartitionsTest {
         @Override
         Answer serve(Request request) {
           return switch (request) {
-            case Provision.GetProfiles(int partition) -> {
+            case Provision.GetProfiles(int partition, _) -> {
               reads++;
               yield new Answer.Profiles(List.of(copies.getOrDefault(partition, Profile.DEFAULT)));
             }

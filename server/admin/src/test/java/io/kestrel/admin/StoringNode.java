@@ -84,7 +84,7 @@ final class StoringNode extends PlayedNode {
           subscribers.containsKey(imsi) && subscribers.get(imsi).msisdn() == msisdn
               ? Refusal.CONFLICT.answer()
               : Answer.DONE;
-      case Provision.GetProfiles(int partition) ->
+      case Provision.GetProfiles(int partition, _) ->
           new Answer.Profiles(
               List.copyOf(profiles.get(partition).values()),
               profiles.get(partition).keySet().stream()

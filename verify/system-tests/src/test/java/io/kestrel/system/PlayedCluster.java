@@ -133,7 +133,7 @@ final class PlayedCluster implements AutoCloseable {
     return switch (request) {
       case Maintenance.GetStatus _ ->
           new Answer.Status(List.of(), List.of(new Counter("master_key_id", 1)), List.of());
-      case Maintenance.GetSurcharge(int partition) ->
+      case Maintenance.GetSurcharge(int partition, _) ->
           new Answer.Surcharged(surcharges.getOrDefault(partition, Surcharge.NONE));
       case Provision.GetProfiles _ when refusedProfileReads.getAndDecrement() > 0 ->
           Refusal.BUSY.answer();

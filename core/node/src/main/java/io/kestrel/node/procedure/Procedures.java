@@ -70,18 +70,20 @@ public final class Procedures {
       case Provision.Scan scan ->
           read(
               scan.fresh(), arrivedNanos, reply, () -> log.state().eps.records.scan(scan, nextSeq));
-      case Maintenance.GetMmes _ ->
-          read(true, arrivedNanos, reply, () -> log.state().eps.records.mmes());
+      case Maintenance.GetMmes get ->
+          read(get.fresh(), arrivedNanos, reply, () -> log.state().eps.records.mmes());
       case Maintenance.GetCancels get ->
           read(true, arrivedNanos, reply, () -> log.state().eps.rollbacks.cancels(get.ranges()));
-      case Maintenance.GetSurcharge _ ->
+      case Maintenance.GetSurcharge get ->
           read(
-              true,
+              get.fresh(),
               arrivedNanos,
               reply,
-              () -> new Answer.Surcharged(log.state().epochs.surcharge()));
-      case Provision.GetProfiles _ ->
-          read(true, arrivedNanos, reply, () -> log.state().eps.records.profileCopies());
+              () ->
+                  new Answer.Surcharged(
+                      log.state().epochs.surcharge(), get.fresh() ? 0 : log.stalenessNanos()));
+      case Provision.GetProfiles get ->
+          read(get.fresh(), arrivedNanos, reply, () -> log.state().eps.records.profileCopies());
       case Provision.DateWrite date ->
           read(true, arrivedNanos, reply, () -> date(arrivedNanos - date.ageNanos()));
       case Provision.Put put ->

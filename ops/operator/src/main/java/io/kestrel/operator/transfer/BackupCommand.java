@@ -1,17 +1,23 @@
 package io.kestrel.operator.transfer;
 
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.ClusterStatus;
+import io.kestrel.api.http.Exchange;
 import io.kestrel.backup.BackupWriter;
 import io.kestrel.backup.Ledger;
 import io.kestrel.config.setup.PrivateFile;
 import io.kestrel.operator.ApiCommand;
 import io.kestrel.operator.TerminalProgress;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code hss backup}. */
@@ -20,16 +26,36 @@ public final class BackupCommand extends ApiCommand {
   @Parameters(paramLabel = "FILE", description = "A new file.")
   Path file = Path.of("");
 
+  @Mixin LocalOption source = new LocalOption();
+
+  @Option(
+      names = "--age",
+      paramLabel = "TIME",
+      description =
+          "With --local: at most how long ago the site was cut off. Needed if a node has restarted since.")
+  @Nullable Duration age;
+
   @Mixin LedgerOption ledger = new LedgerOption();
 
   @Override
   protected void run(AdminClient api) throws IOException {
+    if (age != null && !source.local) {
+      throw ApiException.invalid("--age goes with --local");
+    }
+    String query =
+        (source.local ? "?local=true" : "") + (age == null ? "" : "&ageSeconds=" + age.toSeconds());
     long began = System.nanoTime();
     Instant time = Instant.now();
-    String masterKeyId = LedgerOption.masterKeyId(api.status());
+    ClusterStatus status = api.status();
+    String masterKeyId = LedgerOption.masterKeyId(status);
     try (var backup = PrivateFile.createNew(file);
         TerminalProgress progress = TerminalProgress.ofBytes("Backup", -1);
-        InputStream in = api.download("POST", "/v1/backup", null)) {
+        Exchange in = api.download("POST", "/v1/backup" + query, null)) {
+      String copyAge = in.header(AdminClient.COPY_AGE);
+      if (copyAge != null) {
+        // By this time, the ledger tells which restores the backup holds.
+        time = time.minusSeconds(Long.parseLong(copyAge));
+      }
       long bytes = progress.watch(in).transferTo(backup.out());
       if (!BackupWriter.isFinished(backup.draft())) {
         throw new IOException(
@@ -40,6 +66,13 @@ public final class BackupCommand extends ApiCommand {
       say(
           "Wrote %s, %,d bytes, in %.1f s. Keep %s with it."
               .formatted(file, bytes, (System.nanoTime() - began) / 1e9, ledger.fileFor(file)));
+      if (copyAge != null) {
+        warn(
+            LocalOption.mayLack(status, "since " + time.truncatedTo(ChronoUnit.SECONDS))
+                + " A restore counts its SEQ jump from that time.");
+      }
+    } catch (ApiException e) {
+      throw source.withRemedy(e, status);
     }
     try {
       new Ledger(ledger.fileFor(file)).lines();

@@ -64,6 +64,7 @@ public final class ExportCommand extends ApiCommand {
   @Option(names = "--clear-keys", description = "Write the SIMs' keys unencrypted.")
   boolean clearKeys;
 
+  @Mixin final LocalOption source = new LocalOption();
   @Mixin final TransportOptions transport = new TransportOptions();
 
   private long written;
@@ -82,6 +83,10 @@ public final class ExportCommand extends ApiCommand {
         && !clearKeys
         && transportKey.isEmpty()) {
       return super.call();
+    }
+    if (source.local && backupFile != null) {
+      throw ApiException.invalid(
+          "--local reads a site, and --backup a file: give --local to 'hss backup'");
     }
     if (backupFile == null || keyFile == null) {
       throw ApiException.invalid(
@@ -127,8 +132,15 @@ public final class ExportCommand extends ApiCommand {
           try (TerminalProgress progress =
               TerminalProgress.ofSteps("Export", status.subscribers())) {
             copy(api, status.owners().size(), rows, progress);
+          } catch (ApiException e) {
+            throw source.withRemedy(e, status);
           }
         });
+    if (source.local) {
+      warn(
+          LocalOption.mayLack(status, "since this one last heard them")
+              + " If they went on serving, cards may have passed the file's SQNs.");
+    }
   }
 
   /** Each page waits a wide-area round trip, so several partitions are read at once. */
@@ -141,7 +153,8 @@ public final class ExportCommand extends ApiCommand {
           due.stream()
               .gather(
                   Gatherers.mapConcurrent(
-                      PAGES_AT_ONCE, at -> api.listPartition(at.partition, at.cursor, PAGE_ROWS)))
+                      PAGES_AT_ONCE,
+                      at -> api.listPartition(at.partition, source.local, at.cursor, PAGE_ROWS)))
               .iterator();
       for (Place at : due) {
         SubscriberPage page = pages.next();
@@ -202,12 +215,12 @@ public final class ExportCommand extends ApiCommand {
   }
 
   private void write(
-      List<Profile> profiles, long count, Optional<TransportKey> transportKey, Source source)
+      List<Profile> profiles, long count, Optional<TransportKey> transportKey, Source rows)
       throws IOException {
     profiles.stream().filter(each -> !each.roaming()).map(Profile::name).forEach(bansRoaming::add);
     try (var target = PrivateFile.createNew(file)) {
       var text = new OutputStreamWriter(target.out(), UTF_8);
-      source.copyTo(new RowWriter(format, text, profiles, count, transportKey));
+      rows.copyTo(new RowWriter(format, text, profiles, count, transportKey));
       text.flush();
       target.commit();
     }

@@ -3,7 +3,7 @@ package io.kestrel.admin.access;
 import io.javalin.http.Context;
 import io.kestrel.api.Fields;
 
-/** Reads numbers from a URL. */
+/** Reads values from a URL. */
 public final class QueryParameters {
   private QueryParameters() {}
 
@@ -11,6 +11,10 @@ public final class QueryParameters {
   public static int number(Context http, String name, int usual) {
     String text = http.queryParam(name);
     return text == null ? usual : Integer.parseInt(text);
+  }
+
+  public static boolean isTrue(Context http, String name) {
+    return "true".equals(http.queryParam(name));
   }
 
   public static int number(String name, String text, int min, int max) {

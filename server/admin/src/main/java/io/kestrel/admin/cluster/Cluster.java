@@ -7,7 +7,9 @@ import io.kestrel.client.Writer;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
@@ -26,7 +28,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes, for threads other than the reactor's. */
-public final class Cluster {
+public class Cluster {
   /** Starts work on the reactor's thread, which must end in one answer. */
   @FunctionalInterface
   public interface Operation {
@@ -56,6 +58,36 @@ public final class Cluster {
     this.siteNames = siteNames;
     this.site = site;
     this.topology = topology;
+  }
+
+  /**
+   * For one request that only reads: the copies at this agent's site, which need no owner and may
+   * be stale.
+   */
+  public Cluster ownCopy() {
+    return new Cluster(reactor, client, siteNames, site, topology) {
+      @Override
+      public Operation call(Request request) {
+        return done -> client.callSite(site, unconfirmed(request), done);
+      }
+
+      /** A lone site could draw no mark, and any mark gives a true bound. */
+      @Override
+      public SqnMark sqnMark() {
+        return SqnMark.drawnSoFar(this);
+      }
+    };
+  }
+
+  private static Request unconfirmed(Request read) {
+    return switch (read) {
+      case Provision.Scan(int partition, int fromRow, int rows, _, boolean withKeys) ->
+          new Provision.Scan(partition, fromRow, rows, false, withKeys);
+      case Provision.GetProfiles get -> new Provision.GetProfiles(get.partition(), false);
+      case Maintenance.GetMmes get -> new Maintenance.GetMmes(get.partition(), false);
+      case Maintenance.GetSurcharge get -> new Maintenance.GetSurcharge(get.partition(), false);
+      default -> read;
+    };
   }
 
   public void reconfigure(Topology topology) {

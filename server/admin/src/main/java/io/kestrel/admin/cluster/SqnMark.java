@@ -31,12 +31,20 @@ public record SqnMark(long bits) {
 
   /** A claim that is never taken over cannot be stale, so the nearest copy will do. */
   static SqnMark of(Cluster cluster) {
-    long drawn = cluster.ask(new Request.FindNumber(KEY, false), Answer.Claim.class).imsi();
+    long drawn = drawn(cluster);
     if (drawn == Digits.NONE) {
       long offer = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
       drawn = cluster.ask(new Provision.ClaimNumber(KEY, offer, 0), Answer.Claim.class).imsi();
     }
     return new SqnMark(drawn % SEQS);
+  }
+
+  static SqnMark drawnSoFar(Cluster cluster) {
+    return new SqnMark(drawn(cluster) % SEQS);
+  }
+
+  private static long drawn(Cluster cluster) {
+    return cluster.ask(new Request.FindNumber(KEY, false), Answer.Claim.class).imsi();
   }
 
   /** Whether any cluster could have shown this SQN. A young card's never counts. */

@@ -1,12 +1,18 @@
 package io.kestrel.admin.operate;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.javalin.http.Context;
+import io.kestrel.admin.access.QueryParameters;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.SqnMark;
+import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.backup.BackupKeys;
 import io.kestrel.backup.BackupWriter;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Maintenance;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.PublicKey;
@@ -22,6 +28,9 @@ import java.util.stream.Stream;
  * configuration, never to one from the request, so that no token is enough to read a SIM's keys.
  */
 public final class BackupRoute {
+  private static final String AGE = "ageSeconds";
+  private static final int UNSTATED = -1;
+
   private final Cluster cluster;
   private final Supplier<Optional<Path>> publicKey;
   private final Semaphore running = new Semaphore(1);
@@ -37,19 +46,29 @@ public final class BackupRoute {
       throw new ApiException(ApiException.UNAVAILABLE, "this agent is already making a backup");
     }
     try {
+      boolean local = QueryParameters.isTrue(http, "local");
+      if (!local && http.queryParam(AGE) != null) {
+        throw ApiException.invalid(AGE + " needs local=true");
+      }
+      Cluster source = local ? cluster.ownCopy() : cluster;
+      // A restore jumps over what may have been issued since this time.
       Instant began = Instant.now();
-      SqnMark mark = cluster.sqnMark();
+      if (local) {
+        long ageSeconds = ageOf(source, QueryParameters.number(http, AGE, UNSTATED));
+        http.header(AdminClient.COPY_AGE, Long.toString(ageSeconds));
+        began = began.minusSeconds(ageSeconds);
+      }
+      SqnMark mark = source.sqnMark();
       var backup =
           new BackupWriter(
               http.contentType("application/octet-stream").res().getOutputStream(), key, began);
       Set<Host> owed =
-          new BackupScan(cluster::askAll, cluster.topology().partitions(), backup)
-              .copy(mark::putOn);
+          new BackupScan(source::askAll, source.topology().partitions(), backup).copy(mark::putOn);
       backup.writeMmes(
-          Stream.concat(new CancelRoutes(cluster).knownMmes().stream(), owed.stream())
+          Stream.concat(new CancelRoutes(source).knownMmes().stream(), owed.stream())
               .distinct()
               .toList());
-      backup.writeSurcharge(new SurchargeRoutes(cluster).highest());
+      backup.writeSurcharge(new SurchargeRoutes(source).highest());
       backup.finish();
     } catch (ApiException e) {
       if (!http.res().isCommitted()) {
@@ -59,6 +78,30 @@ public final class BackupRoute {
     } finally {
       running.release();
     }
+  }
+
+  /** How long the other sites may have gone on without this one, rounded up. */
+  private static long ageOf(Cluster copy, int statedSeconds) {
+    String site = copy.siteNames().get(copy.site());
+    long ageSeconds = statedSeconds;
+    for (Answer answer : copy.askEveryPartition(Maintenance.GetSurcharge::new)) {
+      if (!(answer instanceof Answer.Surcharged(_, long stalenessNanos))) {
+        throw new ApiException(
+            ApiException.UNAVAILABLE,
+            "site %s cannot read all of its copy: a node is down, recovering, or of release 0.7.0. See 'hss status'"
+                .formatted(site));
+      }
+      if (stalenessNanos != Answer.Surcharged.NEVER_CURRENT) {
+        ageSeconds = Math.max(ageSeconds, NANOSECONDS.toSeconds(stalenessNanos) + 1);
+      } else if (statedSeconds == UNSTATED) {
+        throw new ApiException(
+            ApiException.CONFLICT,
+            ("a node of site %s has restarted since it last heard another site, so the age of its copy is unknown, and a restore could repeat SQNs."
+                    + " Give the time since the site was cut off, or more, as in --age 36h (ageSeconds)")
+                .formatted(site));
+      }
+    }
+    return ageSeconds;
   }
 
   private PublicKey readKey() {

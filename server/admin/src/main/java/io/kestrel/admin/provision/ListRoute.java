@@ -66,12 +66,13 @@ public final class ListRoute {
   private void list(Context http, int firstPartition, int endPartition) {
     int limit = QueryParameters.number(http, "limit", 100);
     Place at = start(http, firstPartition, endPartition);
-    SqnMark mark = cluster.sqnMark();
+    Cluster source = QueryParameters.isTrue(http, "local") ? cluster.ownCopy() : cluster;
+    SqnMark mark = source.sqnMark();
     List<SubscriberView> found = new ArrayList<>();
     int bytes = 0;
     while (at.partition < endPartition && found.size() < limit && bytes < FULL_LIST_BYTES) {
-      List<Provision.Scan> scans = plan(at, endPartition, limit - found.size());
-      List<Answer> answers = cluster.askAll(scans);
+      List<Provision.Scan> scans = plan(source, at, endPartition, limit - found.size());
+      List<Answer> answers = source.askAll(scans);
       for (int i = 0; i < scans.size(); i++) {
         Provision.Scan scan = scans.get(i);
         if (!scan.equals(at.scan(scan.rows(), true)) || scan.rows() > limit - found.size()) {
@@ -98,14 +99,15 @@ public final class ListRoute {
     return new Place(partition, Integer.parseInt(cursor.group(2)));
   }
 
-  private List<Provision.Scan> plan(Place from, int endPartition, int wanted) {
+  private static List<Provision.Scan> plan(
+      Cluster source, Place from, int endPartition, int wanted) {
     List<Provision.Scan> scans = new ArrayList<>();
     Place at = from;
     int bytes = 0;
     for (int left = wanted; left > 0 && at.partition < endPartition && bytes < FULL_PLAN_BYTES; ) {
       int rows = Math.min(left, Provision.Scan.MAX_ROWS);
       scans.add(at.scan(rows, true));
-      Answer.Page page = cluster.ask(at.scan(rows, false), Answer.Page.class);
+      Answer.Page page = source.ask(at.scan(rows, false), Answer.Page.class);
       left -= page.subscribers().size();
       bytes += Encoder.bytesOf(page).length;
       at = at.after(page);

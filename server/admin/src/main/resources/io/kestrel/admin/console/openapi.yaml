@@ -31,8 +31,9 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/subscribers:
     get:
-      summary: List subscribers, a page at a time. A site that is cut off answers 503
+      summary: List subscribers, a page at a time. A site that is cut off answers 503, unless local is true
       parameters:
+        - {$ref: "#/components/parameters/local"}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
         - {name: cursor, in: query, schema: {type: string}}
       responses:
@@ -43,6 +44,7 @@ paths:
     get:
       summary: List one partition's subscribers, so that several can be read at once
       parameters:
+        - {$ref: "#/components/parameters/local"}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
         - {name: cursor, in: query, schema: {type: string}}
       responses:
@@ -250,6 +252,10 @@ paths:
     post:
       x-changes-nothing: true
       summary: Stream a backup, encrypted to the agent's backup key
+      description: A local one is dated when its copy was last known to be current. The header Hss-Copy-Age says how many seconds ago that was.
+      parameters:
+        - {$ref: "#/components/parameters/local"}
+        - {name: ageSeconds, in: query, description: "With local, the time since the site was cut off, or more. Without it, a site whose node has restarted since answers 409", schema: {type: integer, minimum: 0, maximum: 1000000000}}
       responses:
         "200": {description: Done, content: {application/octet-stream: {schema: {type: string, format: binary}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -358,6 +364,7 @@ components:
     site: {name: site, in: path, required: true, schema: {type: string}}
     partition: {name: partition, in: path, required: true, schema: {type: integer}}
     verbatim: {name: verbatim, in: query, description: "For a restore: take values that provisioning refuses", schema: {type: boolean}}
+    local: {name: local, in: query, description: "Read the copy at this agent's site, which needs no other site and may be stale", schema: {type: boolean}}
     ifMatch: {name: If-Match, in: header, description: An ETag, schema: {type: string}}
   responses:
     Error:
