@@ -8,6 +8,7 @@ import io.kestrel.admin.cluster.Roster;
 import io.kestrel.agent.Agent;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.client.NodeClient;
+import io.kestrel.codec.Level;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.Configuration;
 import io.kestrel.config.Member;
@@ -63,6 +64,7 @@ final class AdminEndpoint implements Closeable {
     server = new AdminServer(settings, reactor, client, threads);
     server.setStarting(true);
     server.setRoster(roster(configuration));
+    server.setObstaclesToFinalizing(cluster.objectionToPeers().stream().toList());
     server.reportCertificateExpiry(configuration.certificateExpiry());
     server.setRestoring(configuration.process().awaitsRestore());
   }
@@ -82,6 +84,11 @@ final class AdminEndpoint implements Closeable {
     }
   }
 
+  /** The cluster's feature level, as far as this API's links have told of it. */
+  Level level() {
+    return CompletableFuture.supplyAsync(client::level, reactor).join();
+  }
+
   void onOpened() {
     server.setStarting(false);
   }
@@ -99,6 +106,7 @@ final class AdminEndpoint implements Closeable {
       server.reconfigure(topology, tokens, tls);
       server.setBackupKey(Optional.ofNullable(next.process().backupKey()));
       server.setRoster(roster(next));
+      server.setObstaclesToFinalizing(next.cluster().objectionToPeers().stream().toList());
       server.reportCertificateExpiry(expiry);
       server.setRestoring(next.process().awaitsRestore());
     };

@@ -3,6 +3,7 @@ package io.kestrel.process;
 import io.kestrel.agent.Agent;
 import io.kestrel.agent.Switchboard;
 import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.codec.Level;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ConfigException;
 import io.kestrel.config.Configuration;
@@ -48,6 +49,7 @@ final class AgentCores {
     admin = new AdminEndpoint(configuration, links, agents);
     links.open();
     admin.awaitOpening();
+    checkPeers(configuration);
     diameter = new DiameterEndpoint(configuration, agents, new Switchboard(lines));
     admin.onOpened();
   }
@@ -62,6 +64,7 @@ final class AgentCores {
         started,
         next,
         each -> each.process().adminTls() != null);
+    checkPeers(next);
     AgentSettings settings = next.agentSettings();
     if (!settings.hasNamesOf(started.agentSettings())) {
       throw new ConfigException("a change of realm or hssHost needs a restart of every agent");
@@ -77,6 +80,12 @@ final class AgentCores {
         agent.reconfigure(settings);
       });
     };
+  }
+
+  private void checkPeers(Configuration configuration) {
+    if (admin.level().atLeast(Level.V7)) {
+      configuration.cluster().checkPeers();
+    }
   }
 
   /** Sends the peers away, and returns once their requests are answered. The reactors go on. */

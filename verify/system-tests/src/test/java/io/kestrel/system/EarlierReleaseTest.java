@@ -63,13 +63,7 @@ class EarlierReleaseTest {
 
   @Test
   void itsDataFoldersServeAndCanBeFinalized() throws Exception {
-    LabFolder folder = OperatedLab.layOut(work.resolve("lab")).folder();
-    unzip(files.resolve("data.zip"), folder.root().resolve("data"));
-    Path nodeFile = folder.root().resolve("deployment/hosts/127.0.0.1/a-node1.yaml");
-    Files.write(
-        ProcessConfig.read(nodeFile).masterKeys().getFirst(),
-        Files.readAllBytes(files.resolve("master.key")));
-
+    LabFolder folder = layOutWithData(work.resolve("lab"), files);
     try (var lab = OperatedLab.ofNodes(folder.root(), 0)) {
       try (AdminClient api = lab.api()) {
         assertThat(api.get(ATTACHED).state().mme()).startsWith(mme + ".");
@@ -121,6 +115,17 @@ class EarlierReleaseTest {
             "true",
             HexFormat.of().formatHex(keys, 0, 16),
             HexFormat.of().formatHex(keys, 16, 32));
+  }
+
+  /** A lab that has yet to start, on the data folders among a release's files. */
+  static LabFolder layOutWithData(Path dir, Path files) throws Exception {
+    LabFolder folder = OperatedLab.layOut(dir).folder();
+    unzip(files.resolve("data.zip"), folder.root().resolve("data"));
+    Path nodeFile = folder.root().resolve("deployment/hosts/127.0.0.1/a-node1.yaml");
+    Files.write(
+        ProcessConfig.read(nodeFile).masterKeys().getFirst(),
+        Files.readAllBytes(files.resolve("master.key")));
+    return folder;
   }
 
   private static void unzip(Path zip, Path into) throws IOException {
