@@ -75,6 +75,7 @@ public final class Nemesis {
       include(8, "ambush of a suspension", ambush::begin);
       include(1, "waived site", waivers::waiveDeadSite);
       include(1, "waiver beside a suspended site", waivers::waiveBesideSuspendedSite);
+      include(1, "new machine beside a suspended site", waivers::loseMachineBesideSuspendedSite);
       include(3, "mistaken waiver", waivers::waiveByMistake);
       include(3, "waiver at one site", waivers::waiveAtOneSite);
       include(2, "node added or removed", data::addOrRemoveNode);

@@ -88,6 +88,20 @@ final class Waivers {
         });
   }
 
+  /** A site is away for long enough to be suspended. A second loses its power, and a disk. */
+  void loseMachineBesideSuspendedSite() {
+    NodeHost lost = world.pick(cluster.nodes());
+    int away = (lost.site() + world.between(1, 2)) % SITES;
+    long nanos = world.roughly(1500 * MS, 3000 * MS);
+    hosts.takeDown(List.copyOf(cluster.nodes(away)), nanos + outages.drawNanos(), Host::kill);
+    outages.injectAfter(
+        nanos,
+        () -> {
+          cluster.nodes(lost.site()).forEach(hosts::reboot);
+          data.replaceDisks(lost, List.of());
+        });
+  }
+
   /** Any site is waived at any time, through any agent. */
   void waiveByMistake() {
     int site = site();
