@@ -26,7 +26,8 @@ Also tried on paper: the node in doubt issues on IND 31, which nobody else uses.
 
 **The rest is given up, after that attempt and by this proof.** With its old file and nobody to ask, the node sees just what it sees at any restart in a split. So it must authenticate, below the ceiling and on either half of the site's INDs.
 The successor must authenticate too, above the ceiling, since the first node may have issued anything up to there. It changes halves at each restart, so both come to use one IND, and the lower SEQs are then stale.
-Keeping them apart would take 20 INDs for a site, or 15 with a flush before each new slot, and it has 10. No SQN repeats, and the node stops as soon as it reaches another site. No fix is left to try.
+Keeping them apart would take 20 INDs for a site, or 15 with a flush before each new slot, and it has 10. No SQN repeats, and the node stops as soon as it reaches another site.
+That proof assumes that every restart changes halves. [Without that rule](../halves-of-the-inds.md), `itGivesNoStaleVectorIfItsFileIsOld` passes.
 
 The same holds for a node that runs on, and loses every other node but keeps its MMEs. It sees what it sees in any split while its target is down.
 Refusing there would stop those partitions in every such split of over a minute, so it authenticates. This case is known only from the code.

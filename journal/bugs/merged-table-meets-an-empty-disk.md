@@ -22,4 +22,6 @@ But the move frees the MME's old slot, on which it may still hold a vector. In `
 
 After a merge, held vectors are at both ends, so no order suits an empty disk. A full fix would keep the table at another site too.
 
+**Tried again, and given up.** [A table that keeps one half for life](../halves-of-the-inds.md) passes the test below, but lets a single crash spoil a held vector.
+
 **Test.** `HeldVectorTrapsTest.aVectorIssuedAfterAMergeOutlastsAnEmptyDisk` is expected to fail.

@@ -23,5 +23,7 @@ With both, all 300 subscribers kept their MME's IND after a reboot, where 138 ha
 **What is left.** While the old node is down, only it has the table, so the rebuild counts as [an empty disk](../../docs/corner-cases.md#held-vectors-and-restarts). Waiting for that node would bring back the outage that the rebuild ended.
 The simulator's checker takes every move to keep the table, so a rare seed can report this.
 
+**Tried for that, and given up.** [A table that keeps one half for life](../halves-of-the-inds.md) leaves the other to its successor, but lets a single crash spoil a held vector.
+
 **Tests.** In `HeldVectorTrapsTest`, `soDoesARebuildBesideANodeWhoseDiskIsFull`. For the second fix, `andOneBesideANodeThatIsDown`, `evenIfThatDropsItsReplicaBeforeItReachesTheNewNode` and `aLateTableIsMergedWithWhatTheNewNodeHasGiven`, which failed without it.
 `aHeldVectorOutlastsOtherMmesWhileTheOldNodeIsStillDown` is expected to fail.
