@@ -36,6 +36,9 @@ class Rolling(Upgrade):
             self.report(self.lab.api("status")["level"] == LEVEL, f"the cluster is at level {LEVEL}")
             self.lab.write_snapshots()
         self.check_requests()
+        logs = [log.read_text() for log in self.lab.folder.glob("logs/*-node*.log")]
+        restarts = "".join(log.partition("the disk is vouched for")[2] for log in logs)
+        self.report(bool(restarts) and "recovering from" not in restarts, "each release trusts the other's witness")
         key = self.lab.deployment / "authority/backup.key"
         export = [earlier, "export", "--clear-keys", "--key", key, "--backup", self.work / "unfinalized.backup"]
         exported = subprocess.run([*export, self.work / "cards.csv"], capture_output=True)
