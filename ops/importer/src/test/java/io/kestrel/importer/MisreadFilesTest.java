@@ -263,6 +263,7 @@ class MisreadFilesTest extends Reading {
         "# Keys are encrypted with AES. Made 20270107120000",
         "Transport key index 7",
         "Encryption=AES",
+        "K4 SNO: 3",
         "# Algorithm: TUAK"
       })
   void aWarningThatWasJoinedOntoTheLastCardsLineCounts(String top) {
@@ -281,6 +282,9 @@ class MisreadFilesTest extends Reading {
         "#1042 TK Maxx",
         "21st Avenue K4A 0A1",
         "3DES_CBC",
+        "Customer: TK Maxx",
+        "Turkey number 5",
+        "C1: 5",
         "MultiIMSI profile"
       })
   void aRemarkBehindACardIsNoOtherFile(String remark) throws IOException {

@@ -69,8 +69,9 @@ final class KeySigns {
   private static final Pattern FOR_GSM_ALONE =
       Pattern.compile("(?!.*\\b([345]g|lte|umts|usim)\\b).*\\b(2g|gsm)\\b.*");
 
-  /** In free text such as a customer's name, a sign counts only beside one of these. */
-  private static final Pattern OF_KEYS = Pattern.compile("(?i)key|\\b(ki|opc?)\\b|crypted|[:=]");
+  /** In free text such as a customer's name, a sign counts only as a setting, or beside these. */
+  private static final Pattern OF_KEYS =
+      Pattern.compile("(?i)(?<![g-z])key|\\b(ki|opc?)\\b|crypted");
 
   private static final Pattern NUMBERED =
       Pattern.compile("([^:=]{1,60})[:=]\\s*((0x)?\\p{XDigit}+)\\W*");
@@ -133,8 +134,13 @@ final class KeySigns {
 
   /** Takes a card's free text, which may also be the title of a file that was joined on. */
   void onRemark(long number, String text) throws IOException {
-    if (!decrypting && OF_KEYS.matcher(text).find()) {
-      onHeading(number, text);
+    int value = Math.max(text.indexOf(':'), text.indexOf('='));
+    boolean isSetting =
+        value > 0
+            && (isSign(text.substring(0, value).replaceFirst("^[0-9]+", ""))
+                || namesOtherAlgorithm(text));
+    if (!decrypting && (isSetting || OF_KEYS.matcher(text).find())) {
+      onHeading(number, text.replaceFirst("^[0-9]+", ""));
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,6 @@ final class Text {
   private static final Pattern EMPTY_ROW = Pattern.compile("[\\p{Punct}\\s]*");
   private static final Pattern CARD_DATA = Pattern.compile("\\p{XDigit}{12,}|[0-9][eE]\\+1[0-9]");
   private static final Pattern KEY = Pattern.compile("\\p{XDigit}{24}");
-  private static final Pattern IMSI = Pattern.compile("(?i)imsi");
   private static final CsvFactory CSV = new CsvFactory().enable(CsvParser.Feature.TRIM_SPACES);
 
   record Line(long number, String text) {
@@ -52,7 +52,7 @@ final class Text {
 
     /** Every header does. */
     boolean mentionsImsi() {
-      return IMSI.matcher(text).find();
+      return text.toLowerCase(Locale.ROOT).contains("imsi");
     }
   }
 
