@@ -1,6 +1,6 @@
-# An ETag can recur after a restore, if the lost cluster had two waivers
+# An ETag could recur after a restore, if the lost cluster had two waivers
 
-**Open.** One fix was tried, and left out.
+**Fixed,** at the second try.
 
 **Found by** an independent tester of the operator's tools, on real processes.
 
@@ -18,6 +18,16 @@ The other showed a jump of 274 million, beyond what a card accepts. Cards would 
 - Adding 2^23 to any `--extra-jump`: a backup of some days covers further waivers by its age, with no such option.
 - A count of lives of its own would have to be in the log, the snapshots, the backup and the ledger, and the lost cluster's count would still be unknown.
 
-**To avoid it.** After more than one waiver since the backup, add 8,388,608 more to `--extra-jump`. Or have clients read again after a restore.
+**Fix.** Versions may recur, and nothing rests on a version alone.
 
-**Test.** `LateWritesTest.norOneFromALostClusterWithTwoWaivers` is expected to fail.
+- The ETag is 64 bits of an HMAC over the version, whose key is the record, with the card's keys. So it needs no secret of the cluster's, and tells nothing about a random key. It has 16 hex digits, as a profile's has, so that a 0.7.0 agent answers it with 412 and not 400.
+- A bare version in `If-Match` gets 412. Taking it until the cluster's first restore was considered: programs would then have broken on the worst day, and not at an upgrade.
+- The agent compares the ETag and then writes, and history can be lost in between. So a put or a deletion also carries a fingerprint of the record that it has read, which the replicas compare. I first meant to leave that window open,
+  but [the stories of waivers](etag-recurs-after-a-waiver.md) had already shown a write that straddles one.
+- From level 7 on no version is lifted, and a site takes writes while its only peer recovers. The lifting stays in the code for earlier entries.
+
+Lifting also voided a put whose number another subscriber had taken over in the lost history. Such a put must now outlive that loss, and then leaves a number with two subscribers, as any lost change of a number can.
+
+**Cost.** Eight bytes in each entry of a put or a deletion, and an MD5 of the record at each replica. Programs that built `If-Match` from `version` must change.
+
+**Test.** `WritesTest.anETagMatchesNoOtherRecordOfItsVersion`, `LateWritesTest.aWriteReplacesOnlyTheRecordThatItHasRead`, and `LostVersionTest`, with the planted bug `version-alone-decides`.

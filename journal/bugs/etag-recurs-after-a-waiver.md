@@ -1,6 +1,6 @@
 # An ETag could recur after a waiver
 
-**Fixed.**
+**Fixed.** The fix below holds up to level 6. From level 7 on, [a hash of the record](etag-recurs-after-a-restore.md) takes its place, and its cost is gone.
 
 **Found by** a model, while it [fixed the same for a restore](old-etag-matches-after-a-restore.md). Shown in the simulator.
 

@@ -11,4 +11,6 @@ Putting versions into the backup would not have done: the lost history went on f
 
 **Cost.** Versions in a restored cluster are large numbers.
 
-**Test.** `LateWritesTest.aVersionFromBeforeARestoreMatchesNoRestoredRecord`.
+From level 7 on, [a hash of the record](etag-recurs-after-a-restore.md) takes the place of this fix.
+
+**Test.** `LateWritesTest.earlierEntriesStillLiftVersionsAfterARestore`.

@@ -6,11 +6,12 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.WriteDate;
-import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes subscribers so that a number never belongs to two of them.
@@ -20,8 +21,14 @@ import java.util.function.LongSupplier;
  * claim, and then swaps the claim only if nobody has renewed it meanwhile.
  */
 public final class Provisioning {
-  /** As a condition: only if there is no such subscriber. */
-  public static final int ABSENT = 0;
+  /** What a write demands of the subscriber that it finds, or of null if there is none. */
+  @FunctionalInterface
+  public interface Condition {
+    boolean holdsFor(@Nullable SubscriberState stored);
+  }
+
+  public static final Condition ALWAYS = _ -> true;
+  public static final Condition ABSENT = stored -> stored == null;
 
   private static final int MAX_RACES = 8;
   private static final int UNCLAIMED = 0;
@@ -29,6 +36,16 @@ public final class Provisioning {
   private final NodeClient client;
   private final BooleanSupplier wanted;
   private final Writer writer;
+
+  /** Holds while nothing has been written since this was read, even if history was lost. */
+  public static Condition asRead(@Nullable SubscriberState read) {
+    return read == null
+        ? ABSENT
+        : stored ->
+            stored != null
+                && stored.version() == read.version()
+                && stored.subscriber().changesNothingIn(read.subscriber());
+  }
 
   /** For one write, which arrives now. */
   public Provisioning(NodeClient client) {
@@ -48,15 +65,15 @@ public final class Provisioning {
   /**
    * Creates or replaces a subscriber. The answer is {@link Answer.Stored}; or the {@link
    * Answer.Claim} of the subscriber who has the number; or a refusal, where CONFLICT means that
-   * {@code ifVersion} does not hold, and STRAGGLER that it has yielded as {@link Writer} says.
+   * {@code condition} does not hold, and STRAGGLER that it has yielded as {@link Writer} says.
    */
-  public void put(Subscriber subscriber, OptionalInt ifVersion, Consumer<Answer> done) {
-    new Put(subscriber, ifVersion, done).begin();
+  public void put(Subscriber subscriber, Condition condition, Consumer<Answer> done) {
+    new Put(subscriber, condition, done).begin();
   }
 
   /** A {@link #put} on {@link #ABSENT} that saves a round trip if the IMSI was never seen. */
   public void putLikelyNew(Subscriber subscriber, Consumer<Answer> done) {
-    new Put(subscriber, OptionalInt.of(ABSENT), done).writeOn(0, false);
+    new Put(subscriber, ABSENT, done).writeOn(0);
   }
 
   /**
@@ -80,16 +97,8 @@ public final class Provisioning {
   }
 
   private void reclaim(Subscriber scanned, Consumer<Answer> done) {
-    new Put(scanned, OptionalInt.empty(), done) {
-      @Override
-      void writeOn(int version, boolean exists) {
-        if (storedMsisdn == scanned.msisdn()) {
-          super.writeOn(version, exists);
-        } else {
-          giveUp(Refusal.CONFLICT.answer()); // It has given the number up since.
-        }
-      }
-
+    Condition stillHasIt = now -> now != null && now.subscriber().msisdn() == scanned.msisdn();
+    new Put(scanned, stillHasIt, done) {
       @Override
       void onClaimed(int version) {
         done.accept(Answer.DONE);
@@ -98,19 +107,19 @@ public final class Provisioning {
   }
 
   /** The answer is {@link Answer.Done} or a refusal: USER_UNKNOWN, CONFLICT or a transient one. */
-  public void delete(long imsi, OptionalInt ifVersion, Consumer<Answer> done) {
-    delete(imsi, ifVersion, Provision.Delete.NO_SEQ, done);
+  public void delete(long imsi, Condition condition, Consumer<Answer> done) {
+    delete(imsi, condition, Provision.Delete.NO_SEQ, done);
   }
 
   /** Leaves the IMSI deleted, with this SEQ used, whether or not it exists. */
   public void bury(long imsi, long usedSeq, Consumer<Answer> done) {
-    delete(imsi, OptionalInt.empty(), usedSeq, done);
+    delete(imsi, ALWAYS, usedSeq, done);
   }
 
-  private void delete(long imsi, OptionalInt ifVersion, long usedSeq, Consumer<Answer> done) {
-    new Write(imsi, ifVersion, done) {
+  private void delete(long imsi, Condition condition, long usedSeq, Consumer<Answer> done) {
+    new Write(imsi, condition, done) {
       @Override
-      void writeOn(int version, boolean exists) {
+      void writeOn(int version) {
         // Also where there is none, to void a creation that is still on its way.
         commit(new Provision.Delete(imsi, version, usedSeq, client.isRoutedAway(imsi), date));
       }
@@ -125,19 +134,19 @@ public final class Provisioning {
   /** Reads a version and writes on it, again if another writer comes between. */
   private abstract class Write {
     private final long imsi;
-    private final OptionalInt ifVersion;
+    private final Condition condition;
     private final Consumer<Answer> done;
     private int races;
     WriteDate date = writer.undated();
     long storedMsisdn = Digits.NONE;
 
-    Write(long imsi, OptionalInt ifVersion, Consumer<Answer> done) {
+    Write(long imsi, Condition condition, Consumer<Answer> done) {
       this.imsi = imsi;
-      this.ifVersion = ifVersion;
+      this.condition = condition;
       this.done = done;
     }
 
-    abstract void writeOn(int version, boolean exists);
+    abstract void writeOn(int version);
 
     final void begin() {
       call(
@@ -148,8 +157,8 @@ public final class Provisioning {
                     ? found.state().subscriber().msisdn()
                     : Digits.NONE;
             switch (answer) {
-              case Answer.Found found -> onVersion(found.state().version(), true);
-              case Answer.Missing missing -> onVersion(missing.version(), false);
+              case Answer.Found found -> onRead(found.state().version(), found.state());
+              case Answer.Missing missing -> onRead(missing.version(), null);
               default -> giveUp(answer);
             }
           });
@@ -184,9 +193,9 @@ public final class Provisioning {
       client.call(request, client.nowNanos(), next);
     }
 
-    private void onVersion(int version, boolean exists) {
+    private void onRead(int version, @Nullable SubscriberState stored) {
       writer.onRead(version);
-      if (ifVersion.isPresent() && ifVersion.getAsInt() != (exists ? version : ABSENT)) {
+      if (!condition.holdsFor(stored)) {
         giveUp(Refusal.CONFLICT.answer());
       } else if (!wanted.getAsBoolean()) {
         giveUp(Refusal.BUSY.answer());
@@ -194,8 +203,8 @@ public final class Provisioning {
         writer.date(
             imsi,
             dated -> {
-              date = dated;
-              writeOn(version, exists);
+              date = dated.over(stored == null ? null : stored.subscriber());
+              writeOn(version);
             },
             this::giveUp);
       }
@@ -205,13 +214,13 @@ public final class Provisioning {
   private class Put extends Write {
     private final Subscriber subscriber;
 
-    Put(Subscriber subscriber, OptionalInt ifVersion, Consumer<Answer> done) {
-      super(subscriber.imsi(), ifVersion, done);
+    Put(Subscriber subscriber, Condition condition, Consumer<Answer> done) {
+      super(subscriber.imsi(), condition, done);
       this.subscriber = subscriber;
     }
 
     @Override
-    void writeOn(int version, boolean exists) {
+    void writeOn(int version) {
       if (subscriber.msisdn() == Digits.NONE) {
         onClaimed(version);
       } else {

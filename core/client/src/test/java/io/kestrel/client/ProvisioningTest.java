@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import static io.kestrel.client.Provisioning.ALWAYS;
 import static io.kestrel.protocol.Refusal.BUSY;
 import static io.kestrel.protocol.Refusal.CONFLICT;
 import static io.kestrel.protocol.Refusal.FATE_UNKNOWN;
@@ -14,19 +15,18 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
+import io.kestrel.protocol.WriteDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ProvisioningTest {
-  private static final OptionalInt ALWAYS = OptionalInt.empty();
   private static final int SEEDS = 300;
 
   private final World world = new World(true);
@@ -39,13 +39,29 @@ class ProvisioningTest {
     assertThat(world.put(2, 100, ALWAYS)).isInstanceOf(Answer.Stored.class);
   }
 
+  private static Provisioning.Condition asRead(long msisdn, int version) {
+    return Provisioning.asRead(
+        new SubscriberState(
+            subscriber(1, msisdn), version, List.of(), 0, false, 0, List.of(), List.of()));
+  }
+
+  /** History may be lost between its read and its put. */
+  @Test
+  void aWriteNamesTheRecordThatItHasRead() {
+    world.put(1, 100, ALWAYS);
+    assertThat(world.lastPut.date().basis()).isEqualTo(WriteDate.NO_RECORD);
+    world.put(1, 101, ALWAYS);
+    assertThat(world.lastPut.date().basis()).isEqualTo(subscriber(1, 100).fingerprint());
+  }
+
   @Test
   void aConditionThatFailsIsAConflict() {
-    OptionalInt absent = OptionalInt.of(Provisioning.ABSENT);
+    Provisioning.Condition absent = Provisioning.ABSENT;
     world.put(1, 100, absent);
     assertThat(world.put(1, 100, absent)).isEqualTo(CONFLICT.answer());
-    assertThat(world.delete(1, OptionalInt.of(7))).isEqualTo(CONFLICT.answer());
-    assertThat(world.delete(1, OptionalInt.of(1))).isEqualTo(Answer.DONE);
+    assertThat(world.delete(1, asRead(100, 7))).isEqualTo(CONFLICT.answer());
+    assertThat(world.delete(1, asRead(101, 1))).isEqualTo(CONFLICT.answer());
+    assertThat(world.delete(1, asRead(100, 1))).isEqualTo(Answer.DONE);
     assertThat(world.delete(1, ALWAYS)).isEqualTo(USER_UNKNOWN.answer());
     assertThat(world.put(1, 100, absent)).isEqualTo(new Answer.Stored(4, true));
   }
@@ -103,17 +119,19 @@ class ProvisioningTest {
     private final Map<Long, Answer.Claim> claims = new HashMap<>();
     private final boolean disownRaises;
 
+    Provision.Put lastPut;
+
     World(boolean disownRaises) {
       this.disownRaises = disownRaises;
     }
 
-    Answer put(long imsi, long msisdn, OptionalInt ifVersion) {
-      provisioning.put(subscriber(imsi, msisdn), ifVersion, answers::add);
+    Answer put(long imsi, long msisdn, Provisioning.Condition condition) {
+      provisioning.put(subscriber(imsi, msisdn), condition, answers::add);
       return settle();
     }
 
-    Answer delete(long imsi, OptionalInt ifVersion) {
-      provisioning.delete(imsi, ifVersion, answers::add);
+    Answer delete(long imsi, Provisioning.Condition condition) {
+      provisioning.delete(imsi, condition, answers::add);
       return settle();
     }
 
@@ -161,6 +179,9 @@ class ProvisioningTest {
 
     private Answer serve(Request request) {
       served++;
+      if (request instanceof Provision.Put put) {
+        lastPut = put;
+      }
       long key = ((Request.Keyed) request).key();
       Subscriber held = records.get(key);
       int version = versions.getOrDefault(key, 0);

@@ -133,7 +133,7 @@ final class Partition implements Checkpoints.Subject {
       reply.accept(Refusal.NOT_HERE.answer());
     } else if (isApart() && request instanceof Request.Change) {
       reply.accept(Refusal.BUSY.answer());
-    } else if (restsOnVersions(request) && mayLackACover()) {
+    } else if (needsACover(request) && mayLackACover()) {
       reply.accept(Refusal.BUSY.answer());
     } else if (request instanceof Maintenance.EndDoubt && announcedDoubt == 0) {
       reply.accept(Refusal.NOT_HERE.answer());
@@ -362,11 +362,14 @@ final class Partition implements Checkpoints.Subject {
         > context.timings.electionNanos() - context.timings.suspectNanos();
   }
 
-  /** The surcharge is how callers learn that history was lost. */
-  private static boolean restsOnVersions(Request request) {
-    return request instanceof Provision.Put
-        || request instanceof Provision.Delete
-        || request.operation() == Operation.GET_SURCHARGE;
+  /**
+   * The surcharge is how callers learn that history was lost. Before level 7, writes rest on lifted
+   * versions.
+   */
+  private boolean needsACover(Request request) {
+    return request.operation() == Operation.GET_SURCHARGE
+        || ((request instanceof Provision.Put || request instanceof Provision.Delete)
+            && !log.state().level().atLeast(Level.V7));
   }
 
   private static boolean restsOnClaims(Request request) {
@@ -390,8 +393,8 @@ final class Partition implements Checkpoints.Subject {
   }
 
   /**
-   * A waiver or two lost disks may have set versions back. The first recovery to end lifts them,
-   * and until then no other site runs but a waived one.
+   * A waiver or two lost disks may have lost history. The first recovery to end covers that, and
+   * until then no other site runs but a waived one.
    */
   private boolean mayLackACover() {
     return (!shard.neighbours.anotherSiteRuns(id) && !replica.hasRecoveredFarPeer())

@@ -5,7 +5,9 @@ import io.kestrel.codec.Encoder;
 
 /** The requests that read and write subscribers, their numbers and profiles. */
 public sealed interface Provision extends Request {
-  /** After a restore or a waiver, versions go on from a further multiple of this. */
+  /**
+   * Before level 7, versions went on after a restore or a waiver from a further multiple of this.
+   */
   int VERSIONS_OF_A_LIFE = 100_000;
 
   /**

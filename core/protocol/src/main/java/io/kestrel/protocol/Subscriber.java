@@ -5,6 +5,7 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * What the operator provisions.
@@ -47,6 +48,11 @@ public record Subscriber(
   /** Whether writing this over a record leaves it as it is, but for its SEQ and its version. */
   public boolean changesNothingIn(Subscriber stored) {
     return hasServiceOf(stored) && keepsKeysOf(stored) && amf == stored.amf;
+  }
+
+  /** A hash of all that a write sets but the SEQ, which moves by itself. */
+  public long fingerprint() {
+    return UUID.nameUUIDFromBytes(Encoder.bytesOf(withSeq(0))).getLeastSignificantBits();
   }
 
   /** Keeps the keys out of logs. */

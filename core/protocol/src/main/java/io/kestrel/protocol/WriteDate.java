@@ -2,14 +2,22 @@ package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Places a put or a deletion that may be late. It yields to every write of its subscriber that its
  * partition has committed after {@code index}, except those of its own writer.
  *
  * @param writer the number that the rows of one bulk load share, or {@link #NOBODY}
+ * @param basis the {@link Subscriber#fingerprint} of the record that was read, {@link #NO_RECORD}
+ *     or {@link #UNREAD}. History that is lost takes versions back, so one can name two records.
  */
-public record WriteDate(long index, int writer) {
+public record WriteDate(long index, int writer, long basis) {
+  // No fingerprint is either, since its highest bit is set.
+  public static final long UNREAD = 0;
+  public static final long NO_RECORD = 1;
+
   public static final int NOBODY = 0;
   public static final int WRITER_BITS = 20;
 
@@ -18,12 +26,35 @@ public record WriteDate(long index, int writer) {
 
   private static final int INDEX = 1;
   private static final int WRITER = 2;
+  private static final int BASIS = 3;
+
+  public WriteDate(long index, int writer) {
+    this(index, writer, UNREAD);
+  }
+
+  /** The date of a write that replaces this record, or none. */
+  public WriteDate over(@Nullable Subscriber read) {
+    return new WriteDate(index, writer, basisOf(read));
+  }
+
+  public boolean mayReplace(Supplier<@Nullable Subscriber> stored) {
+    return basis == UNREAD || basis == basisOf(stored.get());
+  }
+
+  private static long basisOf(@Nullable Subscriber record) {
+    return record == null ? NO_RECORD : record.fingerprint();
+  }
 
   static WriteDate getAdded(Decoder in) {
-    return new WriteDate(in.getAdded(INDEX, PROMPT.index), (int) in.getAdded(WRITER, NOBODY));
+    return new WriteDate(
+        in.getAdded(INDEX, PROMPT.index),
+        (int) in.getAdded(WRITER, NOBODY),
+        in.getAdded(BASIS, UNREAD));
   }
 
   void putAdded(Encoder out) {
-    out.putAdded(INDEX, index, PROMPT.index).putAdded(WRITER, writer, NOBODY);
+    out.putAdded(INDEX, index, PROMPT.index)
+        .putAdded(WRITER, writer, NOBODY)
+        .putAdded(BASIS, basis, UNREAD);
   }
 }

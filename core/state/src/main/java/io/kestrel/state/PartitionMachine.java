@@ -170,7 +170,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
   /** Runs what may find that changes were lost. If it does, numbers may have lost their claims. */
   private void coverLoss(Runnable mayCover) {
     long before = state.epochs.surcharge().totalSeqs();
-    state.eps.passLostVersions(mayCover);
+    state.eps.passLostVersions(entry, mayCover);
     if (entry.since(Level.V7) && state.epochs.surcharge().totalSeqs() != before) {
       // A loss sets the index back, but never the count of waivers, which lies in the upper bits.
       state.numbers.beginDoubt(state.epochs.coveredWaiver + entry.index());

@@ -179,11 +179,15 @@ public final class EpsChanges {
   }
 
   private static Encoder write(WriteDate date, Level level, Encoder out) {
-    return level.atLeast(Level.V7) ? out.putLong(date.index()).putInt(date.writer()) : out;
+    return level.atLeast(Level.V7)
+        ? out.putLong(date.index()).putInt(date.writer()).putLong(date.basis())
+        : out;
   }
 
   private static WriteDate readDate(Decoder in, Level level) {
-    return level.atLeast(Level.V7) ? new WriteDate(in.getLong(), in.getInt()) : WriteDate.PROMPT;
+    return level.atLeast(Level.V7)
+        ? new WriteDate(in.getLong(), in.getInt(), in.getLong())
+        : WriteDate.PROMPT;
   }
 
   /** Logs before format 5 have tags 4 and 6, without the last fields. */

@@ -111,8 +111,8 @@ public final class EpsPart implements Part<Request.EpsChange> {
   }
 
   /** Runs what may cover a waiver. If it does, every version passes those that were lost. */
-  public void passLostVersions(Runnable mayCoverWaiver) {
-    provisioner.passLostVersions(mayCoverWaiver);
+  public void passLostVersions(Applying entry, Runnable mayCoverWaiver) {
+    provisioner.passLostVersions(entry, mayCoverWaiver);
   }
 
   @Override

@@ -44,7 +44,8 @@ final class Provisioner {
     Subscriber wanted = request.subscriber();
     int profile = state.profiles.find(wanted.profile());
     boolean created = table.find(wanted.imsi()) == SubscriberTable.NO_ROW;
-    if (state.records.version(wanted.imsi()) != request.expectedVersion()) {
+    if (state.records.version(wanted.imsi()) != request.expectedVersion()
+        || !isAsRead(wanted.imsi(), request.date())) {
       return Refusal.CONFLICT.answer();
     }
     if (isOvertaken(wanted.imsi(), request.date())
@@ -69,7 +70,7 @@ final class Provisioner {
           return Refusal.BUSY.answer();
         }
       }
-      create(row, profile, wanted);
+      create(row, entry, profile, wanted);
     } else if (entry.since(V5) && endsService(row, profile, wanted)) {
       if (!cutOff(row, entry, request.routedAway())) {
         return Refusal.BUSY.answer();
@@ -120,6 +121,12 @@ final class Provisioner {
     return row != SubscriberTable.NO_ROW && state.subscribers.lastWrites.hasOvertaken(row, date);
   }
 
+  private boolean isAsRead(long imsi, WriteDate date) {
+    int row = state.subscribers.find(imsi);
+    return date.mayReplace(
+        () -> row == SubscriberTable.NO_ROW ? null : state.records.subscriber(row, true));
+  }
+
   private void noteWrite(Applying entry, int row, WriteDate date) {
     if (entry.since(V7)) {
       state.subscribers.lastWrites.note(row, entry.index(), date);
@@ -149,7 +156,8 @@ final class Provisioner {
           ? deleteAbsent(table.findOrAdd(request.imsi()), entry, request.routedAway())
           : Refusal.USER_UNKNOWN.answer();
     }
-    if (table.version(row) != request.expectedVersion()) {
+    if (table.version(row) != request.expectedVersion()
+        || !isAsRead(request.imsi(), request.date())) {
       return Refusal.CONFLICT.answer();
     }
     if (!cutOff(row, entry, request.routedAway())) {
@@ -267,10 +275,10 @@ final class Provisioner {
   }
 
   /** Runs what may cover a waiver. If it does, every version passes those that were lost. */
-  void passLostVersions(Runnable mayCoverWaiver) {
-    int before = firstVersion();
+  void passLostVersions(Applying entry, Runnable mayCoverWaiver) {
+    int before = firstVersion(entry);
     mayCoverWaiver.run();
-    int first = firstVersion();
+    int first = firstVersion(entry);
     if (first != before) {
       for (int row = 0; row < state.subscribers.size(); row++) {
         state.subscribers.raiseVersionTo(row, first);
@@ -278,9 +286,10 @@ final class Provisioner {
     }
   }
 
-  private int firstVersion() {
+  /** From level 7 on, a write names the record that it has read, and no version is lifted. */
+  private int firstVersion(Applying entry) {
     long life = state.epochs.surcharge().totalSeqs() / LIFE_SEQS % LIVES;
-    return (int) life * Provision.VERSIONS_OF_A_LIFE;
+    return entry.since(V7) ? 0 : (int) life * Provision.VERSIONS_OF_A_LIFE;
   }
 
   void sweep(Applying entry) {
@@ -317,12 +326,12 @@ final class Provisioner {
     return restricts && state.registrations.mme(row) == null;
   }
 
-  private void create(int row, int profile, Subscriber wanted) {
+  private void create(int row, Applying entry, int profile, Subscriber wanted) {
     SubscriberTable table = state.subscribers;
     if (table.hasOffset(row)) {
       table.raiseOffset(row, table.offset(row) + state.epochs.windowSeqs());
     }
-    table.raiseVersionTo(row, firstVersion());
+    table.raiseVersionTo(row, firstVersion(entry));
     state.subscribers.provisioned++;
     state.profiles.get(profile).subscribers++;
     table.set(row, Flag.PROVISIONED, true);

@@ -22,7 +22,6 @@ import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.EntryTimes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write whose agent has died may still be on its way, and each later write must void it. */
 class LateWritesTest {
@@ -52,28 +51,26 @@ class LateWritesTest {
     assertThat(machine.state().provisioned()).isZero();
   }
 
+  /** After a restore or a waiver, the version that a write has read may be another record's. */
   @Test
-  void aVersionFromBeforeARestoreMatchesNoRestoredRecord() {
+  void aWriteReplacesOnlyTheRecordThatItHasRead() {
+    level = Level.V7;
     call(new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(1 << 25), false));
-    assertThat(call(new Provision.Put(ALICE, 0))).isEqualTo(new Answer.Stored(400_001, true));
-    assertThat(call(new Provision.Delete(IMSI, 1))).isEqualTo(Refusal.CONFLICT.answer());
+    assertThat(put(ALICE, WriteDate.PROMPT.over(BARRED))).isEqualTo(Refusal.CONFLICT.answer());
+    assertThat(put(ALICE, WriteDate.PROMPT.over(null))).isEqualTo(new Answer.Stored(1, true));
+    for (WriteDate lost : List.of(WriteDate.PROMPT.over(BARRED), WriteDate.PROMPT.over(null))) {
+      assertThat(put(BARRED, lost)).isEqualTo(Refusal.CONFLICT.answer());
+      assertThat(call(new Provision.Delete(IMSI, 1, Provision.Delete.NO_SEQ, false, lost)))
+          .isEqualTo(Refusal.CONFLICT.answer());
+    }
+    assertThat(put(BARRED, WriteDate.PROMPT.over(ALICE))).isEqualTo(new Answer.Stored(2, false));
     assertThat(machine.state().eps.records.profileCopies().inUse()).containsExactly("default");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/etag-recurs-after-a-restore.md",
-      withExceptions = AssertionError.class)
-  void norOneFromALostClusterWithTwoWaivers() {
-    Surcharge waivers = Surcharge.NONE.plus(1 << 24).plus(1 << 24);
-    Surcharge restore = Surcharge.NONE.plus((1 << 25) + 2_000_000);
-    assertThat(firstWriteAfter(restore)).isNotEqualTo(firstWriteAfter(waivers));
-  }
-
-  private static Answer firstWriteAfter(Surcharge surcharge) {
-    var cluster = new LateWritesTest();
-    cluster.call(new Maintenance.RaiseSurcharge(0, surcharge, false));
-    return cluster.call(new Provision.Put(ALICE, 0));
+  void earlierEntriesStillLiftVersionsAfterARestore() {
+    call(new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(1 << 25), false));
+    assertThat(call(new Provision.Put(ALICE, 0))).isEqualTo(new Answer.Stored(400_001, true));
   }
 
   @Test

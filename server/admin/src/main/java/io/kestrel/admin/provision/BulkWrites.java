@@ -18,7 +18,6 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -173,7 +172,6 @@ final class BulkWrites {
             mayHaveAdded |= before == null && Refusal.FATE_UNKNOWN.matches(answer);
             done.accept(answer);
           };
-      int version = before == null ? Provisioning.ABSENT : before.version();
       Runnable write =
           () ->
               audited(
@@ -181,7 +179,7 @@ final class BulkWrites {
                   before,
                   noted,
                   turn,
-                  logged -> provisioning.put(wanted, OptionalInt.of(version), logged));
+                  logged -> provisioning.put(wanted, Provisioning.asRead(before), logged));
       long held = before == null ? Digits.NONE : before.subscriber().msisdn();
       if (held == Digits.NONE || held == wanted.msisdn()) {
         write.run();

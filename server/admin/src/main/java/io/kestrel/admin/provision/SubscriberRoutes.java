@@ -27,7 +27,6 @@ import io.kestrel.protocol.SubscriberState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -77,8 +76,8 @@ public final class SubscriberRoutes {
     long imsi = imsi(http);
     Answer answer =
         Condition.of(http).isEmpty()
-            ? delete(http, OptionalInt.empty())
-            : onStored(http, stored -> delete(http, versionOf(stored)));
+            ? delete(http, Provisioning.ALWAYS)
+            : onStored(http, stored -> delete(http, Provisioning.asRead(stored)));
     Refusals.expect(answer, Answer.Done.class);
     http.json(Map.of("deleted", Digits.unpack(imsi)));
   }
@@ -97,10 +96,10 @@ public final class SubscriberRoutes {
     http.json(Map.of("deleted", Digits.unpack(imsi)));
   }
 
-  private Answer delete(Context http, OptionalInt ifVersion) {
+  private Answer delete(Context http, Provisioning.Condition condition) {
     long imsi = imsi(http);
     Provisioning provisioning = provisioning(http);
-    return cluster.run(done -> provisioning.delete(imsi, ifVersion, done));
+    return cluster.run(done -> provisioning.delete(imsi, condition, done));
   }
 
   /**
@@ -148,7 +147,7 @@ public final class SubscriberRoutes {
       Context http, SubscriberWrite body, Subscriber wanted, @Nullable SubscriberState stored) {
     Subscriber subscriber = stored == null ? wanted : withoutShownSqn(body, wanted, stored);
     check(subscriber, stored == null ? null : stored.subscriber());
-    Answer answer = write(http, subscriber, versionOf(stored));
+    Answer answer = write(http, subscriber, Provisioning.asRead(stored));
     if (answer instanceof Answer.Stored now) {
       boolean keepsKeys = stored != null && subscriber.keys().length == 0;
       tag(
@@ -160,10 +159,10 @@ public final class SubscriberRoutes {
     return answer;
   }
 
-  private Answer write(Context http, Subscriber subscriber, OptionalInt ifVersion) {
+  private Answer write(Context http, Subscriber subscriber, Provisioning.Condition condition) {
     AuditLog.announce(http, Change.to(subscriber));
     Provisioning provisioning = provisioning(http);
-    Cluster.Operation put = done -> provisioning.put(subscriber, ifVersion, done);
+    Cluster.Operation put = done -> provisioning.put(subscriber, condition, done);
     Answer answer = cluster.run(put);
     while (Refusal.UNKNOWN_PROFILE.matches(answer)
         && ProfileCopies.mend(cluster, subscriber.profile())) {
@@ -176,10 +175,6 @@ public final class SubscriberRoutes {
   private Provisioning provisioning(Context http) {
     return requireNonNull(
         http.attributeOrCompute("provisioning", _ -> cluster.provisioning(new Caller(http))));
-  }
-
-  private static OptionalInt versionOf(@Nullable SubscriberState stored) {
-    return OptionalInt.of(stored == null ? Provisioning.ABSENT : stored.version());
   }
 
   private static void answer(Context http, Answer answer) {

@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -166,7 +165,7 @@ public final class Operator {
         site,
         (client, done) ->
             new Provisioning(client, () -> true, Writer.single(client, ageNanos))
-                .put(subscriber(customer, line, 0), OptionalInt.empty(), done));
+                .put(subscriber(customer, line, 0), Provisioning.ALWAYS, done));
   }
 
   /** Whether the site's agent was at level 7 when it last took a call. */
@@ -193,7 +192,7 @@ public final class Operator {
 
   private BiConsumer<NodeClient, Consumer<Answer>> put(int subscriber, Line line, long seq) {
     Subscriber record = subscriber(subscriber, line, seq);
-    return (client, done) -> new Provisioning(client).put(record, OptionalInt.empty(), done);
+    return (client, done) -> new Provisioning(client).put(record, Provisioning.ALWAYS, done);
   }
 
   private Subscriber subscriber(int subscriber, Line line, long seq) {
@@ -210,7 +209,7 @@ public final class Operator {
 
   private static BiConsumer<NodeClient, Consumer<Answer>> remove(int subscriber) {
     long imsi = TestSubscribers.packedImsi(subscriber);
-    return (client, done) -> new Provisioning(client).delete(imsi, OptionalInt.empty(), done);
+    return (client, done) -> new Provisioning(client).delete(imsi, Provisioning.ALWAYS, done);
   }
 
   private static long own(int subscriber) {

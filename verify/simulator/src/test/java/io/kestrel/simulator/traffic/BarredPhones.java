@@ -17,7 +17,6 @@ import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Set;
 
 /** Phones beyond the checker's, at MMEs whose IDAs never say that they enforce a bar. */
@@ -60,7 +59,7 @@ public final class BarredPhones {
     cluster
         .firstAgent(site)
         .administer(
-            (client, done) -> new Provisioning(client).put(record, OptionalInt.empty(), done),
+            (client, done) -> new Provisioning(client).put(record, Provisioning.ALWAYS, done),
             _ -> {});
   }
 

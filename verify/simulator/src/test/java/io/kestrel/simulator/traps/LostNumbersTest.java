@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -204,12 +203,12 @@ class LostNumbersTest {
             "default",
             false,
             List.of());
-    return (client, done) -> new Provisioning(client).put(record, OptionalInt.empty(), done);
+    return (client, done) -> new Provisioning(client).put(record, Provisioning.ALWAYS, done);
   }
 
   private static Call delete(int subscriber) {
     return (client, done) ->
-        new Provisioning(client).delete(packedImsi(subscriber), OptionalInt.empty(), done);
+        new Provisioning(client).delete(packedImsi(subscriber), Provisioning.ALWAYS, done);
   }
 
   /** As an agent serves an SRR. */

@@ -17,6 +17,7 @@ import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.WriteDate;
 import io.kestrel.simulator.traffic.Reply;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,9 +25,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A subscriber's version is its ETag, so it must never name two records. */
+/**
+ * Lost history takes versions back. A write that has read a lost record must not replace another.
+ */
 class LostVersionTest {
   /** The subscriber of every {@link Card}. */
   private static final int INDEX = 50;
@@ -34,23 +36,23 @@ class LostVersionTest {
   private static final long IMSI = TestSubscribers.packedImsi(INDEX);
 
   @Test
-  void aVersionThatAWaiverLostIsNotGivenToAnotherChange() {
+  void aWriteOnARecordThatAWaiverLostReplacesNoOther() {
     tell(s -> {
       Card card = new Card(s, 1).put(5000);
+      int kept = card.version();
       int lost = loseAChangeAndWaive(s);
       s.run(5000);
       s.wipe(C);
       s.heal();
-      assertThat(card.version()).as("the version that is left").isGreaterThan(lost);
-      int later = new Card(s, 3).put(5000).version();
+      boolean matched = writesOnTheLostVersion(s, kept, lost);
       card.delete();
-      assertThat(later).as("the version after the waiver").isGreaterThan(lost);
+      assertThat(matched).as("the lost change's ETag matched").isFalse();
     });
   }
 
   /** The recovering node restarts before it submits the entry that covers the waiver. */
   @Test
-  void norToAWriteThatIsOrderedBeforeTheWaiverIsCovered() {
+  void norOneThatIsOrderedBeforeTheWaiverIsCovered() {
     tell(s -> {
       Card card = new Card(s, 1).put(5000);
       int kept = card.version();
@@ -137,10 +139,6 @@ class LostVersionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A write needs another site that has finished its recovery",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the write].*BUSY")
   void aSiteWhoseOnlyPeerIsRecoveringTakesWrites() {
     tell(s -> {
       Card card = new Card(s, 1).put(5000);
@@ -171,9 +169,12 @@ class LostVersionTest {
     } while (!(held instanceof Answer.Stored)
         && !Refusal.CONFLICT.matches(held)
         && ++attempts < 5000);
-    return callAtB(s, new Provision.Get(IMSI, true)) instanceof Answer.Found found
-        && found.state().version() == lost
-        && callAtB(s, put(4, lost)) instanceof Answer.Stored;
+    var other = ((Answer.Found) callAtB(s, new Provision.Get(IMSI, true))).state();
+    assertThat(other.version()).as("the version, which recurs").isEqualTo(lost);
+    assertThat(other.subscriber().keys()).isEqualTo(put(3, kept).subscriber().keys());
+    WriteDate onTheLost = WriteDate.PROMPT.over(put(2, kept).subscriber());
+    Answer late = callAtB(s, new Provision.Put(put(4, lost).subscriber(), lost, false, onTheLost));
+    return late instanceof Answer.Stored;
   }
 
   /** Returns the version of the change. */
