@@ -17,10 +17,17 @@ record Capacity(double requests, double attaches) {
   /** A search ends when so many steps in a row serve less than this share of their rates. */
   private static final int SHORT_STEPS = 3;
 
+  private static final double REHEARSAL_FACTOR = 2;
   private static final double SERVED_SHARE = 0.95;
 
-  /** That of so many requests a second in this mix. */
-  static Capacity of(double requests, Rates mix) {
+  /**
+   * Takes so many requests a second, in this mix, for the capacity. It still plays a short
+   * overload, so that the code for refusals is compiled at both ends, as it is after a search.
+   */
+  static Capacity assume(Trial trial, double requests, Rates mix) throws InterruptedException {
+    trial.phase("rehearsal");
+    trial.load().ramp(mix.times(REHEARSAL_FACTOR * requests / mix.total()), STEP);
+    trial.watch(STEP.multipliedBy(2));
     return new Capacity(requests, requests * Math.min(mix.air(), mix.ulr()) / mix.total());
   }
 

@@ -91,7 +91,11 @@ public final class ComebackCommand implements Callable<Integer> {
   private void play(Trial trial, Rates first) throws IOException, InterruptedException {
     trial.killSite("kill", false, false);
     trial.warmUp(first, warmUp);
-    capacity = knownCapacity == null ? Capacity.find(trial, first).attaches() : knownCapacity;
+    capacity =
+        (knownCapacity == null
+                ? Capacity.find(trial, first)
+                : Capacity.assume(trial, 2 * knownCapacity, first))
+            .attaches();
     trial.phase("rest");
     trial.load().setRates(Rates.NONE);
     trial.watch(PLAYED_WAIT);

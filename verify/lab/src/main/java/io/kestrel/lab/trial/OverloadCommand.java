@@ -125,7 +125,9 @@ public final class OverloadCommand implements Callable<Integer> {
     }
     trial.warmUp(first, load.warmUp);
     capacity =
-        knownCapacity == null ? Capacity.find(trial, first) : Capacity.of(knownCapacity, first);
+        knownCapacity == null
+            ? Capacity.find(trial, first)
+            : Capacity.assume(trial, knownCapacity, first);
     Rates full = capacity.in(first);
     trial.phase("rest");
     trial.load().setRates(full.times(0.5));

@@ -16,6 +16,9 @@ final class Starvation {
   /** A process that is nearly idle waits long for its little work, and no one minds. */
   private static final double LEAST_WAITED_SHARE = 0.25;
 
+  /** A shorter phase says little. */
+  static final long LEAST_NANOS = 2_000_000_000;
+
   private record Times(long ranNanos, long waitedNanos) {}
 
   private final Path proc;
@@ -40,7 +43,7 @@ final class Starvation {
         starved = process.getKey();
       }
     }
-    if (starved != null && !phase.isEmpty()) {
+    if (starved != null && !phase.isEmpty() && nowNanos - startNanos >= LEAST_NANOS) {
       findings.add(
           String.format(
               Locale.ROOT,

@@ -32,6 +32,10 @@ final class AgentLink implements Peer.Handler {
   private long dialAtNanos;
   private long openedNanos;
   private long heardNanos;
+
+  /** The length of the last refusal without the E bit, by which the next is guessed unread. */
+  private int refusalBytes;
+
   private String problem = "it does not answer";
 
   AgentLink(Client client, Network network, Dialler dialler, LocalNode local, int site, int first) {
@@ -124,7 +128,9 @@ final class AgentLink implements Peer.Handler {
     }
     Transaction transaction = pending.remove(message.hopByHopId());
     if (transaction != null) {
-      client.onAnswer(transaction, message, resultOf(message, transaction));
+      Result result = resultOf(message, transaction);
+      refusalBytes = result.isSuccess() || message.isError() ? refusalBytes : message.length();
+      client.onAnswer(transaction, message, result);
     }
   }
 
@@ -223,7 +229,7 @@ final class AgentLink implements Peer.Handler {
       if (transaction != null) {
         network
             .lookout()
-            .willEnd(transaction, !message.isError() && Result.orNone(message).isSuccess());
+            .willEnd(transaction, !message.isError() && message.length() != refusalBytes);
       }
     }
 

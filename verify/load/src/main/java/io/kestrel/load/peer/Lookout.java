@@ -7,7 +7,7 @@ public interface Lookout {
   /** The most that it is shown before a {@link #fetch}. */
   int BATCH = 32;
 
-  /** A transmission will end, and with a success if it was served. */
+  /** A transmission will end, and likely with a success if it seems served. */
   void willEnd(Transaction transaction, boolean served);
 
   /** A request of the HSS will be answered. */

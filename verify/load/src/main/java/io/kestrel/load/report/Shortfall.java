@@ -1,6 +1,7 @@
 package io.kestrel.load.report;
 
 import io.kestrel.load.measure.Ledger;
+import io.kestrel.load.measure.Tally;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +15,9 @@ public final class Shortfall {
   /** For figures of rates over many seconds. */
   public static final double RATES_MILLIS = 100;
 
+  /** An HSS that has stalled sends its answers in a burst, which must not excuse it. */
+  private static final int BURST_TIMES = 10;
+
   private static final double STOLEN_PERCENT = 5;
   private static final double UNSENT_SHARE = 0.001;
 
@@ -23,9 +27,16 @@ public final class Shortfall {
   public static Optional<String> of(LoadReport.Phase phase, double lateMillis) {
     LoadReport.Group traffic = phase.traffic();
     List<String> causes = new ArrayList<>();
-    double late = Math.max(traffic.lateness().p99Millis(), traffic.unread().p99Millis());
-    if (late > lateMillis) {
-      causes.add(String.format(Locale.ROOT, "it ran %.0f ms late at p99, for lack of cores", late));
+    Tally.Summary unread = traffic.unread();
+    if (traffic.lateness().p99Millis() > lateMillis
+        || unread.p50Millis() > lateMillis
+        || unread.p99Millis() > BURST_TIMES * lateMillis) {
+      causes.add(
+          String.format(
+              Locale.ROOT,
+              "for lack of cores, it wrote %.0f ms late and read %.0f ms late at p99",
+              traffic.lateness().p99Millis(),
+              unread.p99Millis()));
     }
     long unsent =
         traffic.requests().values().stream()

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /** Cuts what the connections have read into messages, and hands those on in batches. */
 final class Inbox {
@@ -16,15 +17,15 @@ final class Inbox {
 
   Runnable beforeBatch = () -> {};
 
-  /** A read filled its buffer, so that its socket may hold more. */
-  boolean leftSome;
+  /** The last read filled its buffer, so that its socket may hold more. */
+  boolean wasFull;
 
   private final TurnClock clock;
   private final ByteBuffer received = ByteBuffer.allocateDirect(READ_BYTES);
   private final byte[] bytes = new byte[2 * (Message.MAX_BYTES + READ_BYTES)];
-  private final Message message = new Message();
+  private final Message[] messages =
+      Stream.generate(Message::new).limit(Lookout.BATCH).toArray(Message[]::new);
   private final TcpConnection[] senders = new TcpConnection[Lookout.BATCH];
-  private final int[] starts = new int[Lookout.BATCH];
   private int count;
   private int usedBytes;
 
@@ -38,18 +39,19 @@ final class Inbox {
     if (usedBytes > bytes.length / 2) {
       deliver();
     }
+    wasFull = false;
     int read = channel.read(received.clear());
     if (read < 0) {
       throw new EOFException();
     }
-    leftSome |= read == READ_BYTES;
+    wasFull = read == READ_BYTES;
     clock.tick();
     int at = count == 0 ? 0 : usedBytes;
     System.arraycopy(partial, 0, bytes, at, partial.length);
     received.get(0, bytes, at + partial.length, read);
     usedBytes = at + partial.length + read;
     while (usedBytes - at >= Message.HEADER_BYTES) {
-      int length = message.wrap(bytes, at).length();
+      int length = Message.lengthAt(bytes, at);
       if (length < Message.HEADER_BYTES || length > Message.MAX_BYTES) {
         deliver();
         throw new IOException("the stream cannot be framed (RFC 6733 2.1)");
@@ -57,9 +59,8 @@ final class Inbox {
       if (length > usedBytes - at) {
         break;
       }
-      sender.foresee(message);
-      senders[count] = sender;
-      starts[count++] = at;
+      sender.foresee(messages[count].wrap(bytes, at));
+      senders[count++] = sender;
       at += length;
       if (count == Lookout.BATCH) {
         deliver();
@@ -73,7 +74,7 @@ final class Inbox {
     count = 0;
     beforeBatch.run();
     for (int i = 0; i < batch; i++) {
-      senders[i].deliver(message.wrap(bytes, starts[i]), clock.getAsLong());
+      senders[i].deliver(messages[i], clock.getAsLong());
     }
   }
 }

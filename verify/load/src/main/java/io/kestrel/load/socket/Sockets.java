@@ -25,6 +25,9 @@ import org.agrona.CloseHelper;
 public final class Sockets implements Dialler, AutoCloseable {
   private static final long CONNECT_NANOS = 3_000_000_000L;
 
+  /** Past this, reading comes before all else, or requests would time out by our own fault. */
+  private static final long MOST_UNREAD_NANOS = 100_000_000;
+
   private record Dial(
       SocketChannel channel,
       long sinceNanos,
@@ -39,6 +42,7 @@ public final class Sockets implements Dialler, AutoCloseable {
   private final List<Dial> dials = new ArrayList<>();
   private final List<TcpConnection> connections = new ArrayList<>();
   private final Queue<TcpConnection> readable = new ArrayDeque<>();
+  private int rereads;
   private long selectedNanos;
   private long emptiedNanos;
 
@@ -79,14 +83,20 @@ public final class Sockets implements Dialler, AutoCloseable {
    */
   public void read(long untilNanos) throws IOException {
     if (readable.isEmpty()) {
-      emptiedNanos = inbox.leftSome ? emptiedNanos : selectedNanos;
-      inbox.leftSome = false;
+      emptiedNanos = rereads > connections.size() ? emptiedNanos : selectedNanos;
+      rereads = 0;
       selectedNanos = clock.getAsLong();
       selector.selectNow(key -> readable.add((TcpConnection) key.attachment()));
     }
+    boolean behind = clock.getAsLong() - emptiedNanos > MOST_UNREAD_NANOS;
     while (!readable.isEmpty()) {
-      readable.remove().read();
-      if (clock.getAsLong() >= untilNanos) {
+      TcpConnection connection = readable.remove();
+      connection.read();
+      // A busy connection may come again, but not so often that the others are never looked at.
+      if (inbox.wasFull && (behind || ++rereads <= connections.size())) {
+        readable.add(connection);
+      }
+      if (!behind && clock.getAsLong() >= untilNanos) {
         break;
       }
     }

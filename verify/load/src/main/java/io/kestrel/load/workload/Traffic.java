@@ -165,9 +165,6 @@ public final class Traffic implements Workload {
   private void register(int phone, long dueNanos, boolean authenticates) {
     int old = phones.mme(phone);
     int index = old != Phones.NONE && pool.random().nextInt(5) == 0 ? old : otherMme(old);
-    if (old != Phones.NONE && old != index) {
-      pool.meter().ledger().count("MME changes");
-    }
     Client mme = pool.mmes().get(index);
     int subscriber = pool.subscribers().first() + phone;
     phones.begin(phone);
@@ -199,7 +196,11 @@ public final class Traffic implements Workload {
   private void onRegistered(boolean success, Exchange last) {
     int phone = phoneOf(last);
     int index = last.client().number() - pool.mmes().getFirst().number();
-    phones.endAttach(phone, success ? index : phones.mme(phone), pool.nowNanos());
+    int old = phones.mme(phone);
+    if (success && old != Phones.NONE && old != index) {
+      pool.meter().ledger().count("MME changes");
+    }
+    phones.endAttach(phone, success ? index : old, pool.nowNanos());
     if (phone % HOLDING == 0) {
       pool.held().useOldest(last.subscriber());
     }

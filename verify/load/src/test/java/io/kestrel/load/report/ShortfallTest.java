@@ -30,7 +30,20 @@ class ShortfallTest {
     assertThat(shortfall(new HostTime(100, 0), Shortfall.RATES_MILLIS)).isEmpty();
     ledger.result(Kind.AIR, Ledger.NO_IDLE_PHONE);
     assertThat(shortfall(new HostTime(100, 0), Shortfall.WAITS_MILLIS).orElseThrow())
-        .contains("50 ms late", "2 requests found no idle phone");
+        .contains("wrote 50 ms late", "2 requests found no idle phone");
+  }
+
+  @Test
+  void aBurstOfAnswersIsNoShortfallButABacklogIs() {
+    for (int i = 0; i < 100; i++) {
+      ledger.unread().add(i < 10 ? 80_000_000 : 1_000_000, true, true);
+    }
+    assertThat(shortfall(new HostTime(100, 0), Shortfall.WAITS_MILLIS)).isEmpty();
+    for (int i = 0; i < 100; i++) {
+      ledger.unread().add(20_000_000, true, true);
+    }
+    assertThat(shortfall(new HostTime(100, 0), Shortfall.WAITS_MILLIS).orElseThrow())
+        .contains("read 80 ms late");
   }
 
   private Optional<String> shortfall(HostTime host, double lateMillis) {
