@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Prometheus evaluates each shipped rule over a sound hour, and then over an hour of trouble. */
+/** Prometheus evaluates each shipped rule over a sound hour, and then through its trouble. */
 @Needs(PROMTOOL)
 class AlertRulesTest {
   private static final Path RULES = Path.of("../../docs/monitoring/alerts.yaml").toAbsolutePath();
@@ -42,6 +42,8 @@ class AlertRulesTest {
       List.of(
           new Story("HssAlarm", "critical", 2, gauge("hss_alarms{alarm='DISK_FULL'}", 0, 1)),
           new Story("HssAlarm", "warning", 7, gauge("hss_alarms{alarm='RESTORING'}", 0, 1)),
+          new Story(
+              "HssAlarm", "warning", 24 * 60 + 2, gauge("hss_alarms{alarm='NOT_FINALIZED'}", 0, 1)),
           new Story("HssAgentDown", "critical", 3, gauge("up{job='hss'}", 1, 0)),
           new Story("HssOverloaded", "critical", 4, counter(SHED, 0, 1)),
           new Story(
@@ -108,8 +110,13 @@ class AlertRulesTest {
   @Test
   void everyRuleHasAStory() throws Exception {
     Stream<String> lines = Files.readAllLines(RULES).stream();
-    assertThat(lines.filter(line -> line.contains("- alert: ")).map(line -> line.split(": ", 2)[1]))
-        .containsOnlyElementsOf(STORIES.stream().map(Story::alert).toList());
+    assertThat(STORIES)
+        .map(Story::alert)
+        .containsSubsequence(
+            lines
+                .filter(line -> line.contains("- alert: "))
+                .map(line -> line.split(": ", 2)[1])
+                .toList());
   }
 
   private static Object test(Story story, int scrapeSeconds, int firing) {
@@ -123,7 +130,9 @@ class AlertRulesTest {
         "interval",
         scrapeSeconds + "s1ms",
         "input_series",
-        story.series().stream().map(each -> scraped(each, scrapeSeconds)).toList(),
+        story.series().stream()
+            .map(each -> scraped(each, scrapeSeconds, story.firesByMinute()))
+            .toList(),
         "promql_expr_test",
         List.of(everFired(alerts, 59, 0), everFired(alerts, 60 + story.firesByMinute(), firing)));
   }
@@ -131,16 +140,16 @@ class AlertRulesTest {
   private static Object everFired(String alerts, int minute, int count) {
     return Map.of(
         "expr",
-        "count(count_over_time(" + alerts + "[2h])) or vector(0)",
+        "count(count_over_time(" + alerts + "[2d])) or vector(0)",
         "eval_time",
         minute + "m",
         "exp_samples",
         List.of(Map.of("labels", "{}", "value", count)));
   }
 
-  private static Object scraped(Series series, int scrapeSeconds) {
+  private static Object scraped(Series series, int scrapeSeconds, int minutes) {
     String values =
-        IntStream.iterate(-HOUR, at -> at < HOUR, at -> at + scrapeSeconds)
+        IntStream.iterate(-HOUR, at -> at <= 60 * minutes, at -> at + scrapeSeconds)
             .mapToObj(at -> "" + series.value().applyAsInt(at))
             .collect(joining(" "));
     return Map.of("series", series.name(), "values", values);
