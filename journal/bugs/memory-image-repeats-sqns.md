@@ -25,5 +25,6 @@ If they differ by a clock or by hardware randomness, each still picks from the s
 The same holds for the moments before a running copy's first link, and if every other node has restarted since it last heard the original.
 An earlier version of this note took that proof for the whole bug, though most copies are not alone.
 
-**Tests.** `LineageTest` makes a running image from two shards with one seed and one past. `MemoryImageTest` puts a disk back with its witness in the simulator. Every random run fails on a false alarm.
+**Tests.** `LineageTest` makes a running image from two shards with one seed and one past. `MemoryImageTest` puts a disk back with its witness in the simulator. A false alarm would fail any random run.
+In a lab, a node whose folder and witness were put back ended 0.6 s after its warm-up, and recovered at its next start.
 `SqnLimitsTest.aLoneMachineThatGoesOnTwiceFromOneImageRepeatsNoSqn` is expected to fail.

@@ -44,7 +44,7 @@ The owner of the first such partition asks one agent to mend. That agent's admin
 | Progress | A cursor in each log; none | None. Another agent starts afresh, which costs time and no code. |
 | The mark | A flag; a count; the index and the waivers so far | The last. A second loss during a mending must outlive its end, and can set a count back. |
 
-**Cost.** After any waiver, new numbers wait for one reading of all subscribers. At that pace it is 14 minutes for 40 million, by arithmetic. SRRs for stored numbers, and all other writes, go on.
+**Cost.** After any waiver, new numbers wait for one reading of all subscribers. In one idle lab on three cores, 2 million took 49 s, so 40 million would take about 16 minutes. SRRs for stored numbers, and all other writes, go on.
 A waiver beside a suspended site now spends its SEQs at once, and no longer when its site is rebuilt.
 
 **Limits.** A number that a loss gives to two subscribers cannot be mended. The agent logs each pair, and `hss subscriber mend-numbers` lists them. That command also serves for [two old disks](early-rebuild-hides-a-waiver.md), and until an upgrade from 0.7.0 is finalized.
