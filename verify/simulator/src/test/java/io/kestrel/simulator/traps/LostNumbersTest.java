@@ -42,7 +42,7 @@ class LostNumbersTest {
   private static final int NEW = OLD + COUNT;
   private static final int STRANGER = NEW + COUNT;
 
-  private enum Loss {
+  enum Loss {
     WAIVER_BESIDE_AN_EMPTY_DISK,
     WAIVER_BESIDE_AN_IMAGE,
     TWO_EMPTY_DISKS
