@@ -46,7 +46,8 @@ class Rolling(Upgrade):
 
     def check_requests(self) -> None:
         phases = json.loads((self.work / "report.json").read_text())["phases"]
-        kinds = [kind["all"] for phase in phases for kind in phase["traffic"]["requests"].values()]
+        tallies = [tally for phase in phases for tally in phase["traffic"]["requests"].items()]
+        kinds = [tally["all"] for kind, tally in tallies if kind != "ATTACH"]  # An attach is an AIR and a ULR.
         failed, sent = (sum(kind[name] for kind in kinds) for name in ("failed", "count"))
         longest = max(kind["maxMillis"] for kind in kinds)
         self.report(sent > 0 and not failed, f"{failed} of {sent} requests failed; the longest took {longest:.0f} ms")
