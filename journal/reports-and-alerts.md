@@ -29,6 +29,8 @@ For a former MME we both name the present one in the RDA and alert the centre. E
 
 The simulator's centre names an MME in half of its reports. The model demands the rule for a former MME, and allows either outcome after a move. Seed 25 catches the planted bug `former-mme-is-believed`. A table of ten stories in `MessageWaitingTest` fixes the rest.
 
+Seed 1989 then failed, and the fault was the model's. An agent repeated an RDR over a bad link. The first attempt found no MME, and the second found a new one and named it, which was true. The model had allowed a second application only with the first one's answer, since every success had looked alike. It now takes the last success, as it does for an SRR.
+
 ## Several hosts of one address
 
 A list had four places. When it was full, a host gave its place up to another of the same SC-Address, and `hss forget` of that other lost the alert. None of these options was timed, since no attach pays for any of them.

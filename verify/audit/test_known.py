@@ -40,12 +40,12 @@ class KnownTest(unittest.TestCase):
         self.assertEqual({each: len(cases) for each, cases in verdicts.known.items()}, {issue: 1} if issue else {})
         self.assertEqual(len(verdicts.broken[promise]), 0 if issue else 1)
 
-    def test_each_issue_is_in_the_readme_and_has_a_test_that_is_expected_to_fail(self) -> None:
+    def test_each_issue_is_in_the_known_issues_and_has_a_test_that_is_expected_to_fail(self) -> None:
         """Such a test fails the build once it passes, and taking its mark off then fails this one."""
-        listed = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+        listed = (ROOT / "docs/known-issues.md").read_text()
         for issue in Issue:
             with self.subTest(issue.name):
-                self.assertIn(f"(journal/{issue.journal})", listed)
+                self.assertIn(f"(../journal/{issue.journal})", listed)
                 name, method = issue.test.split(".")
                 source = (STORIES / f"{name}.java").read_text()
                 before, found, _ = source.partition(f" void {method}(")

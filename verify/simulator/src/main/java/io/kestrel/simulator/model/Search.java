@@ -177,11 +177,10 @@ final class Search {
   private State withIdleAnswers(State state) {
     State widest = state;
     for (Map.Entry<Long, Step> call : open.entrySet()) {
-      if (mayAnswer(state, call.getKey(), call.getValue())) {
-        Step.Effect effect = call.getValue().apply(state.account());
-        if (effect.account().equals(state.account())) {
-          widest = widest.allowing(call.getKey(), effect.answer());
-        }
+      Step.Effect effect = call.getValue().apply(state.account());
+      if (effect.account().equals(state.account())
+          && mayAnswer(state, call.getKey(), call.getValue(), effect)) {
+        widest = widest.allowing(call.getKey(), effect.answer());
       }
     }
     return widest;
@@ -208,7 +207,7 @@ final class Search {
       }
     }
     if (Stream.concat(open.values().stream(), doubts.keySet().stream())
-        .anyMatch(step -> step instanceof Step.Report rdr && rdr.mme() != Step.Report.NO_MME)) {
+        .anyMatch(Search::namesMme)) {
       unseen.accept(TRUST_MOVE);
     }
     doubts.keySet().forEach(unseen);
@@ -217,7 +216,7 @@ final class Search {
       if (effect.account().equals(account)) {
         return;
       }
-      if (mayAnswer(state, call, step)) {
+      if (mayAnswer(state, call, step, effect)) {
         next.accept(state.after(call, effect.account(), effect.answer()));
       }
       if (step.mayHappenTwice() && state.allows(call, Step.DONE)) {
@@ -226,8 +225,17 @@ final class Search {
     });
   }
 
-  /** An agent may repeat an SRR, and then passes on the last answer. */
-  private static boolean mayAnswer(State state, long call, Step step) {
-    return step instanceof Step.Query || state.allows(call, null);
+  /**
+   * An agent may repeat an SRR, and then passes on the last answer. So it does with the success of
+   * an RDR, which names the present MME only if the report is by then about a former one.
+   */
+  private static boolean mayAnswer(State state, long call, Step step, Step.Effect effect) {
+    return step instanceof Step.Query
+        || state.allows(call, null)
+        || (namesMme(step) && effect.answer().startsWith(Step.DONE));
+  }
+
+  private static boolean namesMme(Step step) {
+    return step instanceof Step.Report rdr && rdr.mme() != Step.Report.NO_MME;
   }
 }
