@@ -71,7 +71,7 @@ public class Cluster {
         return done -> client.callSite(site, unconfirmed(request), done);
       }
 
-      /** A lone site could draw no mark, and any mark gives a true bound. */
+      // A lone site could draw no mark, and any mark gives a true bound.
       @Override
       public SqnMark sqnMark() {
         return SqnMark.drawnSoFar(this);
