@@ -17,6 +17,8 @@ It also replaced the list of paths that take `If-Match`, and the routes' own upp
 - Release 0.7.0's `hss reset` sends `gapMillis` to `GET /v1/reset` too. The entry lists it, or that command would fail during an upgrade.
 - Javalin answers a HEAD with 200 without running the handler. So `HEAD /readyz` called a restoring agent ready. Each GET's handler now serves HEAD.
 - Jackson read `"sqn": " "` as absent, although it refused `""`.
+- Javalin obeys `X-HTTP-Method-Override`, so a GET with it deleted. The header is refused.
+- The commands had the same kind of fault. `--barred ''` lifted a bar, a second `--address` for one APN dropped the first, and an empty keys file was reported as a change.
 - Deleting a misspelt APN got 200. It still finishes an interrupted change, and then gets 404.
 
 ## An answer that is sent back

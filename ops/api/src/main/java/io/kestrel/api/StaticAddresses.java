@@ -65,6 +65,9 @@ public final class StaticAddresses {
         throw ApiException.invalid(
             "an APN can have one static IPv4 address and one static IPv6 address");
       }
+      if (fixed.address().startsWith("[") && !stored.contains(fixed)) {
+        throw ApiException.invalid("a static address takes no brackets");
+      }
       Optional<String> fault =
           stored.contains(fixed) ? unsent(fixed, cutOff ? null : profile) : faultOf(fixed, profile);
       if (fault.isPresent()) {

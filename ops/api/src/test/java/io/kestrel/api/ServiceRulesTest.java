@@ -80,6 +80,7 @@ class ServiceRulesTest {
           {'staticAddresses': {'both': '100::1'}}            | discard
           {'staticAddresses': {'both': 'FEBF::1'}}           | link-local
           {'staticAddresses': {'both': 'ff02::1'}}           | multicast
+          {'staticAddresses': {'both': '[2001:db8::1]'}}     | brackets
           {'staticAddresses': {'bith': '10.0.0.1'}}          | APN bith, which the profile default lacks
           """)
   void norCanASubscriber(String json, String message) {

@@ -24,6 +24,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -200,31 +201,59 @@ public final class SubscriberCommand {
 
     @Option(
         names = "--barred",
-        arity = "1",
         paramLabel = "true|false",
         description = "Whether service is barred.")
-    @Nullable Boolean barred;
+    @Nullable String barred;
 
     @Option(
         names = "--address",
         paramLabel = "APN=IP",
         description =
             "A static address, or IPV4,IPV6. Those given replace all others; APN= alone clears them.")
-    @Nullable Map<String, String> addresses;
+    @Nullable List<String> addresses;
 
     private record Keys(@Nullable String k, @Nullable String op, @Nullable String opc) {}
+
+    /** An APN may be named twice, once for each family. */
+    private static Map<String, String> byApn(List<String> pairs) {
+      Map<String, String> byApn = new TreeMap<>();
+      for (String pair : pairs) {
+        String[] parts = pair.split("=", 2);
+        if (parts.length < 2) {
+          throw ApiException.invalid("--address must be APN=IP");
+        }
+        if (!parts[1].isEmpty()) {
+          byApn.merge(parts[0], parts[1], (first, second) -> first + "," + second);
+        }
+      }
+      return byApn;
+    }
 
     void send(AdminClient api, String method, String... headers) throws IOException {
       Keys keys =
           keysFile == null
               ? new Keys(null, null, null)
               : Json.parse(Files.readAllBytes(keysFile), Keys.class);
-      if (addresses != null) {
-        addresses.values().removeIf(String::isEmpty);
+      if (keysFile != null && keys.k == null) {
+        throw ApiException.invalid("the keys file needs k, with op or opc");
+      }
+      // Picocli would read an empty word, as from an unset variable, as false.
+      if (barred != null && !barred.matches("(?i)true|false")) {
+        throw ApiException.invalid("--barred must be true or false");
       }
       var write =
           new SubscriberWrite(
-              null, msisdn, keys.k, keys.op, keys.opc, amf, sqn, profile, barred, addresses, null);
+              null,
+              msisdn,
+              keys.k,
+              keys.op,
+              keys.opc,
+              amf,
+              sqn,
+              profile,
+              barred == null ? null : Boolean.valueOf(barred),
+              addresses == null ? null : byApn(addresses),
+              null);
       AdminClient.Tagged<Written> written =
           api.callTagged(method, AdminClient.subscriberPath(imsi), write, Written.class, headers);
       say(

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.javalin.http.Context;
+import io.javalin.http.Header;
 import io.kestrel.admin.access.QueryParameters;
 import io.kestrel.admin.access.TokenCheck;
 import io.kestrel.admin.provision.Bodies;
@@ -40,6 +41,10 @@ final class Contract {
   void admit(Context http) throws IOException {
     if (!http.endpointHandlerPath().startsWith("/")) {
       return; // One of the console's files.
+    }
+    // Javalin would obey it, and so let a GET delete.
+    if (http.header(Header.X_HTTP_METHOD_OVERRIDE) != null) {
+      throw ApiException.invalid("no call takes X-HTTP-Method-Override: send the method itself");
     }
     JsonNode call = entryOf(http);
     if (!call.has("requestBody")) {

@@ -83,6 +83,7 @@ class NotUnderstoodTest {
           POST /v1/sites/b/waive?confirm=b&confirm=c       |    | confirm twice
           POST /v1/subscribers:bulk?existing=KEEP          |    | existing must be replace or merge
           PUT /v1/profiles/default/apns/a?verbatim=true    | {} | parameter verbatim
+          POST /v1/subscribers:check | {'imsi': '1'}                      | line 1: imsi
           POST /v1/surcharge      | {'totalSeqs': 5}                      | seqs must be
           PATCH $ | {'state': 'suspended'}                                | state
           PATCH $ | {'state': {'purged': true}}                           | state is read-only

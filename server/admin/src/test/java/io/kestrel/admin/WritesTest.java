@@ -88,6 +88,7 @@ class WritesTest {
     "PUT, subscribers/" + OTHER_IMSI + ", If-Match, \"0\", 412",
     "PUT, subscribers/" + OTHER_IMSI + ", If-Match, *, 412",
     "POST, " + ALICE + "/cancel, If-Match, \"7\", 400",
+    "GET, " + ALICE + ", X-HTTP-Method-Override, PUT, 400",
     "POST, " + BULK + ", If-Match, \"7\", 400"
   })
   void noConditionIsIgnored(String method, String path, String header, String value, int status) {

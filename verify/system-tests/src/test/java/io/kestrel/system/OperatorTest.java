@@ -87,6 +87,21 @@ class OperatorTest {
   }
 
   @Test
+  void aSlipInAnOptionIsNotReportedAsAChange() throws IOException {
+    String imsi = "001017400000001";
+    api.put(imsi, SubscriberWrite.of(imsi, "", K, OPC, "8000", 0));
+    String set = "subscriber set " + imsi;
+    lab.ok(set + " --barred true --address internet=10.9.0.1 --address internet=2001:db8:9::");
+    assertThat(lab.run(set + " --barred", "").output()).contains("true or false");
+    assertThat(
+            lab.run(set + " --keys-file", Files.writeString(work.resolve("none.json"), "{}"))
+                .output())
+        .contains("needs k");
+    assertThat(lab.ok("subscriber show " + imsi)).contains("BARRED", "10.9.0.1,2001:db8:9::");
+    api.delete(imsi);
+  }
+
+  @Test
   void aProfileInUseSurvivesItsDeletionInEveryPartition() throws IOException {
     lab.ok(
         "profile put gold",

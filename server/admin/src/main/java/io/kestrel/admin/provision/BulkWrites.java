@@ -18,6 +18,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -35,6 +36,8 @@ final class BulkWrites {
 
   /** Read when a row with static addresses first needs them, and again if one is not there. */
   private volatile Map<String, Profile> profiles = Map.of();
+
+  private final AtomicInteger profileReads = new AtomicInteger();
 
   BulkWrites(
       Cluster cluster, Caller caller, Existing existing, boolean verbatim, AuditLog.Trail audit) {
@@ -63,7 +66,7 @@ final class BulkWrites {
   private final class RowWrite implements BulkLoad.Operation {
     private final SubscriberWrite row;
     private final Subscriber fresh;
-    private final Map<String, Profile> profilesOnArrival = profiles;
+    private final int readsOnArrival = profileReads.get();
 
     /** An attempt found no such subscriber and wrote one, and then its answer was lost. */
     private boolean mayHaveAdded;
@@ -194,11 +197,12 @@ final class BulkWrites {
           row.ifStored().check(wanted, stored);
         }
         if (!verbatim) {
+          boolean unread = profileReads.get() == readsOnArrival;
           Map<String, Profile> known = profiles;
           ServiceRules.check(wanted, stored, known::get);
           if (!wanted.staticAddresses().isEmpty()
               && !known.containsKey(wanted.profile())
-              && known == profilesOnArrival) {
+              && unread) {
             turn.answerWith(this::readProfiles);
             return false;
           }
@@ -214,10 +218,11 @@ final class BulkWrites {
      * It blocks, and has the row sent again. One read serves all the rows that arrived before it.
      */
     private Answer readProfiles() {
-      if (profiles == profilesOnArrival) {
+      if (profileReads.get() == readsOnArrival) {
         profiles =
             cluster.profileCopies().stream()
                 .collect(Collectors.toMap(Profile::name, copy -> copy, (first, _) -> first));
+        profileReads.incrementAndGet();
       }
       return Refusal.BUSY.answer();
     }

@@ -85,8 +85,12 @@ public final class CheckRoute {
             if (rows.size() == RowStanding.MAX_ROWS) {
               onTooLong(number);
             }
-            SubscriberWrite row = Json.parse(bytes, offset, length, SubscriberWrite.class);
-            rows.add(row.toSubscriber(Fields.imsi(row.imsi())));
+            try {
+              SubscriberWrite row = Json.parse(bytes, offset, length, SubscriberWrite.class);
+              rows.add(row.toSubscriber(Fields.imsi(row.imsi())));
+            } catch (ApiException e) {
+              throw ApiException.invalid("line " + number + ": " + e.reason());
+            }
           }
 
           @Override

@@ -149,12 +149,11 @@ public final class SubscriberRoutes {
     check(subscriber, stored == null ? null : stored.subscriber());
     Answer answer = write(http, subscriber, Provisioning.asRead(stored));
     if (answer instanceof Answer.Stored now) {
-      boolean keepsKeys = stored != null && subscriber.keys().length == 0;
-      tag(
-          http,
-          ETags.of(
-              keepsKeys ? subscriber.withKeys(stored.subscriber().keys()) : subscriber,
-              now.version()));
+      Subscriber record =
+          stored != null && subscriber.keys().length == 0
+              ? subscriber.withKeys(stored.subscriber().keys())
+              : subscriber;
+      tag(http, ETags.of(record, now.version()));
     }
     return answer;
   }
