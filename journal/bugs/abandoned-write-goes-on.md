@@ -47,6 +47,7 @@ So a write now follows the ULR's rule for stragglers: once it is over 0.5 s old,
 **What remains.** A delay before the agent, an unbroken run of races, and changes to profiles. Those queue for a lease, so most that race are over 0.5 s old, and no age tells them from one that was given up.
 
 **Cost of the rule.** 8 bytes a subscriber, in a table that no AIR, ULR or SRR reads: 320 MB a site for 40 million. 12 bytes in the entry of a put or a deletion. One read for each partition at the start of a load.
+At first the table counted as whole pages of 64 KiB, as the others do. The least log that a shard keeps is a sixteenth of that count, so a tiny partition overran its disk in `FullDiskTest`.
 
 **Cost of the close.** One system call for each request, each bulk row and each write that reads. Up to 16 MiB of heap for each load. A caller that half-closes its connection after the request gets 503. The commands' loads take one more round trip.
 

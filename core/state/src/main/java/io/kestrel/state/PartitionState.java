@@ -63,7 +63,7 @@ public final class PartitionState {
         + subscribers.index.bytes()
         + subscribers.extras.rows.bytes()
         + subscribers.extras.index.bytes()
-        + subscribers.lastWrites.rows.bytes()
+        + subscribers.lastWrites.bytes()
         + numbers.rows.bytes()
         + numbers.index.bytes()
         + notices.bytes()

@@ -19,6 +19,13 @@ public final class LastWrites {
     rows = new Rows(WRITER.end(), memory);
   }
 
+  /**
+   * Its rows alone. A whole page would make a small partition keep a longer log on a tight disk.
+   */
+  public long bytes() {
+    return (long) rows.size() * WRITER.end();
+  }
+
   public long index(int row) {
     return row < rows.size() ? rows.get(row, INDEX) : 0;
   }
