@@ -18,6 +18,7 @@ public final class Checker implements Consumer<Event> {
   private final SerialMap<Sent> open;
   private final SplitCheck splits;
   private final Restarts restarts;
+  private final Fetches fetches;
   private final VectorCheck vectors;
   private final RegistrationCheck registrations;
   private final NumberCheck numbers;
@@ -36,7 +37,10 @@ public final class Checker implements Consumer<Event> {
     open = new SerialMap<>(conditions.subscribers().count() < MANY_SUBSCRIBERS ? 14 : 18);
     splits = new SplitCheck(conditions, findings);
     restarts = new Restarts(conditions);
-    vectors = new VectorCheck(conditions, losses == null ? restarts : losses, findings, background);
+    fetches = new Fetches(conditions.subscribers());
+    vectors =
+        new VectorCheck(
+            conditions, fetches, losses == null ? restarts : losses, findings, background);
     registrations = new RegistrationCheck(conditions, open, findings);
     numbers = new NumberCheck(conditions, findings);
   }
@@ -130,14 +134,26 @@ public final class Checker implements Consumer<Event> {
     return registrations.prefetch(subscribers, count);
   }
 
-  /** The same for what each of their AIRs needs. */
+  /** The same for their notes, and what each of their AIRs needs. */
   public long prefetchAirs(int[] subscribers, int count) {
-    return vectors.prefetchFetches(subscribers, count);
+    return fetches.prefetch(subscribers, count);
   }
 
   /** The same for the vectors that they have had. */
   public long prefetchVectors(int[] subscribers, int count) {
     return vectors.prefetch(subscribers, count);
+  }
+
+  /**
+   * A word for the caller's own use, which starts as 0. It shares a cache line with what every AIR
+   * needs, so a caller that keeps its phones here saves a miss for each.
+   */
+  public long note(int subscriber) {
+    return fetches.note(subscriber);
+  }
+
+  public void setNote(int subscriber, long note) {
+    fetches.setNote(subscriber, note);
   }
 
   /** Has the background take the memory for so many sites. A restart makes one count twice. */

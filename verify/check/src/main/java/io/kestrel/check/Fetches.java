@@ -7,6 +7,7 @@ package io.kestrel.check;
 final class Fetches {
   private static final int COUNT_BITS = 3;
   private static final int MAX_COUNT = (1 << COUNT_BITS) - 1;
+  private static final long ROW_WORDS = 4;
   private static final long NONE = 0;
   private static final long SEVERAL = 2;
 
@@ -14,13 +15,13 @@ final class Fetches {
 
   /**
    * First NONE, SEVERAL, or the time of the one open AIR with a 1 behind it. Then the time of the
-   * last unseen one, rounded up, with the count in the low bits.
+   * last unseen one, rounded up, with the count in the low bits. Then the note.
    */
   private final Words rows;
 
   Fetches(Range subscribers) {
     this.subscribers = subscribers;
-    rows = Words.resident(2L * subscribers.count());
+    rows = Words.resident(ROW_WORDS * subscribers.count());
   }
 
   long prefetch(int[] wanted, int count) {
@@ -68,7 +69,15 @@ final class Fetches {
     return word >= nanos ? (int) word & MAX_COUNT : 0;
   }
 
+  long note(int subscriber) {
+    return rows.get(row(subscriber) + 2);
+  }
+
+  void setNote(int subscriber, long note) {
+    rows.set(row(subscriber) + 2, note);
+  }
+
   private long row(int subscriber) {
-    return 2L * (subscriber - subscribers.first());
+    return ROW_WORDS * (subscriber - subscribers.first());
   }
 }

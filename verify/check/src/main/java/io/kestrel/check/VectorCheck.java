@@ -50,22 +50,23 @@ final class VectorCheck {
   /** It stands in for an AIR that overlaps none, as most do, and never changes. */
   private final Overlap alone = new Overlap();
 
-  VectorCheck(Conditions conditions, SlotLosses losses, Findings findings, Executor background) {
+  VectorCheck(
+      Conditions conditions,
+      Fetches fetches,
+      SlotLosses losses,
+      Findings findings,
+      Executor background) {
     subscribers = conditions.subscribers();
     failoverNanos = conditions.mayQueue() ? QUEUED_FAILOVER_NANOS : FAILOVER_NANOS;
     this.losses = losses;
     this.findings = findings;
     issued = new SlotTable(subscribers, 2, background);
-    fetches = new Fetches(subscribers);
+    this.fetches = fetches;
     alone.open.addLong(0);
   }
 
   void reserve(int sites) {
     issued.reserve(sites);
-  }
-
-  long prefetchFetches(int[] wanted, int count) {
-    return fetches.prefetch(wanted, count);
   }
 
   long prefetch(int[] wanted, int count) {

@@ -16,7 +16,8 @@ import java.lang.invoke.VarHandle;
  * to a random subscriber misses the page tables as well as the caches.
  */
 @SuppressWarnings("restricted")
-public final class Words {
+final class Words {
+  private static final long LINE_BYTES = 64;
   private static final long PAGE_BYTES = 4 << 10;
   private static final long HUGE_PAGE_BYTES = 2 << 20;
   private static final int MADV_HUGEPAGE = 14;
@@ -32,28 +33,31 @@ public final class Words {
   /** Returns at once, unlike an arena, which clears its memory. A page comes when it is used. */
   Words(long count) {
     long bytes = count * Long.BYTES;
-    var block = (MemorySegment) call(CALLOC, count + 1, (long) Long.BYTES);
+    var block = (MemorySegment) call(CALLOC, bytes + LINE_BYTES, 1L);
     if (block.address() == 0) {
       throw new OutOfMemoryError("the system has no memory left for the checker");
     }
     if (bytes > HUGE_PAGE_BYTES) {
       call(MADVISE, block.address() & -PAGE_BYTES, bytes, MADV_HUGEPAGE);
     }
-    memory = block.reinterpret(bytes, Arena.ofAuto(), unused -> call(FREE, unused));
+    memory =
+        block
+            .reinterpret(bytes + LINE_BYTES, Arena.ofAuto(), unused -> call(FREE, unused))
+            .asSlice(-block.address() & LINE_BYTES - 1, bytes);
   }
 
   /** With all its pages. */
-  public static Words resident(long count) {
+  static Words resident(long count) {
     var words = new Words(count);
     words.makeResident();
     return words;
   }
 
-  public long get(long index) {
+  long get(long index) {
     return memory.getAtIndex(JAVA_LONG, index);
   }
 
-  public void set(long index, long value) {
+  void set(long index, long value) {
     memory.setAtIndex(JAVA_LONG, index, value);
   }
 

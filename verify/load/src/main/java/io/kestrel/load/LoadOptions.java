@@ -115,6 +115,11 @@ public final class LoadOptions {
   /** Every stop of a node is passed to {@link Load#mark}, which makes one check stricter. */
   public boolean faultsMarked;
 
+  /**
+   * Of the cores that the two share, so many get no thread. In an overload the WAN needs little.
+   */
+  public int coresForWan = 1;
+
   /** The mix of the benchmark and the storm. */
   public static LoadOptions withRacingPhones() {
     var options = new LoadOptions();
@@ -126,7 +131,7 @@ public final class LoadOptions {
   public void holdTo(List<Integer> cores) throws IOException, InterruptedException {
     Affinity.hold(ProcessHandle.current().pid(), cores);
     if (!cores.isEmpty()) {
-      defaultThreads = Math.clamp(cores.size() - 1, 1, 32);
+      defaultThreads = Math.clamp(cores.size() - coresForWan, 1, 32);
     }
   }
 

@@ -129,7 +129,6 @@ final class Worker implements Turns.Work, History, AutoCloseable {
             yield light;
           }
         };
-    foresight.include(workload::prefetch);
     turns.start(name, this);
   }
 

@@ -17,22 +17,15 @@ import io.kestrel.load.peer.Transaction;
  * one by one, they cost more than the cryptography.
  */
 public final class Foresight implements Lookout {
-  /** Reads the memory of the first so many subscribers, and returns what means nothing. */
-  public interface Table {
-    long prefetch(int[] subscribers, int count);
-  }
-
   private final Checker checker;
   private final Sims sims;
   private final Range subscribers;
   private final Transaction[] ending = new Transaction[BATCH];
   private final boolean[] served = new boolean[BATCH];
   private final long[] calls = new long[BATCH];
-  private final int[] all = new int[BATCH];
   private final int[] located = new int[BATCH];
   private final int[] asking = new int[BATCH];
   private final int[] authenticated = new int[BATCH];
-  private Table phones = (_, _) -> 0;
   private int endingCount;
   private int locatedCount;
 
@@ -43,11 +36,6 @@ public final class Foresight implements Lookout {
     this.checker = checker;
     this.sims = sims;
     this.subscribers = subscribers;
-  }
-
-  /** Sets what the workload reads when a request ends. */
-  public void include(Table phones) {
-    this.phones = phones;
   }
 
   @Override
@@ -76,7 +64,6 @@ public final class Foresight implements Lookout {
       sum += ((Exchange) ending[i]).prefetch();
     }
     int callCount = 0;
-    int allCount = 0;
     int askingCount = 0;
     int authenticatedCount = 0;
     for (int i = 0; i < endingCount; i++) {
@@ -85,9 +72,10 @@ public final class Foresight implements Lookout {
       if (exchange.procedure == Procedure.QUERY_NUMBER) {
         continue;
       }
-      all[allCount++] = exchange.subscriber;
-      if (exchange instanceof VectorRequest) {
+      if (exchange.procedure != Procedure.QUERY) {
         asking[askingCount++] = exchange.subscriber;
+      }
+      if (exchange instanceof VectorRequest) {
         if (!served[i]) {
           continue;
         }
@@ -101,7 +89,6 @@ public final class Foresight implements Lookout {
     fetched +=
         sum
             + checker.prefetchAirs(asking, askingCount)
-            + phones.prefetch(all, allCount)
             + checker.prefetchRegistrations(located, locatedCount)
             + checker.prefetchVectors(authenticated, authenticatedCount)
             + sims.prefetch(authenticated, authenticatedCount)

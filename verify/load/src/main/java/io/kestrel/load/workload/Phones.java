@@ -1,7 +1,6 @@
 package io.kestrel.load.workload;
 
 import io.kestrel.check.Checker;
-import io.kestrel.check.Words;
 import io.kestrel.load.procedure.Pool;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -34,8 +33,11 @@ final class Phones {
   private final int first;
   private final int count;
 
-  /** The attaches that failed in a row, the tick of the last, BUSY, and the MME's index plus 1. */
-  private final Words states;
+  /**
+   * Its notes hold the attaches that failed in a row, the tick of the last, BUSY, and the MME's
+   * index plus 1.
+   */
+  private final Checker checker;
 
   private final Consumer<int[]> forState;
   private final Draws toQuery;
@@ -50,10 +52,8 @@ final class Phones {
     random = pool.random();
     first = pool.subscribers().first();
     count = pool.subscribers().count();
-    states = Words.resident(count);
-    forState =
-        batch ->
-            prefetched += prefetch(batch, batch.length) + checker.prefetchAirs(batch, batch.length);
+    this.checker = checker;
+    forState = batch -> prefetched += checker.prefetchAirs(batch, batch.length);
     Consumer<int[]> forLocation =
         batch -> prefetched += checker.prefetchRegistrations(batch, batch.length);
     toQuery = new Draws(() -> first + drawForQuery(), forLocation);
@@ -119,35 +119,28 @@ final class Phones {
   }
 
   void begin(int phone) {
-    states.set(phone, states.get(phone) | BUSY);
+    checker.setNote(first + phone, checker.note(first + phone) | BUSY);
   }
 
   void end(int phone) {
-    states.set(phone, states.get(phone) & ~BUSY);
+    checker.setNote(first + phone, checker.note(first + phone) & ~BUSY);
   }
 
   void endAttach(int phone, int mme, long nowNanos) {
-    states.set(phone, Integer.toUnsignedLong(tick(nowNanos) | mme + 1));
+    checker.setNote(first + phone, Integer.toUnsignedLong(tick(nowNanos) | mme + 1));
   }
 
   int failures(int phone) {
-    return (int) (states.get(phone) >>> Integer.SIZE);
+    return (int) (checker.note(first + phone) >>> Integer.SIZE);
   }
 
   void setFailures(int phone, int failures) {
-    states.set(phone, (long) failures << Integer.SIZE | Integer.toUnsignedLong(state(phone)));
+    checker.setNote(
+        first + phone, (long) failures << Integer.SIZE | Integer.toUnsignedLong(state(phone)));
   }
 
   private int state(int phone) {
-    return (int) states.get(phone);
-  }
-
-  long prefetch(int[] subscribers, int wanted) {
-    long sum = 0;
-    for (int i = 0; i < wanted; i++) {
-      sum += state(subscribers[i] - first);
-    }
-    return sum;
+    return (int) checker.note(first + phone);
   }
 
   private int pick(int among) {

@@ -133,11 +133,6 @@ public final class Traffic implements Workload {
   }
 
   @Override
-  public long prefetch(int[] subscribers, int count) {
-    return phones.prefetch(subscribers, count);
-  }
-
-  @Override
   public int touched() {
     return phones.attached();
   }

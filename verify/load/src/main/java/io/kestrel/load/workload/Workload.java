@@ -13,10 +13,5 @@ public interface Workload {
   /** How many of the pool's subscribers, from the first on, it may have changed. */
   int touched();
 
-  /** Reads what it keeps of the first so many subscribers, whose requests are about to end. */
-  default long prefetch(int[] subscribers, int count) {
-    return 0;
-  }
-
   default void close() {}
 }
