@@ -37,6 +37,14 @@ After an agent's restart, an unlisted second network's cancels are refused until
 
 An RSR has no IMSI, and the MME goes by its Origin-Host. So a partner's RSR must bear a name of its own realm or route. Before, any peer with the role `hss` could reset the phones of any other.
 
+An independent tester, a model, then found three gaps:
+
+| Gap | Cause | Now |
+|---|---|---|
+| The HSS of `mnc012.mcc310` cancelled the roamers of 310/120, and that of `mnc020.mcc334` was refused its own after a restart. | A name's leading zero was always taken for padding, and the first match won. | The longer network wins. The three-digit reading counts only for an IMSI that nothing else claims, since `mnc010.mcc208` would otherwise take 208/01's. A table of the countries with three digits was not built: some have both lengths. |
+| A relay named `dea.epc.mnc001.mcc208.3gppnetwork.org.`, with the root's dot, was trusted as ours and got home vectors. | Such a name named no network. | The dot is passed over. |
+| The old HSS of a migration could reset in a partner's name. | Only a realm's route had its RSR's name checked. | It may use any name but a partner's. |
+
 ## Tests
 
 `BorderTest`, with the planted bugs `ulr-names-any-network`, `name-outranks-its-relay` and `hss-speaks-for-any-realm`.

@@ -67,7 +67,7 @@ final class OtherHss {
     if (route == null
         || !route.leadsTo(link.host())
         || !mayUseName(link, fields.originHost())
-        || !(route.isByImsi() || isOfRealm(route, fields, request))) {
+        || (route.isByImsi() ? resetsAsPartner(link, request) : !isOfRealm(route, fields, request))) {
       peers
           .log()
           .add(
@@ -113,6 +113,14 @@ final class OtherHss {
                     fields.imsi() == Digits.NONE && each.isByImsi() && each.leadsTo(link.host()))
                 .findFirst())
         .orElse(null);
+  }
+
+  /** The HSS that we replace may have any names but those of a partner's. */
+  private boolean resetsAsPartner(PeerLink link, Message request) {
+    String origin = link.fields().originHost();
+    return request.command() == Command.RESET
+        && peers.settings().routes().stream()
+            .anyMatch(route -> !route.isByImsi() && !route.leadsTo(link.host()) && RealmRights.hasHost(route, origin));
   }
 
   private boolean isOfRealm(Route route, RequestFields fields, Message request) {

@@ -34,6 +34,9 @@ class BorderTest {
   private static final String OURS = "epc.mnc001.mcc001.3gppnetwork.org";
   private static final String FRENCH = "epc.mnc001.mcc208.3gppnetwork.org";
   private static final String GERMAN = "epc.mnc002.mcc262.3gppnetwork.org";
+  private static final String US_012 = "epc.mnc012.mcc310.3gppnetwork.org";
+  private static final String US_120 = "epc.mnc120.mcc310.3gppnetwork.org";
+  private static final String MEXICAN = "epc.mnc020.mcc334.3gppnetwork.org";
   private static final String LISTED = "dea." + OURS;
   private static final String NAMED = "dea." + FRENCH;
   private static final String OLD_IMSI = "001019000000001";
@@ -44,13 +47,14 @@ class BorderTest {
       List.of(
           limited(LISTED, 0, "20801"),
           limited(NAMED, 0),
+          limited(NAMED + ".", 0),
           limited("dra.example", 0),
           limited("slow.example", 10),
           limited("both.example", 0, "20801", "00101"),
           limited("wide.example", 0, "20801", "26202"),
           limited("any.example", 0, PeerRule.ANY_PLMN),
           PeerRule.of("mme.corp.example", Role.MME, Role.SMS_CENTRE),
-          PeerRule.of("hss.listed.example", Role.HSS).limitedTo(List.of("23415"), 0),
+          PeerRule.of("hss.listed.example", Role.HSS).limitedTo(List.of("23415", "310125"), 0),
           PeerRule.of("*.hss.example", Role.HSS),
           PeerRule.of("*." + OURS, Role.MME, Role.SMS_CENTRE));
 
@@ -65,8 +69,10 @@ class BorderTest {
     "mme." + GERMAN + ", 62f220, false",
     "mme." + OURS + ", 00f110, false",
     "mme." + OURS + ", 02f810, false",
+    "mme." + OURS + "., 02f810, false",
     "mme.corp.example, 02f810, false",
     "mme.merged.example, 02f810, false",
+    "mme.merged.example., 02f810, false",
     "both.example, 02f810, false",
     "any.example, 00f110, false",
     "wide.example, 02f810, true",
@@ -78,7 +84,7 @@ class BorderTest {
       String host, String network, boolean served) {
     int plmn = Integer.parseInt(network, 16);
     TestPeer old = open("old.hss.example");
-    for (String name : List.of(LISTED, NAMED)) {
+    for (String name : List.of(LISTED, NAMED, NAMED + ".")) {
       TestPeer relay = open(name);
       relay.originHost = host;
       for (String imsi : List.of(IMSI, OLD_IMSI)) {
@@ -92,8 +98,8 @@ class BorderTest {
           .hasSize(served ? 0 : 4)
           .allMatch(answer -> Result.of(answer).equals(Result.AUTHORIZATION_REJECTED));
     }
-    assertThat(rig.calls).hasSize(served ? 4 : 0);
-    assertThat(old.inbox).hasSize(served ? 4 : 0);
+    assertThat(rig.calls).hasSize(served ? 6 : 0);
+    assertThat(old.inbox).hasSize(served ? 6 : 0);
   }
 
   @Test
@@ -205,6 +211,22 @@ class BorderTest {
     assertThat(cancels(name, realm, plmn + "0000000001")).isEqualTo(passes);
   }
 
+  /** A realm's name writes the MNCs 12 and 012 alike. */
+  @ParameterizedTest
+  @CsvSource({
+    "hub.hss.example, " + US_012 + ", 310012, true",
+    "hub.hss.example, " + MEXICAN + ", 334020, true",
+    "us.hss.example, " + US_120 + ", 310120, true",
+    "hub.hss.example, " + US_012 + ", 310120, false",
+    "hss.listed.example, listed.example, 310125, true",
+    "hub.hss.example, " + US_012 + ", 310125, false",
+    "us.hss.example, epc.mnc010.mcc208.3gppnetwork.org, 208010, false"
+  })
+  void theLongerNetworkHasAnImsiThatTwoBegin(
+      String name, String realm, String plmn, boolean passes) {
+    assertThat(cancels(name, realm, plmn + "000000001")).isEqualTo(passes);
+  }
+
   @ParameterizedTest
   @CsvSource({"two.hss.example, two.example", "hub.hss.example, " + FRENCH})
   void whereNamesSayNothingTheRealmOfTheUlrsDecides(String name, String realm) {
@@ -236,6 +258,8 @@ class BorderTest {
     "one.hss.example, old.hss.example, " + OURS + ", , false",
     "old.hss.example, front." + OURS + ", " + OURS + ", 00101, true",
     "old.hss.example, hss." + FRENCH + ", " + FRENCH + ", , false",
+    "old.hss.example, hss." + FRENCH + ", " + OURS + ", , false",
+    "old.hss.example, one.hss.example, " + OURS + ", , false",
     "unrouted.hss.example, unrouted.hss.example, " + OURS + ", , false"
   })
   void anHssResetsOnlyInItsOwnNames(
@@ -296,6 +320,10 @@ class BorderTest {
         List.of(
             new Route(FRENCH, "", "", List.of("hub.hss.example")),
             new Route(GERMAN, "", "", List.of("hub.hss.example")),
+            new Route(US_012, "", "", List.of("hub.hss.example")),
+            new Route(MEXICAN, "", "", List.of("hub.hss.example")),
+            new Route(US_120, "", "", List.of("us.hss.example")),
+            new Route("epc.mnc010.mcc208.3gppnetwork.org", "", "", List.of("us.hss.example")),
             new Route("listed.example", "", "", List.of("hss.listed.example")),
             new Route("one.example", "", "", List.of("one.hss.example")),
             new Route("two.example", "", "", List.of("two.hss.example")),

@@ -4,6 +4,7 @@ import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Route;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,20 +29,16 @@ public final class RealmRights {
 
   /** Whether an IMSI, or its first digits, are of the route's realm. The surest sign counts. */
   public boolean hasImsi(Route route, long imsi, AgentSettings settings) {
-    if (Plmn.isOfRealm(imsi, route.realm())) {
-      return true;
-    }
-    if (settings.routes().stream().anyMatch(other -> Plmn.isOfRealm(imsi, other.realm()))) {
-      return false;
-    }
-    if (lists(route, imsi, settings)) {
-      return true;
-    }
-    if (settings.routes().stream().anyMatch(other -> lists(other, imsi, settings))) {
-      return false;
+    int best =
+        settings.routes().stream().mapToInt(each -> claim(each, imsi, settings)).max().orElse(0);
+    if (best > 0) {
+      return claim(route, imsi, settings) == best;
     }
     String last = lastRealms.get(Plmn.head(imsi, 6));
-    return last == null ? saysNothing(route, settings) : last.equalsIgnoreCase(route.realm());
+    if (last != null) {
+      return last.equalsIgnoreCase(route.realm());
+    }
+    return saysNothing(route, settings) || Plmn.isOfAny(imsi, spellings(route));
   }
 
   /** An MME resets the phones of the HSS that an RSR names (TS 29.272 5.2.4.1.2). */
@@ -52,11 +49,26 @@ public final class RealmRights {
         || (network != Plmn.NO_NETWORK && network == Plmn.networkIn(route.realm()));
   }
 
-  private static boolean lists(Route route, long imsi, AgentSettings settings) {
-    return !route.isByImsi()
-        && route.via().stream()
-            .flatMap(hss -> ruleOf(hss, settings).plmns().stream())
-            .anyMatch(plmn -> !plmn.equals(PeerRule.ANY_PLMN) && Plmn.isOf(imsi, plmn));
+  /**
+   * How surely the route's settings name the IMSI's network, or 0. The longer network wins, and
+   * then a name over a list: mnc012.mcc310 reads as 310/12, which begins the IMSIs of 310/120 too.
+   */
+  private static int claim(Route route, long imsi, AgentSettings settings) {
+    if (route.isByImsi()) {
+      return 0;
+    }
+    int named =
+        Plmn.isOfRealm(imsi, route.realm()) ? 2 * spellings(route).getFirst().length() + 1 : 0;
+    return route.via().stream()
+        .flatMap(hss -> ruleOf(hss, settings).plmns().stream())
+        .filter(plmn -> !plmn.equals(PeerRule.ANY_PLMN) && Plmn.isOf(imsi, plmn))
+        .mapToInt(plmn -> 2 * plmn.length())
+        .reduce(named, Math::max);
+  }
+
+  private static List<String> spellings(Route route) {
+    int network = Plmn.networkIn(route.realm());
+    return network == Plmn.NO_NETWORK ? List.of() : Plmn.spellings(network);
   }
 
   private static boolean saysNothing(Route route, AgentSettings settings) {

@@ -81,7 +81,7 @@ public final class Plmn {
 
   /** The network in a host's or realm's name of the form of TS 23.003 19.2. */
   public static int networkIn(String name) {
-    int at = name.length() - NAME_TAIL.length();
+    int at = lengthOf(name) - NAME_TAIL.length();
     if (!name.regionMatches(true, at, NAME_TAIL, 0, 3)
         || !name.regionMatches(true, at + MCC_AT, NAME_TAIL, MCC_AT, 4)
         || !name.regionMatches(
@@ -91,6 +91,11 @@ public final class Plmn {
     int mnc = threeDigits(name, at + 3);
     int mcc = threeDigits(name, at + MCC_AT + 4);
     return mnc < 0 || mcc < 0 ? NO_NETWORK : 1000 * mcc + mnc;
+  }
+
+  /** A full name may end in the dot of the root, which changes nothing. */
+  public static int lengthOf(String name) {
+    return name.endsWith(".") ? name.length() - 1 : name.length();
   }
 
   private static int network(long digits, int length) {
