@@ -99,10 +99,13 @@ class JoinedFilesTest extends Reading {
         "IMSI,KI_VALUE,OP_VALUE",
         "$IMSI,$K,$OPC,xIMSI,Ki (hex),OP (hex)",
         "$IMSI,$K,00IMSI,Ki (hex),OP (hex)",
+        "$IMSI,$K,$OPC,x# IMSI;Secret;Operator",
+        "$IMSI,$K,$OPC,x# imsi;opc;ki;note",
         "# IMSI,Ki (hex),OP (hex)",
         "IMSI (dec),Ki (hex),OP (hex)",
         "IMSI_VALUE,KI_VALUE,OP_VALUE",
         "# IMSI;KI;OP",
+        "# IMSI;Secret;Operator",
         "# IMSI (MCC+MNC+MSIN),Ki (hex),OP (hex)",
         "# IMSI number,Ki value,OP value",
         "IMSI No.,Ki (hex),OP (hex)",
@@ -133,6 +136,13 @@ class JoinedFilesTest extends Reading {
   void aCardThatIsOnlyDamagedCostsNoOther(String damaged) throws IOException {
     assertThat(read(Format.CSV, "imsi,ki,opc,note\n" + damaged + "\n$IMSI,$K,$OPC"))
         .hasExactlyElementsOfTypes(Row.Bad.class, Row.Good.class);
+  }
+
+  @Test
+  void norDoesARemarkWithANumberSign() throws IOException {
+    String card = "\n$IMSI,$K,$OPC,Order #12 Dual IMSI,shop #2 for IMSI swaps";
+    assertThat(read(Format.CSV, "imsi,ki,opc,product,shop" + card + card))
+        .hasExactlyElementsOfTypes(Row.Good.class, Row.Good.class);
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -19,7 +20,7 @@ record Header(
   private static final Pattern NUMBER = Pattern.compile("[0-9][0-9.,eE+]*");
 
   /** Prose would have a blank behind the mark. */
-  private static final Pattern LISTED_IMSI = Pattern.compile("(?i)imsi[,;|\\t]\\S");
+  private static final Pattern LISTED_IMSI = Pattern.compile("(?i)imsi([,;|\\t])\\S");
 
   /** Each way to read the line as a header. */
   private static Stream<Header> readings(Text.Line line, boolean hasNumberAbove) {
@@ -83,10 +84,11 @@ record Header(
     if (Columns.ordersKeysOtherwise(KeySigns.words(comment), cells)) {
       return true;
     }
-    List<String> parts = Text.cells(comment.replace("\"", ""), separator);
+    String bare = comment.replace("\"", "");
+    List<String> parts = Text.cells(bare, separator);
     if (separator != Text.BLANKS) {
-      boolean listsNames = LISTED_IMSI.matcher(comment).find() && parts.size() > 1;
-      return endsInOtherHeader(parts) || (listsNames && !Columns.endsAs(parts, cells));
+      Matcher list = LISTED_IMSI.matcher(comment);
+      return endsInOtherHeader(parts) || (list.find() && !Columns.endsAs(Text.cells(bare, list.group(1).charAt(0)), cells));
     }
     // Any sentence has blanks, but a header has a word for each cell. Between tabs, one may be
     // empty.

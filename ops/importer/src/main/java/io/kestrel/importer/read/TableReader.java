@@ -93,10 +93,16 @@ final class TableReader implements RowReader {
     }
     doubt.onRow(line, row, columns.couldBeOneCard(cells));
     // A vendor's header fits into one cell.
-    if (line.mentionsImsi() && VAR_OUT.matcher(line.text()).find()) {
+    if (line.mentionsImsi() && (VAR_OUT.matcher(line.text()).find() || endsInContradiction(cells.getLast()))) {
       doubt.raise(line);
     }
     return row;
+  }
+
+  /** A comment that has run into a card counts as it would on a line of its own. */
+  private boolean endsInContradiction(String lastCell) {
+    int mark = lastCell.lastIndexOf('#');
+    return mark >= 0 && header.isContradictedBy(lastCell.substring(mark));
   }
 
   private boolean headerFollows() throws IOException {
