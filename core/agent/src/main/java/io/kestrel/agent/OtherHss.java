@@ -67,7 +67,9 @@ final class OtherHss {
     if (route == null
         || !route.leadsTo(link.host())
         || !mayUseName(link, fields.originHost())
-        || (route.isByImsi() ? resetsAsPartner(link, request) : !isOfRealm(route, fields, request))) {
+        || (route.isByImsi()
+            ? resetsAsPartner(link, request)
+            : !isOfRealm(route, fields, request))) {
       peers
           .log()
           .add(
@@ -120,7 +122,10 @@ final class OtherHss {
     String origin = link.fields().originHost();
     return request.command() == Command.RESET
         && peers.settings().routes().stream()
-            .anyMatch(route -> !route.isByImsi() && !route.leadsTo(link.host()) && RealmRights.hasHost(route, origin));
+            .anyMatch(route ->
+                !route.isByImsi()
+                    && !route.leadsTo(link.host())
+                    && RealmRights.hasHost(route, origin));
   }
 
   private boolean isOfRealm(Route route, RequestFields fields, Message request) {

@@ -7,6 +7,7 @@ import static io.kestrel.state.eps.Phones.imsi;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
@@ -159,6 +160,7 @@ class InsistentCancelTest {
 
   @Test
   void lateWordOfAUlrAtTheOtherHssExcusesNoMme() {
+    phones.level = Level.V6;
     phones.add(1);
     phones.register(1, FIRST, 0);
     phones.register(1, SECOND, 0);

@@ -34,7 +34,7 @@ class LateWritesTest {
       new Subscriber(IMSI, Digits.NONE, ALICE.keys(), 0, 0, "default", true, List.of());
 
   private final PartitionMachine machine = Logged.newMachine();
-  private Level level = Level.V6;
+  private Level level = Level.LATEST;
   private long index;
 
   @Test
@@ -54,7 +54,6 @@ class LateWritesTest {
   /** After a restore or a waiver, the version that a write has read may be another record's. */
   @Test
   void aWriteReplacesOnlyTheRecordThatItHasRead() {
-    level = Level.V7;
     call(new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(1 << 25), false));
     assertThat(put(ALICE, WriteDate.PROMPT.over(BARRED))).isEqualTo(Refusal.CONFLICT.answer());
     assertThat(put(ALICE, WriteDate.PROMPT.over(null))).isEqualTo(new Answer.Stored(1, true));
@@ -69,6 +68,7 @@ class LateWritesTest {
 
   @Test
   void earlierEntriesStillLiftVersionsAfterARestore() {
+    level = Level.V6;
     call(new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(1 << 25), false));
     assertThat(call(new Provision.Put(ALICE, 0))).isEqualTo(new Answer.Stored(400_001, true));
   }
@@ -109,7 +109,6 @@ class LateWritesTest {
 
   @Test
   void aLateWriteYieldsToAPutOrADeletionSinceItsDate() {
-    level = Level.V7;
     call(new Provision.Put(ALICE, 0));
     var date = new WriteDate(index, WriteDate.NOBODY);
     call(new Provision.Put(BARRED, 1));
@@ -126,7 +125,6 @@ class LateWritesTest {
 
   @Test
   void aWriteThatChangedNothingOvertakesToo() {
-    level = Level.V7;
     assertThat(call(new Provision.Delete(IMSI, 0))).isEqualTo(Refusal.USER_UNKNOWN.answer());
     assertThat(put(ALICE, new WriteDate(0, WriteDate.NOBODY))).isEqualTo(STRAGGLER.answer());
     put(BARRED, WriteDate.PROMPT);
@@ -137,7 +135,6 @@ class LateWritesTest {
 
   @Test
   void aLoadPassesItsOwnRowsButNoRowOfItHidesAnothersWrite() {
-    level = Level.V7;
     var load = new WriteDate(0, 7);
     put(BARRED, load);
     assertThat(put(ALICE, load)).isInstanceOf(Answer.Stored.class);
@@ -149,6 +146,7 @@ class LateWritesTest {
 
   @Test
   void belowLevel7NoWriteYieldsOrLeavesItsIndex() {
+    level = Level.V6;
     put(BARRED, WriteDate.PROMPT);
     assertThat(put(ALICE, new WriteDate(0, 7))).isInstanceOf(Answer.Stored.class);
     assertThat(machine.state().subscribers.lastWrites.rows.size()).isZero();

@@ -44,6 +44,7 @@ class PartitionMachineTest {
   private static final Answer BUSY = Refusal.BUSY.answer();
 
   private PartitionMachine machine = Logged.newMachine();
+  private Level level = Level.LATEST;
   private long index;
 
   @Test
@@ -123,6 +124,7 @@ class PartitionMachineTest {
   @CsvSource({"false, true, 0", "true, true, 1", "true, false, 0"})
   void inAnEarlierReleaseOnlyALateDeliveryAlertsItsOwnCentre(
       boolean stale, boolean guardsReports, int alerts) {
+    level = Level.V6;
     provision(ALICE);
     var centre = new ServiceCentre(host(1), BOB);
     report(ALICE, centre, PeerReport.DeliveryCause.ABSENT);
@@ -143,6 +145,7 @@ class PartitionMachineTest {
 
   @Test
   void anEarlierReleasesNotificationDoesNotUndoAUlrOnReplay() {
+    level = Level.V6;
     provision(ALICE);
     register(ALICE, mme(1));
     long arrival = index;
@@ -206,6 +209,7 @@ class PartitionMachineTest {
 
   @Test
   void aUlrMayBeOvertakenByThreeOthersButNotByFour() {
+    level = Level.V6;
     provision(ALICE);
     for (int others = 3; others <= 4; others++) {
       long arrivalIndex = index;
@@ -245,6 +249,7 @@ class PartitionMachineTest {
 
   @Test
   void aFingerprintStandsForAnMmeOnlyWhileASubscriberHasIt() {
+    level = Level.V6;
     provision(ALICE);
     provision(BOB);
     register(ALICE, mme(1));
@@ -394,9 +399,8 @@ class PartitionMachineTest {
     return new Profile(name, 1, 1, 0, true, true, 0, Profile.DEFAULT.apns());
   }
 
-  private static byte[] encode(Command command, long arrivalIndex, long sentIndex) {
-    return Entries.write(
-            command, Level.V6, EntryTimes.reserve(new Encoder(), arrivalIndex, sentIndex))
+  private byte[] encode(Command command, long arrivalIndex, long sentIndex) {
+    return Entries.write(command, level, EntryTimes.reserve(new Encoder(), arrivalIndex, sentIndex))
         .toBytes();
   }
 

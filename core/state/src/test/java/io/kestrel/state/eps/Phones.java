@@ -33,7 +33,7 @@ final class Phones {
   /** Whether entries are written as release 0.6.0 wrote them. */
   boolean earlierRelease;
 
-  Level level = Level.V6;
+  Level level = Level.LATEST;
 
   private final PartitionMachine machine = Logged.newMachine();
   private long index;

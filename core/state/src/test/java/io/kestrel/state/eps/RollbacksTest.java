@@ -43,6 +43,7 @@ class RollbacksTest {
         .containsExactly(new Notice.Alert(Digits.NONE, CENTRE.address()));
     phones.answer(PHONE, CopyOutcome.UNANSWERED);
     phones.answer(PHONE, CopyOutcome.ACCEPTED);
+    phones.answer(PHONE, CopyOutcome.ACCEPTED);
     assertThat(phones.state().eps.rollbacks.concerns(imsi(PHONE))).isFalse();
   }
 
@@ -101,6 +102,7 @@ class RollbacksTest {
 
   @Test
   void aPhoneThatLeavesAndReturnsInAStallIsNotCancelled() {
+    phones.level = Level.V6;
     phones.add(PHONE);
     phones.register(PHONE, FIRST, 0);
     phones.stall();
@@ -112,6 +114,7 @@ class RollbacksTest {
 
   @Test
   void theCancelHasNoCopyYetWhenWordOfAQuickReturnComes() {
+    phones.level = Level.V6;
     phones.add(PHONE);
     phones.register(PHONE, FIRST, 0);
     phones.call(new Request.RegisteredElsewhere(imsi(PHONE), SECOND.key()));
@@ -136,7 +139,6 @@ class RollbacksTest {
 
   @Test
   void fromLevel7AUlrAtTheOtherHssOwesNobodyACancel() {
-    phones.level = Level.V7;
     phones.add(PHONE);
     phones.register(PHONE, FIRST, 0);
     goBack(false);
@@ -147,7 +149,6 @@ class RollbacksTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void andEndsTheCancelOfItsOwnMmeUnlessARegistrationHereHasOvertakenIt(boolean overtaken) {
-    phones.level = Level.V7;
     phones.add(PHONE);
     phones.register(PHONE, SECOND, 0);
     if (overtaken) {

@@ -47,6 +47,7 @@ class SmsRegistrationsTest {
 
   private final PartitionMachine machine = Logged.newMachine();
   private boolean earlierRelease;
+  private Level level = Level.LATEST;
   private long index;
 
   @BeforeEach
@@ -73,10 +74,12 @@ class SmsRegistrationsTest {
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void gainingSmsRegistersNoMmeThatWasTurnedDown(boolean byEarlierRelease, boolean wholeProfile) {
+    level = byEarlierRelease ? Level.V6 : Level.LATEST;
     put("data", NUMBER);
     earlierRelease = byEarlierRelease;
     register(MME, NUMBER, 0);
     earlierRelease = false;
+    level = Level.LATEST;
     assertThat(isConfirmed()).isFalse();
     setSms(wholeProfile, "data", true);
     assertThat(isRouted()).isFalse();
@@ -217,7 +220,7 @@ class SmsRegistrationsTest {
   }
 
   private Answer apply(Command command) {
-    byte[] entry = Logged.proposal(command, Level.V6);
+    byte[] entry = Logged.proposal(command, level);
     new EntryTimes(index, false, index, index).writeInto(entry, 0);
     if (earlierRelease) {
       entry = Logged.earlierEntry(index, false, true, command);

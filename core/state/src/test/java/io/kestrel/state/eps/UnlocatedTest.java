@@ -5,6 +5,7 @@ import static io.kestrel.state.eps.Phones.SECOND;
 import static io.kestrel.state.eps.Phones.imsi;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
@@ -164,6 +165,7 @@ class UnlocatedTest {
 
   @Test
   void aUlrAtTheOtherHssEndsTheRegistrationAndCancelsTheMmeThatWasLeft() {
+    phones.level = Level.V6;
     phones.add(10);
     phones.register(10, FIRST, 0);
     phones.call(new Request.RegisteredElsewhere(imsi(10), SECOND.key()));
@@ -180,6 +182,7 @@ class UnlocatedTest {
 
   @Test
   void lateWordOfSuchAUlrOnlySparesItsMme() {
+    phones.level = Level.V6;
     phones.add(10);
     phones.register(10, FIRST, 0);
     phones.register(10, SECOND, 0);

@@ -4,6 +4,7 @@ import static io.kestrel.state.eps.Phones.FIRST;
 import static io.kestrel.state.eps.Phones.imsi;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Host;
@@ -22,7 +23,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class UpdatesTest {
   private static final Notice ATTACH_AGAIN = new Notice.Cancel(true, true);
 
-  private final Phones phones = new Phones();
+  private Phones phones = new Phones();
 
   @BeforeEach
   void provision() {
@@ -121,9 +122,10 @@ class UpdatesTest {
     "false, epc.mnc410.mcc310.3gppnetwork.org, false"
   })
   void aBanReachesARoamerFromBeforeTheUpgrade(boolean earlier, String realm, boolean detached) {
+    beginBelowLevel7();
     phones.earlierRelease = earlier;
     phones.register(1, new Host("mme", realm), 0);
-    phones.earlierRelease = false;
+    upgrade();
     phones.put(1, "home", false);
     assertThat(phones.notices(1).contains(ATTACH_AGAIN)).isEqualTo(detached);
   }
@@ -143,21 +145,23 @@ class UpdatesTest {
 
   @Test
   void aBanReachesSuchARoamerWhoseRealmNamesNoNetwork() {
+    beginBelowLevel7();
     phones.earlierRelease = true;
     phones.register(1, new Host("mme", "example.org"), Request.UpdateLocation.ROAMING);
-    phones.earlierRelease = false;
+    upgrade();
     phones.put(1, "home", false);
     assertThat(phones.notices(1)).containsExactly(ATTACH_AGAIN);
   }
 
   @Test
   void onlyANewBanDetachesSuchAPhone() {
+    beginBelowLevel7();
     phones.put(1, "home", false);
     phones.add(2);
     phones.earlierRelease = true;
     phones.register(1, new Host("mme", "example.org"), 0);
     phones.register(2, new Host("mme", "example.org"), 0);
-    phones.earlierRelease = false;
+    upgrade();
     phones.putProfile("home", 2, false, true);
     phones.putProfile("default", 1, false, true);
     phones.reload();
@@ -174,5 +178,17 @@ class UpdatesTest {
     }
     phones.put(1, "data", false);
     assertThat(((Notice.Update) phones.notices(1).getFirst()).withdrawsSms()).isTrue();
+  }
+
+  /** A partition's level never falls, so an earlier release's entries must come first. */
+  private void beginBelowLevel7() {
+    phones = new Phones();
+    phones.level = Level.V6;
+    provision();
+  }
+
+  private void upgrade() {
+    phones.earlierRelease = false;
+    phones.level = Level.LATEST;
   }
 }

@@ -88,7 +88,8 @@ record Header(
     List<String> parts = Text.cells(bare, separator);
     if (separator != Text.BLANKS) {
       Matcher list = LISTED_IMSI.matcher(comment);
-      return endsInOtherHeader(parts) || (list.find() && !Columns.endsAs(Text.cells(bare, list.group(1).charAt(0)), cells));
+      return endsInOtherHeader(parts)
+          || (list.find() && !Columns.endsAs(Text.cells(bare, list.group(1).charAt(0)), cells));
     }
     // Any sentence has blanks, but a header has a word for each cell. Between tabs, one may be
     // empty.

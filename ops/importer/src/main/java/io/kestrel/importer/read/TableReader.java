@@ -93,7 +93,8 @@ final class TableReader implements RowReader {
     }
     doubt.onRow(line, row, columns.couldBeOneCard(cells));
     // A vendor's header fits into one cell.
-    if (line.mentionsImsi() && (VAR_OUT.matcher(line.text()).find() || endsInContradiction(cells.getLast()))) {
+    if (line.mentionsImsi()
+        && (VAR_OUT.matcher(line.text()).find() || endsInContradiction(cells.getLast()))) {
       doubt.raise(line);
     }
     return row;
