@@ -2,7 +2,7 @@ package io.kestrel.state.eps;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
-import java.util.LinkedHashMap;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * The last ULRs to drop out of their rows, which hold three each. A late copy of one is known by
@@ -12,7 +12,12 @@ final class EarlierRequests {
   static final int CAPACITY = 512;
 
   /** By key, an entry that is no earlier than the ULR's. */
-  private final LinkedHashMap<Long, Long> indexes = new LinkedHashMap<>();
+  private final Long2LongHashMap indexes = new Long2LongHashMap(0);
+
+  /** A ring of the keys, in the order in which they came. */
+  private final long[] keys = new long[CAPACITY];
+
+  private int oldest;
 
   /** No ULR that was applied after this entry is forgotten. It is 0 until the first of format 6. */
   private long lostIndex;
@@ -27,28 +32,40 @@ final class EarlierRequests {
       lostIndex = index - 1; // Earlier formats kept none.
     }
     if (appliedIndex > lostIndex) {
-      indexes.put(key, appliedIndex);
-      if (indexes.size() > CAPACITY) {
-        lostIndex = Math.max(lostIndex, indexes.pollFirstEntry().getValue());
-      }
+      put(key, appliedIndex);
     }
   }
 
   /** An entry that is no earlier than this ULR's, or 0 if it is not here. */
   long indexOf(long key) {
-    return indexes.getOrDefault(key, 0L);
+    return indexes.get(key);
   }
 
   /** A copy, for a snapshot. */
   void save(Encoder out) {
-    out.putLong(lostIndex)
-        .putAll(indexes.entrySet(), one -> out.putLong(one.getKey()).putLong(one.getValue()));
+    out.putLong(lostIndex).putInt(indexes.size());
+    for (int place = 0; place < indexes.size(); place++) {
+      long key = keys[(oldest + place) % CAPACITY];
+      out.putLong(key).putLong(indexes.get(key));
+    }
   }
 
   void load(Decoder in) {
     lostIndex = in.getLong();
     for (int left = in.getInt(); left > 0; left--) {
-      indexes.put(in.getLong(), in.getLong());
+      put(in.getLong(), in.getLong());
     }
+  }
+
+  /** A key that is here already keeps its place. */
+  private void put(long key, long appliedIndex) {
+    if (indexes.put(key, appliedIndex) != 0) {
+      return;
+    }
+    if (indexes.size() > CAPACITY) {
+      lostIndex = Math.max(lostIndex, indexes.remove(keys[oldest]));
+      oldest = (oldest + 1) % CAPACITY;
+    }
+    keys[(oldest + indexes.size() - 1) % CAPACITY] = key;
   }
 }
