@@ -39,6 +39,7 @@ public final class Hss {
   private static final List<Class<?>> COMMANDS =
       List.of(
           DemoCommand.class,
+          PrepareCommand.class,
           InitCommand.class,
           ClusterCommand.class,
           NodeCommand.class,

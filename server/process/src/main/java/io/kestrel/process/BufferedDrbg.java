@@ -6,13 +6,13 @@ import java.security.SecureRandom;
 import java.util.random.RandomGenerator;
 
 /** One thread's DRBG, drawn in blocks, which costs an eighth of drawing each RAND by itself. */
-final class BufferedDrbg implements RandomGenerator {
+public final class BufferedDrbg implements RandomGenerator {
   private static final int BLOCK_BYTES = 4096;
 
   private final SecureRandom drbg;
   private final ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES).position(BLOCK_BYTES);
 
-  BufferedDrbg() {
+  public BufferedDrbg() {
     try {
       drbg = SecureRandom.getInstance("DRBG");
     } catch (NoSuchAlgorithmException e) {

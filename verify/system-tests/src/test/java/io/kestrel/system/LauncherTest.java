@@ -6,8 +6,13 @@ import io.kestrel.config.setup.Deployment;
 import io.kestrel.config.setup.FileTrees;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +27,61 @@ class LauncherTest {
     assertThat(Files.readAllLines(Path.of("../../packaging/systemd/kestrel-node@.service")))
         .filteredOn(line -> line.startsWith("RestartPreventExitStatus"))
         .containsExactly("RestartPreventExitStatus=3");
+  }
+
+  /** The tests' classes are in no jars, which a real cache needs, so this Java makes damaged ones. */
+  @Test
+  void aDamagedCacheStopsNoStartAndAStaleOneIsNotOpened(@TempDir Path dir) throws Exception {
+    Path jar = Files.createDirectories(dir.resolve("lib")).resolve("some.jar");
+    new JarOutputStream(Files.newOutputStream(jar), new Manifest()).close();
+    Path jdk = Path.of(System.getProperty("java.home"));
+    Files.copy(jdk.resolve("release"), dir.resolve("release"));
+    Path java = Files.createDirectories(dir.resolve("bin")).resolve("java");
+    Files.writeString(
+        java,
+        """
+        #!/usr/bin/env bash
+        unset JDK_JAVA_OPTIONS
+        for word; do
+          case $word in
+          -XX:AOTCache=*.new) echo damaged >"${word#*=}"; exit ;;
+          -XX:AOTCache=*) echo "opens $word"; kept+=("$word") ;;
+          -XX:AOTMode=* | -XX:AOTConfiguration=*) ;;
+          *) kept+=("$word") ;;
+          esac
+        done
+        exec '%s/bin/java' -XX:TieredStopAtLevel=1 "${kept[@]}"
+        """
+            .formatted(jdk));
+    Files.setPosixFilePermissions(java, PosixFilePermissions.fromString("rwx------"));
+
+    Run prepared = launchFrom(dir, "", "prepare");
+    assertThat(prepared.exitCode()).as(prepared.output()).isZero();
+    assertThat(launchFrom(dir, "", "--version").output().lines())
+        .satisfiesExactly(
+            line -> assertThat(line).endsWith("-commands.aot"),
+            line -> assertThat(line).startsWith("Kestrel HSS"));
+    assertThat(launchFrom(dir, "-Xms64m", "node", "--version").output())
+        .contains("-servers.aot", "Kestrel HSS");
+    assertThat(launchFrom(dir, "-Xshare:off", "--version").output()).startsWith("Kestrel HSS");
+
+    FileTime modified = Files.getLastModifiedTime(jar);
+    Files.write(jar, Files.readAllBytes(jar));
+    Files.setLastModifiedTime(jar, modified);
+    assertThat(launchFrom(dir, "", "--version").output()).startsWith("Kestrel HSS");
+  }
+
+  private static Run launchFrom(Path dir, String options, String... words) throws Exception {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "env",
+                "JAVA_HOME=" + dir,
+                "HSS_CLASSPATH=" + dir + "/lib/*:" + System.getProperty("java.class.path"),
+                "HSS_JAVA_OPTS=" + options,
+                System.getProperty("hss.launcher")));
+    command.addAll(List.of(words));
+    return Run.of(command);
   }
 
   /** Netty is given no folder to unpack into, which unlike a noexec mount takes no root. */

@@ -36,6 +36,7 @@ public final class WarmUp {
 
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final Duration LIMIT = Duration.ofMillis(Long.getLong("hss.warmUpMillis", 5000));
+  private static final Duration TRAINING_LIMIT = Duration.ofMinutes(1);
   private static final int MMES = 32;
   private static final int ATTACHES_BEFORE_LOSS = 500;
   private static final int ATTACHES_WITHOUT_SITE = 1500;
@@ -69,6 +70,12 @@ public final class WarmUp {
     } catch (IOException | GeneralSecurityException e) {
       LOG.warn("Starting without a warm-up: {}", e.toString());
     }
+  }
+
+  /** Plays all of it, however long that takes, for the JVM to record. */
+  public static void train(Path scratch, Supplier<RandomGenerator> randoms)
+      throws IOException, GeneralSecurityException {
+    play(scratch, randoms, TRAINING_LIMIT);
   }
 
   /** Returns how many subscribers were authenticated, registered and then found by number. */
