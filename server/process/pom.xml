@@ -9,6 +9,10 @@
   </parent>
   <artifactId>kestrel-process</artifactId>
   <description>The node and agent processes</description>
+  <properties>
+    <!-- GarbageBudgetTest plays its attaches between two collections. -->
+    <test.jvm>${quick.jvm} -Xmn512m -Xmx2g</test.jvm>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>

@@ -10,6 +10,7 @@ import io.kestrel.node.SupersededException;
 import io.kestrel.node.Tuning;
 import io.kestrel.node.link.OldImageException;
 import io.kestrel.process.warmup.WarmUp;
+import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.protocol.Topology;
 import io.kestrel.store.Folder;
 import io.kestrel.store.Keyring;
@@ -31,6 +32,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +61,8 @@ final class NodeProcess implements Service {
 
   /** The partitions that are known to have a log here. */
   private final Set<Integer> founded = ConcurrentHashMap.newKeySet();
+
+  private final AtomicInteger subscribersRead = new AtomicInteger();
 
   private volatile Keyring currentKey;
   private volatile Instant certificateExpiry;
@@ -95,7 +99,10 @@ final class NodeProcess implements Service {
       replays.add(replay(index, reactors.get(index), founding));
     }
     // Meanwhile the shards read their disks.
-    WarmUp.run(configuration.witnessDir().resolve("warm-up"), BufferedDrbg::new);
+    WarmUp.run(
+        configuration.witnessDir().resolve("warm-up"),
+        BufferedDrbg::new,
+        () -> replays.stream().allMatch(CompletableFuture::isDone) ? subscribersRead.get() : 0);
     for (int index = 0; index < node.shards(); index++) {
       Shard core = replays.get(index).join();
       shards.add(reactors.get(index), core);
@@ -227,6 +234,8 @@ final class NodeProcess implements Service {
         () -> {
           var core = new Shard(settings, store, new BufferedDrbg(), LOG::info);
           core.report(vitals::latest);
+          subscribersRead.addAndGet(
+              core.status().replicas().stream().mapToInt(ReplicaStatus::subscribers).sum());
           // At once: the store's callbacks may come before the links do.
           reactor.drive(core);
           return core;

@@ -29,7 +29,9 @@ class LauncherTest {
         .containsExactly("RestartPreventExitStatus=3");
   }
 
-  /** The tests' classes are in no jars, which a real cache needs, so this Java makes damaged ones. */
+  /**
+   * The tests' classes are in no jars, which a real cache needs, so this Java makes damaged ones.
+   */
   @Test
   void aDamagedCacheStopsNoStartAndAStaleOneIsNotOpened(@TempDir Path dir) throws Exception {
     Path jar = Files.createDirectories(dir.resolve("lib")).resolve("some.jar");

@@ -67,17 +67,23 @@ final class ScratchCluster implements Closeable {
               .mapToObj(site -> new Topology.Node(site, 1, 1, false))
               .toList());
 
-  /** A short log and little patience, so that checkpoints, transfers and handovers happen soon. */
+  /** Enough that an absent site's entries leave the heap before they are dropped. */
+  private static final int RETAINED_ENTRIES = 640;
+
+  /** Once a site has missed so many ULRs, every partition has dropped the entries kept for it. */
+  static final int ULRS_TO_TRIM = TOPOLOGY.partitions() * RETAINED_ENTRIES * 9 / 8;
+
+  /** A short log and little patience, so that checkpoints, handovers and suspensions come soon. */
   private static final Tuning TUNING =
       new Tuning(
           Tuning.DEFAULT.windowSeqs(),
           Tuning.DEFAULT.ceilingEpochs(),
-          64,
+          RETAINED_ENTRIES,
           Tuning.DEFAULT.windowEntries(),
           SEGMENT_BYTES,
           SEGMENT_BYTES,
           100_000_000,
-          Tuning.DEFAULT.suspendNanos());
+          500_000_000);
 
   /** Completes if any of the threads fails. */
   final CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -90,6 +96,7 @@ final class ScratchCluster implements Closeable {
   private final Map<Endpoint, InetSocketAddress> addresses = new HashMap<>();
   private final Map<Endpoint, Links> callers = new HashMap<>();
   private final List<LocalLink.End> shards = new ArrayList<>();
+  private volatile int suspendedPartitions;
   private int disks;
 
   ScratchCluster(Path folder, Supplier<RandomGenerator> randoms) {
@@ -139,6 +146,29 @@ final class ScratchCluster implements Closeable {
 
   void loseSite() {
     shards.getLast().reactor().close();
+  }
+
+  boolean isSuspendedEverywhere() {
+    return countSuspended() == TOPOLOGY.partitions();
+  }
+
+  boolean isSuspendedNowhere() {
+    return countSuspended() == 0;
+  }
+
+  /** It goes by the shard's last answer, so that a busy one does not hold the start up. */
+  private int countSuspended() {
+    LocalLink.End first = shards.getFirst();
+    var shard = (Shard) first.core();
+    first
+        .reactor()
+        .execute(() ->
+            suspendedPartitions =
+                (int)
+                    shard.status().replicas().stream()
+                        .filter(replica -> replica.suspendedSites() != 0)
+                        .count());
+    return suspendedPartitions;
   }
 
   /** The lost site comes back with an empty disk. */

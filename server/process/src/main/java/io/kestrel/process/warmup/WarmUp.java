@@ -18,16 +18,17 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Plays attaches against a scratch cluster, through an overload and the loss and rebuild of a site.
- * A process gets its whole share the moment that it serves, which the interpreter cannot carry. And
- * code that was compiled without having seen an overload or a failover is thrown away at the first
- * one.
+ * Plays attaches against a scratch cluster, through an overload and the loss, suspension and
+ * rebuild of a site. A process gets its whole share the moment that it serves, which the
+ * interpreter cannot carry. And code that was compiled without having seen an overload or a
+ * failover is thrown away at the first one.
  */
 public final class WarmUp {
   static final int SUBSCRIBERS = 4000;
@@ -39,33 +40,45 @@ public final class WarmUp {
   private static final Duration TRAINING_LIMIT = Duration.ofMinutes(1);
   private static final int MMES = 32;
   private static final int ATTACHES_BEFORE_LOSS = 500;
-  private static final int ATTACHES_WITHOUT_SITE = 1500;
+
+  /** The first is profiled, and the second finds what the compiler has left out nonetheless. */
+  private static final int LOSSES = 2;
+
+  /** A node's load follows its subscribers, so a small one gains more from a quick return. */
+  private static final Duration LIMIT_FOR_A_SUBSCRIBER = Duration.ofNanos(100_000);
+
   private static final int ATTACHES = 60_000;
   private static final long POLL_NANOS = 10_000_000;
 
   private final ScratchCluster cluster;
   private final RandomGenerator random;
-  private final long endNanos;
+  private final long startNanos;
+  private final Supplier<Duration> limit;
   private final BitSet unstored = new BitSet();
   private final AtomicInteger provisioned = new AtomicInteger();
   private final AtomicInteger attaches = new AtomicInteger();
 
-  private WarmUp(ScratchCluster cluster, RandomGenerator random, Duration limit) {
+  WarmUp(
+      ScratchCluster cluster, RandomGenerator random, long startNanos, Supplier<Duration> limit) {
     this.cluster = cluster;
     this.random = random;
     unstored.set(0, SUBSCRIBERS);
-    endNanos = System.nanoTime() + limit.toNanos();
+    this.startNanos = startNanos;
+    this.limit = limit;
   }
 
   /**
    * Blocks for a few seconds. A failure costs only speed, so it is logged and no more.
    *
    * @param scratch a folder, which is deleted before and after
+   * @param subscribers how many the process holds, or 0 while that says nothing of its load
    */
-  public static void run(Path scratch, Supplier<RandomGenerator> randoms) {
+  public static void run(Path scratch, Supplier<RandomGenerator> randoms, IntSupplier subscribers) {
     try {
       if (LIMIT.isPositive()) {
-        LOG.info("Warmed up on {} scratch attaches", play(scratch, randoms, LIMIT));
+        LOG.info(
+            "Warmed up on {} scratch attaches",
+            play(scratch, randoms, () -> limitFor(subscribers.getAsInt())));
       }
     } catch (IOException | GeneralSecurityException e) {
       LOG.warn("Starting without a warm-up: {}", e.toString());
@@ -75,21 +88,44 @@ public final class WarmUp {
   /** Plays all of it, however long that takes, for the JVM to record. */
   public static void train(Path scratch, Supplier<RandomGenerator> randoms)
       throws IOException, GeneralSecurityException {
-    play(scratch, randoms, TRAINING_LIMIT);
+    play(scratch, randoms, () -> TRAINING_LIMIT);
+  }
+
+  static Duration limitFor(int subscribers) {
+    Duration share = LIMIT_FOR_A_SUBSCRIBER.multipliedBy(subscribers);
+    return subscribers > 0 && share.compareTo(LIMIT) < 0 ? share : LIMIT;
   }
 
   /** Returns how many subscribers were authenticated, registered and then found by number. */
-  static int play(Path scratch, Supplier<RandomGenerator> randoms, Duration limit)
+  static int play(Path scratch, Supplier<RandomGenerator> randoms, Supplier<Duration> limit)
       throws IOException, GeneralSecurityException {
+    long startNanos = System.nanoTime();
     FileTrees.delete(scratch);
     try (var cluster = new ScratchCluster(Files.createDirectories(scratch), randoms)) {
-      return new WarmUp(cluster, randoms.get(), limit).play();
+      return new WarmUp(cluster, randoms.get(), startNanos, limit).play();
     } finally {
       FileTrees.delete(scratch);
     }
   }
 
   private int play() throws IOException, GeneralSecurityException {
+    begin();
+    for (int loss = 0; loss < LOSSES && awaitAttaches(ATTACHES_BEFORE_LOSS); loss++) {
+      cluster.loseSite();
+      if (awaitAttaches(ScratchCluster.ULRS_TO_TRIM) && await(cluster::isSuspendedEverywhere)) {
+        cluster.rebuildSite();
+        await(cluster::isSuspendedNowhere);
+      }
+    }
+    awaitAttaches(ATTACHES);
+    if (cluster.failure.isDone()) {
+      throw new IOException(cluster.failure.join());
+    }
+    return attaches.get();
+  }
+
+  /** Starts the cluster, stores the subscribers, and sets the MMEs going. Returns their thread. */
+  Reactor begin() throws IOException, GeneralSecurityException {
     InetSocketAddress agent = cluster.start();
     Reactor thread = cluster.startOperator();
     var sockets = new DiameterSockets(thread);
@@ -103,17 +139,7 @@ public final class WarmUp {
             cluster.failure::complete);
       }
     }
-    if (awaitAttaches(ATTACHES_BEFORE_LOSS)) {
-      cluster.loseSite();
-    }
-    if (awaitAttaches(ATTACHES_WITHOUT_SITE)) {
-      cluster.rebuildSite();
-    }
-    awaitAttaches(ATTACHES);
-    if (cluster.failure.isDone()) {
-      throw new IOException(cluster.failure.join());
-    }
-    return attaches.get();
+    return thread;
   }
 
   private void provisionOnceServing() {
@@ -145,14 +171,14 @@ public final class WarmUp {
     }
   }
 
-  private boolean awaitAttaches(int more) {
+  boolean awaitAttaches(int more) {
     int wanted = attaches.get() + more;
     return await(() -> attaches.get() >= wanted);
   }
 
   /** False once the time is up. */
   private boolean await(BooleanSupplier condition) {
-    while (System.nanoTime() - endNanos < 0 && !cluster.failure.isDone()) {
+    while (System.nanoTime() - startNanos < limit.get().toNanos() && !cluster.failure.isDone()) {
       if (condition.getAsBoolean()) {
         return true;
       }

@@ -13,7 +13,7 @@ class WarmUpTest {
   @Test
   void attachesCompleteAndLeaveNothingBehind(@TempDir Path folder) throws Exception {
     Path scratch = folder.resolve("warm-up");
-    assertThat(WarmUp.play(scratch, SplittableRandom::new, Duration.ofMinutes(2)))
+    assertThat(WarmUp.play(scratch, SplittableRandom::new, () -> Duration.ofMinutes(2)))
         .isGreaterThanOrEqualTo(60_000);
     assertThat(scratch).doesNotExist();
     assertThat(Thread.getAllStackTraces().keySet())
@@ -22,9 +22,16 @@ class WarmUpTest {
   }
 
   @Test
+  void onlyANodeThatIsKnownToBeSmallStopsEarly() {
+    assertThat(WarmUp.limitFor(10_000)).isEqualTo(Duration.ofSeconds(1));
+    assertThat(WarmUp.limitFor(40_000_000)).isEqualTo(Duration.ofSeconds(5));
+    assertThat(WarmUp.limitFor(0)).isEqualTo(Duration.ofSeconds(5));
+  }
+
+  @Test
   void aFolderThatCannotBeWrittenDoesNotStopTheStart(@TempDir Path folder) throws Exception {
     Path file = Files.writeString(folder.resolve("file"), "kept");
-    WarmUp.run(file.resolve("warm-up"), SplittableRandom::new);
+    WarmUp.run(file.resolve("warm-up"), SplittableRandom::new, () -> 0);
     assertThat(file).hasContent("kept");
   }
 }
