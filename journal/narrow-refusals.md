@@ -62,6 +62,9 @@ A copy is in doubt from the entry that gives it to a site until its evidence is 
 
 So some phones are still refused. They are counted as `notice_in_flight`.
 
+Such a phone tries again 10 s after its refusal. With a wait of 1 s in each try, the second ended at 12.0 s, just before the copy was known to be quiet. In the simulator, a phone that returned within 0.1 s of a lost cancel was refused twice, and one that returned after 0.5 s once.
+The wait is now 1.24 s, which leaves the ULR four round trips to commit within its call. We had planned to hold only a ULR whose copy ends soon, but a replica does not know when a copy was authorised, only its index. One constant does the same, and delays the first refusal by 0.24 s.
+
 ## Measured
 
 The [manual](../docs/performance.md#a-sites-death) has a site's death beside 0.6.0. Two kills at three times the peak show what dating does, though their builds and labs differ: without it 159 ordinary

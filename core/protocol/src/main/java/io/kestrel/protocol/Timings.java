@@ -41,6 +41,10 @@ public final class Timings {
   private static final long PAUSE_NANOS = 50 * MS;
 
   private static final long JITTER_NANOS = 20 * MS;
+
+  /** A phone whose attach was refused tries again after T3411 (TS 24.301 10.2). */
+  private static final long T3411_NANOS = 10_000 * MS;
+
   private static final long LEAST_ROUND_TRIP_NANOS = 60 * MS;
 
   /** Sites that are 60 ms apart by round trip, or closer. */
@@ -78,6 +82,9 @@ public final class Timings {
             && loneStallNanos() < stallNanos(),
         "a disk is slow, then too slow, then stalled");
     check(blockedNanos() > GATHER_NANOS + 4 * roundTripNanos, "a ULR outwaits a prompt cancel");
+    check(
+        2 * blockedNanos() + T3411_NANOS > quietNanos() + 4 * roundTripNanos,
+        "the next try of a phone that a lost cancel has held up outwaits that cancel");
     check(
         callNanos() > blockedNanos() + 2 * roundTripNanos,
         "a ULR that has waited can still commit");
@@ -202,7 +209,7 @@ public final class Timings {
 
   /** A ULR waits this long for the answer to a notice that its MME was sent by another route. */
   public long blockedNanos() {
-    return 280 * MS + 12 * roundTripNanos;
+    return 520 * MS + 12 * roundTripNanos;
   }
 
   /** A successful ULA or a notice is written within this time of its cause, or never. */

@@ -19,7 +19,7 @@ class TimingsTest {
   @Test
   void theTimesThatThePromisesNameStayPut() {
     assertThat(Timings.DEFAULT.stragglerNanos()).isEqualTo(500 * MS);
-    assertThat(Timings.DEFAULT.blockedNanos()).isEqualTo(1000 * MS);
+    assertThat(Timings.DEFAULT.blockedNanos()).isEqualTo(1240 * MS);
     assertThat(Timings.DEFAULT.callNanos()).isEqualTo(1500 * MS);
     assertThat(Timings.DEFAULT.answerNanos()).isEqualTo(2000 * MS);
     assertThat(Timings.DEFAULT.quietNanos()).isEqualTo(12_000 * MS);

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.Outcome;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -49,6 +51,24 @@ class LostCancelTrapsTest {
       assertThat(s.await(s.first.register(ALICE, C)).outcome())
           .as("the return")
           .isEqualTo(Outcome.SUCCESS);
+    });
+  }
+
+  /** A phone tries again 10 s after its refusal (TS 24.301 5.5.1.2.6, T3411). */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 500, 1500, 2500, 5000, 10_000})
+  void aPhoneThatIsRefusedSoIsServedAtItsNextTry(int millisBeforeTheReturn) {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      s.agent(A).losePower();
+      s.succeed(s.second.register(ALICE, B));
+      s.run(millisBeforeTheReturn);
+      if (!s.await(s.first.register(ALICE, C)).succeeded()) {
+        s.run(10_000);
+        assertThat(s.await(s.first.register(ALICE, C)).outcome())
+            .as("the next try")
+            .isEqualTo(Outcome.SUCCESS);
+      }
     });
   }
 }
