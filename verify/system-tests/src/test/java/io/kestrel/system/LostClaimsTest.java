@@ -67,7 +67,7 @@ class LostClaimsTest {
     OperatedLab.await(
         "every number leads to a subscriber, and the doubt has ended",
         () ->
-            byNumber.keySet().stream().filter(this::isFound).count() == byNumber.size()
+            byNumber.values().stream().filter(this::isFound).count() == byNumber.size()
                 && api.status().alarms().stream()
                     .noneMatch(alarm -> alarm.name().equals("NUMBERS_IN_DOUBT")));
 
@@ -91,9 +91,11 @@ class LostClaimsTest {
   }
 
   /** It may be busy, but never unknown. */
-  private boolean isFound(String number) {
+  private boolean isFound(List<SubscriberView> holders) {
+    String number = holders.getFirst().msisdn();
     try {
-      return !holderOf(number).isEmpty();
+      assertThat(holders).extracting(SubscriberView::imsi).contains(holderOf(number));
+      return true;
     } catch (ApiException e) {
       assertThat(e.status()).as(number).isEqualTo(ApiException.UNAVAILABLE);
       return false;
