@@ -13,7 +13,7 @@ The 19 scripts that had shown the bugs all passed. Waivers, lost disks, upgrades
 | A hung audit log | Eight kinds of change, with a full pipe as the file | 503 within 2 s, and nothing stored. A backup went on. |
 | `--local` | After a split in which the other sites issued vectors, a pause, a restart and a reboot | The restore passed every SQN. A rebooted site needs a waiver first. |
 | Rollback | A mistaken route, a drain, and a forced one whose report a split had lost | No cancel while routed, and each dropped one was listed. |
-| Import and ledger | 33 files; 64 other ways to save one file; a cut line; a restore from before 0.7.0 | **A comment that ran into a card** was missed if it had another separator. None of the 64 was misread. |
+| Import and ledger | 32 odd or joined inputs; 64 other ways to save one file; a cut line; a restore from before 0.7.0 | **A comment that ran into a card** was missed if it had another separator. None of the 64 was misread. |
 | `addresses`, exit statuses | Ranges, a second CER, a dialled peer, a reload; no metaspace, no direct memory | Held |
 
 The finds in bold are mended, each with a test that failed before. [The border](border.md#another-hss) has the causes of the first three.
