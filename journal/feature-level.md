@@ -55,3 +55,19 @@ The simulator cannot run 0.7.0, so its "old" hosts are today's code that says 6.
 
 The messages and logs were taken from 0.7.0's simulator, with a recorder patched into `Station`, `Neighbour` and `PartitionMachine`. The logs were picked from 400 seeds, until they held every pair of a command and an answer that occurred.
 Loading 0.7.0's jars into the simulator would be stronger, but a checkout does not have them. `verify/releases/rolling.py` runs the real program instead.
+
+## What it showed
+
+`rolling.py` against the real 0.7.0: site a is upgraded, then all, then all are rolled back, and then upgraded and finalized. Every partition is written afresh at each stage. Each row is one run, with 30 ms between sites.
+
+| Shape | Load a second | Cores | Failed | Longest wait |
+|---|---|---|---|---|
+| One node a site, 500,000 subscribers | 60,000 AIR, 25,000 ULR, 10,000 SRR | 12, with 0.9% stolen | 0 of 23.3 million | 377 ms |
+| A node and a separate agent a site | 1,200, 500, 200 | 3 | 0 of 0.70 million | 332 ms |
+| Two nodes a site | The same | 3 | 0 of 0.58 million | 440 ms |
+
+- No promise broke. The level reached all three sites within 32 ms, and the command took 1.5 s with its JVM's start.
+- A first run at the peak failed no request either, but does not count: its load ended before the last step did. The script checks for that.
+- `hss load` plays its adversaries only in a second phase, so an attempt to add them to the script missed the upgrade. They were played by hand beside two upgraded sites and one of 0.7.0, and broke nothing.
+- 2,500 simulated upgrades passed, with 8,600 rollbacks of a host, 1,445 finalizings, and 4,351 hosts shut out by one that came too early. Each of five planted bugs is caught by seed 8. Three of them, the early entry among them, stop a node at its own check that no replica is above its shard's level.
+- All 400 recorded logs, 108,415 entries, gave 0.7.0's answers and snapshots.
