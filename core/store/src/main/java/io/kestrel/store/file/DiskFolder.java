@@ -77,7 +77,7 @@ public final class DiskFolder implements Folder, Closeable {
 
   @Override
   public void rename(String from, String to) throws IOException {
-    room.write(() -> Files.move(directory.resolve(from), directory.resolve(to), ATOMIC_MOVE));
+    Freeing.remove(directory, to, () -> room.write(() -> Files.move(directory.resolve(from), directory.resolve(to), ATOMIC_MOVE)));
   }
 
   @Override
@@ -87,7 +87,7 @@ public final class DiskFolder implements Folder, Closeable {
 
   @Override
   public void delete(String name) throws IOException {
-    Files.deleteIfExists(directory.resolve(name));
+    Freeing.remove(directory, name, () -> Files.deleteIfExists(directory.resolve(name)));
   }
 
   @Override

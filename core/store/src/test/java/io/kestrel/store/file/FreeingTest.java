@@ -1,0 +1,62 @@
+package io.kestrel.store.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FreeingTest {
+  private static final int BYTES = (int) (3 * Freeing.STEP_BYTES);
+
+  @TempDir Path dir;
+  private Path large;
+
+  @BeforeEach
+  void writeALargeFile() throws IOException {
+    large = Files.write(dir.resolve("large"), new byte[BYTES]);
+  }
+
+  @Test
+  void aDeletedFileIsCutDownToItsStart() throws IOException {
+    try (var folder = new DiskFolder(dir);
+        var reader = FileChannel.open(large)) {
+      folder.delete("large");
+      assertThat(large).doesNotExist();
+      assertThat(reader.size()).isBetween(Freeing.STEP_BYTES, 2 * Freeing.STEP_BYTES);
+    }
+  }
+
+  @Test
+  void aReplacedFileIsCutDownAndItsSuccessorIsNot() throws IOException {
+    Files.write(dir.resolve("next"), new byte[BYTES]);
+    try (var folder = new DiskFolder(dir);
+        var reader = FileChannel.open(large)) {
+      folder.rename("next", "large");
+      assertThat(large).hasSize(BYTES);
+      assertThat(reader.size()).isBetween(Freeing.STEP_BYTES, 2 * Freeing.STEP_BYTES);
+    }
+  }
+
+  @Test
+  void aFileWithASecondNameStaysWhole() throws IOException {
+    try (var folder = new DiskFolder(dir)) {
+      folder.link("large", "aside");
+      folder.delete("large");
+      assertThat(dir.resolve("aside")).hasSize(BYTES);
+    }
+  }
+
+  @Test
+  void aFileStaysWholeIfItsReplacementFails() throws IOException {
+    try (var folder = new DiskFolder(dir)) {
+      assertThatIOException().isThrownBy(() -> folder.rename("absent", "large"));
+      assertThat(large).hasSize(BYTES);
+    }
+  }
+}
