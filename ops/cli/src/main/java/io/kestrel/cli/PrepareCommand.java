@@ -36,16 +36,6 @@ final class PrepareCommand implements Callable<Integer> {
       diameter: {peers: [{host: mme.scratch.invalid, roles: [mme]}]}
       sites:
       """;
-  private static final String SITE =
-      """
-      - name: %s
-        nodes:
-        - id: 1
-          host: 127.0.0.1
-          agent: {admin: '127.0.0.1:%d', diameter: '127.0.0.1:%d'}
-          port: %d
-          shards: 2
-      """;
 
   /** An empty folder, which bin/hss makes and deletes. */
   @Option(names = "--scratch", hidden = true, required = true)
@@ -97,7 +87,17 @@ final class PrepareCommand implements Callable<Integer> {
     var text = new StringBuilder(CLUSTER);
     int port = firstPort;
     for (String site : List.of("a", "b", "c")) {
-      text.append(SITE.formatted(site, port, port + 1, port + 2));
+      text.append(
+          """
+          - name: %s
+            nodes:
+            - id: 1
+              host: 127.0.0.1
+              agent: {admin: '127.0.0.1:%d', diameter: '127.0.0.1:%d'}
+              port: %d
+              shards: 2
+          """
+              .formatted(site, port, port + 1, port + 2));
       port += NODE_PORTS;
     }
     return Files.writeString(scratch.resolve("cluster.yaml"), text);

@@ -77,7 +77,12 @@ public final class DiskFolder implements Folder, Closeable {
 
   @Override
   public void rename(String from, String to) throws IOException {
-    Freeing.remove(directory, to, () -> room.write(() -> Files.move(directory.resolve(from), directory.resolve(to), ATOMIC_MOVE)));
+    Freeing.remove(
+        directory,
+        to,
+        () ->
+            room.write(
+                () -> Files.move(directory.resolve(from), directory.resolve(to), ATOMIC_MOVE)));
   }
 
   @Override
