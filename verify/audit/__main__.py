@@ -59,6 +59,8 @@ def _parser() -> argparse.ArgumentParser:
     lab.add_argument("--faults", help=f"default: all that the lab can have, of {_names('separate')}; also brief_stalls")
     lab.add_argument("--seconds", type=float, default=3000, help="no fault begins later; the report names the rest")
     lab.add_argument("--load", type=int, default=30_000, help="requests a second from `hss load` beside the audit")
+    lab.add_argument("--flood", type=int, default=1_500_000, help="requests a second that overload two sites")
+    lab.add_argument("--upgrade-from", type=Path, metavar="HSS", help="an earlier release, which makes a new lab")
     lab.add_argument("--base-port", default="15000")
     return parser
 
@@ -109,28 +111,38 @@ def _admin_beside(diameter: str) -> str:
     return f"http://{host}:{int(port) + 1}"
 
 
+def _load_words(lab: Path, subscribers: int, part: int, rate: int) -> list[str]:
+    """The background load and the flood each have half of the subscribers that the audit leaves."""
+    rates = f"--air {rate * 12 // 19} --ulr {rate * 5 // 19} --srr {rate * 2 // 19}"
+    return ["--dir", str(lab), *f"--subscribers {subscribers} --parts 2 --part {part} {rates}".split()]
+
+
 def _audit_a_lab(options: argparse.Namespace) -> int:
     options.kinds = kinds_named(options.faults or _names(options.agents), options.agents)
     lab, options.records = options.dir.resolve() / "lab", options.dir / "records"
     shape = f"--subscribers {options.first + options.count} --seed {options.key_seed} --base-port {options.base_port}"
     shape += f" --nodes-per-site 2 --partitions 64 {SHAPES[options.agents]}"
-    subprocess.run([HSS, "lab", "up", "--dir", lab, *shape.split()], check=True)
+    earlier = options.upgrade_from and options.upgrade_from.resolve()
+    if earlier and lab.exists():
+        raise RuntimeError("--upgrade-from needs a new --dir")
+    up = [HSS, "lab", "up", "--dir", lab, *(["--launcher", earlier] if earlier else [])]
+    subprocess.run([*up, *shape.split()], check=True)
     described = json.loads((lab / "lab.json").read_text())
     options.site = [",".join(site["diameter"]) for site in described["sites"]]
     options.admin = [",".join(map(_admin_beside, site["diameter"])) for site in described["sites"]]
     options.token, options.ca = described["adminToken"], None
-    rates = f"--air {options.load * 12 // 19} --ulr {options.load * 5 // 19} --srr {options.load * 2 // 19}"
-    words = f"--subscribers {options.first} --seconds 3600 --threads 2 {rates}".split()
+    words = [*_load_words(lab, options.first, 1, options.load), "--seconds", "3600", "--threads", "2"]
+    flood = _load_words(lab, options.first, 2, options.flood)
     options.records.mkdir(exist_ok=True)
     log, background = record.load_log_of(record.next_record_in(options.records)), None
     subprocess.run([HSS, "lab", "down", "--dir", lab], check=True)  # So that it starts again through the proxy.
     with links.in_front_of(lab, options.seed) as proxies:
         try:
-            subprocess.run([HSS, "lab", "up", "--dir", lab], check=True)
+            subprocess.run(up, check=True)
             if options.load:
                 with log.open("w") as output:
-                    background = subprocess.Popen([HSS, "load", "--dir", lab, *words], stdout=output, stderr=output)
-            asyncio.run(run(options, Lab(lab, proxies)))
+                    background = subprocess.Popen([HSS, "load", *words], stdout=output, stderr=output)
+            asyncio.run(run(options, Lab(lab, proxies, flood, earlier, set(record.SITES if earlier else ()))))
             ended_early = background and background.poll() is not None
         finally:
             if background:

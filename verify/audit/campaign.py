@@ -4,13 +4,13 @@ import asyncio
 import random
 from collections.abc import Callable
 
-from .faults import network, operator, peers, processes
+from .faults import network, operator, overload, peers, processes, upgrade
 from .faults.scene import Kind, Scene
 from .record import BLOCK_SECONDS
 
 CALM_SECONDS = 20
 HARMLESS = network.HARMLESS + operator.HARMLESS
-INSIDE = processes.KINDS + network.KINDS + peers.KINDS + operator.KINDS + HARMLESS
+INSIDE = processes.KINDS + network.KINDS + peers.KINDS + operator.KINDS + overload.KINDS + HARMLESS
 DECKS = {"record": peers.WITHOUT_A_LAB, "inside": INSIDE, "separate": INSIDE + processes.OF_SEPARATE_AGENTS}
 
 
@@ -21,17 +21,25 @@ def kinds_named(names: str, deck: str) -> list[Kind]:
     return [known[name] for name in names.split(",") if name]
 
 
-async def play(kinds: list[Kind], rng: random.Random, scene_for: Callable[[str], Scene], seconds: float) -> None:
-    """Those that may fail no request go together, after a calm in which every earlier fault's blocks have ended."""
-    order = rng.sample(kinds, len(kinds))
-    harmless, rest = [k for k in order if k in HARMLESS], [k for k in order if k not in HARMLESS]
+def order(kinds: list[Kind], rng: random.Random, upgrade_seed: int | None) -> list[Kind]:
+    """Those that may fail no request go together. Late writes yield only once an upgrade is finalized."""
+    shuffled = rng.sample(kinds, len(kinds))
+    harmless, rest = [k for k in shuffled if k in HARMLESS], [k for k in shuffled if k not in HARMLESS]
+    if upgrade_seed is not None:
+        early = [k for k in rest if k is not network.late_writes]
+        return upgrade.around(early, upgrade_seed) + [k for k in rest if k not in early] + harmless
     at = rng.randint(0, len(rest))
+    return rest[:at] + harmless + rest[at:]
+
+
+async def play(kinds: list[Kind], scene_for: Callable[[str], Scene], seconds: float) -> None:
+    """Those that may fail no request begin after a calm, in which every earlier fault's blocks have ended."""
     await asyncio.sleep(CALM_SECONDS)
-    for kind in rest[:at] + harmless + rest[at:]:
+    for last, kind in zip([None, *kinds], kinds):
         scene = scene_for(kind.__name__)
         if scene.recorder.now() > seconds:
             scene.recorder.note("skipped", scene.kind)
             continue
-        await asyncio.sleep(BLOCK_SECONDS + 5 if at and [kind] == harmless[:1] else 2)
+        await asyncio.sleep(BLOCK_SECONDS + 5 if last and last not in HARMLESS and kind in HARMLESS else 2)
         await kind(scene)
         await scene.repair()

@@ -240,6 +240,13 @@ class Admin:
         self._recorder.note("profile", start, site, name, downlink, status, text)
         return status // 100 == 2
 
+    async def survey(self, site: int) -> None:
+        if "NUMBERS_IN_DOUBT" in (await self._try(site, "GET /v1/status", None))[1]:
+            self._recorder.note("doubt")
+
+    async def finalize(self, site: int) -> None:
+        self._recorder.note("finalize", site, *await self._try(site, "POST /v1/cluster/finalize", None))
+
     async def _try(self, site: int, request: str, body: Mapping[str, object] | None) -> tuple[int, str]:
         try:
             async with asyncio.timeout(TIMEOUT_SECONDS):

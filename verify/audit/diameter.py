@@ -24,7 +24,7 @@ MSISDN, RAT_TYPE, ULR_FLAGS, VISITED_PLMN_ID = 701, 1032, 1405, 1407
 REQUESTED_EUTRAN, NUMBER_OF_VECTORS, RESYNCHRONIZATION_INFO = 1408, 1410, 1411
 AUTHENTICATION_INFO, EUTRAN_VECTOR = 1413, 1414
 RAND, XRES, AUTN, KASME = 1447, 1448, 1449, 1450
-MME_NUMBER, SMS_REGISTER_REQUEST, SERVING_NODE, MME_NAME = 1645, 1648, 2401, 2402
+MME_NUMBER, SMS_REGISTER_REQUEST, SERVING_NODE, MME_NAME, MME_REALM = 1645, 1648, 2401, 2402, 2408
 SC_ADDRESS, SRR_FLAGS = 3300, 3310
 SUPPORTED_FEATURES, FEATURE_LIST_ID, FEATURE_LIST = 628, 629, 630
 SUBSCRIPTION_DATA, SUBSCRIBER_STATUS, ALERT_REASON, PUA_FLAGS, NOR_FLAGS = 1400, 1424, 1434, 1442, 1443
@@ -169,6 +169,7 @@ def srr(msisdn: str, single_attempt: bool = True, centre: str = CENTRE_ADDRESS) 
     return avp(MSISDN, tbcd(msisdn)) + avp(SC_ADDRESS, tbcd(centre)) + flags
 
 
-def rdr(msisdn: str, cause: str, centre: str = CENTRE_ADDRESS) -> bytes:
+def rdr(msisdn: str, cause: str, centre: str = CENTRE_ADDRESS, tried: str = "") -> bytes:
     outcome = avp(DELIVERY_OUTCOME, avp(MME_DELIVERY_OUTCOME, avp(DELIVERY_CAUSE, DELIVERY_CAUSES.index(cause))))
-    return avp(USER_IDENTIFIER, avp(MSISDN, tbcd(msisdn))) + avp(SC_ADDRESS, tbcd(centre)) + outcome
+    node = avp(SERVING_NODE, avp(MME_NAME, tried) + avp(MME_REALM, REALM)) if tried else b""
+    return avp(USER_IDENTIFIER, avp(MSISDN, tbcd(msisdn))) + avp(SC_ADDRESS, tbcd(centre)) + outcome + node

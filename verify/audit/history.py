@@ -41,6 +41,8 @@ class Call:
     wrong: str = ""
     action: str = ""
     enforces: bool = False
+    tried: str | None = None
+    """The MME that a report names."""
     told: tuple[object, ...] = ()
     unnoticed_delay: float = 0
     """How long the audit's own path held it, if that was too short for an agent to notice."""
@@ -168,6 +170,10 @@ def _msisdn(message: d.Message) -> str:
     return d.digits_of(message.avps.get(d.MSISDN) or message.group(d.USER_IDENTIFIER).get(d.MSISDN, b""))
 
 
+def _mme(message: d.Message) -> str | None:
+    return message.group(d.SERVING_NODE).get(d.MME_NAME, b"").decode() or None
+
+
 def _barred(message: d.Message) -> bool:
     return bool(int.from_bytes(message.group(d.SUBSCRIPTION_DATA).get(d.SUBSCRIBER_STATUS, b"")))
 
@@ -183,8 +189,13 @@ class History:
         self.http: list[Http] = []
         self.heard: defaultdict[int, list[Heard]] = defaultdict(list)
         self.bars: defaultdict[int, list[Bar]] = defaultdict(list)
-        self.alerts: defaultdict[int, dict[str, float]] = defaultdict(dict)
-        """Each centre's last."""
+        self.alerts: defaultdict[int, dict[str, list[float]]] = defaultdict(dict)
+        self.finalized = -math.inf
+        """From when the cluster surely has this release's level."""
+        self.doubts: list[float] = []
+        """When a site showed NUMBERS_IN_DOUBT."""
+        self.floods: list[tuple[int, str]] = []
+        """The exit status and the output of each."""
         self.cancel_answers: defaultdict[int, list[CancelAnswer]] = defaultdict(list)
         self.profile_edits: list[ProfileEdit] = []
         self.repairs: dict[float, list[str] | None] = {}
@@ -244,6 +255,14 @@ class History:
                 self.lost[host, end_to_end] = time
             case ["fault", _, fault]:
                 self.faults.append(Fault(**fault))
+            case ["upgrading", _]:
+                self.finalized = math.inf
+            case ["finalized", time]:
+                self.finalized = time
+            case ["doubt", time]:
+                self.doubts.append(time)
+            case ["flood", _, status, said]:
+                self.floods.append((status, said))
             case ["skipped", _, kind]:
                 self.skipped.append(kind)
             case ["sweep", time]:
@@ -259,6 +278,7 @@ class History:
             call.msisdn = _msisdn(message)
             call.index = int(call.msisdn[3:] or imsi[5:])
             call.action, call.enforces = _action(message), d.SUPPORTED_FEATURES in message.avps
+            call.tried = _mme(message)
             wanted = message.group(d.REQUESTED_EUTRAN)
             call.wanted = int.from_bytes(wanted.get(d.NUMBER_OF_VECTORS, b""))
             call.resynchronises = d.RESYNCHRONIZATION_INFO in wanted
@@ -280,16 +300,18 @@ class History:
             elif message.command == d.IDR:
                 self.bars[int(message.text(d.USER_NAME)[5:])].append(_bar(time, host, message))
             elif message.command == d.ALR:
-                self.alerts[int(_msisdn(message)[3:])][host] = time
+                self.alerts[int(_msisdn(message)[3:])].setdefault(host, []).append(time)
         elif call := self._open.pop((connection, message.hop), None):
             call.answered, call.result = time, message.result()
             if (message.command, message.end) != (call.command, call.end_to_end):
                 call.wrong = "the answer's header is not the request's"
             if call.command == d.SRR:
                 call.imsi = message.text(d.USER_NAME)
-                call.serving = message.group(d.SERVING_NODE).get(d.MME_NAME, b"").decode() or None
+                call.serving = _mme(message)
                 if call.result in (d.SUCCESS, d.ABSENT):
                     call.told = call.serving, bool(message.number(d.MWD_STATUS) & d.MEMORY_FULL_FLAG)
+            elif call.command == d.RDR and (present := _mme(message)):
+                call.told = (present,)
             elif call.command == d.AIR:
                 self._verify(call, message.vectors())
             elif call.command == d.PUR and call.result == d.SUCCESS:

@@ -21,6 +21,12 @@ HSS = Path(__file__).resolve().parents[2] / "bin" / "hss"
 class Lab:
     folder: Path
     proxies: list[Connection]
+    flood_words: list[str]
+    """The options of the `hss load` that overloads it."""
+    earlier: Path | None
+    """The `bin/hss` of the release that it is upgraded from."""
+    behind: set[str]
+    """The sites that start with that release."""
     killed: set[str] = field(default_factory=set)
     """The processes that are down on purpose."""
 
@@ -32,6 +38,11 @@ class Lab:
         return [p for p in self.described()["processes"] if target in (p["site"], p["name"]) and role in p["role"]]
 
     async def do(self, *words: str) -> None:
+        if self.earlier and words[0] == "up":
+            for site in sorted(self.behind):
+                await self.do("start", site)
+        if self.earlier:
+            words += self._choose_release(*words)
         process = await asyncio.create_subprocess_exec(
             HSS, "lab", *words, "--dir", self.folder, stdout=asyncio.subprocess.DEVNULL
         )
@@ -39,6 +50,12 @@ class Lab:
             raise RuntimeError(f"hss lab {' '.join(words)} failed")
         if words[0] in ("start", "up"):
             self.killed -= {p["name"] for target in words[1:] or SITES for p in self.processes(target)}
+
+    def _choose_release(self, verb: str, target: str = "?", *_: str) -> tuple[str, ...]:
+        """A lab starts every process with one release, which its `hosting.json` names. Returns further options."""
+        file, launcher = self.folder / "hosting.json", str(self.earlier) if target[0] in self.behind else None
+        file.write_text(json.dumps(json.loads(file.read_text()) | {"launcher": launcher}))
+        return ("--launcher", launcher) if launcher and verb == "restart" else ()
 
     def _pid(self, name: str) -> int | None:
         """Only of the very process that the lab started, which its time of start tells."""
@@ -68,7 +85,12 @@ class Lab:
     async def operate(self, site: str, command: str) -> tuple[int, str]:
         """An operator's command at one site's agent: its exit status, and what it said."""
         admin = self.described()["sites"][SITES.index(site)]["admin"]
-        words = *command.split(), "--admin", admin, "--token-file", "deployment/authority/admin.token"
+        return await self._hss(*command.split(), "--admin", admin, "--token-file", "deployment/authority/admin.token")
+
+    async def flood(self, seconds: int) -> tuple[int, str]:
+        return await self._hss("load", *self.flood_words, "--warm-up", "2", "--seconds", str(seconds))
+
+    async def _hss(self, *words: str) -> tuple[int, str]:
         process = await asyncio.create_subprocess_exec(
             HSS, *words, cwd=self.folder, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.STDOUT
         )

@@ -15,9 +15,11 @@ SITES = "abc"
 BLOCK_SECONDS = 13
 # The followers' profile goes from the first rate to the second, and another is then edited for this long.
 OLD_DOWNLINK, NEW_DOWNLINK, EDIT_SECONDS = 1_000_000, 2_000_000, 15
+# The time between two looks at the alarms
+SURVEY_SECONDS = 0.5
 HUNG_UP = "the audit hung up"
 Event = list[Any]
-Outcome = Literal["works", "fails", "waives nothing", "either"]
+Outcome = Literal["works", "fails", "waives nothing", "is finalized", "either"]
 """What should come of an operator's command."""
 
 
@@ -47,7 +49,8 @@ class Plan:
             "loaded": range(self.first, end),
             "churn": range(self.scratch, self.scratch + 8),
             "behind": range(self.scratch + 10, self.scratch + 14),
-            "created": range(self.scratch + 100, self.scratch + 70_000),
+            "created": range(self.scratch + 100, self.scratch + 69_000),
+            "late": range(self.scratch + 69_000, self.scratch + 70_000),
             "stories": range(self.scratch + 70_000, self.scratch + 95_000),
             "debts": range(self.scratch + 95_000, self.scratch + 98_000),
             "followers": range(self.scratch + 98_000, self.scratch + 100_000),
@@ -78,6 +81,8 @@ class Fault:
     """Whether it restarted only some of a site's nodes."""
     harmless: bool = False
     """Whether the manual says that it fails no request."""
+    overloaded: bool = False
+    """Whether others send more than the sites can serve."""
     crashes: dict[str, float] = field(default_factory=dict)
     """When each site's nodes were killed, where that is known to the millisecond."""
     peers: list[str] = field(default_factory=list)

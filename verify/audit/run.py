@@ -56,6 +56,9 @@ async def run(options: Namespace, lab: Lab | None) -> None:
     centres = [Peer(recorder, f"{options.names}-{name}", address, rng) for name, address in CENTRES.items()]
     admin = Admin(recorder, options.admin, options.token, options.ca) if options.admin else None
     traffic = Traffic(recorder, plan, mmes, evasive, centres, admin, cards, rng)
+    if lab and lab.behind:
+        recorder.note("upgrading")
+        traffic.finalized = False
     gc.freeze()  # The cards of earlier runs need not be scanned again.
     background = [asyncio.create_task(_note_stalls(recorder))] + [
         asyncio.create_task(peer.stay_connected(site, address))
@@ -70,12 +73,13 @@ async def run(options: Namespace, lab: Lab | None) -> None:
         dice = random.Random(options.seed)
 
         def scene_for(kind: str) -> Scene:
-            return Scene(kind, recorder, plan, mmes, dice, lab, traffic.probe, traffic.attach_new)
+            return Scene(kind, traffic, dice, lab)
 
         async with asyncio.TaskGroup() as group:
             group.create_task(traffic.play(options.scale))
             if lab or options.kinds:
-                await campaign.play(options.kinds, dice, scene_for, options.seconds if lab else math.inf)
+                order = campaign.order(options.kinds, dice, None if traffic.finalized else options.seed)
+                await campaign.play(order, scene_for, options.seconds if lab else math.inf)
             if lab:
                 await asyncio.sleep(2)
                 await processes.wipe_site(last := scene_for("lose_site"))

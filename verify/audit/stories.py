@@ -21,6 +21,8 @@ class Story:
     centres: list[Peer]
     admin: Admin
     rng: random.Random
+    names_mmes: bool
+    """Whether half of its reports name the MME that was tried."""
     unknown: int = 0
     earlier: list[tuple[Peer, int, bytes, int]] = field(default_factory=list)
 
@@ -84,7 +86,8 @@ class Story:
 
     async def _report(self) -> None:
         centre = self.rng.choice(self.centres)
-        await self._ask(centre, d.RDR, d.rdr(self.msisdn, self.rng.choice(d.DELIVERY_CAUSES), centre.number))
+        tried = self._usually_the_latest().host if self.names_mmes and self.rng.random() < 0.5 else ""
+        await self._ask(centre, d.RDR, d.rdr(self.msisdn, self.rng.choice(d.DELIVERY_CAUSES), centre.number, tried))
 
     async def _repeat(self) -> None:
         """A copy of a purge, notification or report that was answered long ago."""

@@ -22,7 +22,8 @@ from .record import EDIT_SECONDS, FORMAT, HUNG_UP, NEW_DOWNLINK, OLD_DOWNLINK, E
 
 PLAN = Plan(key_seed=1, first=0, count=1000, scratch=800_000_000)
 PHONE, MOVER, LEDGER, NEW, OTHER = 5, 200, 900, PLAN.scratch, PLAN.scratch + 1
-TALE, DEBTOR, FOLLOWER = (PLAN.part(name)[0] for name in ("stories", "debts", "followers"))
+TALE, DEBTOR, FOLLOWER, LATE = (PLAN.part(name)[0] for name in ("stories", "debts", "followers", "late"))
+REPORTED = TALE + 1
 A, B, CENTRE, SECOND_CENTRE = "a.example", "b.example", "smsc.example", "smsc2.example"
 
 
@@ -48,16 +49,22 @@ class Story:
         self.commands()
         self.bars()
         self.texts()
+        self.named_reports()
+        self.late_write()
         self.debts()
         self.bad_paths()
         self.drain()
         self.reboot_in_split()
+        self.overload()
+        self.doubt()
         self.note("sweep")
         for site in range(1 if flaw == "one copy" else 3):
             self.query(site, MOVER, B)
             self.query(site, LEDGER, None if flaw == "lost registration" else A)
             self.http("GET", NEW, 404, site=site)
             self.http("GET", OTHER, 404 if flaw == "lost subscriber" else 200, site=site)
+            self.show_reported(site)
+            self.http("GET", LATE, 200 if flaw == "late write" else 404, site=site)
             self.show(site)
         self.profile()
 
@@ -101,7 +108,7 @@ class Story:
         self.note("received", self.connections[host, 0], d.request("hss", d.CLR, 0, 0, body, False).hex())
 
     def http(self, method: str, index: int, status: int, site: int = 0) -> None:
-        body = {"msisdn": sim.msisdn_of(NEW), "sqn": 0, "version": 1}
+        body = {"msisdn": sim.msisdn_of(LATE if index == LATE else NEW), "sqn": 0, "version": 1}
         sent = body if method == "PUT" else None
         self.note("http", self.time + 0.001, site, method, sim.imsi_of(index), sent, status, json.dumps(body))
 
@@ -166,6 +173,8 @@ class Story:
         said = "the cluster is busy" if self.flaw == "vague refusal" else "nothing was waived"
         self.note("command", "a", "site waive b", "waives nothing", int(self.flaw != "mistake obeyed"), said)
         self.note("command", "a", "audit", "works", int(self.flaw == "sites differ"), "")
+        alarm = "ALARM NOT_FINALIZED" * (self.flaw == "not finalized")
+        self.note("command", "a", "status", "is finalized", 1, f"Feature level: 7 {alarm}")
         self.note("command", "a", "restore", "fails", int(self.flaw != "restored in service"), "")
 
     def tell(self, host: str, command: int, body: bytes) -> None:
@@ -213,7 +222,7 @@ class Story:
         self.call(SECOND_CENTRE, 0, d.RDR, d.rdr(msisdn, "full"), d.SUCCESS)
         self.call(A, 1, d.NOR, d.nor(imsi, "memory"), d.SUCCESS)
         for centre, flaw in (CENTRE, "no alert"), (SECOND_CENTRE, "one centre of two alerted"):
-            if self.flaw != flaw:
+            for _ in range({flaw: 0, "one alert": 1}.get(self.flaw, 2)):
                 self.tell(centre, d.ALR, d.avp(d.USER_IDENTIFIER, d.avp(d.MSISDN, d.tbcd(msisdn))))
         purge = self.call(A, 1, d.PUR, name, d.SUCCESS, freeze)
         self.query(2, TALE, A if self.flaw == "lost purge" else None)
@@ -231,6 +240,64 @@ class Story:
         self.admin("PATCH", {"barred": True}, 200, {"version": 4})
         if self.flaw != "no IDR":
             self.tell(A, d.IDR, name + subscription(True))
+
+    def named_reports(self) -> None:
+        """A phone moves from A to B. Reports name the one, and then the other."""
+        index = REPORTED
+        imsi, msisdn = sim.imsi_of(index), sim.msisdn_of(index)
+        self.note("http", self.time + 0.001, 0, "PUT", imsi, {"msisdn": msisdn, "sqn": 0}, 201, '{"version": 1}')
+        for host in A, B:
+            self.update(host, 0, index)
+        present = d.avp(d.SERVING_NODE, d.avp(d.MME_NAME, B)) * (self.flaw != "RDA names no MME")
+        self.call(CENTRE, 0, d.RDR, d.rdr(msisdn, "absent", tried=A), d.SUCCESS, present)
+        self.query(1, index, None if self.flaw == "former MME believed" else B)
+        self.call(CENTRE, 0, d.RDR, d.rdr(msisdn, "absent", tried=B), d.SUCCESS)
+        self.query(1, index, B if self.flaw == "present MME doubted" else None)
+        self.call(B, 1, d.NOR, d.nor(imsi, "present"), d.SUCCESS)
+        self.call(CENTRE, 0, d.RDR, d.rdr(msisdn, "absent", tried=B), d.SUCCESS)
+        self.query(1, index, None if self.flaw == "believed after a return" else B)
+        self.cancel(A, index)
+        for _ in range(2):
+            self.tell(CENTRE, d.ALR, d.avp(d.USER_IDENTIFIER, d.avp(d.MSISDN, d.tbcd(msisdn))))
+
+    def show_reported(self, site: int) -> None:
+        state = {"mme": B, "registeredForSms": True, "purged": False, "waitingCentres": [CENTRE]}
+        answer = {"msisdn": sim.msisdn_of(REPORTED), "version": 1, "barred": False, "state": state}
+        self.note("http", self.time + 0.001, site, "GET", sim.imsi_of(REPORTED), None, 200, json.dumps(answer))
+
+    def late_write(self) -> None:
+        """A PUT is held up while the subscriber is deleted."""
+        self.http("PUT", LATE, 201)
+        self.http("PUT", LATE, 201 if self.flaw == "late write" else 200)
+        held = self.events.pop()
+        self.time += 0.8
+        self.http("DELETE", LATE, 200)
+        self.note("http", *held[2:])
+
+    def overload(self) -> None:
+        self.time += 2
+        start = self.time
+        for result in (
+            d.SUCCESS,
+            d.SUCCESS,
+            {"light sender refused": d.BUSY, "doubt in overload": 3002}.get(self.flaw, 0),
+        ):
+            self.update(A, 1, LEDGER, result or d.SUCCESS)
+        self.update(A, 1, LEDGER, d.BUSY)
+        second = "   1 s  AIR   1,000/s p99 1 ms  ULR     500/s p99 1 ms  SRR  0/s p99 1 ms  on time 1%  failed 1,000"
+        self.note("flood", int(self.flaw == "flood found a violation"), second)
+        self.note("fault", asdict(Fault("overload", start, self.time, start, stopped="c", overloaded=True)))
+
+    def doubt(self) -> None:
+        rebuilt = "" if self.flaw == "doubt without a loss" else "c"
+        self.note("fault", asdict(Fault("waiver", self.time, self.time, self.time, stopped="c", rebuilt=rebuilt)))
+        self.note("repaired", [])
+        self.time += 31 if self.flaw == "lasting doubt" else 2
+        self.note("doubt")
+        self.time += 1.1 if self.flaw == "refused after the mending" else 0
+        number = LEDGER if self.flaw == "stored number refused in a doubt" else NEW
+        self.call(CENTRE, 0, d.SRR, d.srr(sim.msisdn_of(number)), d.BUSY)
+        self.http("GET" if self.flaw == "read refused in a doubt" else "PUT", NEW, 503)
 
     def debts(self) -> None:
         clr = d.request(
@@ -321,6 +388,21 @@ class Story:
 
 
 FLAWS = {
+    "not finalized": {"commands"},
+    "doubt without a loss": {"mending"},
+    "lasting doubt": {"mending"},
+    "refused after the mending": {"spared"},
+    "stored number refused in a doubt": {"spared"},
+    "read refused in a doubt": {"spared"},
+    "RDA names no MME": {"stories"},
+    "former MME believed": {"stories"},
+    "present MME doubted": {"stories"},
+    "believed after a return": {"stories"},
+    "one alert": {"alerts"},
+    "late write": {"late_writes"},
+    "light sender refused": {"overload"},
+    "doubt in overload": {"overload"},
+    "flood found a violation": {"load"},
     "refused with no wait": {"calm"},
     "refused at a new MME": {"calm"},
     "API call failed": {"calm"},
@@ -494,10 +576,10 @@ class ChecksTest(unittest.TestCase):
     def test_a_correct_record_passes_every_check(self) -> None:
         verdicts = verdicts_on(Story())
         self.assertEqual(verdicts.broken, {})
-        self.assertEqual(set(+verdicts.checked), set(PROMISES) - {"load"})
+        self.assertEqual(set(+verdicts.checked), set(PROMISES))
 
     def test_each_flaw_is_caught_by_its_own_check(self) -> None:
-        self.assertEqual(set[str]().union(*FLAWS.values()), set(PROMISES) - {"load"})
+        self.assertEqual(set[str]().union(*FLAWS.values()), set(PROMISES))
         for flaw, promises in FLAWS.items():
             with self.subTest(flaw):
                 self.assertEqual(set(verdicts_on(Story(flaw)).broken), promises)
@@ -749,7 +831,7 @@ class ChecksTest(unittest.TestCase):
                 command = sys.executable, "-m", "audit", "check", folder
                 done = subprocess.run(command, capture_output=True, text=True, check=False)
                 self.assertEqual(done.returncode, status)
-                self.assertIn(f"{word:9}{PROMISES['load']}: {status} violations in 3 checks", done.stdout)
+                self.assertIn(f"{word:9}{PROMISES['load']}: {status} violations in 4 checks", done.stdout)
 
     def test_milenage_matches_ts_35_208_set_1(self) -> None:
         k, opc = bytes.fromhex("465b5ce8b199b49faa5f0a2ee238a6bc"), bytes.fromhex("cd63cb71954a9f4e48a5994e37a02baf")

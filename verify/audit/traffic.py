@@ -10,7 +10,7 @@ from typing import Any
 from . import diameter as d
 from . import sim
 from .clients import Admin, Connection, Peer, next_id
-from .record import EDIT_SECONDS, NEW_DOWNLINK, OLD_DOWNLINK, Plan, Recorder
+from .record import EDIT_SECONDS, NEW_DOWNLINK, OLD_DOWNLINK, SURVEY_SECONDS, Plan, Recorder
 from .stories import Story
 
 Job = Coroutine[Any, Any, object]
@@ -38,6 +38,7 @@ class Traffic:
         self.centres, self.centre = centres, centres[0]
         self.admin, self.cards, self.rng = admin, cards, rng
         self.stopping = False
+        self.finalized = True
         self.registered: set[int] = set()
         self.provisioned: set[int] = set()
         self._usual_mmes: dict[str, Peer] = {}
@@ -59,6 +60,7 @@ class Traffic:
             jobs.append(self._every(scale * 20, part("created"), self._create_once))
             jobs.append(self._every(scale * 6, part("stories"), self._story))
             jobs.append(self._every(scale * 0.7, part("debts"), self._leave_the_evasive_mme))
+            jobs += [self._survey(self.admin, site) for site in range(3)]
         await asyncio.gather(*jobs)
 
     async def _every(self, rate: float, indexes: range, job: Callable[[int], Job]) -> None:
@@ -70,6 +72,10 @@ class Traffic:
                 group.create_task(job(index))
                 due += self.rng.expovariate(rate)
                 await asyncio.sleep(due - self.recorder.now())
+
+    async def _survey(self, admin: Admin, site: int) -> None:
+        while not self.stopping:
+            await asyncio.gather(admin.survey(site), asyncio.sleep(SURVEY_SECONDS))
 
     def _site(self) -> int:
         return self.rng.randrange(3)
@@ -209,9 +215,32 @@ class Traffic:
     async def _story(self, index: int) -> None:
         assert self.admin
         if index not in self.provisioned and await self._put(self.admin, self._site(), index, index):
-            await Story(index, self.rng.sample(self.mmes, 3), self.centres, self.admin, self.rng).play(
-                lambda: self.stopping
-            )
+            story = Story(index, self.rng.sample(self.mmes, 3), self.centres, self.admin, self.rng, self.finalized)
+            await story.play(lambda: self.stopping)
+
+    async def ask_to_finalize(self, site: int) -> None:
+        """By the API, since a command's start would blur the moment."""
+        assert self.admin
+        await self.admin.finalize(site)
+
+    async def create_for_late_writes(self, count: int) -> list[int]:
+        """Each may also use the number of the next index."""
+        assert self.admin
+        indexes = [index for index in self.plan.part("late")[::2] if index not in self.provisioned][:count]
+        created = await asyncio.gather(*(self._put(self.admin, self._site(), index, index) for index in indexes))
+        return list(itertools.compress(indexes, created))
+
+    async def overtake_a_write(self, index: int, held: int, other: int) -> None:
+        """A deletion and a PUT, in either order. The first goes to a site that cannot finish it yet."""
+        admin = self.admin
+        assert admin
+
+        async def write(site: int, number: int | None, delay: float) -> None:
+            await asyncio.sleep(delay)
+            await (self._put(admin, site, index, number) if number else admin.call(site, "DELETE", sim.imsi_of(index)))
+
+        first, second = self.rng.choice(((index, None), (index + 1, None), (None, index + 1)))
+        await asyncio.gather(write(held, first, 0.02), write(other, second, 0.82))
 
     async def _attach(self, mme: Peer, index: int) -> bool:
         return succeeded(await mme.ask(self._site(), d.ULR, d.ulr(sim.imsi_of(index), mme.number)))

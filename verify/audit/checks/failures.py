@@ -8,6 +8,7 @@ from itertools import pairwise
 from .. import diameter as d
 from ..history import Call, History, Http
 from ..record import HUNG_UP, SITES, Fault
+from . import doubt
 from .known import known_refusals
 from .service import RESUME_SECONDS
 from .verdicts import Verdicts
@@ -34,6 +35,8 @@ def check(history: History, verdicts: Verdicts) -> None:
     def hold(promise: str, call: Call | Http, *evidence: object) -> None:
         if id(call) in issues:
             verdicts.expect(*issues[id(call)])
+        elif doubt.excuses(history, call):
+            verdicts.excused["a PUT, or an SRR for a number without a subscriber, while numbers were in doubt"] += 1
         else:
             verdicts.hold(promise, not _failed(call), *evidence, call)
 
@@ -56,6 +59,8 @@ def check(history: History, verdicts: Verdicts) -> None:
         for call in spared:
             if _may_be_unknown_at_the_last_site(history, call, fault):
                 verdicts.excused["a 4181 at the last site left, for a subscriber that was deleted or just created"] += 1
+            elif fault.overloaded and call.sent < fault.until:
+                continue  # The check of overload has these.
             elif fault.harmless or _must_be_served(call, fault):
                 hold("harmless" if fault.harmless else "spared", call, fault)
         _note(verdicts, fault, [c for c in spared if isinstance(c, Call)])

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from ..history import History
-from . import commands, failures, notices, provisioning, registration, service, stories
+from . import commands, doubt, failures, notices, overload, provisioning, registration, service, stories
 from .vectors import Vectors
 from .verdicts import Verdicts
 
@@ -19,5 +19,7 @@ def judge(runs: Iterable[tuple[str, History]]) -> Verdicts:
         notices.check(history, verdicts)
         service.check(history, verdicts)
         failures.check(history, verdicts)
+        doubt.check(history, verdicts)
+        overload.check(history, verdicts)
         commands.check(history, verdicts)
     return verdicts

@@ -6,10 +6,23 @@ from pathlib import Path
 from .verdicts import Verdicts
 
 
+def _numbers(pattern: str, text: str) -> list[int]:
+    return [int(number.replace(",", "")) for number in re.findall(pattern, text, re.MULTILINE)]
+
+
+def failures(output: str) -> list[int]:
+    """In each second."""
+    return _numbers(r"^ *\d+ s .* failed ([\d,]+)", output)
+
+
+def served(output: str) -> int:
+    return sum(_numbers(r"(?:AIR|ULR|SRR) +([\d,]+)/s p99", output))
+
+
 def check(log: Path, verdicts: Verdicts) -> None:
     """Each second is one check, which fails if the count has risen."""
     found, text = 0, log.read_text()
-    failed = [int(count.replace(",", "")) for count in re.findall(r"^ *\d+ s .* failed ([\d,]+)", text, re.MULTILINE)]
+    failed = failures(text)
     verdicts.notes.append(
         f"{log.name}: {sum(failed)} requests failed, in {sum(map(bool, failed))} of {len(failed)} seconds"
     )

@@ -9,6 +9,7 @@ from .. import diameter as d
 from .. import sim
 from ..history import History, Http
 from .linear import Operation, first_misfit
+from .registration import STRAGGLER_SECONDS
 from .verdicts import Verdicts
 
 
@@ -50,6 +51,8 @@ def check(history: History, verdicts: Verdicts) -> None:
             unknown = [Operation(c.sent, c.answered, None, False) for c in fetches[index] if c.result == d.USER_UNKNOWN]
             wrong = first_misfit(operations + unknown) if unknown else None
             verdicts.hold("known", wrong is None, f"subscriber {index}", wrong)
+            if index in history.plan.part("late"):
+                verdicts.hold("late_writes", first_misfit(operations, STRAGGLER_SECONDS) is None, *calls)
         if any(op.writes and op.end < math.inf for op in operations):
             for sweep in (time for time in history.sweeps if calls[0].sent < time):
                 sites = {c.site for c in calls if c.sent >= sweep and c.status in (200, 404)}

@@ -95,6 +95,8 @@ def _check_resumption(verdicts: Verdicts, fault: Fault, waits: list[tuple[Call, 
     out = fault.out
     during = [(c, wait) for c, wait in waits if fault.start <= c.sent <= fault.until and SITES[c.site] not in out]
     during = [(c, wait) for c, wait in during if c.host not in fault.peers]
+    if fault.overloaded:
+        return
     if len(out) <= 1 and during:
         call, wait = max(during, key=lambda each: each[1])
         verdicts.notes.append(

@@ -24,7 +24,9 @@ def check(history: History, verdicts: Verdicts) -> None:
         if created.status != 201:
             continue
         steps = sorted([*_diameter_steps(diameter[index]), *_http_steps(calls)], key=lambda step: step.start)
-        alerts = history.alerts[index]
+        # From level 7 on, each alert is sent until it has been accepted twice.
+        copies = 2 if created.sent > history.finalized else 1
+        alerts = {centre: times[-copies] for centre, times in history.alerts[index].items() if len(times) >= copies}
         evidence = f"subscriber {index}", *map(_describe, steps)
         verdicts.checked["stories"] += len(steps)
         if not _fits(steps):
@@ -34,13 +36,16 @@ def check(history: History, verdicts: Verdicts) -> None:
             verdicts.hold("take_back", False, *evidence)
         elif history.sweeps and calls and calls[-1].sent >= history.sweeps[-1]:
             _check_purges(history, verdicts, steps, evidence)
-            verdicts.hold("alerts", _fits(steps, STRAGGLER_SECONDS, alerts), *evidence, f"last ALRs: {alerts}")
+            verdicts.hold(
+                "alerts", _fits(steps, STRAGGLER_SECONDS, alerts), *evidence, f"ALRs: {history.alerts[index]}"
+            )
             if shown := [c.shown for c in calls if c.shown and c.sent >= history.sweeps[-1]]:
                 _check_beliefs(history, verdicts, index, steps, shown[-1], evidence)
 
 
 def _describe(step: Step) -> str:
-    return f"{step.start:.3f}..{step.end:.3f} {step.action}{'+T' * step.copy} {short(step.host)}: {step.told}"
+    tried = f" of {short(step.tried)}" if step.tried else ""
+    return f"{step.start:.3f}..{step.end:.3f} {step.action}{'+T' * step.copy} {short(step.host)}{tried}: {step.told}"
 
 
 def _ended_by(steps: list[Step], time: float) -> list[Step]:
@@ -56,7 +61,8 @@ def _diameter_steps(calls: list[Call]) -> Iterator[Step]:
             continue
         end, told = (math.inf, None) if unknown else (call.answered, (call.result, *call.told))
         latest = original.sent + original.unnoticed_delay
-        yield Step(call.sent, end, call.action, call.host, told, original.sent, latest, call.copy, call.enforces)
+        marks = call.copy, call.enforces, call.tried
+        yield Step(call.sent, end, call.action, call.host, told, original.sent, latest, *marks)
 
 
 def _http_steps(calls: list[Http]) -> Iterator[Step]:

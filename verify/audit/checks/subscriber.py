@@ -2,12 +2,14 @@
 
 import math
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from .. import diameter as d
 
 RETURNED, HAS_MEMORY = 1, 2
 NEWS_SECONDS = 70
+Sighting = Literal["none", "attach", "move", "again", "unsure"]
+"""How the serving MME came to see the phone last."""
 
 
 class State(NamedTuple):
@@ -25,6 +27,20 @@ class State(NamedTuple):
     """What an MME has said that a report of a failed text may be older than: RETURNED or HAS_MEMORY."""
     heard: float = -math.inf
     """When the last ULR or NOR was sent."""
+
+    sighting: Sighting = "none"
+
+    @property
+    def reachable(self) -> bool:
+        return self.sms and not self.purged and not self.absent
+
+    def sighted_at(self, host: str) -> Sighting:
+        """What a ULR makes of it. The manual leaves open how a move counts after a return or a detach."""
+        if host == self.mme:
+            return "again"
+        if self.sighting == "none":
+            return "attach"
+        return "move" if self.sighting == "attach" and self.mme else "unsure"
 
     def unregistered(self) -> "State":
         return self._replace(mme=None, enforces=False, sms=False, purged=False)
@@ -49,6 +65,7 @@ class Step(NamedTuple):
     """It undoes no registration whose ULR was sent after this."""
     copy: bool = False
     enforces: bool = False
+    tried: str | None = None
 
 
 UNDOING = {"register", "purge", "remove", "absent", "full"}
@@ -61,7 +78,7 @@ def by_itself(state: State) -> Iterator[State]:
 
 def owed_alerts(before: State, after: State) -> frozenset[str]:
     """The centres that leave the list, or join it by a report that is doubted."""
-    return before.waiting - after.waiting if after.absent or after.full else before.waiting ^ after.waiting
+    return before.waiting ^ after.waiting if after.reachable and not after.full else before.waiting - after.waiting
 
 
 def outcomes(state: State, step: Step) -> Iterator[tuple[tuple[object, ...], State]]:
@@ -73,7 +90,7 @@ def outcomes(state: State, step: Step) -> Iterator[tuple[tuple[object, ...], Sta
             yield (d.NOT_ALLOWED,), state
         case "register":
             there = state._replace(mme=step.host, enforces=step.enforces, sms=True, purged=False)
-            there = there.hearing(RETURNED, step.first_sent)
+            there = there.hearing(RETURNED, step.first_sent)._replace(sighting=state.sighted_at(step.host))
             yield (
                 (d.SUCCESS, state.barred),
                 there._replace(registered=max(step.first_sent, state.registered)).alerting(),
@@ -85,24 +102,27 @@ def outcomes(state: State, step: Step) -> Iterator[tuple[tuple[object, ...], Sta
         case "present" | "memory" | "remove" if not serves:
             yield (d.UNKNOWN_NODE,), state
         case "present":
-            yield done, state.hearing(RETURNED, step.start).alerting()
+            yield done, state.hearing(RETURNED, step.start)._replace(sighting="again").alerting()
         case "memory":
-            yield done, state.hearing(HAS_MEMORY, step.start)._replace(full=False).alerting()
+            yield done, state.hearing(HAS_MEMORY, step.start)._replace(full=False, sighting="again").alerting()
         case "remove":
             yield done, state._replace(sms=False)
+        case "absent" | "full" if step.tried and state.mme not in (None, step.tried):
+            yield (d.SUCCESS, state.mme) if state.reachable else done, state._replace(waiting=waiting)
         case "absent" | "full":
             full = step.action == "full"
             doubted = state.sms and not state.purged and state.news >= (HAS_MEMORY if full else RETURNED)
-            if doubted:
+            sighting = state.sighting if step.tried and not full else "again"
+            if doubted and sighting in ("again", "unsure"):
                 yield done, state._replace(waiting=waiting)
-            if not doubted or step.end > state.heard + NEWS_SECONDS:
+            if not doubted or sighting != "again" or step.end > state.heard + NEWS_SECONDS:
                 news = min(state.news, RETURNED) if full else 0
                 yield done, state._replace(full=state.full or full, absent=not full, waiting=waiting, news=news)
         case "delivered":
             yield done, state._replace(full=False).alerting()
         case "query" | "text" if state.barred:
             yield (d.SERVICE_BARRED,), state
-        case "query" | "text" if state.sms and not state.purged and not state.absent:
+        case "query" | "text" if state.reachable:
             yield (d.SUCCESS, state.mme, state.full), state
         case "query":
             yield (d.ABSENT, None, state.full), state

@@ -25,6 +25,11 @@ def _weather(s: Scene, forecast: Forecast) -> Iterator[None]:
     s.lab.forecast(Forecast())
 
 
+def _stalled(s: Scene, seconds: float) -> contextlib.AbstractContextManager[None]:
+    links = s.site + s.second, s.second + s.site, s.site + s.third, s.third + s.site
+    return _weather(s, Forecast(Weather(stalled_until=time.monotonic() + seconds), links))
+
+
 async def isolate(s: Scene) -> None:
     await s.inject(s.isolate, split=True, alone=s.site)
 
@@ -87,7 +92,6 @@ async def stalled_links(s: Scene) -> None:
 async def brief_stalls(s: Scene) -> None:
     """Just long enough to depose a site's owners, whose last entries are then lost. PURs wait behind those."""
     site, elsewhere = SITES.index(s.site), SITES.index(s.second)
-    links = s.site + s.second, s.second + s.site, s.site + s.third, s.third + s.site
     mme, other = s.rng.sample(s.mmes, 2)
 
     async def register(peer: Peer, imsi: str, through: int) -> None:
@@ -100,18 +104,29 @@ async def brief_stalls(s: Scene) -> None:
         await asyncio.gather(purge, register(mme, imsi, elsewhere))
 
     for seconds in 0.27, 0.33, 0.39:
-        returning = await s.attach_new(mme, 60)
-        others = [imsi for _ in range(4) for imsi in await s.attach_new(other, 60)]
+        returning = await s.traffic.attach_new(mme, 60)
+        others = [imsi for _ in range(4) for imsi in await s.traffic.attach_new(other, 60)]
         await asyncio.sleep(1)
         with s.marked(split=True, impaired=s.site):
-            with _weather(s, Forecast(Weather(stalled_until=time.monotonic() + seconds), links)):
+            with _stalled(s, seconds):
                 await asyncio.gather(
                     *(register(other, imsi, site) for imsi in others), *map(purge_and_return, returning)
                 )
             await asyncio.sleep(HOMECOMING_SECONDS)
 
 
+async def late_writes(s: Scene) -> None:
+    """Writes wait behind a site's stalled links, while later ones go through another site."""
+    held, other = SITES.index(s.site), SITES.index(s.second)
+    for seconds in 1.0, 1.3, 1.8:
+        indexes = await s.traffic.create_for_late_writes(30)
+        with s.marked(split=True, impaired=s.site), _stalled(s, seconds):
+            writes = (s.traffic.overtake_a_write(index, held, other) for index in indexes)
+            await asyncio.gather(asyncio.sleep(seconds), *writes)
+        await asyncio.sleep(3)
+
+
 KINDS: list[Kind] = [isolate, split_all, restart_in_split, moving_split, cut_and_kill, loss_and_kill, stalled_links]
-KINDS += [reboot_in_split]
+KINDS += [reboot_in_split, late_writes]
 ON_REQUEST: list[Kind] = [brief_stalls]
 HARMLESS: list[Kind] = [cut, lossy_links]

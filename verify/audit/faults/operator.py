@@ -15,7 +15,7 @@ BY_HAND_SECONDS = 10
 
 async def resize(s: Scene) -> None:
     await s.inject(f"grow {s.site}", restarted=s.site, partial=True, harmless=True)
-    await s.probe()
+    await s.traffic.probe()
     await s.inject(f"shrink {s.site}", restarted=s.site, partial=True, harmless=True)
 
 

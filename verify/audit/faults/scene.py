@@ -7,23 +7,20 @@ from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import asdict, dataclass
 from typing import Any
 
-from ..clients import Peer
 from ..lab import Lab
-from ..record import SITES, Fault, Outcome, Plan, Recorder
+from ..record import SITES, Fault, Outcome
+from ..traffic import Traffic
 
 
 @dataclass
 class Scene:
     kind: str
-    recorder: Recorder
-    plan: Plan
-    mmes: list[Peer]
+    traffic: Traffic
     rng: random.Random
     lab_or_none: Lab | None
-    probe: Callable[[], Awaitable[None]]
-    attach_new: Callable[[Peer, int], Awaitable[list[str]]]
 
     def __post_init__(self) -> None:
+        self.recorder, self.plan, self.mmes = self.traffic.recorder, self.traffic.plan, self.traffic.mmes
         self.site, self.second, self.third = self.rng.sample(SITES, 3)
         self.seconds = self.rng.uniform(2, 4.5)
         self._lab_harmed = False
@@ -71,7 +68,7 @@ class Scene:
         ended = self.lab.ended_by_themselves() if self.lab_or_none else None
         if ended or self._lab_harmed:
             await self.lab.do("up")
-        await self.probe()
+        await self.traffic.probe()
         self.recorder.note("repaired", ended)
 
 
