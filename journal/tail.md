@@ -1,0 +1,62 @@
+# The slowest attaches
+
+## Problem
+
+With a site dead, 0.7.0 kept 87 to 96% of attaches on time at six times the peak, where the commit before its fixes kept 95 to 98.5%. Traces named five causes: young collections,
+the compiler beside a busy shard, cold code, flushes behind a deletion, and the first touch of memory.
+
+**The runs under load below rank little.** They had 2 cores a site, 2 million subscribers and three times the peak, with site a dead and suspended after 30 s. The machine's load average was 35 to 55,
+so a request cost 13.5 to 14.6 µs, and that rate was the nodes' capacity. Steal was 0.2 to 1.6%, and the generator wrote 1 to 3 ms late at p99. Each row adds one change to the row above, and the runs are in their order.
+
+| Build | On time, % | Median pause, ms | Promoted in each, MB | Scratch attaches in 5 s |
+|---|---|---|---|---|
+| Before | 51 | 15.1 | 6.2 | 800 |
+| `EarlierRequests` without boxes | 84, 66 | 5.0, 8.1 | 3.0, 3.3 | 1,900 to 4,500 |
+| The [ahead-of-time cache](starting.md) | 61 | 7.3 | 7.1 | 10,000 to 13,500, and 0 at one node |
+| A warm-up through the suspension | 45 | 12.7 | 9.9 | 8,500 to 10,000 |
+
+The last two rows show no gain, and may show a loss. Each of those runs was overloaded for seconds, which by itself promotes more. They began better: 81 and 82% in the first 2 s, against 7 to 26%.
+
+## The boxed map
+
+Each partition kept its last 512 forgotten ULRs in a `LinkedHashMap<Long, Long>`, and every ULR replaced one. A primitive map and a ring of keys keep the same order, so snapshots have the same bytes.
+
+`GarbageBudgetTest` now plays 40,000 attaches against the warm-up's cluster between two collections.
+
+| | Allocated for an attach, bytes | Surviving, MB |
+|---|---|---|
+| Boxed | 7,490 to 7,580 | 2.8 to 2.9 |
+| Primitive | 7,240 to 7,330 | 1.6 to 1.9 |
+| Budget | 8,500 | 2.3 |
+
+We first meant to test allocation alone. It would have missed this bug, which allocates 3% more.
+
+## The suspension
+
+`-Xlog:deoptimization=debug` has some 30 deoptimisations in the second of the suspension, in `Message.decode`, `Inbox`, `Silence` and `Suspension`. On time fell to 9, 31 and 23% in those 2 s.
+The warm-up's cluster kept the real 60 s of patience, so it never suspended a site. And it kept only 64 entries for one, so none ever left the heap.
+It now keeps 640, suspends after 0.5 s, and loses its site twice. The training run of `hss prepare` plays all of that, so its profiles have these branches even when a start's 5 s do not reach them.
+
+The same log shows branches that the warm-up still lacks: an MME that disconnects, and a node that stops.
+
+## Deleting a segment
+
+On ext4 with `discard`, one thread appended 4 KiB and flushed each millisecond, with zeros written ahead as in the log. Another removed a file of 64 MiB, eight times in each way, in turn.
+
+| Removal | Longest flush beside it, ms | It took, ms |
+|---|---|---|
+| None | 1 to 8, median 3 | |
+| Unlink, and sync the folder | 7 to 13, median 10 | 13 to 17 |
+| **The same, with the file held open, and then truncated by 4 MiB a flush** | 1 to 4, median 3 | 24 to 37 |
+
+Snapshots that are replaced go the same way. The name goes first, and durably, so no crash shows a short file. A file that was set aside has a second name, and is left whole. The gain in attaches was not measured apart.
+
+Reusing segments would free nothing at all. We did not build it: old frames would follow the log's end, where 0.7.0 expects zeros.
+
+## Not kept, or not built
+
+| Option | Why not |
+|---|---|
+| Eight spare pages in `EntryLog` in place of one, so that fewer die in the old generation | In a small lab, 30 to 430 KB were promoted in a pause without them, and 20 to 570 KB with them. So the old generation still grows, and we do not know by what. |
+| A lower priority for the compiler once the code is warm | An earlier trial had 99.6% on time with it, and collapsed when it was lowered from the start. It would have to be raised again under a backlog, which Linux refuses to a process without privilege. A deoptimisation in an overload would then be a cold start with a starved compiler. |
+| Touching the absent site's 550 MB beforehand | It would lengthen every start, and we had no quiet machine on which to show a gain. |
