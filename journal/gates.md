@@ -1,6 +1,6 @@
 # Wait first, refuse later
 
-This replaces the design in [admission.md](admission.md). All runs here shared a machine whose other half had a load of 100 to 160 on 16 cores. Most are single runs, and rank only large effects.
+This replaced the design in [admission.md](admission.md), and [one window](window.md) has replaced most of it. All runs here shared a machine whose other half had a load of 100 to 160 on 16 cores. Most are single runs, and rank only large effects.
 
 ## Problem
 

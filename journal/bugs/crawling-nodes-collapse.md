@@ -1,4 +1,4 @@
-# Nodes that are too slow to keep their links serve almost nothing (open)
+# Nodes that are too slow to keep their links serve almost nothing
 
 **Found by.** Us, while trying [the fix for slow nodes](overload-keeps-long-queues.md) on real processes.
 
@@ -10,6 +10,8 @@ Calls expire in the nodes' queues, and no answer comes to be timed.
 
 **Not tried.** Cutting the places when calls expire. Calls also expire in every split and failover, where a cut would hold back requests that can be served.
 
-**Test.** `OverloadTest.WithTheUsualPlaces.aSlowNodeThatHasLostItsOwnerServesWhatItCan`, expected to fail.
+**Test.** `OverloadTest.WithTheUsualPlaces.aSlowNodeThatHasLostItsOwnerServesWhatItCan`, which failed before.
 
-**State.** Open, and not reached.
+**Fix.** [The window](../window.md) is timed by probes, whether or not the site serves, and reading is bounded by time.
+
+**State.** Fixed in the model. The interpreted nodes were not run again. On real nodes at a third of a core, service still [dips while the compiler works](starved-processes-fail-requests.md).

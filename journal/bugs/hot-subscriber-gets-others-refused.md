@@ -14,3 +14,5 @@
 **Cost.** One table look-up for each request outside overloads too, which was not measured. A flooded subscriber is limited sooner, and for half a second longer.
 
 **Test.** The hot subscriber's test in `OverloadTest`, with its former lead-in and assertion, and 30 s more.
+
+**Later.** The holds are gone: a flood now [gets the room that is left](../window.md#what-else-changed).

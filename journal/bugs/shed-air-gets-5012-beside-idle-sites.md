@@ -15,3 +15,5 @@ The simulator and `OverloadTest` were then taught to accept that code.
 That was not measured again. `busyCode: 5012` stops the repeats.
 
 **Test.** `OverloadTest.everyShedAirMayTryAnotherSite`.
+
+**Later.** Agents do [hear of the other sites' overloads](../window.md#which-code), and answer 4181 only when all are full.

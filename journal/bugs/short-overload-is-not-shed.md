@@ -20,7 +20,7 @@ The third row is shed since a backlog [counts as full at 2 s of work](overload-k
 **What failed.** Shedding after 0.5 s of long waits in place of 10 s. All three open cases then passed, and seven others failed: five for a stall or a burst that must cost no request,
 `vectorsThatAllWaitForTheLogAreNoOverload`, and one for the busy subscriber. It was undone. The last row has the same load as that test of the log, and wants the opposite.
 
-**Test.** In `OverloadTest`, `aHotSubscriberIsServedAgainAfterAShortOverload` and `aThreadThatIsLateAtALowRateSheds`. Expected to fail: `aShortOverloadLeavesNoBacklog` and `lateVectorsShowOverload`.
+**Test.** In `OverloadTest`, `aHotSubscriberIsServedAgainAfterAShortOverload` and `aThreadThatIsLateAtALowRateSheds`.
 
-**State.** Two cases are open. A fix was tried, and failed. The second row wants requests refused that are now served in time, against the promise about bursts.
-For the fourth, answers could say whether they waited for the log, but the test's model node gives the same answers in both tests.
+**State.** Fixed by [the window](../window.md). A backlog of 1.5 s of work is an overload, so `aShortOverloadLeavesNoBacklog` passes. Probes tell a queue from a wait for the log, so the fourth row is now two loads that differ:
+`vectorsThatAllWaitForTheLogAreNoOverload` and `vectorsThatAreAsLateForAQueueShowOverload`. The second takes 10 s to show, since a stall of 1.4 s must cost nothing.

@@ -18,6 +18,8 @@ A PUT that competes for a number makes many calls in a row, so it can also outla
 
 The logs show the starts, and peers that were held up. They do not give the reason of each refusal, so the row of each is inferred from its code and its time.
 
+**In an overload.** With three nodes on one core, the compiler takes up to two thirds of it once refusals begin, and service [dips for some seconds](../window.md#the-compiler).
+
 **Not tried.** A warm-up that runs to its end would keep a site out for longer just when it is needed, and would not help against a backlog. Longer timers would break the second in which registration must resume.
 The repeat of a write could succeed if its entry named the request, which changes the log's format.
 

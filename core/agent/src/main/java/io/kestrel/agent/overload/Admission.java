@@ -148,7 +148,9 @@ public final class Admission {
 
   /** Whether a request is likely to wait or be refused, so that reading all of it is a waste. */
   public boolean isInDoubt(Work work, Arrival arrival) {
-    return arrival.verdict == null ? !gate(work).isOpen() : arrival.verdict == Verdict.REFUSE;
+    return arrival.verdict == null
+        ? !gate(work).isOpen() || gate(work).isStale(arrival)
+        : arrival.verdict == Verdict.REFUSE;
   }
 
   /** RFC 7683 5.1.2: every answer to a request that offered DOIC says that we speak it. */

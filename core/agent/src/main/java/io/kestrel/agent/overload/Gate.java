@@ -35,8 +35,8 @@ public final class Gate {
   /** So many of a sender's requests may always wait, since they come in bunches. */
   private static final int LEAST_SHARE = 8;
 
-  /** A refusal is much cheaper than a call, so a turn has time for this many windows of them. */
-  private static final int REFUSED_WINDOWS = 16;
+  /** A turn refuses no more of a long backlog than this, since the next site gets the repeats. */
+  private static final int REFUSED_WINDOWS = 4;
 
   private static final int CALLS_IN_A_ROW = 4;
 
@@ -95,6 +95,11 @@ public final class Gate {
         && (kind == RequestClass.UPDATE ? room.isNearlyLeft() : room.isLeft());
   }
 
+  /** Whether a request may have spent its longest wait in our socket. */
+  boolean isStale(Arrival arrival) {
+    return arrival.readNanos - arrival.arrivedNanos > patienceNanos;
+  }
+
   /**
    * Starts a request that has just been read, keeps a copy of it, or refuses it.
    *
@@ -107,7 +112,9 @@ public final class Gate {
       Arrival arrival,
       int priority,
       @Nullable Glance glance) {
-    if (arrival.readNanos - arrival.arrivedNanos > patienceNanos) {
+    if (isStale(arrival)) {
+      beginOverload(arrival.readNanos);
+      refused++;
       return Verdict.REFUSE;
     }
     if (isOpen()) {

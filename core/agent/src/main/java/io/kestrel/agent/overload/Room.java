@@ -4,16 +4,13 @@ package io.kestrel.agent.overload;
 final class Room {
   private static final long PERIOD_NANOS = 250_000_000;
 
-  /** The best period of two such spans counts, so a stall does not lower the pace. */
-  private static final int SPAN_PERIODS = 20;
+  /** The best of these counts, so a stall that costs no request does not lower the pace. */
+  private final int[] startedByPeriod = new int[8];
 
   private int window;
   private int left;
   private long periodStartNanos;
-  private int periods;
-  private long started;
-  private long best;
-  private long formerBest;
+  private int period;
 
   Room(int window) {
     this.window = window;
@@ -24,13 +21,9 @@ final class Room {
     this.window = window;
     this.left = left;
     if (Math.abs(nowNanos - periodStartNanos) >= PERIOD_NANOS) {
-      best = Math.max(best, started);
-      started = 0;
       periodStartNanos = nowNanos;
-      if (++periods % SPAN_PERIODS == 0) {
-        formerBest = best;
-        best = 0;
-      }
+      period = (period + 1) % startedByPeriod.length;
+      startedByPeriod[period] = 0;
     }
   }
 
@@ -49,11 +42,15 @@ final class Room {
 
   void take() {
     left--;
-    started++;
+    startedByPeriod[period]++;
   }
 
-  /** The calls that would start in a span of time, at the best pace of the last seconds. */
+  /** The calls that would start in a span of time, at the best pace of the last 2 s. */
   long callsIn(long nanos) {
-    return Math.max(best, formerBest) * nanos / PERIOD_NANOS;
+    long best = 0;
+    for (int started : startedByPeriod) {
+      best = Math.max(best, started);
+    }
+    return best * nanos / PERIOD_NANOS;
   }
 }

@@ -106,9 +106,6 @@ public final class History {
       check(sent);
       jumps.onSent(sent);
     }
-    if (subject < subscribers) {
-      limits.onRequest(subject, sent.nanos());
-    }
     return sent.call();
   }
 

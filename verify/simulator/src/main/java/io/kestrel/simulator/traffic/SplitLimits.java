@@ -4,32 +4,19 @@ import io.kestrel.check.Event;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.diameter.Result;
 import io.kestrel.node.Tuning;
-import io.kestrel.simulator.world.World;
 
 /** The stated limits under which one AIR may fail in a split. */
 final class SplitLimits {
   /** A lane keeps this many epochs for restarts. */
   private static final int SAFE_RESTARTS = 3;
 
-  /** An agent sheds a subscriber that is ten requests ahead of twenty a second. */
-  private static final long REQUEST_NANOS = 50 * World.MS;
-
-  /** Less than ten, since retransmissions are not counted here and delays bunch requests. */
-  private static final int FLOOD_REQUESTS = 6;
-
   private final Tuning tuning;
   private final long[] spentSeqs;
-  private final long[] paidUntilNanos;
   private final int[] restarts = new int[Endpoint.SITES];
 
   SplitLimits(int subscribers, Tuning tuning) {
     this.tuning = tuning;
     spentSeqs = new long[subscribers];
-    paidUntilNanos = new long[subscribers];
-  }
-
-  void onRequest(int subscriber, long nanos) {
-    paidUntilNanos[subscriber] = Math.max(paidUntilNanos[subscriber], nanos) + REQUEST_NANOS;
   }
 
   void onSeqsSpent(int subscriber, long seqs) {
@@ -42,7 +29,7 @@ final class SplitLimits {
 
   boolean excuse(Event.Sent air, int resultCode) {
     if (resultCode == Result.TOO_BUSY.code()) {
-      return paidUntilNanos[air.subject()] - air.nanos() >= FLOOD_REQUESTS * REQUEST_NANOS;
+      return false;
     }
     // An AIR that fails over spends its SEQs twice.
     boolean outOfRoom =

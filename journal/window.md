@@ -1,0 +1,107 @@
+# One window, and cheap refusals
+
+This replaces the places, trials and holds of [gates.md](gates.md). The queue of bytes and its patience stay.
+Unless stated, figures are single runs on a shared AMD EPYC machine with a load of about 35, whose speed varied by a third within minutes. They rank only large effects.
+
+## Problem
+
+0.7.0 collapsed in three ways. A *flood* is 200 MMEs that send prepared AIRs, with site c dead and one core at each other site.
+
+| On 0.7.0 | Served |
+|---|---|
+| A flood of 1.2 million a second | 114,000 and 151,000 vectors a second, though 400,000 had just been served. Owners lost their quorum 38 and 48 times, and a fifth of the light MMEs' attaches failed. |
+| Three nodes on one core, offered 30,000 attaches a second | 185 a second |
+| `hss lab overload`, one core, 3 times with repeats | 0.7% of the attaches, and still none on time 10 s later |
+
+The profile showed two causes. Each connection could bring 128 KiB a turn with no total, so turns outlasted the timers of the links. And the first overload threw
+the compiled code away: the compiler took 22% of the core in the flood, and 65% at the slow nodes. Once that was over, 0.7.0 served 583,000 vectors a second of 3.1 million, though it still lost quorums.
+
+## The roofline of a refusal
+
+A request of the usual mix costs 8 to 10 µs on one core, so a fiftieth is 160 to 200 ns. A refusal must receive about 250 bytes and send 150.
+
+| Part, ns | First try: decode a few AVPs | Step over the AVPs | The same, under `hss load` |
+|---|---|---|---|
+| Kernel | 130 | 110 | 200 |
+| Ours | 340 | 165 | 245 |
+| Offered to one core, a second | 1.56 million | 2.7 million | 1.35 million |
+
+The kernel's part is the roofline, and on loopback it includes the sender's side of TCP. The flood writes large segments. `hss load` writes small ones, and its column was taken on a slower day with the flags below.
+So a refusal costs a twentieth to a thirtieth of an answer, and the kernel alone forbids less than about a fiftieth.
+
+What is served is what the refusals leave. At 13 times the capacity they were 60% of the core, a third of them SRRs that came three times, and 33% of the attaches were served.
+The kernel alone took 27%, so 70% would need refusals that cost us nothing. Beyond about 20 times, only the senders can help, by DOIC.
+
+Of the first try's 340 ns, 100 went to names, digits and sets of AVPs, 30 to authorising the sender, and 100 to copying each answer into a Netty buffer, with page faults as those buffers came and went.
+`Glance` now only notes offsets, the sender is the connection's unless that is a relay's, and a turn's answers gather in one plain array.
+
+## How many calls may start
+
+| Option | Verdict |
+|---|---|
+| Fixed counts, cut on trial, as in 0.7.0 | The agent could not tell a queue from a wait for a disk or an owner. All its special cases came from that. |
+| Credits that the shards grant | Exact, but a new message, a second rule for mixed clusters, and a shard must divide its credit among agents whose needs it does not know. Not built. |
+| A shard answers each heartbeat at once | It needs new shards too. Not built. |
+| **A link is in order, so any answer shows that all earlier calls have left the queue** | Chosen. These are credits that need no message. A cheap look-up that every release answers at once serves as a probe, and its round trip is the queue's length. |
+
+When the shard shares the agent's thread, the probe's round trip is the turn, so the same rule bounds the turn by time with no clock in the logic.
+
+Wrong guesses:
+
+- **Probe only when the window is full.** The largest window then hid a slight overload for 2.5 s, and its first filling passed for the nodes' pace.
+- **A turn may take 25 ms.** Turns that were long for another reason cut the window to nothing. A probe now has 10 ms and two of our turns, up to 50 ms in all.
+- **A starved thread needs longer still.** One had turns of 50 ms with a window of only 130. With up to 85 ms for a small window, two runs served 16,824 and 2,552 attaches a second, the second beside a build. Both dipped as deep as before, so it was undone.
+- **ULRs can wait for the window like the rest.** A stall of 1.4 s then failed those of its first 140 ms. They may overdraw it.
+- **A request that is too old for the socket is no concern of the gate.** It found the gate open, so it was decoded in full and refused with 3004, which brought it back. It now begins an overload. We expected that to end the dips at slow nodes, and it did not.
+- **Refuse a hot subscriber only while its own MME is late.** Another MME that needed exactly its fair share then never caught up.
+
+## Which code
+
+| Code for a shed AIR | One site full | All full |
+|---|---|---|
+| 3004 | The next site serves it | Three times the refusals, and Open5GS's MME bars the phone for hours |
+| 5012, as RFC 7683 section 8 suggests, or 4181 | The phone waits 10 s beside idle sites, [which was a bug](bugs/shed-air-gets-5012-beside-idle-sites.md) | One refusal, and a retry after 10 s |
+| **3004, and 4181 once every site in reach says that it is overloaded** | As 3004 | As 4181 |
+
+It takes one added field in two heartbeats, which 0.7.0 skips. 4181 is transient by definition, and 5012 is permanent. With one core a site, 3004 alone left 65, 52 and 4% of the attaches at 3, 5 and 13 times the capacity.
+With 4181, the warm-up's overload and the flags below, the next run had 80, 57 and 41%. SRRs keep 3004, since we do not know that every SMS centre keeps a text after 5012.
+
+## The compiler
+
+The warm-up now includes a small overload. At the slow nodes, two runs before it served 964 and 4,314 attaches a second, the first losing 22 quorums, and one after it served 4,098 and lost none. The compiler still took 62%.
+
+`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` makes it compile rare branches too. One run then served 28,400 attaches a second, and we thought that we had the cure. Three alternating runs on an idle machine said otherwise:
+
+| | Without | With |
+|---|---|---|
+| Slow nodes, attaches a second | 6,301, 16,290, 2,801 | 14,979, 11,388, 8,590 |
+| 3 times the capacity, % of attaches | 92, 99, 101 | 90, 89, 70 |
+| On time at 3 times the brief's peak, 2 cores a site, % | not reached, 64, 59 | 3, 26, 25 |
+
+It costs more every day than it gains in a starved overload, so it stays off.
+
+What is left at slow nodes is a dip that begins with the first refusals. A log of each second showed turns of 250 ms at the least window, with 8,000 requests read and the sockets seconds behind.
+By inference, that is the interpreter again: time-outs and retransmissions take branches that the warm-up lacks. Reading 32 KiB and 60 ms in place of 4 KiB and 30 ms did not help. Not tried: those branches in the warm-up, and one compiler thread.
+
+## Against 0.7.0
+
+Three alternating runs on an idle 32-core machine, with the same generator. Other labs ran on the other cores.
+
+| | 0.7.0 | New |
+|---|---|---|
+| Flood of 1.2 million, thousands of vectors a second | 38, 23, 25 | 353, 481, 477 |
+| Quorums lost in it | 88, 86, 65 | 0, 0, 0 |
+| Light MMEs' attaches that failed, of about 2,200 | 766, 730, 744 | 0, 0, 0 |
+| Slow nodes, offered 30,000 attaches a second: completed | 693, 1, 253 | 3,023, 7,129, 5,451 |
+| Their worst second | 0, 0, 0 | 331, 54, 46 |
+| Quorums lost by them | 183, 300, 127 | 0, 0, 11 |
+| Attaches that failed in the 15 s after | 46,448, 53,052, 62,524 | 32, 87, 2,756 |
+
+Warm, the slow nodes can serve about 28,000 attaches a second, so the goal of 80% is missed by far. The runs of `hss lab overload` beside these were lost to a time limit in our script.
+Its figures are those of the column "Without" above, where 13 times the capacity left 6, 36 and 24% of the attaches, and the first run's host was disturbed.
+With DOIC, one run on the shared machine had 89% at 3 times and 66% at 13, and was normal after 2.1 and 2.7 s.
+
+## What else changed
+
+A flood for one subscriber now gets whatever room is left, and so needs no hold and no trial. Overload reports aim a tenth above what is taken: when they aimed at it exactly, a period with no refusal let half as much again in.
+The ULRs in flight are now bounded by `maxInFlight` alone, where 8,000 recent ones were allowed. A site whose only partner is much slower than itself was not tried.
