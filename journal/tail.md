@@ -36,6 +36,7 @@ We first meant to test allocation alone. It would have missed this bug, which al
 `-Xlog:deoptimization=debug` has some 30 deoptimisations in the second of the suspension, in `Message.decode`, `Inbox`, `Silence` and `Suspension`. On time fell to 9, 31 and 23% in those 2 s.
 The warm-up's cluster kept the real 60 s of patience, so it never suspended a site. And it kept only 64 entries for one, so none ever left the heap.
 It now keeps 640, suspends after 0.5 s, and loses its site twice. The training run of `hss prepare` plays all of that, so its profiles have these branches even when a start's 5 s do not reach them.
+In those classes, a node then had 4 deoptimisations at the suspension, against 23 to 25 before, with the cache or without.
 
 The same log shows branches that the warm-up still lacks: an MME that disconnects, and a node that stops.
 
