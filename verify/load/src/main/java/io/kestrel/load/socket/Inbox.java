@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 final class Inbox {
   static final byte[] NONE = {};
 
-  private static final int READ_BYTES = 128 << 10;
+  private static final int READ_BYTES = 32 << 10;
 
   Runnable beforeBatch = () -> {};
 

@@ -25,6 +25,9 @@ import org.agrona.CloseHelper;
 public final class Sockets implements Dialler, AutoCloseable {
   private static final long CONNECT_NANOS = 3_000_000_000L;
 
+  /** For each connection, on average, before all are looked at again. */
+  private static final int REREADS = 8;
+
   /** Past this, reading comes before all else, or requests would time out by our own fault. */
   private static final long MOST_UNREAD_NANOS = 100_000_000;
 
@@ -83,7 +86,7 @@ public final class Sockets implements Dialler, AutoCloseable {
    */
   public void read(long untilNanos) throws IOException {
     if (readable.isEmpty()) {
-      emptiedNanos = rereads > connections.size() ? emptiedNanos : selectedNanos;
+      emptiedNanos = rereads > REREADS * connections.size() ? emptiedNanos : selectedNanos;
       rereads = 0;
       selectedNanos = clock.getAsLong();
       selector.selectNow(key -> readable.add((TcpConnection) key.attachment()));
@@ -93,7 +96,7 @@ public final class Sockets implements Dialler, AutoCloseable {
       TcpConnection connection = readable.remove();
       connection.read();
       // A busy connection may come again, but not so often that the others are never looked at.
-      if (inbox.wasFull && (behind || ++rereads <= connections.size())) {
+      if (inbox.wasFull && (behind || ++rereads <= REREADS * connections.size())) {
         readable.add(connection);
       }
       if (!behind && clock.getAsLong() >= untilNanos) {
