@@ -88,7 +88,9 @@ final class Mender {
     /** Returns false if nothing is left to do. */
     boolean step() {
       if (!scans.isEmpty() && openScans < MAX_OPEN_SCANS && unchecked.size() < MAX_OPEN_CHECKS) {
-        scan(scans.remove());
+        Provision.Scan scan = scans.remove();
+        openScans++;
+        client.readPace().await(scan.partition(), scan.rows(), () -> scan(scan));
       }
       for (int i = 0; i < CHECKS_A_STEP && openChecks < MAX_OPEN_CHECKS; i++) {
         if (!unchecked.isEmpty()) {
@@ -105,7 +107,6 @@ final class Mender {
     }
 
     private void scan(Provision.Scan scan) {
-      openScans++;
       client.call(
           scan,
           client.nowNanos(),

@@ -40,6 +40,7 @@ public final class NodeClient implements Core {
   private final ReplicaMap replicas;
   private final Dispatcher dispatcher;
   private final Window window;
+  private final ReadPace readPace;
   private final ClusterLevel level = new ClusterLevel(_ -> {});
   private final ListeningClock listening = new ListeningClock();
   private final List<ShardLink> shards = new ArrayList<>();
@@ -69,6 +70,7 @@ public final class NodeClient implements Core {
     this.replicas = new ReplicaMap(site, topology.partitions());
     this.dispatcher = new Dispatcher(site, timings, this::route, replicas);
     this.window = new Window(site, shards);
+    this.readPace = new ReadPace(this, site);
   }
 
   /** Asks any replica. The request is {@link Request.Keyed} or {@link Request.Partitioned}. */
@@ -190,6 +192,11 @@ public final class NodeClient implements Core {
   /** It counts all calls, and holds none back: that is the caller's to do. */
   public Window window() {
     return window;
+  }
+
+  /** Whoever reads many subscribers asks it for each page. */
+  public ReadPace readPace() {
+    return readPace;
   }
 
   /** The shards tell the other sites' agents. */
@@ -322,6 +329,7 @@ public final class NodeClient implements Core {
     if (mender != null) {
       mender.tick();
     }
+    readPace.tick();
     dispatcher.endTurn(nowNanos);
   }
 

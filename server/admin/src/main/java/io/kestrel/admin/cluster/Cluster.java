@@ -24,6 +24,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -285,6 +286,21 @@ public class Cluster {
   /** Asks what may be asked twice, and throws unless it is served. */
   public <A extends Answer> A ask(Request request, Class<A> expected) {
     return Refusals.expect(askAll(List.of(request)).getFirst(), expected);
+  }
+
+  /** Waits until attaches have left time for a page that has just been read. */
+  public void restAfter(int partition, Answer.Page page) {
+    int rows = page.subscribers().size() + page.deleted().size();
+    runAll(List.of(done -> client.readPace().await(partition, rows, () -> done.accept(page))));
+  }
+
+  /** Asks for a page once attaches leave time for it. Only taking the answer blocks. */
+  public Supplier<Answer> askInTurn(Provision.Scan scan) {
+    var first = new CompletableFuture<Answer>();
+    Runnable read = () -> call(scan).start(first::complete);
+    reactor.execute(() -> client.readPace().await(scan.partition(), scan.rows(), read));
+    return () ->
+        Refusals.isTransient(first.join()) ? askAll(List.of(scan)).getFirst() : first.join();
   }
 
   /** Asks each site's own replica, once. */

@@ -6,6 +6,7 @@ import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +46,9 @@ public final class AuditRoute {
       throw new ApiException(
           ApiException.UNAVAILABLE,
           "an audit needs all three sites, but these do not serve: " + String.join(", ", silent));
+    }
+    if (request instanceof Provision.Scan scan) {
+      cluster.restAfter(scan.partition(), (Answer.Page) answers.getFirst());
     }
     return answers;
   }

@@ -63,7 +63,8 @@ public final class BackupRoute {
           new BackupWriter(
               http.contentType("application/octet-stream").res().getOutputStream(), key, began);
       Set<Host> owed =
-          new BackupScan(source::askAll, source.topology().partitions(), backup).copy(mark::putOn);
+          new BackupScan(source::askAll, source::askInTurn, source.topology().partitions(), backup)
+              .copy(mark::putOn);
       backup.writeMmes(
           Stream.concat(new CancelRoutes(source).knownMmes().stream(), owed.stream())
               .distinct()

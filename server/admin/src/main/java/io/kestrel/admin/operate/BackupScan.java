@@ -19,23 +19,32 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Copies every subscriber into a backup, each after its profile. */
 final class BackupScan {
+  /** Each page waits a wide-area round trip. */
   private static final int PARTITIONS_AT_ONCE = 32;
+
   private static final int READS_OF_A_PAGE = 10;
 
+  private record Reading(Provision.Scan scan, Supplier<Answer> answer) {}
+
   private final Function<List<? extends Request>, List<Answer>> ask;
+  private final Function<Provision.Scan, Supplier<Answer>> askInTurn;
   private final int partitions;
   private final BackupWriter backup;
   private final Set<String> written = new HashSet<>();
 
   BackupScan(
-      Function<List<? extends Request>, List<Answer>> ask, int partitions, BackupWriter backup) {
+      Function<List<? extends Request>, List<Answer>> ask,
+      Function<Provision.Scan, Supplier<Answer>> askInTurn,
+      int partitions,
+      BackupWriter backup) {
     this.ask = ask;
+    this.askInTurn = askInTurn;
     this.partitions = partitions;
     this.backup = backup;
   }
@@ -46,24 +55,23 @@ final class BackupScan {
     copyProfiles(IntStream.range(0, partitions));
     Deque<Provision.Scan> due = new ArrayDeque<>();
     IntStream.range(0, partitions).forEach(partition -> due.add(scan(partition, 0)));
-    while (!due.isEmpty()) {
-      List<Provision.Scan> scans =
-          Stream.generate(due::removeFirst)
-              .limit(Math.min(PARTITIONS_AT_ONCE, due.size()))
-              .toList();
-      List<Answer> answers = ask.apply(scans);
-      for (int i = 0; i < scans.size(); i++) {
-        Answer.Page page = withItsProfiles(scans.get(i), answers.get(i));
-        backup.writeSubscribers(
-            page.subscribers().stream().map(SubscriberState::subscriber).map(mark).toList(),
-            page.deleted());
-        if (!page.uncancelled().isEmpty()) {
-          backup.writeUncancelled(page.uncancelled());
-          page.uncancelled().forEach(debts -> owed.add(debts.mme()));
-        }
-        if (page.nextRow() >= 0) {
-          due.add(scan(scans.get(i).partition(), page.nextRow()));
-        }
+    Deque<Reading> open = new ArrayDeque<>();
+    while (!due.isEmpty() || !open.isEmpty()) {
+      while (!due.isEmpty() && open.size() < PARTITIONS_AT_ONCE) {
+        Provision.Scan scan = due.remove();
+        open.add(new Reading(scan, askInTurn.apply(scan)));
+      }
+      Reading oldest = open.remove();
+      Answer.Page page = withItsProfiles(oldest.scan, oldest.answer.get());
+      backup.writeSubscribers(
+          page.subscribers().stream().map(SubscriberState::subscriber).map(mark).toList(),
+          page.deleted());
+      if (!page.uncancelled().isEmpty()) {
+        backup.writeUncancelled(page.uncancelled());
+        page.uncancelled().forEach(debts -> owed.add(debts.mme()));
+      }
+      if (page.nextRow() >= 0) {
+        due.add(scan(oldest.scan.partition(), page.nextRow()));
       }
     }
     copyProfiles(IntStream.range(0, partitions));

@@ -38,6 +38,7 @@ public final class ClaimsRoute {
       caller.require();
       var scan = new Provision.Scan(partition, row, Provision.Scan.MAX_ROWS, true, false);
       Answer.Page page = cluster.ask(scan, Answer.Page.class);
+      cluster.restAfter(partition, page);
       List<Subscriber> numbered =
           page.subscribers().stream()
               .map(SubscriberState::subscriber)

@@ -79,6 +79,7 @@ public final class ListRoute {
           break; // The rows have changed since the plan was made.
         }
         Answer.Page page = Refusals.expect(answers.get(i), Answer.Page.class);
+        source.restAfter(at.partition, page);
         page.subscribers().forEach(state -> found.add(mark.view(state)));
         bytes += Encoder.bytesOf(page).length;
         at = at.after(page);
@@ -108,6 +109,7 @@ public final class ListRoute {
       int rows = Math.min(left, Provision.Scan.MAX_ROWS);
       scans.add(at.scan(rows, true));
       Answer.Page page = source.ask(at.scan(rows, false), Answer.Page.class);
+      source.restAfter(at.partition, page);
       left -= page.subscribers().size();
       bytes += Encoder.bytesOf(page).length;
       at = at.after(page);

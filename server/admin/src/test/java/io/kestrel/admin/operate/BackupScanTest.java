@@ -37,6 +37,7 @@ class BackupScanTest {
     var backup = new BackupWriter(bytes, keys.getPublic(), Instant.EPOCH);
     new BackupScan(
             requests -> List.of(serve(requests.getFirst(), ++calls > 1 && calls <= lastCall)),
+            scan -> () -> serve(scan, ++calls <= lastCall),
             1,
             backup)
         .copy(row -> row);

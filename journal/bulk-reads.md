@@ -1,0 +1,38 @@
+# Bulk reads yield to attaches
+
+On 0.7.0, with one core a site at a quarter of its capacity, 20 to 30% of attaches took over 100 ms while a backup or an export ran.
+An attach needs 66 ms of that for the wide-area round trip. A backup asked for 32 pages at once, and an export ran 16 lists at once.
+
+## Where the time goes
+
+These are the threads' CPU times at the site that is asked, from `schedstat`, for 600,000 subscribers on an idle cluster with warm code.
+
+| For 1,000 rows | Shard | Admin loop | HTTP thread | Collector |
+|---|---|---|---|---|
+| Backup | 0.5 ms | 0.15 ms | 0.25 ms, with encryption | Under 0.02 ms |
+| Export | 0.9 ms, for two readings | 0.2 ms | 1.5 ms, mostly JSON | 0.04 ms |
+
+So no page is dear, and neither encryption nor garbage matters: pauses were 3 to 30 ms. The harm comes from bursts. The shard took 32 pages in one turn,
+and the other threads then competed with it for the core. A process's first backup also costs about 1 s in the compiler, and its first export 2 s.
+
+## Options
+
+The import's pacing did not fit. Its fixed rate is in the command, and `BulkLoad` narrows its lead on slow answers, but a fresh page's time is nearly all wide-area round trip.
+
+These are single runs in one lab on three cores, of which site a had one to itself. It got 18,000 requests a second, and the API was called directly.
+With no reader, 1.8% of attaches were late. Each cell has the late share and the duration.
+
+| Gap between pages | Backup | Export | Idle backup | Idle export |
+|---|---|---|---|---|
+| 2 ms | 0%, 2.0 s | 32%, 3.8 s | 1.7 s | 2.7 s |
+| 8 × a probe's mean wait | 0%, 2.8 s | 5.5%, 8.5 s, in a lab with almost no load | 1.9 s | 5.0 s |
+| 32 × its excess over 0.5 ms, with cold code | 0.3%, 8.4 s | 2.1%, 22 s | 1.8 s | |
+| **32 × its excess over 1 ms** | 0.2%, 4.4 s | 2.3%, 14.7 s | 1.8 s | 9.4 s |
+
+- Spacing alone cures a warm backup at this load, but not an export, which fills the core.
+- The mean wait was a wrong guess. It is 0.2 ms when idle and only 0.3 to 1 ms under load, so a factor that protects attaches would slow an idle backup. The excess separates the two, and ignores the way from a separate agent to its node.
+- One page at a time was not built. At 60 ms a round trip, it reads 16,000 rows a second, a twentieth of 0.7.0's rate.
+- One fresh read followed by local ones was not built either. A replica can change or restart between them, and the backup would then lack acknowledged changes.
+
+`ReadPace` has the rule. After these runs, its mean became the gap itself, which forgets more slowly, and a list now waits before its second reading too.
+The probe is a local scan past the partition's end, which 0.7.0 answers with an empty page, so no message has changed.
