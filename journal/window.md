@@ -101,6 +101,11 @@ Warm, the slow nodes can serve about 28,000 attaches a second, so the goal of 80
 Its figures are those of the column "Without" above, where 13 times the capacity left 6, 36 and 24% of the attaches, and the first run's host was disturbed.
 With DOIC, one run on the shared machine had 89% at 3 times and 66% at 13, and was normal after 2.1 and 2.7 s.
 
+Ten minutes at 3 times the capacity, on the shared machine, served 103% of the attaches and lost no quorum, and service was normal 0.5 s later. Its worst second had 25%.
+A node grew from 2,432 to 2,714 MiB, so memory is not flat. The waiting requests are bounded far below that; we suspect the old generation or the dead site's entries, and did not trace it.
+
+Near capacity, two alternating runs on one core a site failed nothing, and ranked nothing either. The median AIR took 16.1 and 11.5 ms on 0.7.0, and 17.7 and 18.7 ms with this and the release's other changes. The machine was crowded, so a small loss is not ruled out.
+
 ## What else changed
 
 A flood for one subscriber now gets whatever room is left, and so needs no hold and no trial. Overload reports aim a tenth above what is taken: when they aimed at it exactly, a period with no refusal let half as much again in.
