@@ -249,13 +249,18 @@ class Story:
         for host in A, B:
             self.update(host, 0, index)
         present = d.avp(d.SERVING_NODE, d.avp(d.MME_NAME, B)) * (self.flaw != "RDA names no MME")
-        self.call(CENTRE, 0, d.RDR, d.rdr(msisdn, "absent", tried=A), d.SUCCESS, present)
+        former = self.call(CENTRE, 0, d.RDR, d.rdr(msisdn, "absent", tried=A), d.SUCCESS, present)
         self.query(1, index, None if self.flaw == "former MME believed" else B)
         self.call(CENTRE, 0, d.RDR, d.rdr(msisdn, "absent", tried=B), d.SUCCESS)
         self.query(1, index, B if self.flaw == "present MME doubted" else None)
         self.call(B, 1, d.NOR, d.nor(imsi, "present"), d.SUCCESS)
-        self.call(CENTRE, 0, d.RDR, d.rdr(msisdn, "absent", tried=B), d.SUCCESS)
+        report = self.call(CENTRE, 0, d.RDR, d.rdr(msisdn, "absent", tried=B), d.SUCCESS)
         self.query(1, index, None if self.flaw == "believed after a return" else B)
+        self.time += 1
+        self.update(B, 0, index)
+        if self.flaw == "late copy of a named report":
+            self.call(CENTRE, 0, d.RDR, d.rdr(msisdn, "absent", tried=B), d.SUCCESS, copy_of=report)
+        self.call(CENTRE, 0, d.RDR, d.rdr(msisdn, "absent", tried=A), d.SUCCESS, present, copy_of=former)
         self.cancel(A, index)
         for _ in range(2):
             self.tell(CENTRE, d.ALR, d.avp(d.USER_IDENTIFIER, d.avp(d.MSISDN, d.tbcd(msisdn))))
@@ -388,6 +393,7 @@ class Story:
 
 
 FLAWS = {
+    "late copy of a named report": {"take_back"},
     "not finalized": {"commands"},
     "doubt without a loss": {"mending"},
     "lasting doubt": {"mending"},

@@ -87,10 +87,12 @@ def _fits(steps: list[Step], allowance: float = math.inf, alerts: dict[str, floa
             for told, after in outcomes(state, step):
                 late = step.action in UNDOING and state.registered > step.latest + allowance and after != state
                 same_mme = step.action == "register" and step.host == state.mme
+                # Such a report only has its centre try again.
+                redirected = step.tried and told == (d.SUCCESS, state.mme)
                 unalerted = alerts is not None and any(
                     step.start > alerts.get(centre, -math.inf) for centre in owed_alerts(state, after)
                 )
-                wrong = step.told not in (None, told) or late and not same_mme or unalerted
+                wrong = step.told not in (None, told) or late and not (same_mme or redirected) or unalerted
                 if not wrong and search(left - {n}, after):
                     return True
         return any(search(left, after) for after in by_itself(state))
