@@ -1,0 +1,99 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, what failed, and why one was chosen. They were written at the time, and a later one may replace an earlier. The [manual](../README.md#documentation) describes what holds today.
+[`bugs/`](bugs/) has a note on each bug, open or fixed, and `../experiments/` has the code of options that lost.
+
+## SQNs and keys
+
+- [The SQN scheme](sqn-scheme.md)
+- [Which event changes a site's half of the INDs](halves-of-the-inds.md)
+- [A reboot at a site that is alone](seal.md)
+- [Sending peers away from a lone site](lone-site.md)
+
+## The log, and the loss of a site
+
+- [The ownership log](ownership-log.md)
+- [Our log against Apache Ratis](log-against-ratis.md)
+- [The takeover](takeover.md)
+- [Suspending a silent site](suspension.md)
+- [Waivers that a mistake cannot turn into a loss](waivers.md)
+- [A node's restart, and a site's return](return.md)
+- [The pace of a rebuild](rebuild-pace.md)
+- [Links that lose packets](lossy-links.md)
+- [A full disk](full-disk.md)
+
+## Registrations, cancels and texts
+
+- [The order of ULA and CLR](cancel-order.md)
+- [Cancels by evidence](cancels-by-evidence.md)
+- [One rule for late requests](late-requests.md)
+- [Narrow refusals](narrow-refusals.md)
+- [Bars at an MME that does not enforce them](barring.md)
+- [Cutting off a phone that we have lost track of](cutting-phones-off.md)
+- [The pace of IDRs and Resets](notice-pacing.md)
+- [A delivery report that comes late](late-reports.md)
+- [Reports of failed texts, and who is alerted](reports-and-alerts.md)
+- [S6a and S6c, read against the standards' text](reading-s6a.md)
+
+## Diameter peers
+
+- [Keeping a deadline on a Diameter socket](diameter-deadlines.md)
+- [SCTP](sctp.md)
+- [The border: what a partner's relay or HSS may speak for](border.md)
+- [Migration: one owner at a time](one-owner.md)
+
+## Overload
+
+- [What an agent refuses in an overload](admission.md)
+- [Wait first, refuse later](gates.md)
+- [One window, and cheap refusals](window.md)
+- [Bulk reads yield to attaches](bulk-reads.md)
+- [Timing the return of every phone](comeback.md)
+- [Callers and logs that could stop an agent](bounded-callers.md)
+
+## Speed and size
+
+- [The baseline](baseline.md)
+- [The request path, rebuilt](request-path.md)
+- [Threads, and pacing their turns](threading-and-pacing.md)
+- [Tuning for the storm](tuning.md)
+- [The slowest attaches](tail.md)
+- [Warming a node up](warm-up.md)
+- [Starting quickly](starting.md)
+- [The garbage collector](garbage-collectors.md)
+- [Trunks](trunks.md)
+- [Bytes for a ULR](bytes-for-a-ulr.md)
+- [Narrower rows](row-layout.md)
+- [The log, the witness and the tables](storage.md)
+- [Our table against RocksDB](table-against-rocksdb.md)
+- [Scaling to 16 nodes a site](scaling.md)
+
+## Provisioning and backups
+
+- [How the API refuses what it does not understand](api-contract.md)
+- [One winner among racing profile changes](profile-lease.md)
+- [What an import may take on trust](import-proof.md)
+- [How far a restore jumps, and who can read a backup](restore.md)
+- [A backup from the last site](local-backup.md)
+
+## The code, and upgrades
+
+- [A table of operations](operations.md)
+- [A package for each Diameter application](diameter-apps.md)
+- [The replicated state as a module, with parts and levels](state-parts.md)
+- [One place for each decision](one-place-each.md)
+- [Messages that can gain a field](message-fields.md)
+- [Upgrading with no refused request](feature-level.md)
+- [Checking an upgrade](upgrade-check.md)
+
+## Testing
+
+- [What the simulator found](simulator-findings.md)
+- [A generator that is not what is measured](generator.md)
+- [A generator that can offer an overload](overload-generator.md)
+- [Checking every answer at a million requests a second](checking-under-load.md)
+- [Delay and cuts in the lab](lab-wan.md)
+- [Faults on real machines](real-machines.md)
+- [Checking the fixes for lost data and wrong answers](wrong-answers.md)
+- [One independent try for each fix](relatives-of-the-fixes.md)
+- [The time that the tests take](test-time.md)
