@@ -6,7 +6,7 @@ import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.state.notice.Owed;
-import io.kestrel.state.notice.OwedNotices;
+import io.kestrel.state.notice.SavedNotices;
 import io.kestrel.state.part.Chunks;
 import java.util.List;
 
@@ -64,10 +64,10 @@ final class CommonChunks {
       chunks.add(DOUBT, out -> out.putLong(state.numbers.doubt()));
     }
     Parts.of(state).forEach(part -> part.save(chunks));
-    chunks.addAll(NOTICES, state.notices.all());
-    chunks.addAll(COPIES, state.notices.savedCopies());
+    chunks.addAll(NOTICES, state.notices.saved.all());
+    chunks.addAll(COPIES, state.notices.saved.copies());
     if (state.level.atLeast(Level.V7)) {
-      chunks.addAll(ALERTS, state.notices.savedAlerts());
+      chunks.addAll(ALERTS, state.notices.saved.alerts());
     }
     chunks.addAll(
         ADDRESSES,
@@ -121,9 +121,9 @@ final class CommonChunks {
         state.numbers.rows.load(in);
         state.numbers.index.addLoaded();
       }
-      case NOTICES -> in.getAll(Owed::decode).forEach(state.notices::load);
-      case COPIES -> in.getAll(OwedNotices.SavedCopy::decode).forEach(state.notices::load);
-      case ALERTS -> in.getAll(OwedNotices.SavedAlert::decode).forEach(state.notices::load);
+      case NOTICES -> in.getAll(Owed::decode).forEach(state.notices.saved::load);
+      case COPIES -> in.getAll(SavedNotices.Copy::decode).forEach(state.notices.saved::load);
+      case ALERTS -> in.getAll(SavedNotices.Alert::decode).forEach(state.notices.saved::load);
       case ADDRESSES -> {
         for (int left = in.getInt(); left > 0; left--) {
           state.subscribers.staticAddresses.put(in.getLong(), in.getAll(StaticAddress::decode));

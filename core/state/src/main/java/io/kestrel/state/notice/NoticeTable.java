@@ -158,6 +158,15 @@ public final class NoticeTable {
     return seek(next(row), imsi(row));
   }
 
+  /** The row of the notice that has this id, or {@link #NONE}. */
+  int find(long imsi, long id) {
+    int row = first(imsi);
+    while (row != NONE && id(row) != id) {
+      row = after(row);
+    }
+    return row;
+  }
+
   /** Before level 6, an address had one alert, whichever of its hosts had asked. */
   int findAlert(long imsi, ServiceCentre centre, boolean byHost) {
     return find(

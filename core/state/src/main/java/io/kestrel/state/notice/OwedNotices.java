@@ -6,15 +6,10 @@ import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V7;
 import static io.kestrel.state.notice.NoticeTable.NONE;
 
-import io.kestrel.codec.Decoder;
-import io.kestrel.codec.Encodable;
-import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.CopyOutcome;
-import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
-import io.kestrel.protocol.ServingNode;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Settlement;
 import io.kestrel.state.table.ShardTables;
@@ -66,33 +61,6 @@ public final class OwedNotices {
     void onReplaced();
   }
 
-  /** A live copy in a snapshot. Its notice has the same id. */
-  public record SavedCopy(long imsi, long id, long carrier, long index, int flags, boolean owed)
-      implements Encodable {
-    public static SavedCopy decode(Decoder in) {
-      return new SavedCopy(
-          in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getByte(), in.getBoolean());
-    }
-
-    @Override
-    public void encode(Encoder out) {
-      out.putLong(imsi).putLong(id).putLong(carrier).putLong(index).putByte(flags).putBoolean(owed);
-    }
-  }
-
-  /** What level 7 has added to an alert, in a snapshot. */
-  public record SavedAlert(long imsi, long id, boolean acceptedOnce, int availableUntil)
-      implements Encodable {
-    public static SavedAlert decode(Decoder in) {
-      return new SavedAlert(in.getLong(), in.getLong(), in.getBoolean(), in.getInt());
-    }
-
-    @Override
-    public void encode(Encoder out) {
-      out.putLong(imsi).putLong(id).putBoolean(acceptedOnce).putInt(availableUntil);
-    }
-  }
-
   /** The table's own order differs at a replica that has loaded a snapshot. */
   private static final Comparator<Owed> ORDER =
       Comparator.comparingLong((Owed owed) -> owed.target().key())
@@ -103,6 +71,7 @@ public final class OwedNotices {
   private static final int MAX_SILENCES = 3;
 
   public final NoticeTable table;
+  public final SavedNotices saved;
 
   /** The IMSIs whose updates are to give way in this entry. */
   public final LongArrayQueue unheeded = new LongArrayQueue();
@@ -112,7 +81,6 @@ public final class OwedNotices {
   /** The rows that get a copy at the end of this entry. */
   private final IntArrayList due = new IntArrayList();
 
-  private final ShardTables tables;
   private final Listener listener;
   public long lastId;
 
@@ -120,9 +88,9 @@ public final class OwedNotices {
   public long forgottenIndex;
 
   public OwedNotices(ShardTables tables, Listener listener) {
-    this.tables = tables;
     this.listener = listener;
     table = new NoticeTable(tables.memory);
+    saved = new SavedNotices(table, copies, tables);
   }
 
   /** The notices that are owed, or of which a copy may still arrive. */
@@ -153,11 +121,7 @@ public final class OwedNotices {
 
   /** The row of the notice that has this id, or {@link NoticeTable#NONE}. */
   public int find(long imsi, long id) {
-    int row = table.first(imsi);
-    while (row != NONE && table.id(row) != id) {
-      row = table.after(row);
-    }
-    return row;
+    return table.find(imsi, id);
   }
 
   /** Whether a ULA by this site and route could overtake a live copy, or an insistent debt. */
@@ -395,75 +359,6 @@ public final class OwedNotices {
 
   public void close() {
     table.close();
-  }
-
-  /** Every row, for a snapshot. */
-  public List<Owed> all() {
-    List<Owed> all = new ArrayList<>(table.size());
-    for (int row = 1; row < table.end(); row++) {
-      if (table.isUsed(row)) {
-        all.add(table.read(row));
-      }
-    }
-    return all;
-  }
-
-  public List<SavedCopy> savedCopies() {
-    List<SavedCopy> saved = new ArrayList<>();
-    for (long id = copies.firstId(); id < copies.endId(); id++) {
-      int row = copies.row(id);
-      if (row != NONE) {
-        saved.add(
-            new SavedCopy(
-                table.imsi(row),
-                id,
-                copies.carrier(id),
-                copies.index(id),
-                copies.flags(id),
-                table.isOwed(row)));
-      }
-    }
-    return saved;
-  }
-
-  public List<SavedAlert> savedAlerts() {
-    List<SavedAlert> saved = new ArrayList<>();
-    for (int row = 1; row < table.end(); row++) {
-      if (table.isOwed(row) && table.kind(row) == Owed.Kind.ALERT) {
-        saved.add(
-            new SavedAlert(
-                table.imsi(row),
-                table.id(row),
-                table.wasAcceptedOnce(row),
-                table.availableUntil(row)));
-      }
-    }
-    return saved;
-  }
-
-  public void load(SavedAlert alert) {
-    int row = find(alert.imsi(), alert.id());
-    table.setAvailableUntil(row, alert.availableUntil());
-    if (alert.acceptedOnce()) {
-      table.setAcceptedOnce(row);
-    }
-  }
-
-  public void load(Owed notice) {
-    Host target = tables.share(new ServingNode(notice.target(), Digits.NONE)).host();
-    int row = table.add(notice.imsi(), target, notice.topic());
-    table.setId(row, notice.id());
-    table.setDebt(
-        row, notice.kind(), target, notice.carrier(), notice.answerIndex(), notice.withdrawn());
-    table.setInsistent(row, notice.insistent());
-  }
-
-  public void load(SavedCopy copy) {
-    int row = find(copy.imsi(), copy.id());
-    copies.add(copy.id(), row, copy.carrier(), copy.index(), copy.flags());
-    if (!copy.owed()) {
-      table.clearDebt(row);
-    }
   }
 
   private void leaveToClaim(int row, CopyOutcome asAfter) {

@@ -240,7 +240,7 @@ class MessageWaitingTest {
     }
     assertThat(phone.call(new Provision.Disown(IMSI, NUMBER))).isEqualTo(Answer.DONE);
     phone.reload();
-    assertThat(phone.state().notices.all())
+    assertThat(phone.state().notices.saved.all())
         .map(phone.state().eps.records::notice)
         .containsExactly(new Notice.Alert(NUMBER, CENTRE.address()));
   }

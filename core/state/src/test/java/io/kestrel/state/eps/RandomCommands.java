@@ -157,7 +157,7 @@ final class RandomCommands {
 
   private Settlement settlement() {
     var batch = new Settlement(0);
-    for (Owed notice : someOf(state.notices.all())) {
+    for (Owed notice : someOf(state.notices.saved.all())) {
       if (state.notices.isWaiting(state.notices.find(notice.imsi(), notice.id())) && !rarely()) {
         batch.claims.add(new Settlement.Claim(notice.imsi(), notice.id(), route()));
       } else {

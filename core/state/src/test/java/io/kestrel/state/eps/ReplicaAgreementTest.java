@@ -93,7 +93,7 @@ class ReplicaAgreementTest {
     var scan = new Provision.Scan(0, 0, Provision.Scan.MAX_ROWS, false, true);
     var listing = new Provision.Scan(0, 0, Provision.Scan.MAX_ROWS, false, false);
     List<Owed> notices =
-        state.notices.all().stream().sorted(Comparator.comparingLong(Owed::id)).toList();
+        state.notices.saved.all().stream().sorted(Comparator.comparingLong(Owed::id)).toList();
     return List.of(
         answer,
         hex(state.eps.records.scan(scan, state.subscribers::walks)),
@@ -103,8 +103,8 @@ class ReplicaAgreementTest {
         RandomCommands.NUMBERS.stream().map(state.numbers::find).toList(),
         notices,
         notices.stream().flatMap(each -> messageFor(state, each)).toList(),
-        state.notices.savedCopies(),
-        Set.copyOf(state.notices.savedAlerts()),
+        state.notices.saved.copies(),
+        Set.copyOf(state.notices.saved.alerts()),
         state.eps.messageWaiting.awaitedNumbers.all(),
         state.eps.profiles.closed(),
         fieldsOf(state.epochs),

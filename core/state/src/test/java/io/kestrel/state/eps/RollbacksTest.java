@@ -119,7 +119,7 @@ class RollbacksTest {
     phones.register(PHONE, FIRST, 0);
     phones.call(new Request.RegisteredElsewhere(imsi(PHONE), SECOND.key()));
     assertThat(phones.targets(PHONE)).containsExactly(FIRST);
-    assertThat(phones.state().notices.savedCopies()).isEmpty();
+    assertThat(phones.state().notices.saved.copies()).isEmpty();
   }
 
   @ParameterizedTest

@@ -107,7 +107,7 @@ class OwedNoticesTest {
     long id = notices.lastId;
     apply(_ -> owe(notices, ALICE + 1, MME, ROUTE));
     end(id, CopyOutcome.ACCEPTED);
-    assertThat(notices.all()).extracting(Owed::imsi).containsExactly(ALICE + 1);
+    assertThat(notices.saved.all()).extracting(Owed::imsi).containsExactly(ALICE + 1);
   }
 
   @Test
@@ -130,8 +130,8 @@ class OwedNoticesTest {
         applyAt(each, change);
       }
       if (step % 2500 == 0) {
-        assertThat(new HashSet<>(other.all())).isEqualTo(new HashSet<>(notices.all()));
-        assertThat(other.savedCopies()).isEqualTo(notices.savedCopies());
+        assertThat(new HashSet<>(other.saved.all())).isEqualTo(new HashSet<>(notices.saved.all()));
+        assertThat(other.saved.copies()).isEqualTo(notices.saved.copies());
         sizes.add(notices.size());
         other = copyOf(other);
       }
@@ -150,7 +150,7 @@ class OwedNoticesTest {
       apply(_ -> owe(notices, imsi, mme, ROUTE));
     }
     assertThat(notices.forget(host(0).key(), entry())).isEqualTo(5000);
-    assertThat(notices.all()).hasSize(5000).allMatch(one -> one.target().equals(host(1)));
+    assertThat(notices.saved.all()).hasSize(5000).allMatch(one -> one.target().equals(host(1)));
     assertThat(notices.forget(host(1).key(), entry())).isEqualTo(5000);
     assertThat(notices.bytes()).isZero();
   }
@@ -214,8 +214,8 @@ class OwedNoticesTest {
   private OwedNotices copyOf(OwedNotices original) {
     OwedNotices copy = new OwedNotices(tables, new NoticeEvents());
     copy.lastId = original.lastId;
-    original.all().forEach(copy::load);
-    original.savedCopies().forEach(copy::load);
+    original.saved.all().forEach(copy.saved::load);
+    original.saved.copies().forEach(copy.saved::load);
     return copy;
   }
 

@@ -1,0 +1,122 @@
+package io.kestrel.state.notice;
+
+import static io.kestrel.state.notice.NoticeTable.NONE;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.state.table.ShardTables;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A partition's {@link OwedNotices} as a snapshot has them. The notices are loaded first. */
+public final class SavedNotices {
+  /** A live copy. Its notice has the same id. */
+  public record Copy(long imsi, long id, long carrier, long index, int flags, boolean owed)
+      implements Encodable {
+    public static Copy decode(Decoder in) {
+      return new Copy(
+          in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getByte(), in.getBoolean());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putLong(imsi).putLong(id).putLong(carrier).putLong(index).putByte(flags).putBoolean(owed);
+    }
+  }
+
+  /** What level 7 has added to an alert. */
+  public record Alert(long imsi, long id, boolean acceptedOnce, int availableUntil)
+      implements Encodable {
+    public static Alert decode(Decoder in) {
+      return new Alert(in.getLong(), in.getLong(), in.getBoolean(), in.getInt());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putLong(imsi).putLong(id).putBoolean(acceptedOnce).putInt(availableUntil);
+    }
+  }
+
+  private final NoticeTable table;
+  private final LiveCopies copies;
+  private final ShardTables tables;
+
+  SavedNotices(NoticeTable table, LiveCopies copies, ShardTables tables) {
+    this.table = table;
+    this.copies = copies;
+    this.tables = tables;
+  }
+
+  /** Every row. */
+  public List<Owed> all() {
+    List<Owed> all = new ArrayList<>(table.size());
+    for (int row = 1; row < table.end(); row++) {
+      if (table.isUsed(row)) {
+        all.add(table.read(row));
+      }
+    }
+    return all;
+  }
+
+  public List<Copy> copies() {
+    List<Copy> saved = new ArrayList<>();
+    for (long id = copies.firstId(); id < copies.endId(); id++) {
+      int row = copies.row(id);
+      if (row != NONE) {
+        saved.add(
+            new Copy(
+                table.imsi(row),
+                id,
+                copies.carrier(id),
+                copies.index(id),
+                copies.flags(id),
+                table.isOwed(row)));
+      }
+    }
+    return saved;
+  }
+
+  public List<Alert> alerts() {
+    List<Alert> saved = new ArrayList<>();
+    for (int row = 1; row < table.end(); row++) {
+      if (table.isOwed(row) && table.kind(row) == Owed.Kind.ALERT) {
+        saved.add(
+            new Alert(
+                table.imsi(row),
+                table.id(row),
+                table.wasAcceptedOnce(row),
+                table.availableUntil(row)));
+      }
+    }
+    return saved;
+  }
+
+  public void load(Alert alert) {
+    int row = table.find(alert.imsi(), alert.id());
+    table.setAvailableUntil(row, alert.availableUntil());
+    if (alert.acceptedOnce()) {
+      table.setAcceptedOnce(row);
+    }
+  }
+
+  public void load(Owed notice) {
+    Host target = tables.share(new ServingNode(notice.target(), Digits.NONE)).host();
+    int row = table.add(notice.imsi(), target, notice.topic());
+    table.setId(row, notice.id());
+    table.setDebt(
+        row, notice.kind(), target, notice.carrier(), notice.answerIndex(), notice.withdrawn());
+    table.setInsistent(row, notice.insistent());
+  }
+
+  public void load(Copy copy) {
+    int row = table.find(copy.imsi(), copy.id());
+    copies.add(copy.id(), row, copy.carrier(), copy.index(), copy.flags());
+    if (!copy.owed()) {
+      table.clearDebt(row);
+    }
+  }
+}
