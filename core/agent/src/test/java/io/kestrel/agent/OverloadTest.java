@@ -341,6 +341,19 @@ class OverloadTest {
     assertThat(total("mme1.epc.example AIR 3004")).isZero();
   }
 
+  /** What is unanswered at the end is what the other MME sent in its last wait. */
+  @ParameterizedTest
+  @ValueSource(ints = {500, 2000, 12_000})
+  void aHotSubscriberThatGetsTheSpareRoomKeepsNoOtherMmeWaiting(int millis) {
+    run(
+        millis,
+        () -> {
+          repeat(10, () -> mme(0).write(mme(0).air(Rig.IMSI)));
+          repeat(5, () -> mme(1).write(mme(1).air(imsi())));
+        });
+    assertThat(total("mme1.epc.example AIR 2001")).isGreaterThan(5 * (millis - 30));
+  }
+
   @Test
   void aHotSubscriberCostsTheOtherPhonesOfItsMmeNothing() {
     Runnable load =
