@@ -17,6 +17,18 @@ so a request cost 13.5 to 14.6 µs, and that rate was the nodes' capacity. Steal
 
 The last two rows show no gain, and may show a loss. Each of those runs was overloaded for seconds, which by itself promotes more. They began better: 81 and 82% in the first 2 s, against 7 to 26%.
 
+## What it came to
+
+On an idle machine with 40 million subscribers, [alternately with 0.7.0](../docs/performance.md#highest-rate), the goal was missed. That compares whole versions, so it includes the new admission and every fix.
+
+| % on time | 0.7.0 | Now |
+|---|---|---|
+| Six times the peak | 92.4, 90.7, 92.5 | 83.8, 95.0, 93.2 |
+| Its worst 2 s | 81, 57, 55 | 71, 86, 80 |
+| Eight times | 80.8, 84.9, 90.9 | 80.5, 50.9, 66.2 |
+
+ULR p99 at six times fell from 141 to 171 ms to 107 to 126. The late attaches are now spread over the run, and at eight times AIRs wait for up to 2 s while ULRs do not. That looks like waiting for admission, but we did not trace it.
+
 ## The boxed map
 
 Each partition kept its last 512 forgotten ULRs in a `LinkedHashMap<Long, Long>`, and every ULR replaced one. A primitive map and a ring of keys keep the same order, so snapshots have the same bytes.
