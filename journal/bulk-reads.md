@@ -36,3 +36,28 @@ With no reader, 1.8% of attaches were late. Each cell has the late share and the
 
 `ReadPace` has the rule. After these runs, its mean became the gap itself, which forgets more slowly, and a list now waits before its second reading too.
 The probe is a local scan past the partition's end, which 0.7.0 answers with an empty page, so no message has changed.
+
+## Against 0.7.0
+
+Each site had one core, with a million subscribers and 47,500 requests a second in all. Each run had a new lab, and used the commands. The new release ran first, and then they alternated.
+Seconds in which the host stalled are left out. Other work shared the disk. No attach failed, and the checks of SQNs, routes and cancels found nothing.
+
+| | 0.7.0 | Now |
+|---|---|---|
+| Late, with no reader | 0, 2.2, 1.4% | 3.9 (a noisy host), 0, 0% |
+| Late, during two backups | 9.7, 40.9, 11.1% | 0.4, 0.6, 0.6% |
+| The same, at the agent's site | 23, 54, 25% | 0.6, 1.4, 1.2% |
+| The first backup took | 5.7, 6.1, 6.3 s | 23.8, 17.3, 18.2 s |
+| The second took | 5.2, 6.4, 5.5 s | 14.9, 9.6, 10.2 s |
+| An idle cluster's took | 3.7, 4.2, 4.2 s | 4.9, 5.5, 5.3 s |
+| Late, during the first export | 20.7, 60.1, 23.4% | 2.8, 1.5, 1.4% |
+| It took | 11.1, 15.1, 10.7 s | 34.0, 37.7, 34.6 s |
+| Late, during a second export | 5.7, 19.2, 11.2% | Not run, 18.4, 8.8% |
+
+A backup meets the goal of 1%, and takes 30% longer on an idle cluster of this size. An export misses it. The first one's late attaches come mostly in its first
+12 s, while the JSON code is compiled, and a list renders 2,000 rows in one piece, which no gap can divide.
+
+The second export's late attaches are unexplained. They came in bursts, with waits of up to 1 s, and at all sites alike, which suggests the shared disk or the generator's cores.
+But a control of 100 s with no reader had no such burst, and under 0.1% were late.
+
+A new agent before 0.7.0's nodes made a backup, an export and an audit of 200,000 subscribers. With the final rule, audits, `--local` and the mending of numbers were not timed under load.
