@@ -58,6 +58,6 @@ A backup meets the goal of 1%, and takes 30% longer on an idle cluster of this s
 12 s, while the JSON code is compiled, and a list renders 2,000 rows in one piece, which no gap can divide.
 
 The second export's late attaches are unexplained. They came in bursts, with waits of up to 1 s, and at all sites alike, which suggests the shared disk or the generator's cores.
-But a control of 100 s with no reader had no such burst, and under 0.1% were late.
+But a control of 100 s with no reader had no such burst, and under 0.1% were late. Nor had a fourth run of two exports, in which 2.4% and then 0.7% were late.
 
 A new agent before 0.7.0's nodes made a backup, an export and an audit of 200,000 subscribers. With the final rule, audits, `--local` and the mending of numbers were not timed under load.
