@@ -24,10 +24,14 @@ On an idle machine with 40 million subscribers, [alternately with 0.7.0](../docs
 | % on time | 0.7.0 | Now |
 |---|---|---|
 | Six times the peak | 92.4, 90.7, 92.5 | 83.8, 95.0, 93.2 |
-| Its worst 2 s | 81, 57, 55 | 71, 86, 80 |
+| Its worst 2 s | 81, 57, 55 | 71, 86, 74 |
 | Eight times | 80.8, 84.9, 90.9 | 80.5, 50.9, 66.2 |
 
 ULR p99 at six times fell from 141 to 171 ms to 107 to 126. The late attaches are now spread over the run, and at eight times AIRs wait for up to 2 s while ULRs do not. That looks like waiting for admission, but we did not trace it.
+
+We also suspected the cache's profiles, which come from scratch traffic. Nodes with 2 million subscribers were started straight into eight times the peak, with a site dead, and with or without `-XX:-AOTReplayTraining`.
+Both ways were overloaded, and steal of 7 to 26% spoiled three runs of six. In the others, 27 and 8% were on time with the profiles, and 717,000 and 584,000 AIRs failed in 14 s.
+Without them it was 28%, and 223,000 failed. The profiles doubled the scratch attaches, and gave a better first 6 s. Whether they cost capacity afterwards is still open.
 
 ## The boxed map
 
