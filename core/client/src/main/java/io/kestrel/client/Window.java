@@ -28,6 +28,12 @@ public final class Window {
    */
   private static final long OWN_NANOS = 40_000_000;
 
+  /**
+   * One shard may be that much later than the quickest, since its thread's turns may be as long.
+   * Fewer calls of ours would not shorten those, and would leave the other shards idle.
+   */
+  private static final long LONGEST_NANOS = QUEUE_NANOS + OWN_NANOS;
+
   /** Threads that share a shard each add this to their window, and so come to equal shares. */
   private static final int STEP = 8;
 
@@ -41,6 +47,9 @@ public final class Window {
   private boolean probing;
   private long probedNanos;
   private long turnEndNanos;
+
+  /** The round trip of the first probe to be answered, or 0. */
+  private long quickestNanos;
 
   Window(int site, List<ShardLink> shards) {
     this.site = site;
@@ -61,10 +70,18 @@ public final class Window {
    * Call it once in each turn. Returns how many calls may start before the next, or less than 0.
    */
   public int endTurn(long nowNanos) {
-    if (probing && !isProbeAwaited()) {
+    long waitedNanos = Math.max(1, nowNanos - probedNanos);
+    if (probing && quickestNanos == 0 && hasNearShard(false)) {
+      quickestNanos = waitedNanos;
+    }
+    if (probing && !hasNearShard(true)) {
       probing = false;
       long ownNanos = Math.clamp(2 * (nowNanos - turnEndNanos), 0, OWN_NANOS);
-      double factor = (double) (QUEUE_NANOS + ownNanos) / Math.max(1, nowNanos - probedNanos);
+      double factor =
+          Math.min(
+              (double) (QUEUE_NANOS + ownNanos)
+                  / (quickestNanos == 0 ? waitedNanos : quickestNanos),
+              (double) LONGEST_NANOS / waitedNanos);
       int next = (int) (size * Math.clamp(factor, 0.5, 1.25)) + STEP;
       size = Math.min(most, Math.max(LEAST, next));
     }
@@ -79,6 +96,7 @@ public final class Window {
     }
     probing = true;
     probedNanos = nowNanos;
+    quickestNanos = 0;
     for (int i = 0; i < shards.size(); i++) {
       ShardLink shard = shards.get(i);
       if (shard.queued() > 0 && !shard.isProbed()) {
@@ -100,10 +118,10 @@ public final class Window {
   }
 
   /** The way to another site may be slow for any reason, so only our own site is timed. */
-  private boolean isProbeAwaited() {
+  private boolean hasNearShard(boolean probed) {
     for (int i = 0; i < shards.size(); i++) {
       ShardLink shard = shards.get(i);
-      if (shard.isProbed() && isNear(shard) && shard.isUsable()) {
+      if (shard.isProbed() == probed && isNear(shard) && shard.isUsable()) {
         return true;
       }
     }
