@@ -96,4 +96,5 @@ Each file records one design decision: the problem, the options with their numbe
 - [Faults on real machines](real-machines.md)
 - [Checking the fixes for lost data and wrong answers](wrong-answers.md)
 - [One independent try for each fix](relatives-of-the-fixes.md)
+- [The audit of level 7](audit-of-level-7.md)
 - [The time that the tests take](test-time.md)

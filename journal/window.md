@@ -110,3 +110,22 @@ Near capacity, two alternating runs on one core a site failed nothing, and ranke
 
 A flood for one subscriber now gets whatever room is left, and so needs no hold and no trial. Overload reports aim a tenth above what is taken: when they aimed at it exactly, a period with no refusal let half as much again in.
 The ULRs in flight are now bounded by `maxInFlight` alone, where 8,000 recent ones were allowed. A site whose only partner is much slower than itself was not tried.
+
+## A sibling's long turns
+
+With four shards a site and eight times the peak, AIR p99 was 142, 1,729 and 791 ms, against 32 to 56 on 0.7.0, while ULRs were as quick as before. ULRs may overdraw the window, and AIRs may not.
+
+The window was sized by the last probe to return. A thread with short turns of its own allowed that 10 ms and a little more, but a sibling that is busy, or shares its core with the compiler, answers only once in each of its own turns.
+Fewer calls do not shorten those, so the window fell to its least. `WindowTest` shows this with one shard at 2 ms and one at 30. That it caused the waits above is inferred.
+
+Now the first probe to return sets the window, and the last only once it takes over 50 ms, which is the longest turn that a thread allows itself. With one shard nothing changes.
+
+**The gain is unmeasured.** Three alternating pairs at 40 million subscribers were spoiled by the host, which stole 1 to 17% of the CPU time, and our script kept only their lower rate.
+
+| Six times the peak | 0.7.0 | With the fix |
+|---|---|---|
+| On time, % | 65, 42, 36 | 38, 44, 76 |
+| AIR p99, ms | 383, 414, 746 | 170, 660, 40 |
+| Stolen, % | 5.3, 1.6, 10.7 | 14.7, 6.7, 1.3 |
+
+No request failed in them. One run of `hss lab overload` with the fix, on 2 cores a site of a busy machine, completed 62% of the attaches at three times a given capacity and then 86% at five times. It lost no quorum.
