@@ -107,7 +107,7 @@ final class OtherHss {
   private @Nullable Route routeOf(PeerLink link, RequestFields fields) {
     List<Route> routes = peers.settings().routes();
     return routes.stream()
-        .filter(each -> each.matches(fields.originRealm(), fields.imsi()))
+        .filter(each -> each.matches(fields.originRealm(), fields.imsi(), Digits.NONE))
         .reduce((first, next) -> next.isByImsi() && !first.isByImsi() ? next : first)
         .or(() ->
             routes.stream()

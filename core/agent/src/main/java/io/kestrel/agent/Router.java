@@ -113,7 +113,7 @@ final class Router {
   /** The position of the first route that matches. */
   private static int route(List<Route> routes, String realm, long imsi) {
     for (int i = 0; i < routes.size(); i++) {
-      if (routes.get(i).matches(realm, imsi)) {
+      if (routes.get(i).matches(realm, imsi, Digits.NONE)) {
         return i;
       }
     }

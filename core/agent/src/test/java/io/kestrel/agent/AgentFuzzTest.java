@@ -30,7 +30,7 @@ class AgentFuzzTest {
       Rig.settings(
           List.of(PeerRule.of("*." + Rig.REALM, Role.values())),
           List.of(),
-          List.of(new Route("", "9", "9", List.of("absent." + Rig.REALM))));
+          List.of(Route.toHss("", "9", "9", List.of("absent." + Rig.REALM))));
 
   static Stream<byte[]> samples() {
     TestPeer peer = new Rig().accept("mme1");

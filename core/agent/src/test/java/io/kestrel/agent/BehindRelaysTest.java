@@ -146,8 +146,7 @@ class BehindRelaysTest {
 
   @Test
   void nothingForAHostThatMustUseTlsLeavesThroughAPlainRelay() {
-    var secure =
-        new PeerRule(FAR, Set.of(Role.MME), 3004, 3002, true, false, 0, List.of(), false, false);
+    var secure = new Entry(FAR, Role.MME).requireTls(true).rule();
     rig.agent.reconfigure(AgentSettings.of(Rig.HSS, Rig.REALM, List.of(RELAY, secure)));
     relay.originHost = FAR;
     rig.deliver(1, relay, 400 * MS, CANCEL);

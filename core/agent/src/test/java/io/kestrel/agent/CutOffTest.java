@@ -17,16 +17,12 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ToAgent;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class CutOffTest {
   private static final String CHOOSY = "choosy." + Rig.REALM;
   private static final List<PeerRule> RULES =
-      List.of(
-          new PeerRule(
-              CHOOSY, Set.of(Role.MME), 3004, 3002, false, false, 0, List.of(), true, false),
-          Rig.ANYONE);
+      List.of(new Entry(CHOOSY, Role.MME).disconnectWhenCutOff(true).rule(), Rig.ANYONE);
 
   private final Rig rig =
       new Rig(

@@ -43,6 +43,7 @@ class HomeNetworkTest {
                 List.of(Rig.ANYONE),
                 List.of(),
                 List.of(),
+                List.of(),
                 Limits.DEFAULT,
                 false));
     TestPeer mme = rig.open("mme1");

@@ -154,7 +154,7 @@ class MigrationTest {
         Rig.settings(
             List.of(PeerRule.of(OLD, Role.HSS), PeerRule.of(second, Role.HSS), Rig.ANYONE),
             List.of(),
-            List.of(new Route("", "00101", "00101", List.of(OLD, second)))));
+            List.of(Route.toHss("", "00101", "00101", List.of(OLD, second)))));
     TestPeer named = rig.open("second");
     mme.write(mme.air(IMSI).putText(Avp.DESTINATION_HOST, "Second.epc.example"));
     assertThat(named.inbox).hasSize(1);
@@ -244,7 +244,7 @@ class MigrationTest {
   }
 
   private static Rig routing() {
-    return new Rig(settings(List.of(new Route("", "00101", "00101", List.of(OLD)))));
+    return new Rig(settings(List.of(Route.toHss("", "00101", "00101", List.of(OLD)))));
   }
 
   private static AgentSettings settings(List<Route> routes) {

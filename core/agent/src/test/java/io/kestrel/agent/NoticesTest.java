@@ -5,7 +5,6 @@ import static io.kestrel.agent.Rig.MS;
 import static io.kestrel.agent.TestPeer.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.codec.Encoder;
@@ -141,10 +140,7 @@ class NoticesTest {
 
   @Test
   void aStrictPeerGetsNoDwrForSixSecondsAndItsUlrsAreOfUnknownAge() {
-    Rig strict =
-        new Rig(
-            new PeerRule(
-                mme.host, Set.of(Role.MME), 3004, 3002, false, true, 0, List.of(), false, false));
+    Rig strict = new Rig(new Entry(mme.host, Role.MME).strictWatchdog(true).rule());
     TestPeer peer = strict.open("mme1");
     strict.advance(5900 * MS);
     assertThat(peer.inbox).isEmpty();

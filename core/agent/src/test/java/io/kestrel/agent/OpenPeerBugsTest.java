@@ -21,7 +21,7 @@ class OpenPeerBugsTest {
       Rig.settings(
           List.of(PeerRule.of("old.epc.example", Role.HSS), PeerRule.of("*.epc.example", Role.MME)),
           List.of(),
-          List.of(new Route("", "001019", "001019", List.of("old.epc.example"))));
+          List.of(Route.toHss("", "001019", "001019", List.of("old.epc.example"))));
 
   private final Rig rig = new Rig(SETTINGS);
 

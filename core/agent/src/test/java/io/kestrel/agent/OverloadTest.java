@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -446,19 +445,7 @@ class OverloadTest {
 
   @Test
   void aRateLimitHoldsAPeerBack() {
-    rig.agent.reconfigure(
-        settings(
-            new PeerRule(
-                "*." + Rig.REALM,
-                Set.of(Role.MME),
-                3004,
-                3002,
-                false,
-                false,
-                1000,
-                List.of(),
-                false,
-                false)));
+    rig.agent.reconfigure(settings(new Entry("*." + Rig.REALM, Role.MME).perSecond(1000).rule()));
     run(1000, () -> repeat(5, () -> mme(0).write(mme(0).air(imsi()))));
     assertThat(total("2001")).isBetween(1000, 1110);
   }

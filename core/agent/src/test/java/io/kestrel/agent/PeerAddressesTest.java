@@ -11,7 +11,6 @@ import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Result;
 import java.net.InetAddress;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,17 +77,8 @@ class PeerAddressesTest {
   }
 
   private static PeerRule at(String... ranges) {
-    return new PeerRule(
-        "*." + Rig.REALM,
-        Set.of(Role.MME),
-        3004,
-        3002,
-        false,
-        false,
-        0,
-        List.of(),
-        false,
-        false,
-        Stream.of(ranges).map(AddressRange::parse).toList());
+    return new Entry("*." + Rig.REALM, Role.MME)
+        .addresses(Stream.of(ranges).map(AddressRange::parse).toList())
+        .rule();
   }
 }

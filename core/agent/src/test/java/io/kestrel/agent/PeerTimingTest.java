@@ -14,7 +14,6 @@ import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.ToNode;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Watchdogs, rates and ids over time. */
@@ -99,8 +98,7 @@ class PeerTimingTest {
   }
 
   private static PeerRule rule(boolean strict, int perSecond) {
-    return new PeerRule(
-        MME, Set.of(Role.MME), 3004, 3002, false, strict, perSecond, List.of(), false, false);
+    return new Entry(MME, Role.MME).strictWatchdog(strict).perSecond(perSecond).rule();
   }
 
   private static AgentSettings settings(PeerRule rule, int watchdogSeconds) {

@@ -85,7 +85,7 @@ class RelayEvidenceTest {
   @Test
   void aRangeThatHasMovedIsResetInTheNameThatItsMmeHasStored() {
     List<PeerRule> rules = List.of(PeerRule.of("old.epc.example", Role.HSS), Rig.ANYONE);
-    var route = new Route("", "00101", "00101", List.of("old.epc.example"));
+    var route = Route.toHss("", "00101", "00101", List.of("old.epc.example"));
     Rig rig = new Rig(Rig.settings(rules, List.of(), List.of(route)));
     TestPeer old = rig.open("old");
     TestPeer mme = rig.open("mme1");

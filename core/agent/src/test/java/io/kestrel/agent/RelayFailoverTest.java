@@ -27,7 +27,7 @@ class RelayFailoverTest {
       Rig.settings(
           List.of(PeerRule.of("*.old.example", Role.HSS), Rig.ANYONE),
           List.of(),
-          List.of(new Route("", "00101", "00101", List.of(FIRST, SECOND))));
+          List.of(Route.toHss("", "00101", "00101", List.of(FIRST, SECOND))));
 
   private final Rig rig = new Rig(SETTINGS);
   private final TestPeer mme = rig.open("mme1");

@@ -92,6 +92,7 @@ final class Rig implements Link {
         rules,
         dial,
         routes,
+        List.of(),
         Limits.DEFAULT,
         false);
   }

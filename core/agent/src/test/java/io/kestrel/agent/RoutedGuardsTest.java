@@ -54,25 +54,15 @@ class RoutedGuardsTest {
           PeerRule.of("hub.epc.example", Role.RELAY, Role.SMS_CENTRE),
           PeerRule.of("dra.epc.example", Role.RELAY, Role.MME),
           PeerRule.of("dra2.epc.example", Role.RELAY, Role.MME),
-          new PeerRule(
-              "guest.epc.example",
-              Set.of(Role.MME),
-              3004,
-              3002,
-              false,
-              false,
-              10,
-              List.of("310410"),
-              false,
-              false),
+          new Entry("guest.epc.example", Role.MME).perSecond(10).plmns(List.of("310410")).rule(),
           PeerRule.of("*.epc.example", Role.MME, Role.SMS_CENTRE));
   private static final AgentSettings SETTINGS =
       Rig.settings(
           RULES,
           List.of(),
           List.of(
-              new Route(PARTNER_REALM, "", "", List.of("partner.epc.example")),
-              new Route("", "001019", "001019", List.of("old.epc.example"))));
+              Route.toHss(PARTNER_REALM, "", "", List.of("partner.epc.example")),
+              Route.toHss("", "001019", "001019", List.of("old.epc.example"))));
 
   private final Rig rig = new Rig(SETTINGS);
   private final TestPeer hub = rig.open("hub");

@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class RoutingTest {
@@ -38,25 +37,15 @@ class RoutingTest {
           PeerRule.of(OLD_HSS, Role.HSS),
           PeerRule.of("smsc.epc.example", Role.SMS_CENTRE),
           PeerRule.of("dra.epc.example", Role.RELAY, Role.MME, Role.SMS_CENTRE),
-          new PeerRule(
-              "*.secure.example",
-              Set.of(Role.MME),
-              3004,
-              3002,
-              true,
-              false,
-              0,
-              List.of(),
-              false,
-              false),
+          new Entry("*.secure.example", Role.MME).requireTls(true).rule(),
           PeerRule.of("*.epc.example", Role.MME));
   private static final AgentSettings SETTINGS =
       Rig.settings(
           RULES,
           List.of(new DialledPeer(OLD_HSS, List.of("127.0.0.1"), 3868, DialledPeer.Transport.TCP)),
           List.of(
-              new Route("", "001019", "001019", List.of(OLD_HSS)),
-              new Route("partner.example", "", "", List.of(OLD_HSS))));
+              Route.toHss("", "001019", "001019", List.of(OLD_HSS)),
+              Route.toHss("partner.example", "", "", List.of(OLD_HSS))));
 
   private final Rig rig = new Rig(SETTINGS);
   private final TestPeer mme = rig.open("mme1");
@@ -285,13 +274,11 @@ class RoutingTest {
 
   @Test
   void badSettingsAreRefusedWithTheirRemedy() {
-    assertThatThrownBy(() -> new Route("", "0011", "001", List.of(OLD_HSS)))
+    assertThatThrownBy(() -> Route.toHss("", "0011", "001", List.of(OLD_HSS)))
         .hasMessageContaining("one length");
     assertThatThrownBy(() -> Rig.settings(List.of(Rig.ANYONE), List.of(), SETTINGS.routes()))
         .hasMessageContaining("role hss");
-    assertThatThrownBy(() ->
-            new PeerRule(
-                "mme", Set.of(Role.MME), 5001, 3002, false, false, 0, List.of(), false, false))
+    assertThatThrownBy(() -> new Entry("mme", Role.MME).busyCode(5001).rule())
         .hasMessageContaining("not 5001");
   }
 }

@@ -30,7 +30,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -113,9 +112,7 @@ class S6aTest {
 
   @Test
   void theBusyCodeIsSetForEachPeerAndReloads() {
-    PeerRule mild =
-        new PeerRule(
-            mme.host, Set.of(Role.MME), 5012, 3002, false, false, 0, List.of(), false, false);
+    PeerRule mild = new Entry(mme.host, Role.MME).busyCode(5012).rule();
     rig.agent.reconfigure(Rig.settings(List.of(mild, Rig.ANYONE), List.of(), List.of()));
     assertThat(resultOf(mme.ulr(IMSI), Refusal.BUSY).code()).isEqualTo(5012);
   }

@@ -11,7 +11,6 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +33,7 @@ class ServingNetworksTest {
                   PeerRule.of("mme.localdomain", Role.MME),
                   limitedTo("shared.example", "90170", "310410"),
                   limitedTo("any." + THEIRS, PeerRule.ANY_PLMN)),
+              List.of(),
               List.of(),
               List.of(),
               Limits.DEFAULT,
@@ -89,7 +89,6 @@ class ServingNetworksTest {
   }
 
   private static PeerRule limitedTo(String host, String... plmns) {
-    return new PeerRule(
-        host, Set.of(Role.MME), 3004, 3002, false, false, 0, List.of(plmns), false, false);
+    return new Entry(host, Role.MME).plmns(List.of(plmns)).rule();
   }
 }

@@ -2,6 +2,8 @@ package io.kestrel.config;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.kestrel.agent.settings.AddressRange;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.DialledPeer;
@@ -10,8 +12,14 @@ import io.kestrel.agent.settings.Limits;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
+import io.kestrel.agent.settings.Screening;
+import io.kestrel.diameter.ApplicationIds;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +33,8 @@ public record DiameterConfig(
     @Default("[]") List<RouteEntry> routes,
     @Default("[]") List<String> otherRealms,
     @Default("[]") List<String> homePlmns,
-    @Default("{}") LimitsEntry limits) {
+    @Default("{}") LimitsEntry limits,
+    @Nullable Screening screening) {
 
   public DiameterConfig {
     InvalidSetting.require(!peers.isEmpty(), "peers", "list at least one peer, as {host, roles}");
@@ -45,15 +54,19 @@ public record DiameterConfig(
             0,
             List.of(),
             false,
-            false);
+            false,
+            List.of(),
+            null,
+            null);
     var limits = new LimitsEntry(null, null, null, null, null, null);
-    return new DiameterConfig(List.of(peer), List.of(), List.of(), List.of(), List.of(), limits);
+    return new DiameterConfig(
+        List.of(peer), List.of(), List.of(), List.of(), List.of(), limits, null);
   }
 
   /** See {@link PeerRule}. */
   public record PeerEntry(
       String host,
-      List<Role> roles,
+      @Default("[]") List<Role> roles,
       @OneOrMore @Default("[]") List<String> addresses,
       @Default("" + PeerRule.DEFAULT_BUSY_CODE) int busyCode,
       @Default("" + PeerRule.DEFAULT_FATE_UNKNOWN_CODE) int fateUnknownCode,
@@ -62,12 +75,18 @@ public record DiameterConfig(
       @Default("0") int maxRequestsPerSecond,
       @Default("[]") List<String> plmns,
       @Default("false") boolean disconnectWhenCutOff,
-      @Default("false") boolean oneIdCounter)
-      implements Entry<PeerRule> {
+      @Default("false") boolean oneIdCounter,
+      @OneOrMore @Default("[]") List<String> applications,
+      @Nullable Boolean external,
+      @Nullable Screening screening) {
     private static final String ANY_ADDRESS = "any";
 
-    @Override
-    public PeerRule toSetting() {
+    PeerRule toSetting(Screening usual) {
+      boolean screened = Boolean.TRUE.equals(external);
+      InvalidSetting.require(
+          screened || screening == null,
+          "screening",
+          "only an external peer is screened; add 'external: true'");
       return new PeerRule(
           host,
           Set.copyOf(roles),
@@ -79,7 +98,11 @@ public record DiameterConfig(
           plmns,
           disconnectWhenCutOff,
           oneIdCounter,
-          InvalidSetting.at("addresses", this::ranges));
+          InvalidSetting.at("addresses", this::ranges),
+          InvalidSetting.at(
+              "applications",
+              () -> applications.stream().map(ApplicationIds::parse).distinct().toList()),
+          screened ? requireNonNullElse(screening, usual) : null);
     }
 
     private List<AddressRange> ranges() {
@@ -94,15 +117,13 @@ public record DiameterConfig(
       String host,
       @OneOrMore List<Address> address,
       @Default("false") boolean tls,
-      @Default("false") boolean sctp)
-      implements Entry<DialledPeer> {
+      @Default("false") boolean sctp) {
     public DialEntry {
       Address.requireOneEndpoint("address", address);
       InvalidSetting.require(!tls || !sctp, "sctp", "there is no DTLS; choose tls or sctp");
     }
 
-    @Override
-    public DialledPeer toSetting() {
+    DialledPeer toSetting() {
       Transport secure = tls ? Transport.TLS : Transport.TCP;
       return new DialledPeer(
           host,
@@ -114,14 +135,44 @@ public record DiameterConfig(
 
   /** See {@link Route}. */
   public record RouteEntry(
+      @Default("''") String application,
       @Default("''") String realm,
       @Default("''") String firstImsi,
       @Default("''") String lastImsi,
-      List<String> via)
-      implements Entry<Route> {
-    @Override
-    public Route toSetting() {
-      return new Route(realm, firstImsi, lastImsi, via);
+      @Default("''") String firstMsisdn,
+      @Default("''") String lastMsisdn,
+      List<TargetEntry> via,
+      @Nullable Boolean offerDoic) {
+    Route toSetting() {
+      return new Route(
+          application.isEmpty()
+              ? Route.HSS
+              : InvalidSetting.at("application", () -> ApplicationIds.parse(application)),
+          realm,
+          Route.range("IMSI", firstImsi, lastImsi),
+          Route.range("MSISDN", firstMsisdn, lastMsisdn),
+          convert("via", via, target -> target.toSetting(via.indexOf(target))),
+          Boolean.TRUE.equals(offerDoic));
+    }
+  }
+
+  /** See {@link Route.Target}. A plain name has no priority but its place in the list. */
+  public record TargetEntry(
+      String host, @Default("1") @Nullable Integer priority, @Default("1") int weight) {
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    public static TargetEntry named(String host) {
+      return new TargetEntry(host, null, 1);
+    }
+
+    @JsonValue
+    Object written() {
+      return priority == null
+          ? host
+          : new TreeMap<>(Map.of("host", host, "priority", priority, "weight", weight));
+    }
+
+    private Route.Target toSetting(int position) {
+      return new Route.Target(host, requireNonNullElse(priority, position + 1), weight);
     }
   }
 
@@ -132,10 +183,8 @@ public record DiameterConfig(
       @Nullable Integer queueDelayMillis,
       @Nullable Integer defaultPriority,
       @Nullable Integer watchdogSeconds,
-      @Nullable Integer probeMillis)
-      implements Entry<Limits> {
-    @Override
-    public Limits toSetting() {
+      @Nullable Integer probeMillis) {
+    Limits toSetting() {
       return new Limits(
           requireNonNullElse(maxConnections, Limits.DEFAULT.maxConnections()),
           requireNonNullElse(maxInFlight, Limits.DEFAULT.maxInFlight()),
@@ -144,10 +193,6 @@ public record DiameterConfig(
           requireNonNullElse(watchdogSeconds, Limits.DEFAULT.watchdogSeconds()),
           requireNonNullElse(probeMillis, Limits.DEFAULT.probeMillis()));
     }
-  }
-
-  interface Entry<T> {
-    T toSetting();
   }
 
   AgentSettings settings(String hssHost, String peerHost, String realm) {
@@ -160,16 +205,28 @@ public record DiameterConfig(
                 realm,
                 otherRealms,
                 homePlmns,
-                convert("peers", peers),
-                convert("dial", dial),
-                convert("routes", routes),
+                convert(
+                    "peers",
+                    peers,
+                    peer -> peer.toSetting(requireNonNullElse(screening, Screening.ENFORCE))),
+                convert("dial", dial, DialEntry::toSetting),
+                routes(true),
+                routes(false),
                 InvalidSetting.at("limits", limits::toSetting),
                 false));
   }
 
-  private static <T> List<T> convert(String name, List<? extends Entry<T>> entries) {
+  /** A default route comes last, wherever it is written. */
+  private List<Route> routes(boolean toHss) {
+    return convert("routes", routes, RouteEntry::toSetting).stream()
+        .filter(route -> Route.isOfHss(route.application()) == toHss)
+        .sorted(Comparator.comparing(Route::isDefault))
+        .toList();
+  }
+
+  private static <E, T> List<T> convert(String name, List<E> entries, Function<E, T> toSetting) {
     return IntStream.range(0, entries.size())
-        .mapToObj(i -> InvalidSetting.<T>at(name + "/" + i, entries.get(i)::toSetting))
+        .mapToObj(i -> InvalidSetting.<T>at(name + "/" + i, () -> toSetting.apply(entries.get(i))))
         .toList();
   }
 }

@@ -187,7 +187,9 @@ public final class YamlFile {
       if (node.isObject()) {
         checkAddress(node, pointer);
       }
-    } else if (type instanceof Class<?> record && record.isRecord()) {
+    } else if (type instanceof Class<?> record
+        && record.isRecord()
+        && !(type == DiameterConfig.TargetEntry.class && node.isTextual())) {
       completeRecord(node, record.getRecordComponents(), pointer);
     }
   }

@@ -59,10 +59,20 @@ public final class Relay {
             List.of(
                 new DiameterConfig.DialEntry(
                     hss.hssHost(), List.of(firstAgent(hss).diameterAddress()), false, false)),
-            List.of(new DiameterConfig.RouteEntry(hss.realm(), "", "", List.of(hss.hssHost()))),
+            List.of(
+                new DiameterConfig.RouteEntry(
+                    "",
+                    hss.realm(),
+                    "",
+                    "",
+                    "",
+                    "",
+                    List.of(DiameterConfig.TargetEntry.named(hss.hssHost())),
+                    null)),
             List.of(),
             List.of(),
-            clients.limits());
+            clients.limits(),
+            null);
     String host = "relay." + hss.realm();
     return new ClusterConfig(
         host,

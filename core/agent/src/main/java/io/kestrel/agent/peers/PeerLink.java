@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** One Diameter connection: who is on it, what they may do, and what we await from them. */
@@ -56,6 +57,9 @@ public final class PeerLink implements Peer.Handler {
   private boolean refused;
   private boolean gone;
   private byte[] routeRecord = new byte[0];
+
+  /** The applications of its entry that the peer has offered. */
+  private final IntHashSet relayed = new IntHashSet();
 
   private record Opened(
       RemoteNode remote, Origin origin, PeerMetrics metrics, AgentMetrics.OpenPeer description) {}
@@ -313,6 +317,17 @@ public final class PeerLink implements Peer.Handler {
   }
 
   @Override
+  public List<Integer> relayedFor(String host) {
+    PeerRule rule = peers.settings().ruleFor(host.isEmpty() ? expectedHost : host);
+    return rule == null ? List.of() : rule.applications();
+  }
+
+  @Override
+  public boolean relays(int applicationId) {
+    return relayed.contains(applicationId);
+  }
+
+  @Override
   public void onOpen(RemoteNode remote) {
     adopt(remote);
     connection.limitDelivery(peers.client().timings().deliveryNanos());
@@ -466,6 +481,8 @@ public final class PeerLink implements Peer.Handler {
         peers.client().reaches(id, app.notices().absenceKey);
       }
     }
+    relayed.clear();
+    rule.applications().stream().filter(remote::offers).forEach(relayed::add);
     var description = new AgentMetrics.OpenPeer(remote.host(), remote.realm(), relay, tls);
     opened = new Opened(remote, origin, peers.metrics().forPeer(remote.host()), description);
     peer.setStrictWatchdog(rule.strictWatchdog());

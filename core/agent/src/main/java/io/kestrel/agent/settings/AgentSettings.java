@@ -1,5 +1,6 @@
 package io.kestrel.agent.settings;
 
+import io.kestrel.diameter.ApplicationIds;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param homePlmns networks, as MCC and MNC digits, that are home besides the IMSI's own
  * @param peers the allow list; the first rule that matches counts
  * @param dial the connections that we open; each peer must also be on the allow list
- * @param routes the first that matches counts
+ * @param routes to other HSSs; the first that matches counts
+ * @param applicationRoutes the same for all other applications
  * @param awaitsRestore whether the cluster is closed to all peers until a restore has ended
  */
 public record AgentSettings(
@@ -25,6 +27,7 @@ public record AgentSettings(
     List<PeerRule> peers,
     List<DialledPeer> dial,
     List<Route> routes,
+    List<Route> applicationRoutes,
     Limits limits,
     boolean awaitsRestore) {
 
@@ -48,6 +51,15 @@ public record AgentSettings(
             "a route leads to " + host + ", so give that peer the role hss");
       }
     }
+    for (Route route : applicationRoutes) {
+      for (String host : route.via()) {
+        PeerRule rule = ruleFor(peers, host);
+        Checks.require(
+            rule != null && rule.applications().contains(route.application()),
+            "a route leads to %s, so list that peer with 'applications: [%s]'"
+                .formatted(host, ApplicationIds.name(route.application())));
+      }
+    }
   }
 
   /** One name, an allow list, and defaults for the rest. */
@@ -59,6 +71,7 @@ public record AgentSettings(
         List.of(),
         List.of(),
         peers,
+        List.of(),
         List.of(),
         List.of(),
         Limits.DEFAULT,
@@ -75,6 +88,7 @@ public record AgentSettings(
         peers,
         dial,
         routes,
+        applicationRoutes,
         others,
         awaitsRestore);
   }
@@ -87,6 +101,7 @@ public record AgentSettings(
         realm,
         otherRealms,
         homePlmns,
+        List.of(),
         List.of(),
         List.of(),
         List.of(),
@@ -112,7 +127,7 @@ public record AgentSettings(
   /** Whether a route gives this IMSI to another HSS. */
   public boolean routesAway(long imsi) {
     for (Route route : routes) {
-      if (route.isByImsi() && route.matches("", imsi)) {
+      if (route.isByImsi() && route.range().has(imsi)) {
         return true;
       }
     }

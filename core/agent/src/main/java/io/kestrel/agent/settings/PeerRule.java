@@ -2,6 +2,7 @@ package io.kestrel.agent.settings;
 
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An entry of the allow list.
@@ -21,6 +22,9 @@ import java.util.Set;
  *     retransmitted ULR, which spares nearly all 3002s at a failover. It is off by default, since a
  *     host with two counters could so take a phone back (journal/narrow-refusals.md).
  * @param addresses where the other end of its connections must be; none sets no limit
+ * @param applications the ids of those that we relay from it and to it
+ * @param screening null unless the peer is external, which means another operator's or on the way
+ *     to one
  */
 public record PeerRule(
     String host,
@@ -33,14 +37,21 @@ public record PeerRule(
     List<String> plmns,
     boolean disconnectWhenCutOff,
     boolean oneIdCounter,
-    List<AddressRange> addresses) {
+    List<AddressRange> addresses,
+    List<Integer> applications,
+    @Nullable Screening screening) {
   public static final String ANY_PLMN = "*";
   public static final int DEFAULT_BUSY_CODE = 3004;
   public static final int DEFAULT_FATE_UNKNOWN_CODE = 3002;
 
   public PeerRule {
     Checks.requireName(host.startsWith("*.") ? host.substring(2) : host);
-    Checks.require(!roles.isEmpty(), "give the peer " + host + " at least one role");
+    Checks.require(
+        !roles.isEmpty() || !applications.isEmpty(),
+        "give the peer " + host + " at least one role, or applications");
+    Checks.require(
+        applications.stream().noneMatch(Route::isOfHss),
+        "S6a and S6c go by roles, so give " + host + " the role mme, sms-centre or hss instead");
     for (int code : new int[] {busyCode, fateUnknownCode}) {
       Checks.require(
           code == 3002 || code == 3004 || code == 5012,
@@ -48,32 +59,6 @@ public record PeerRule(
     }
     Checks.require(maxRequestsPerSecond >= 0, "a rate limit cannot be negative");
     plmns.stream().filter(plmn -> !plmn.equals(ANY_PLMN)).forEach(Checks::requirePlmn);
-  }
-
-  /** An entry for peers at any address. */
-  public PeerRule(
-      String host,
-      Set<Role> roles,
-      int busyCode,
-      int fateUnknownCode,
-      boolean requireTls,
-      boolean strictWatchdog,
-      int maxRequestsPerSecond,
-      List<String> plmns,
-      boolean disconnectWhenCutOff,
-      boolean oneIdCounter) {
-    this(
-        host,
-        roles,
-        busyCode,
-        fateUnknownCode,
-        requireTls,
-        strictWatchdog,
-        maxRequestsPerSecond,
-        plmns,
-        disconnectWhenCutOff,
-        oneIdCounter,
-        List.of());
   }
 
   public static PeerRule of(String host, Role... roles) {
@@ -87,7 +72,10 @@ public record PeerRule(
         0,
         List.of(),
         false,
-        false);
+        false,
+        List.of(),
+        List.of(),
+        null);
   }
 
   /** This entry, with other networks and another rate. */
@@ -105,7 +93,9 @@ public record PeerRule(
             networks,
             disconnectWhenCutOff,
             oneIdCounter,
-            addresses);
+            addresses,
+            applications,
+            screening);
   }
 
   /** All of a connection's addresses must be listed, since an SCTP peer can claim further ones. */

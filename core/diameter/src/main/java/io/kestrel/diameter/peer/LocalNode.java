@@ -1,6 +1,7 @@
 package io.kestrel.diameter.peer;
 
 import io.kestrel.diameter.Application;
+import io.kestrel.diameter.ApplicationIds;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Vendor;
@@ -24,11 +25,14 @@ public record LocalNode(
   }
 
   /** The rest of a CER or CEA (RFC 6733 5.3, TS 29.272 7.1.7). */
-  void putCapabilities(MessageWriter out, List<byte[]> addresses) {
+  void putCapabilities(MessageWriter out, List<byte[]> addresses, List<Integer> relayed) {
     addresses.forEach(address -> out.putAddress(Avp.HOST_IP_ADDRESS, address));
     out.putInt32(Avp.VENDOR_ID, Vendor.IETF)
         .putText(Avp.PRODUCT_NAME, "Kestrel HSS")
         .putInt32(Avp.SUPPORTED_VENDOR_ID, Vendor.TGPP);
     applications.forEach(out::putApplication);
+    relayed.stream()
+        .filter(id -> applications.stream().noneMatch(served -> served.id() == id))
+        .forEach(id -> ApplicationIds.putOffer(out, id));
   }
 }

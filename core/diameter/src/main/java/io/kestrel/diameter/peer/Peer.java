@@ -40,6 +40,19 @@ public final class Peer implements Connection.Listener {
       return true;
     }
 
+    /**
+     * The applications that we relay for a peer, beside those that we serve. The host is empty in a
+     * CER of ours.
+     */
+    default List<Integer> relayedFor(String host) {
+      return List.of();
+    }
+
+    /** Whether the open peer may send requests of such an application. */
+    default boolean relays(int applicationId) {
+      return false;
+    }
+
     void onOpen(RemoteNode remote);
 
     /**
@@ -80,6 +93,7 @@ public final class Peer implements Connection.Listener {
   private final Watchdog watchdog;
   private final Echo echo;
   private List<Application> applications = List.of();
+  private List<Integer> relayed = List.of();
   private State state = State.WAIT_CER;
   private long deadlineNanos;
   private int hopByHopId;
@@ -116,7 +130,10 @@ public final class Peer implements Connection.Listener {
   /** Sends the CER, on a connection that we dialled. */
   public void initiate() {
     state = State.WAIT_CEA;
-    local.putCapabilities(beginRequest(Command.CAPABILITIES_EXCHANGE), connection.localAddresses());
+    local.putCapabilities(
+        beginRequest(Command.CAPABILITIES_EXCHANGE),
+        connection.localAddresses(),
+        handler.relayedFor(""));
     send();
   }
 
@@ -314,7 +331,8 @@ public final class Peer implements Connection.Listener {
         if (application == Application.BASE) {
           throw new DiameterException(Result.COMMAND_UNSUPPORTED);
         }
-        if (application == null || !applications.contains(application)) {
+        if ((application == null || !applications.contains(application))
+            && !handler.relays(request.applicationId())) {
           throw new DiameterException(Result.APPLICATION_UNSUPPORTED);
         }
         handler.onMessage(request, arrivedNanos);
@@ -353,6 +371,10 @@ public final class Peer implements Connection.Listener {
     if (!handler.admits(remote)) {
       throw new DiameterException(Result.UNKNOWN_PEER);
     }
+    relayed = handler.relayedFor(remote.host());
+    if (remote.applications().isEmpty() && relayed.stream().noneMatch(remote::offers)) {
+      throw new DiameterException(Result.NO_COMMON_APPLICATION);
+    }
   }
 
   private void open(RemoteNode remote) {
@@ -366,7 +388,7 @@ public final class Peer implements Connection.Listener {
     envelope.beginAnswer(out, result).putEncoded(origin);
     if (!result.isProtocolError()) {
       if (request.command() == Command.CAPABILITIES_EXCHANGE) {
-        local.putCapabilities(out, connection.localAddresses());
+        local.putCapabilities(out, connection.localAddresses(), relayed);
       } else if (request.applicationId() != Application.BASE.id()) {
         out.putNoStateMaintained();
       }

@@ -13,13 +13,23 @@ import java.util.Set;
 /**
  * What a peer said in its CER or CEA.
  *
- * @param applications those that we have in common
+ * @param applications those of ours that it speaks
+ * @param offered the ids of all that it named
  * @param relay whether it offered the relay application, which matches all (RFC 6733 2.4)
  */
-public record RemoteNode(String host, String realm, List<Application> applications, boolean relay) {
+public record RemoteNode(
+    String host,
+    String realm,
+    List<Application> applications,
+    Set<Integer> offered,
+    boolean relay) {
   private static final int RELAY = 0xffffffff;
   private static final int NO_INBAND_SECURITY = 0;
   private static final int TLS = 1;
+
+  public boolean offers(int applicationId) {
+    return relay || offered.contains(applicationId);
+  }
 
   static RemoteNode read(Message message, LocalNode local, boolean overTls) {
     String host = message.avps().require(Avp.ORIGIN_HOST).identity();
@@ -30,8 +40,11 @@ public record RemoteNode(String host, String realm, List<Application> applicatio
       switch (avps.avp()) {
         case AUTH_APPLICATION_ID, ACCT_APPLICATION_ID -> offered.add(avps.int32());
         case VENDOR_SPECIFIC_APPLICATION_ID -> {
-          for (AvpReader members = avps.group(); members.find(Avp.AUTH_APPLICATION_ID); ) {
-            offered.add(members.int32());
+          for (AvpReader members = avps.group(); members.next(); ) {
+            if (members.avp() == Avp.AUTH_APPLICATION_ID
+                || members.avp() == Avp.ACCT_APPLICATION_ID) {
+              offered.add(members.int32());
+            }
           }
         }
         case INBAND_SECURITY_ID -> security.add(avps.int32());
@@ -47,9 +60,6 @@ public record RemoteNode(String host, String realm, List<Application> applicatio
     boolean relay = offered.contains(RELAY);
     List<Application> common =
         local.applications().stream().filter(ours -> relay || offered.contains(ours.id())).toList();
-    if (common.isEmpty()) {
-      throw new DiameterException(Result.NO_COMMON_APPLICATION);
-    }
-    return new RemoteNode(host, realm, common, relay);
+    return new RemoteNode(host, realm, common, offered, relay);
   }
 }

@@ -90,7 +90,8 @@ public final class AgentHost extends Host {
             Stream.concat(SETTINGS.peers().stream(), Stream.of(PeerRule.of(OLD_HSS, Role.HSS)))
                 .toList(),
             SETTINGS.dial(),
-            List.of(new Route("", firstImsi, lastImsi, List.of(OLD_HSS))),
+            List.of(Route.toHss("", firstImsi, lastImsi, List.of(OLD_HSS))),
+            List.of(),
             SETTINGS.limits(),
             false));
   }
@@ -191,7 +192,10 @@ public final class AgentHost extends Host {
         0,
         List.of(),
         false,
-        true);
+        true,
+        List.of(),
+        List.of(),
+        null);
   }
 
   @Override
