@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A write reads the record's version, then claims the number, then puts on that version. To take
  * a claim over, it first raises the claimant's version, which voids any put that rests on the old
  * claim, and then swaps the claim only if nobody has renewed it meanwhile.
+ *
+ * <p>The first read is of the nearest copy, which takes no round trip. A put on a stale version
+ * only fails, and the write then reads through the owner.
  */
 public final class Provisioning {
   /** What a write demands of the subscriber that it finds, or of null if there is none. */
@@ -103,7 +106,12 @@ public final class Provisioning {
       void onClaimed(int version) {
         done.accept(Answer.DONE);
       }
-    }.begin();
+
+      @Override
+      void writeOn(int version) {
+        claim(UNCLAIMED, version);
+      }
+    }.read(true); // No put follows, which would find out a stale version.
   }
 
   /** The answer is {@link Answer.Done} or a refusal: USER_UNKNOWN, CONFLICT or a transient one. */
@@ -149,16 +157,20 @@ public final class Provisioning {
     abstract void writeOn(int version);
 
     final void begin() {
+      read(false);
+    }
+
+    final void read(boolean fresh) {
       call(
-          Provision.Get.beforeWrite(imsi),
+          new Provision.Get(imsi, fresh, false),
           answer -> {
             storedMsisdn =
                 answer instanceof Answer.Found found
                     ? found.state().subscriber().msisdn()
                     : Digits.NONE;
             switch (answer) {
-              case Answer.Found found -> onRead(found.state().version(), found.state());
-              case Answer.Missing missing -> onRead(missing.version(), null);
+              case Answer.Found found -> onRead(found.state().version(), found.state(), fresh);
+              case Answer.Missing missing -> onRead(missing.version(), null, fresh);
               default -> giveUp(answer);
             }
           });
@@ -169,7 +181,7 @@ public final class Provisioning {
           write,
           answer -> {
             if (Refusal.CONFLICT.matches(answer)) {
-              afterRace(this::begin);
+              afterRace(() -> read(true));
             } else {
               done.accept(answer);
             }
@@ -193,9 +205,14 @@ public final class Provisioning {
       client.call(request, client.nowNanos(), next);
     }
 
-    private void onRead(int version, @Nullable SubscriberState stored) {
+    private void onRead(int version, @Nullable SubscriberState stored, boolean fresh) {
+      boolean holds = condition.holdsFor(stored);
+      if (!holds && !fresh) {
+        read(true);
+        return;
+      }
       writer.onRead(version);
-      if (!condition.holdsFor(stored)) {
+      if (!holds) {
         giveUp(Refusal.CONFLICT.answer());
       } else if (!wanted.getAsBoolean()) {
         giveUp(Refusal.BUSY.answer());
@@ -223,16 +240,31 @@ public final class Provisioning {
     void writeOn(int version) {
       if (subscriber.msisdn() == Digits.NONE) {
         onClaimed(version);
+      } else if (subscriber.msisdn() == storedMsisdn) {
+        keepClaim(version);
       } else {
         claim(UNCLAIMED, version);
       }
+    }
+
+    /** Nobody can take a number from a record that has it. Only a waiver can lose its claim. */
+    private void keepClaim(int version) {
+      call(
+          new Request.FindNumber(subscriber.msisdn(), false),
+          answer -> {
+            if (answer instanceof Answer.Claim claim && claim.imsi() == subscriber.imsi()) {
+              onClaimed(version);
+            } else {
+              claim(UNCLAIMED, version);
+            }
+          });
     }
 
     void onClaimed(int version) {
       commit(new Provision.Put(subscriber, version, client.isRoutedAway(subscriber.imsi()), date));
     }
 
-    private void claim(int takeOverVersion, int version) {
+    final void claim(int takeOverVersion, int version) {
       call(
           new Provision.ClaimNumber(subscriber.msisdn(), subscriber.imsi(), takeOverVersion),
           answer -> {

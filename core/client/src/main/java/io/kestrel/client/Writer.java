@@ -64,10 +64,10 @@ public final class Writer {
    * whose callers wait take turns, however many they are.
    */
   void onRead(int version) {
-    if (isPrompt() && lastVersion != UNKNOWN && version != lastVersion) {
+    if (isPrompt() && lastVersion != UNKNOWN && version > lastVersion) {
       datedAgeNanos = requestAgeNanos.getAsLong();
     }
-    lastVersion = version;
+    lastVersion = Math.max(lastVersion, version); // A near copy may be behind an earlier read.
   }
 
   /** Dates a write whose version has just been read. */

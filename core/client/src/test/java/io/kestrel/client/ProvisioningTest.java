@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +77,22 @@ class ProvisioningTest {
   }
 
   @Test
+  void aNewSubscriberTakesTwoRoundTripsAndOneThatKeepsItsNumberOne() {
+    world.put(1, 100, ALWAYS);
+    assertThat(world.roundTrips).isEqualTo(2);
+    world.put(1, 100, ALWAYS);
+    assertThat(world.roundTrips).isEqualTo(3);
+  }
+
+  @Test
+  void aStaleCopyNeitherFailsAConditionNorPassesOne() {
+    world.lags = () -> true;
+    world.put(1, 100, ALWAYS);
+    assertThat(world.put(1, 101, asRead(100, 1))).isEqualTo(new Answer.Stored(2, false));
+    assertThat(world.put(1, 102, Provisioning.ABSENT)).isEqualTo(CONFLICT.answer());
+  }
+
+  @Test
   void aWriteSaysWhetherItsImsiIsRoutedAway() {
     world.rig.client.routeAway(imsi -> imsi == 1);
     world.provisioning.putLikelyNew(subscriber(1, 0), world.answers::add);
@@ -114,6 +131,12 @@ class ProvisioningTest {
     final Provisioning provisioning = new Provisioning(rig.client);
     final List<Answer> answers = new ArrayList<>();
     int served;
+    int roundTrips;
+
+    /** Whether the nearest copy repeats what it said last. */
+    BooleanSupplier lags = () -> false;
+
+    private final Map<Request, Answer> saidLocally = new HashMap<>();
     private final Map<Long, Subscriber> records = new HashMap<>();
     private final Map<Long, Integer> versions = new HashMap<>();
     private final Map<Long, Answer.Claim> claims = new HashMap<>();
@@ -145,6 +168,7 @@ class ProvisioningTest {
     /** Writers race for two numbers. Calls are served in any order, and some again much later. */
     boolean survives(int seed) {
       Random random = new Random(seed);
+      lags = random::nextBoolean;
       List<Request> stragglers = new ArrayList<>();
       int started = 0;
       while (started < 40 || !shard.calls.isEmpty()) {
@@ -179,6 +203,15 @@ class ProvisioningTest {
 
     private Answer serve(Request request) {
       served++;
+      if (request.operation().needsOwner()) {
+        roundTrips++;
+        return apply(request);
+      }
+      return saidLocally.compute(
+          request, (_, said) -> said != null && lags.getAsBoolean() ? said : apply(request));
+    }
+
+    private Answer apply(Request request) {
       if (request instanceof Provision.Put put) {
         lastPut = put;
       }
@@ -190,6 +223,7 @@ class ProvisioningTest {
         case Provision.Get _ ->
             new Answer.Found(
                 new SubscriberState(held, version, List.of(), 0, false, 0, List.of(), List.of()));
+        case Request.FindNumber _ -> claim(key);
         case Provision.ClaimNumber wish -> {
           Answer.Claim standing = claim(key);
           if (standing.version() == wish.takeOverVersion() || standing.imsi() == wish.imsi()) {

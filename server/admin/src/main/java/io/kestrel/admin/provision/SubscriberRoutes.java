@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes one subscriber. */
@@ -59,7 +60,7 @@ public final class SubscriberRoutes {
   public void put(Context http) {
     SubscriberWrite body = Bodies.parse(http, SubscriberWrite.class).single();
     Subscriber wanted = body.toSubscriber(imsi(http));
-    answer(http, onStored(http, stored -> write(http, body, wanted, stored)));
+    answer(http, onStored(http, stored -> plan(http, body, wanted, stored)));
   }
 
   public void patch(Context http) {
@@ -69,7 +70,7 @@ public final class SubscriberRoutes {
         onStored(
             http,
             stored ->
-                write(http, changes, changes.over(requireNonNull(stored).subscriber()), stored)));
+                plan(http, changes, changes.over(requireNonNull(stored).subscriber()), stored)));
   }
 
   public void delete(Context http) {
@@ -77,7 +78,7 @@ public final class SubscriberRoutes {
     Answer answer =
         Condition.of(http).isEmpty()
             ? delete(http, Provisioning.ALWAYS)
-            : onStored(http, stored -> delete(http, Provisioning.asRead(stored)));
+            : onStored(http, stored -> () -> delete(http, Provisioning.asRead(stored)));
     Refusals.expect(answer, Answer.Done.class);
     http.json(Map.of("deleted", Digits.unpack(imsi)));
   }
@@ -104,31 +105,48 @@ public final class SubscriberRoutes {
 
   /**
    * Holds the request's condition against the record, and writes on the very version that was read.
-   * If another writer comes between, it starts again.
+   * If another writer comes between, it starts again. The first try reads the nearest copy, which
+   * saves a round trip. That copy may be stale, so no refusal rests on it.
    */
-  private Answer onStored(Context http, Function<@Nullable SubscriberState, Answer> write) {
+  private Answer onStored(
+      Context http, Function<@Nullable SubscriberState, Supplier<Answer>> plan) {
     Condition condition = Condition.of(http);
     long beganNanos = System.nanoTime();
-    do {
-      SubscriberState stored = find(imsi(http));
-      if (stored == null && http.method() == HandlerType.PATCH) {
-        return Refusal.USER_UNKNOWN.answer();
-      }
-      if (!condition.holdsFor(stored == null ? null : ETags.of(stored))) {
-        if (stored != null && Integer.toString(stored.version()).equals(condition.match())) {
-          throw new ApiException(
-              ApiException.PRECONDITION_FAILED,
-              "a version is no ETag: read the subscriber again, and give its ETag header in If-Match");
+    for (boolean fresh = false;
+        System.nanoTime() - beganNanos < RACE_PATIENCE.toNanos();
+        fresh = true) {
+      SubscriberState stored = find(imsi(http), fresh);
+      Supplier<Answer> checked;
+      try {
+        require(http, condition, stored);
+        checked = plan.apply(stored);
+      } catch (ApiException refusal) {
+        if (fresh) {
+          throw refusal;
         }
-        return Refusal.CONFLICT.answer();
+        continue;
       }
-      Answer answer = write.apply(stored);
+      Answer answer = checked.get();
       if (!Refusal.CONFLICT.matches(answer)) {
         return answer;
       }
-    } while (System.nanoTime() - beganNanos < RACE_PATIENCE.toNanos());
+    }
     throw new ApiException(
         ApiException.UNAVAILABLE, "others keep changing this subscriber: send it again");
+  }
+
+  private static void require(Context http, Condition condition, @Nullable SubscriberState stored) {
+    if (stored == null && http.method() == HandlerType.PATCH) {
+      throw Refusals.explain(Refusal.USER_UNKNOWN.answer());
+    }
+    if (condition.holdsFor(stored == null ? null : ETags.of(stored))) {
+      return;
+    }
+    throw stored != null && Integer.toString(stored.version()).equals(condition.match())
+        ? new ApiException(
+            ApiException.PRECONDITION_FAILED,
+            "a version is no ETag: read the subscriber again, and give its ETag header in If-Match")
+        : Refusals.explain(Refusal.CONFLICT.answer());
   }
 
   private Subscriber withoutShownSqn(
@@ -143,10 +161,15 @@ public final class SubscriberRoutes {
     ServiceRules.check(wanted, stored, name -> ProfileRoutes.find(cluster, wanted.imsi(), name));
   }
 
-  private Answer write(
+  /** Checks a write against the record that was read, and returns the step that makes it. */
+  private Supplier<Answer> plan(
       Context http, SubscriberWrite body, Subscriber wanted, @Nullable SubscriberState stored) {
     Subscriber subscriber = stored == null ? wanted : withoutShownSqn(body, wanted, stored);
     check(subscriber, stored == null ? null : stored.subscriber());
+    return () -> replace(http, subscriber, stored);
+  }
+
+  private Answer replace(Context http, Subscriber subscriber, @Nullable SubscriberState stored) {
     Answer answer = write(http, subscriber, Provisioning.asRead(stored));
     if (answer instanceof Answer.Stored now) {
       Subscriber record =
@@ -186,8 +209,8 @@ public final class SubscriberRoutes {
     return cluster.ask(new Provision.Get(imsi, true), Answer.Found.class).state();
   }
 
-  private @Nullable SubscriberState find(long imsi) {
-    Answer answer = cluster.askAll(List.of(new Provision.Get(imsi, true))).getFirst();
+  private @Nullable SubscriberState find(long imsi, boolean fresh) {
+    Answer answer = cluster.askAll(List.of(new Provision.Get(imsi, fresh))).getFirst();
     return answer instanceof Answer.Missing
         ? null
         : Refusals.expect(answer, Answer.Found.class).state();
