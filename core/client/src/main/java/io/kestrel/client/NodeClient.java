@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -52,6 +53,7 @@ public final class NodeClient implements Core {
   private LongPredicate routedAway = _ -> false;
   private LongConsumer retired = _ -> {};
   private @Nullable Mender mender;
+  private @Nullable AgentLinks agents;
   private Topology topology;
   private long nowNanos;
   private long lastTurnNanos;
@@ -152,6 +154,11 @@ public final class NodeClient implements Core {
   /** Has this thread mend the numbers when a shard asks. One thread of each agent must. */
   public void mendNumbers(Consumer<String> log) {
     mender = new Mender(this, replicas, log);
+  }
+
+  /** Keeps these links up. An agent's Diameter threads have them. */
+  public void linkAgents(AgentLinks links) {
+    agents = links;
   }
 
   /** Whether every partition has a SERVING replica at this site. */
@@ -263,6 +270,8 @@ public final class NodeClient implements Core {
           mender.onAsked(partition);
         }
       }
+      case ToAgent.Present present -> Objects.requireNonNull(agents).onPresent(shard, present);
+      case ToAgent.Passed passed -> Objects.requireNonNull(agents).onPassed(shard, passed);
       case ToAgent.Hosting hosting -> onHosting(shard, hosting);
       case ToAgent.Heartbeat(long nanos, boolean hearsYou, long echoNanos, boolean overloaded) -> {
         shard.siteOverloaded = overloaded;
@@ -300,6 +309,9 @@ public final class NodeClient implements Core {
       shards.remove(shard);
       shard.connected = false;
       avoid(shard);
+      if (agents != null) {
+        agents.onClose(shard);
+      }
     }
   }
 
@@ -314,6 +326,9 @@ public final class NodeClient implements Core {
       sinceHeartbeatNanos = 0;
       sendHeartbeats();
       othersOverloaded = areOthersOverloaded();
+      if (agents != null && level().atLeast(Level.V7)) {
+        agents.tick(shards, listening.nanos());
+      }
     }
     for (int i = 0; i < shards.size(); i++) {
       ShardLink shard = shards.get(i);

@@ -25,6 +25,9 @@ final class ShardLink {
   /** What its last heartbeat said of the agents at its site. */
   boolean siteOverloaded;
 
+  /** Whether it was usable when {@link AgentLinks} last looked. */
+  boolean passesParcels;
+
   int attempts;
 
   /** The calls on this link are counted from 1: the last sent, the last taken, the last probe. */

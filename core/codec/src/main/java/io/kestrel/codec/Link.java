@@ -23,6 +23,11 @@ public interface Link {
   /** False while the queue is long: hold back whatever can wait or be dropped. */
   boolean isWritable();
 
+  /** Whether the queue is so short that traffic of the lowest rank may join it. */
+  default boolean hasSpareRoom() {
+    return isWritable();
+  }
+
   /** Whether a long queue is the reason for that, and not a close that is yet to be reported. */
   default boolean isFull() {
     return !isWritable();

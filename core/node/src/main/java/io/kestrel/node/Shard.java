@@ -277,6 +277,7 @@ public final class Shard implements Core {
         calls.serve();
         services.agents.onReaches(link, reaches);
       }
+      case ToNode.BetweenAgents between -> services.agents.onBetweenAgents(link, between);
       case ToNode.Tried tried -> services.agents.onTried(tried);
       case ToNode.Disconnected disconnected -> {
         calls.serve();

@@ -3,6 +3,7 @@ package io.kestrel.protocol;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
@@ -135,6 +136,31 @@ public sealed interface ToAgent extends Encodable {
     }
   }
 
+  /**
+   * Another agent that has {@linkplain ToNode.Join joined}, and the number of its link with the
+   * shard.
+   */
+  record Present(Endpoint agent, long number, State state) implements ToAgent {
+    public enum State {
+      HEARD,
+      SILENT,
+      GONE
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(40).put(agent).putVarLong(number).putEnum(state);
+    }
+  }
+
+  /** A parcel from the agent with this number, or one of our own that could not be passed to it. */
+  record Passed(long number, boolean returned, byte[] parcel) implements ToAgent {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(41).putVarLong(number).putBoolean(returned).putBytes(parcel);
+    }
+  }
+
   static ToAgent decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
@@ -159,6 +185,9 @@ public sealed interface ToAgent extends Encodable {
               Notice.decode(in));
       case 5 -> new Retired(in.getLong());
       case 20 -> new Mend(in.getShort());
+      case 40 ->
+          new Present(Endpoint.decode(in), in.getVarLong(), in.getEnum(Present.State.values()));
+      case 41 -> new Passed(in.getVarLong(), in.getBoolean(), in.getBytes());
       default -> throw MalformedException.unknown("ToAgent", tag);
     };
   }

@@ -129,6 +129,30 @@ public sealed interface ToNode extends Encodable {
     }
   }
 
+  /** From level 7, what agents send to reach each other through the shard. */
+  sealed interface BetweenAgents extends ToNode {}
+
+  /** Asks to hear of the other agents that have joined, and to be named to them. */
+  record Join() implements BetweenAgents {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(40);
+    }
+  }
+
+  /**
+   * A parcel for another agent, which the shard does not read.
+   *
+   * @param to a number from {@link ToAgent.Present}
+   * @param newWork whether it comes back unless the queue to that agent is short
+   */
+  record Pass(long to, boolean newWork, byte[] parcel) implements BetweenAgents {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(41).putVarLong(to).putBoolean(newWork).putBytes(parcel);
+    }
+  }
+
   static ToNode decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
@@ -138,6 +162,8 @@ public sealed interface ToNode extends Encodable {
       case 4 -> new Disconnected(in.getLong());
       case 5 -> new Delivered(in.getShort(), in.getLong(), in.getEnum(Delivered.OUTCOMES));
       case 6 -> new Tried(in.getLong(), in.getLong(), in.getEnum(Tried.FATES), in.getLong());
+      case 40 -> new Join();
+      case 41 -> new Pass(in.getVarLong(), in.getBoolean(), in.getBytes());
       default -> throw MalformedException.unknown("ToNode", tag);
     };
   }

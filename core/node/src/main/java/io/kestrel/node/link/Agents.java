@@ -160,6 +160,7 @@ public final class Agents {
   private final LongHashSet relays = new LongHashSet();
 
   private final Long2ObjectHashMap<Disconnection> disconnections = new Long2ObjectHashMap<>();
+  private final Junction junction = new Junction();
   private long linksOpened;
   private long lastMiss;
 
@@ -176,6 +177,7 @@ public final class Agents {
     Agent agent = agents.remove(link);
     if (agent != null) {
       List.copyOf(agent.routes).forEach(this::remove);
+      junction.leave(agent.number);
     }
   }
 
@@ -256,7 +258,16 @@ public final class Agents {
     }
   }
 
+  public void onBetweenAgents(Link link, ToNode.BetweenAgents message) {
+    Agent agent = agent(link);
+    switch (message) {
+      case ToNode.Join _ -> junction.join(link, agent.number, agent.contact);
+      case ToNode.Pass pass -> junction.pass(link, agent.number, pass);
+    }
+  }
+
   public void sendHeartbeats() {
+    junction.review();
     boolean overloaded = false;
     for (Agent agent : agents.values()) {
       overloaded |= agent.overloaded && agent.isHeardAtThisSite();

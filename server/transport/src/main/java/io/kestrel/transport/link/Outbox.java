@@ -22,6 +22,7 @@ final class Outbox {
 
   private final ByteBuf bytes = Unpooled.buffer(USUAL_BYTES);
   private volatile boolean full;
+  private volatile boolean filling;
   private volatile boolean closed;
 
   synchronized Duty add(int link, Encoder batch) {
@@ -64,15 +65,23 @@ final class Outbox {
     return !closed && !full;
   }
 
+  boolean isShort() {
+    return !closed && !filling;
+  }
+
   boolean isFull() {
     return !closed && full;
   }
 
-  /** Senders read the flag for each message, so it is written only when it changes. */
+  /** Senders read the flags for each message, so they are written only when they change. */
   private void noteSize() {
     boolean now = bytes.readableBytes() >= SOFT_BOUND_BYTES;
     if (full != now) {
       full = now;
+    }
+    boolean quarter = bytes.readableBytes() >= SOFT_BOUND_BYTES / 4;
+    if (filling != quarter) {
+      filling = quarter;
     }
   }
 }

@@ -56,6 +56,11 @@ final class TrunkLink implements Link {
   }
 
   @Override
+  public boolean hasSpareRoom() {
+    return !closed && trunk.outbox.isShort();
+  }
+
+  @Override
   public boolean isFull() {
     return !closed && trunk.outbox.isFull();
   }
