@@ -15,5 +15,10 @@
       <artifactId>kestrel-codec</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-diameter</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -8,6 +8,7 @@ import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.client.Call;
+import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Envelope;
@@ -108,6 +109,11 @@ final class Transaction extends Call implements Handler.Caller {
   @Override
   public boolean isRetransmitted() {
     return retransmitted;
+  }
+
+  @Override
+  public Level level() {
+    return transactions.level();
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.NumberedCall;
+import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
@@ -58,6 +59,10 @@ final class Transactions {
     this.admission = admission;
     this.answers = answers;
     this.timings = timings;
+  }
+
+  Level level() {
+    return client.level();
   }
 
   /**

@@ -60,11 +60,18 @@ public final class Host implements Encodable {
     return host;
   }
 
-  /** Nearly always the same object, so that a request in flight keeps none of its own. */
   public ServingNode asMme(long smsNumber) {
+    return asMme(smsNumber, TariffFeatures.NONE, ServingNode.NO_PLMN);
+  }
+
+  /** Nearly always the same object, so that a request in flight keeps none of its own. */
+  public ServingNode asMme(long smsNumber, int features, int visitedPlmn) {
     ServingNode mme = smsNumber == Digits.NONE ? withoutSms : withSms;
-    if (mme == null || mme.smsNumber() != smsNumber) {
-      mme = new ServingNode(this, smsNumber);
+    if (mme == null
+        || mme.smsNumber() != smsNumber
+        || mme.features() != features
+        || mme.visitedPlmn() != visitedPlmn) {
+      mme = new ServingNode(this, smsNumber, features, visitedPlmn);
       if (smsNumber == Digits.NONE) {
         withoutSms = mme;
       } else {

@@ -123,7 +123,8 @@ class RegistrationTest extends LabTest {
     // TS 29.272 7.3.10. List 1: barring of all APNs, originated SMS, partial purge.
     // List 2: SMS in MME, removal of the MSISDN, NR and unlicensed spectrum as secondary RAT.
     assertThat(answer.numbers("Supported-Features/Feature-List"))
-        .containsExactly(1 | 1L << 21 | 1L << 29, 1 | 1L << 23 | 1L << 27 | 1L << 28);
+        .containsExactly(
+            0x3ff | 1L << 21 | 1L << 29, 1 | 3L << 20 | 1L << 23 | 1L << 27 | 1L << 28);
   }
 
   @Test

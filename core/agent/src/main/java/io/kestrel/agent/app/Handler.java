@@ -3,6 +3,7 @@ package io.kestrel.agent.app;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Request;
 import java.util.function.LongFunction;
@@ -33,6 +34,8 @@ public interface Handler extends RequestFields.Body {
     long mmeConnection();
 
     boolean isRetransmitted();
+
+    Level level();
 
     void ask(Request request);
 

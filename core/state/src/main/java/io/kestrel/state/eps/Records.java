@@ -198,9 +198,7 @@ public final class Records {
   }
 
   private ServingNode shown(int row, ServingNode mme) {
-    return state.smsRegistrations.isConfirmed(row, mme)
-        ? mme
-        : new ServingNode(mme.host(), Digits.NONE);
+    return state.smsRegistrations.isConfirmed(row, mme) ? mme : mme.withSmsNumber(Digits.NONE);
   }
 
   private List<StaticAddress> staticAddresses(int row) {

@@ -259,7 +259,7 @@ public final class Registrations {
       return refusal.answer();
     }
     if (request.removeSmsRegistration()) {
-      var withoutSms = new ServingNode(Objects.requireNonNull(mme(row)).host(), Digits.NONE);
+      var withoutSms = Objects.requireNonNull(mme(row)).withSmsNumber(Digits.NONE);
       if (!state.mmes.hasRoomFor(withoutSms)) {
         return Refusal.BUSY.answer();
       }

@@ -7,24 +7,34 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Vendor;
 import io.kestrel.protocol.MissingFeatures;
+import io.kestrel.protocol.TariffFeatures;
 
 /** Supported-Features on S6a (TS 29.272 7.3.10): ours, and those of one message from an MME. */
 final class Features {
   // List 1.
   private static final int ODB_ALL_APN = 1;
+  private static final int OTHER_ODB_CATEGORIES = 0xff << 1;
+  private static final int REGIONAL_SUBSCRIPTION = 1 << 9;
   private static final int SM_MO_PP = 1 << 21;
   private static final int PARTIAL_PURGE = 1 << 29;
 
   // List 2.
   private static final int SMS_IN_MME = 1;
+  private static final int DEDICATED_CORE_NETWORKS = 1 << 20;
+  private static final int NON_IP_APNS = 1 << 21;
   private static final int REMOVAL_OF_MSISDN = 1 << 23;
   private static final int NR_AS_SECONDARY_RAT = 1 << 27;
   private static final int UNLICENSED_AS_SECONDARY_RAT = 1 << 28;
 
   static final byte[] OURS =
       encode(
-          ODB_ALL_APN | SM_MO_PP | PARTIAL_PURGE,
-          SMS_IN_MME | REMOVAL_OF_MSISDN | NR_AS_SECONDARY_RAT | UNLICENSED_AS_SECONDARY_RAT);
+          ODB_ALL_APN | OTHER_ODB_CATEGORIES | REGIONAL_SUBSCRIPTION | SM_MO_PP | PARTIAL_PURGE,
+          SMS_IN_MME
+              | DEDICATED_CORE_NETWORKS
+              | NON_IP_APNS
+              | REMOVAL_OF_MSISDN
+              | NR_AS_SECONDARY_RAT
+              | UNLICENSED_AS_SECONDARY_RAT);
 
   private int first;
   private int second;
@@ -82,6 +92,10 @@ final class Features {
 
   boolean mayTakeTexts() {
     return (second & SMS_IN_MME) != 0;
+  }
+
+  int ofTariffs() {
+    return TariffFeatures.of(first, second);
   }
 
   /** As {@link MissingFeatures}. */

@@ -80,7 +80,8 @@ final class S6aHandler implements Handler {
                   caller.requestKey(),
                   caller.mmeConnection(),
                   caller.isRetransmitted(),
-                  settings);
+                  settings,
+                  caller.level());
           case PUR -> S6aRequests.purge(fields, caller.host().key());
           case NOR -> S6aRequests.notification(fields, caller.host().key());
         });

@@ -1,6 +1,8 @@
 package io.kestrel.agent.app.s6a;
 
+import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
@@ -8,6 +10,8 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.TariffFeatures;
 
 /** Turns the fields of an MME's request into what a node is asked. */
 final class S6aRequests {
@@ -41,14 +45,19 @@ final class S6aRequests {
       long requestKey,
       long connection,
       boolean retransmitted,
-      AgentSettings settings) {
+      AgentSettings settings,
+      Level level) {
     boolean offered = fields.has(Avp.MME_NUMBER_FOR_MT_SMS);
     boolean wanted = wantsSms(fields);
     boolean roaming = ServingNetworks.isRoaming(fields, settings);
     boolean noAttach = fields.rulesOutAttach((fields.flags & ULR_INITIAL_ATTACH) != 0);
+    boolean tariffs = level.atLeast(Level.V7);
     return new Request.UpdateLocation(
         fields.imsi(),
-        mme.asMme(wanted && offered ? fields.smsNumber : Digits.NONE),
+        mme.asMme(
+            wanted && offered ? fields.smsNumber : Digits.NONE,
+            tariffs ? fields.features.ofTariffs() : TariffFeatures.NONE,
+            tariffs && roaming ? (int) Plmn.digits(fields.visitedPlmn) : ServingNode.NO_PLMN),
         requestKey,
         connection,
         retransmitted,
