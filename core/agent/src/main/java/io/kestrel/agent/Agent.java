@@ -242,7 +242,8 @@ public final class Agent implements Core {
     if (redialler != null) {
       redialler.poll();
     }
-    client.setOverloaded(admission.shedsAttaches());
+    client.setOverloaded(admission.isFull());
+    admission.setFullEverywhere(client.isOverloadedEverywhere());
     metrics.publish(
         new AgentMetrics.Gauges(admission.isOverloaded(), client.inFlight(), peers.describe()));
     if (!peers.isEmpty()) {

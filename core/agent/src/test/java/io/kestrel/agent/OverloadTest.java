@@ -23,9 +23,11 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -54,6 +57,7 @@ class OverloadTest {
   private final List<TestPeer> mmes =
       IntStream.range(0, 4).mapToObj(i -> rig.open("mme" + i)).toList();
   private final Map<Long, Integer> passesDone = new HashMap<>();
+  private final List<Integer> refusedIds = new ArrayList<>();
   private int capacityPerMs = CAPACITY_PER_MS;
   private int ulrPasses = 1;
   private long commitNanos = 60 * MS;
@@ -275,6 +279,38 @@ class OverloadTest {
     assertThat(storm(500, Map.of(b, true))).containsExactly("e4181");
     storm(200, Map.of(b, false));
     assertThat(storm(500, Map.of(b, false))).containsExactly("3004");
+  }
+
+  /** Phones try five times, 10 s apart, and then not for 12 minutes (TS 24.301 5.5.1.2.6). */
+  @ParameterizedTest
+  @CsvSource({"45, 10", "25, 10", "8, 1"})
+  void phonesThatAllComeBackAttachWithinTheirFiveTries(int secondsOfWork, int overSeconds) {
+    List<Link> fullSites = List.of(rig.linkToSite(1), rig.linkToSite(2));
+    capacityPerMs = 2;
+    int phones = 1000 * secondsOfWork * capacityPerMs;
+    record Attempt(long dueNanos, int number) {}
+    var due = new PriorityQueue<>(Comparator.comparingLong(Attempt::dueNanos));
+    for (int i = 0; i < phones; i++) {
+      due.add(new Attempt(rig.nowNanos + 1000 * MS * overSeconds * i / phones, 1));
+    }
+    Map<Integer, Attempt> open = new HashMap<>();
+    for (int millis = 0; millis < 65_000; millis++) {
+      fullSites.forEach(
+          link -> rig.tell(link, new ToAgent.Heartbeat(rig.nowNanos, true, rig.nowNanos, true)));
+      while (!due.isEmpty() && due.element().dueNanos() <= rig.nowNanos) {
+        mme(0).write(mme(0).air(imsi()));
+        open.put(mme(0).lastId, due.remove());
+      }
+      refusedIds.clear();
+      carryOn(1, () -> {});
+      for (int id : refusedIds) {
+        int number = open.remove(id).number();
+        if (number < 5) {
+          due.add(new Attempt(rig.nowNanos + 10_000 * MS, number + 1));
+        }
+      }
+    }
+    assertThat(total("AIR 2001")).isEqualTo(phones);
   }
 
   /** Other sites' shards say whether theirs is overloaded too. Returns the refusals' codes. */
@@ -790,7 +826,11 @@ class OverloadTest {
       }
       lastAnswer = message;
       Result result = Result.of(message);
-      lastServedId = result.isSuccess() ? message.hopByHopId() : lastServedId;
+      if (result.isSuccess()) {
+        lastServedId = message.hopByHopId();
+      } else {
+        refusedIds.add(message.hopByHopId());
+      }
       String who = message.avps().find(Avp.PROXY_INFO) ? "proxied" : mme.host;
       tally.merge(who + " " + message.command().abbreviation() + " " + result, 1, Integer::sum);
     }

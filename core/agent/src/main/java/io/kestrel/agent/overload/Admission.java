@@ -163,8 +163,14 @@ public final class Admission {
     sender.report.put(out, hostRouted, nowNanos);
   }
 
-  public boolean shedsAttaches() {
-    return gate(Work.AUTHENTICATION).isOverloaded();
+  /** Whether other sites should stop sending their MMEs' attaches on to us. */
+  public boolean isFull() {
+    return gate(Work.AUTHENTICATION).isFull();
+  }
+
+  /** Says whether this thread is full, and every other site too. */
+  public void setFullEverywhere(boolean full) {
+    gate(Work.AUTHENTICATION).setLastResort(full);
   }
 
   public boolean isOverloaded() {

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A stall or a burst leaves a backlog that drains by itself, so a gate is patient at first. Only
  * a backlog that outgrows its time or its memory is an overload, and is then kept short.
+ *
+ * <p>While no other site has room, a gate refuses only as requests arrive. Phones that it refused
+ * together would all try again together, and leave it idle in between (journal/comeback.md).
  */
 public final class Gate {
   /** A backlog of more work than this would outlast its senders' patience. */
@@ -57,9 +60,11 @@ public final class Gate {
   private int inARow;
   private boolean overloaded;
   private boolean late;
+  private boolean lastResort;
   private long promptNanos;
   private long periodStartNanos;
   private long started;
+  private long startedBefore;
   private long refused;
 
   Gate(RequestClass kind, Room room, Timings timings, Limits limits, Admission.Waiters waiters) {
@@ -86,6 +91,16 @@ public final class Gate {
 
   boolean isOverloaded() {
     return overloaded;
+  }
+
+  /** Whether what another site sent on would only have to wait or be refused here. */
+  boolean isFull() {
+    return overloaded || late;
+  }
+
+  /** Says whether every other site is full, so that a refused request has nowhere to go. */
+  void setLastResort(boolean lastResort) {
+    this.lastResort = lastResort;
   }
 
   /** Whether a new request would start at once. An update ends work that is under way. */
@@ -160,6 +175,7 @@ public final class Gate {
   void review(long nowNanos) {
     if (overloaded && nowNanos - periodStartNanos >= PERIOD_NANOS) {
       overloaded = refused * STARTED_PER_REFUSAL > started;
+      startedBefore = overloaded ? started : 0;
       beginPeriod(nowNanos);
     }
     long longestNanos = 0;
@@ -203,14 +219,15 @@ public final class Gate {
   }
 
   private boolean isBeyondShare(WaitingRequests backlog, int priority) {
-    long allShares =
-        Math.max((long) LEAST_SHARE * backlogs.size(), (long) WAITING_WINDOWS * room.window());
+    // A period's work bridges the gaps between the waves of phones.
+    long places = Math.max((long) WAITING_WINDOWS * room.window(), lastResort ? startedBefore : 0);
+    long allShares = Math.max((long) LEAST_SHARE * backlogs.size(), places);
     return 20L * backlog.size() * backlogs.size() > allShares * (30 - priority);
   }
 
   private boolean hasExpired(WaitingRequests backlog, long nowNanos) {
-    long limitNanos = overloaded && backlog.size() > LEAST_SHARE ? delayNanos : patienceNanos;
-    return backlog.waitNanos(nowNanos) > limitNanos;
+    boolean sentOn = overloaded && !lastResort && backlog.size() > LEAST_SHARE;
+    return backlog.waitNanos(nowNanos) > (sentOn ? delayNanos : patienceNanos);
   }
 
   private void pass(WaitingRequests backlog, Verdict verdict) {
