@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.codec.Level;
 import io.kestrel.node.lane.Lane;
 import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
@@ -34,6 +35,9 @@ final class Move {
   /** The generation that was released to this replica, or 0 if no move started it. */
   long releasedGeneration;
 
+  /** Whether the log knew every epoch of that generation's lane. */
+  boolean releasedAsReported;
+
   private final int partition;
   private final Services shard;
   private final Replica<Answer> replica;
@@ -52,10 +56,6 @@ final class Move {
   private boolean leaving;
   private Stage stage = Stage.TAKING_PART;
   private long stageNanos;
-  private long tickNanos;
-
-  /** Whether the process was paused for long, and the log has not been current since. */
-  private boolean wasAway;
 
   Move(
       int partition,
@@ -75,7 +75,6 @@ final class Move {
 
   /** A replica that restarts in mid-move may have been released already, and must not serve. */
   void start() {
-    tickNanos = shard.context.nowNanos();
     stageNanos = shard.context.nowNanos() - shard.context.timings.electionNanos();
     leaving = mayHaveLeft(replica.isRecovering());
     mayBeReleased = leaving;
@@ -88,14 +87,17 @@ final class Move {
     return leaving;
   }
 
-  /** One that was rebuilt while this node was down or paused has passed our SEQs, on our INDs. */
-  boolean mayHaveASuccessor() {
-    return (!log.wasEverCurrent() || isBackFromAPause()) && shard.placement.mayHaveMoved(partition);
+  /** Whether the lane may begin at the next epoch. One that came between may have used that. */
+  boolean followsAReportedLane() {
+    return releasedAsReported && replica.formerGeneration() == releasedGeneration;
   }
 
   void onWant(Neighbour sibling) {
     if (!sibling.endpoint().equals(shard.placement.shardOf(partition))) {
       return; // One of us has yet to read the new cluster file.
+    }
+    if (shard.absentees.isOnProbation(sibling.endpoint())) {
+      return;
     }
     everWanted = true;
     wantedNanos = shard.context.nowNanos();
@@ -109,7 +111,7 @@ final class Move {
         && sibling.isWritable()) {
       mayBeReleased = true;
       enter(Stage.RELEASED);
-      sibling.send(new ToShard.Release(partition, lane.handOver()));
+      sibling.send(new ToShard.Release(partition, lane.handOver(), isSurelyReported()));
     }
   }
 
@@ -123,11 +125,14 @@ final class Move {
         && replica.isDispensable();
   }
 
-  /** Call it once the disk has dropped this replica. */
+  /**
+   * Call it once the disk has dropped this replica. One that was not departing leaves nothing,
+   * since its log may end in entries that no other site has.
+   */
   void bequeath() {
     Neighbour successor = shard.placement.siblingWith(partition);
     Bequest bequest = replica.bequest();
-    if (successor != null && bequest != null) {
+    if (successor != null && bequest != null && stage != Stage.TAKING_PART) {
       successor.send(new ToShard.Bequeathed(partition, bequest));
     }
   }
@@ -138,8 +143,6 @@ final class Move {
   }
 
   void tick(boolean recovering) {
-    wasAway = isBackFromAPause() && log.stalenessNanos() >= longPauseNanos();
-    tickNanos = shard.context.nowNanos();
     int site = shard.context.site();
     int movingSite = log.state().movingSite();
     boolean placedHere = shard.placement.isHere(partition);
@@ -215,13 +218,11 @@ final class Move {
     };
   }
 
-  private boolean isBackFromAPause() {
-    return wasAway || shard.context.nanosSince(tickNanos) >= longPauseNanos();
-  }
-
-  /** A rebuild waits for a suspension, whose silence may have begun before the pause. */
-  private long longPauseNanos() {
-    return shard.pace.suspendNanos() / 2;
+  /** A disk that has yet to recover may have forgotten an epoch. */
+  private boolean isSurelyReported() {
+    return shard.context.level().atLeast(Level.V7)
+        && !replica.isRecovering()
+        && lane.isReported(log.state().epochs);
   }
 
   private void enter(Stage next) {

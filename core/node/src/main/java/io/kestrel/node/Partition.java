@@ -27,6 +27,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToAgent;
+import io.kestrel.raft.Generation;
 import io.kestrel.raft.Hearing;
 import io.kestrel.raft.Replica;
 import io.kestrel.raft.StateMachine;
@@ -54,6 +55,7 @@ final class Partition implements Checkpoints.Subject {
   private final Context context;
   private final Timeline timeline;
   private final KeyWatch keys;
+  private final Tenure tenure;
   private final Procedures procedures;
   private final Chore laneChore;
   private final Chore sweepChore;
@@ -61,6 +63,7 @@ final class Partition implements Checkpoints.Subject {
   private ToShard.Hosting announced;
   private boolean announcedCutOff;
   private long announcedDoubt;
+  private long startNanos;
   private Phase phase = Phase.RECOVERING;
 
   // In listening time: our own pause cuts nobody off.
@@ -80,7 +83,8 @@ final class Partition implements Checkpoints.Subject {
     replica = new Replica<>(id, context.site(), shard.pace, env, machine);
     log = new PartitionLog(context, replica, machine, timeline, shard.tables);
     lane = new Lane(context, shard.memory, env);
-    keys = new KeyWatch(context, log, this::checkKeys);
+    tenure = new Tenure(id, shard, replica, log);
+    keys = new KeyWatch(context, log, this::checkKeys, tenure::mayHaveASuccessor);
     var authentication =
         new Authentication(
             context,
@@ -100,6 +104,7 @@ final class Partition implements Checkpoints.Subject {
   }
 
   void start(boolean vouched) {
+    startNanos = context.nowNanos();
     replica.start(vouched);
     deliveries.start(log);
     move.start();
@@ -126,8 +131,6 @@ final class Partition implements Checkpoints.Subject {
 
   void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
     if (phase != Phase.RUNNING || announced.readiness() == Readiness.GONE) {
-      reply.accept(Refusal.NOT_HERE.answer());
-    } else if (request.operation().issuesVectors() && move.mayHaveASuccessor()) {
       reply.accept(Refusal.NOT_HERE.answer());
     } else if (isApart() && isBetterServedElsewhere(request)) {
       reply.accept(Refusal.NOT_HERE.answer());
@@ -157,6 +160,7 @@ final class Partition implements Checkpoints.Subject {
     deliveries.tick(announced.readiness());
     doChores();
 
+    tenure.tick();
     move.tick(phase != Phase.RUNNING);
     // Its own generation may be above any that a peer reports, if it once asked in vain.
     if (isRecovering()
@@ -194,6 +198,24 @@ final class Partition implements Checkpoints.Subject {
 
   boolean isRecovering() {
     return phase == Phase.RECOVERING;
+  }
+
+  long nanosSinceStart() {
+    return context.nanosSince(startNanos);
+  }
+
+  boolean isAwayFromHome() {
+    return context.level().atLeast(Level.V7) && !shard.placement.homeOf(id).equals(context.self);
+  }
+
+  /** Whether this shard keeps the replica for another, which will ask for it. */
+  boolean standsIn() {
+    return Generation.isOfAStandIn(replica.storedGeneration()) && isAwayFromHome();
+  }
+
+  /** Whether it runs, but gives no vectors because a sibling may have rebuilt it. */
+  boolean isFenced() {
+    return phase == Phase.RUNNING && tenure.mayHaveASuccessor();
   }
 
   boolean isSuperseded() {
@@ -458,7 +480,8 @@ final class Partition implements Checkpoints.Subject {
   }
 
   private void recoverLane() {
-    Command recovery = lane.recovery(replica.waiver(), replica.overlap());
+    Command recovery =
+        lane.recovery(replica.waiver(), replica.overlap(), move.followsAReportedLane());
     if (recovery == null) {
       laneChore.query(() -> lane.beginRecovery(log.state().epochs));
     } else {

@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.node.disk.GroupCommit;
 import io.kestrel.node.lane.LaneDisk;
 import io.kestrel.node.link.Neighbour;
@@ -9,6 +10,7 @@ import io.kestrel.raft.Doubt;
 import io.kestrel.raft.Envelope;
 import io.kestrel.raft.Environment;
 import io.kestrel.raft.Fitness;
+import io.kestrel.raft.Generation;
 import io.kestrel.raft.Hearing;
 import io.kestrel.raft.Position;
 import io.kestrel.raft.Transfers;
@@ -168,7 +170,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   public boolean mayReplace(long generation) {
     return shard.placement.isHere(partition.id())
         && (generation <= partition.move.releasedGeneration
-            || shard.placement.isVacant(partition.id()));
+            || shard.placement.isVacant(partition.id(), partition.nanosSinceStart()));
   }
 
   @Override
@@ -179,6 +181,11 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   @Override
   public boolean displacesAbsentNode() {
     return shard.placement.mayDisplace(partition.id());
+  }
+
+  @Override
+  public boolean isAwayFromHome() {
+    return partition.isAwayFromHome();
   }
 
   @Override
@@ -229,7 +236,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
-  public void onSuperseded() {
+  public void onSuperseded(long generation) {
     if (partition.replica.generation() == 0
         && shard.placement.isHere(partition.id())
         && shard.placement.siblingWith(partition.id()) == null) {
@@ -237,6 +244,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
     }
     boolean moved =
         partition.log.state().movingSite() == shard.context.site()
+            || (shard.context.level().atLeast(Level.V7) && Generation.isOfAStandIn(generation))
             || !shard.placement.isHere(partition.id())
             || !shard.placement.isOnNoSibling(partition.id());
     if (!moved && !shard.placement.findAddedNode()) {

@@ -2,10 +2,12 @@ package io.kestrel.node;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Endpoint;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.disk.Checkpoints;
 import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
+import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.raft.Generation;
@@ -46,6 +48,7 @@ final class Partitions implements Replay {
   private boolean full;
   private boolean discarded;
   private boolean keyChanged;
+  private int withoutRoom;
 
   Partitions(Services shard, Store store) {
     this.shard = shard;
@@ -113,7 +116,7 @@ final class Partitions implements Replay {
         drop(partition);
         shard.log.afterFlush(partition.move::bequeath);
       } else if (partition.move.isStranded()) {
-        var release = new ToShard.Release(partition.id(), partition.lane.handOver());
+        var release = new ToShard.Release(partition.id(), partition.lane.handOver(), false);
         drop(partition);
         onRelease(release, partition.replica.generation());
       } else {
@@ -144,16 +147,26 @@ final class Partitions implements Replay {
             hosted.stream()
                 .filter(one -> one.move.releasedGeneration > 0 && one.isRecovering())
                 .count();
+    withoutRoom = 0;
     for (int id = 0; id < byId.length; id++) {
       if (byId[id] == null && shard.placement.isHere(id) && !shard.stopping) {
         Neighbour holder = shard.placement.siblingWith(id);
         if (shard.placement.isVacant(id)) {
-          create(id).start(false);
+          fill(id);
         } else if (holder != null && moves++ < MAX_MOVES && probeDisk()) {
           holder.send(new ToShard.Want(id));
         }
       }
     }
+  }
+
+  /** What the operator is told of the replicas that are, or should be, kept for other nodes. */
+  List<Counter> counters() {
+    return List.of(
+        new Counter("replicas_standing_in", hosted.stream().filter(Partition::standsIn).count()),
+        new Counter("replicas_withheld", hosted.stream().filter(this::isWithheld).count()),
+        new Counter("replicas_fenced", hosted.stream().filter(Partition::isFenced).count()),
+        new Counter("replicas_without_room", withoutRoom));
   }
 
   /** Leaves no file under an earlier master key. */
@@ -174,10 +187,36 @@ final class Partitions implements Replay {
     if (byId[id] == null && shard.placement.isHere(id) && !shard.stopping) {
       Partition partition = create(id);
       partition.move.releasedGeneration = generation;
+      partition.move.releasedAsReported = release.reported();
       // These records reach the disk no later than the generation that fences their source.
       partition.lane.takeOver(release.laneRecords());
       partition.start(false);
     }
+  }
+
+  private boolean isWithheld(Partition partition) {
+    return shard.absentees.isOnProbation(shard.placement.homeOf(partition.id()));
+  }
+
+  private void fill(int id) {
+    Endpoint home = shard.placement.homeOf(id);
+    if (!home.equals(shard.context.self)) {
+      if (!hasRoomForAnother()) {
+        withoutRoom++;
+        return;
+      }
+      shard.context.count(Stat.REPLICAS_REBUILT);
+      shard.absentees.onRebuild(home);
+      shard.sayOnce("node " + home.process() + " is given up: rebuilding its partitions here");
+    }
+    create(id).start(false);
+  }
+
+  /** Partitions are of much the same size, and those that are being filled will grow to it. */
+  private boolean hasRoomForAnother() {
+    long bytes = hosted.stream().mapToLong(Partition::bytes).max().orElse(0);
+    long filling = hosted.stream().filter(Partition::isRecovering).count();
+    return shard.log.canWrite() && (filling + 1) * bytes < shard.roomBytes.getAsLong();
   }
 
   private void replay(int id, @Nullable Partition partition, Checkpoints.Mark before) {

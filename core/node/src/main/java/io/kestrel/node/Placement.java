@@ -1,42 +1,76 @@
 package io.kestrel.node;
 
 import io.kestrel.codec.Endpoint;
+import io.kestrel.node.context.Context;
+import io.kestrel.node.link.Absentees;
 import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.Neighbours;
+import io.kestrel.node.link.Presence;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Topology;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Which partitions the operator wants on this shard, and which the rest of its site has. */
+/**
+ * Which partitions belong on this shard, and which the rest of its site has. The cluster file gives
+ * each a home. While the home's node is given up, a stand-in keeps the partition.
+ */
 final class Placement {
+  private final Context context;
   private final Endpoint self;
   private final Neighbours neighbours;
-  private List<Endpoint> wanted = List.of();
-  private List<Endpoint> siblings = List.of();
+  private final Absentees absentees;
+  private final List<Partition> hosted;
+  private List<Endpoint> homes = List.of();
+
+  /** All other shards, by site. */
+  private List<List<Endpoint>> others = List.of();
+
+  /** This site's shards that are not leaving, with the nodes taking turns. */
+  private List<Endpoint> staying = List.of();
+
   private List<Topology.Node> nodes = List.of();
   private List<Integer> ownNodeIds = List.of();
 
   /** Whether a replica has had a successor that this cluster file does not explain. */
   private boolean outdated;
 
-  Placement(Endpoint self, Topology topology, Neighbours neighbours) {
-    this.self = self;
+  Placement(
+      Context context,
+      Topology topology,
+      Neighbours neighbours,
+      Absentees absentees,
+      List<Partition> hosted) {
+    this.context = context;
+    this.absentees = absentees;
+    this.hosted = hosted;
+    self = context.self;
     this.neighbours = neighbours;
     reconfigure(topology);
   }
 
   void reconfigure(Topology topology) {
-    wanted = topology.placement(self.site());
-    siblings =
-        topology.endpoints().stream()
-            .filter(shard -> shard.site() == self.site() && !shard.equals(self))
+    homes = topology.placement(self.site());
+    others =
+        IntStream.range(0, Endpoint.SITES)
+            .mapToObj(site ->
+                topology.endpoints().stream()
+                    .filter(shard -> shard.site() == site && !shard.equals(self))
+                    .toList())
             .toList();
+    staying =
+        topology.nodesAt(self.site()).stream()
+            .filter(node -> !node.leaving())
+            .flatMap(node -> node.endpoints().stream())
+            .sorted(Comparator.comparingInt(Endpoint::thread).thenComparingInt(Endpoint::process))
+            .toList();
+    absentees.reconfigure(topology);
     outdated &= nodes.equals(topology.nodes());
     nodes = topology.nodes();
-    ownNodeIds =
-        nodes.stream().filter(node -> node.site() == self.site()).map(Topology.Node::id).toList();
+    ownNodeIds = topology.nodesAt(self.site()).stream().map(Topology.Node::id).toList();
     sendRosters();
   }
 
@@ -59,8 +93,39 @@ final class Placement {
     to.send(rosterOf(to.endpoint().site()));
   }
 
+  Endpoint homeOf(int partition) {
+    return homes.get(partition);
+  }
+
+  /** The shard that should have the partition now. */
   Endpoint shardOf(int partition) {
-    return wanted.get(partition);
+    Endpoint home = homeOf(partition);
+    if (home.equals(self) || neighbours.hasListed(home)) {
+      return home;
+    } else if (staying.contains(self) && standsIn(partition)) {
+      return self;
+    }
+    return isGivenUp(home, partition) ? standInFor(partition) : home;
+  }
+
+  boolean hasOtherNodes() {
+    return ownNodeIds.size() > 1;
+  }
+
+  /** How long ago the last moment is that all other shards of a site have answered. */
+  long nanosSinceAllAnswered(int site) {
+    return others.get(site).stream().mapToLong(neighbours::nanosSinceAnswered).max().orElse(0);
+  }
+
+  /** The same for a majority of this site's nodes. */
+  long nanosSinceMostAnswered() {
+    long[] ages = new long[ownNodeIds.size()];
+    for (int i = 0; i < ages.length; i++) {
+      var first = new Endpoint(Endpoint.Role.NODE, self.site(), ownNodeIds.get(i), 0);
+      ages[i] = first.process() == self.process() ? 0 : neighbours.nanosSinceAnswered(first);
+    }
+    Arrays.sort(ages);
+    return ages[ages.length / 2];
   }
 
   boolean isHere(int partition) {
@@ -83,12 +148,18 @@ final class Placement {
    * then on both other disks.
    */
   boolean isVacant(int partition) {
+    return isVacant(partition, context.timings.callNanos());
+  }
+
+  /** The same for a replica that this shard has announced for so long. */
+  boolean isVacant(int partition, long announcedNanos) {
     Neighbour holder = siblingWith(partition);
     return isOnNoSibling(partition)
+        || (holder == null && mayCopyFromOneSite(partition, announcedNanos))
         || ((holder == null || !holder.canWrite()) && neighbours.haveSuspendedUs(partition));
   }
 
-  /** Whether the partition belongs here, and is vacant only because the site is suspended. */
+  /** Whether the partition belongs here, and is vacant only because a sibling is passed over. */
   boolean mayDisplace(int partition) {
     return isHere(partition) && !isOnNoSibling(partition) && isVacant(partition);
   }
@@ -100,8 +171,56 @@ final class Placement {
    */
   boolean isOnNoSibling(int partition) {
     return siblingWith(partition) == null
-        && neighbours.haveListed(siblings)
-        && ownNodeIds.containsAll(outdated ? neighbours.namedNodes() : neighbours.namedHosts());
+        && others.get(self.site()).stream().allMatch(neighbours::hasListed)
+        && knowsEveryNode();
+  }
+
+  private boolean knowsEveryNode() {
+    return ownNodeIds.containsAll(outdated ? neighbours.namedNodes() : neighbours.namedHosts());
+  }
+
+  /**
+   * Whether every silent sibling is given up, and one site has all that those had. The silent node
+   * may be alive, and a sibling of our source may be about to rebuild from it, which would split
+   * the partition's history. So each of those must have seen our replica, and have begun none.
+   */
+  private boolean mayCopyFromOneSite(int partition, long announcedNanos) {
+    Neighbour source = absentees.isAnyGivenUp() ? neighbours.soleSource(partition) : null;
+    return source != null
+        && source.canWrite()
+        && others.get(self.site()).stream()
+            .allMatch(shard -> neighbours.hasListed(shard) || isGivenUp(shard, partition))
+        && knowsEveryNode()
+        && nanosSinceAllAnswered(source.endpoint().site()) < announcedNanos
+        && !neighbours.isAskingAt(source.endpoint().site(), partition);
+  }
+
+  private boolean isGivenUp(Endpoint sibling, int partition) {
+    Presence presence = absentees.of(sibling);
+    return presence == Presence.LONG_LOST
+        || (presence == Presence.LOST && neighbours.soleSource(partition) != null);
+  }
+
+  private boolean standsIn(int partition) {
+    for (Partition one : hosted) {
+      if (one.id() == partition) {
+        return one.standsIn();
+      }
+    }
+    return false;
+  }
+
+  /** A replica stays where it is. The others of one home are dealt out in turn. */
+  private Endpoint standInFor(int partition) {
+    Neighbour holder = siblingWith(partition);
+    if (holder != null && staying.contains(holder.endpoint())) {
+      return holder.endpoint();
+    }
+    Endpoint home = homeOf(partition);
+    List<Endpoint> able = staying.stream().filter(one -> !isGivenUp(one, partition)).toList();
+    long turn =
+        homes.stream().limit(partition).filter(one -> one.process() == home.process()).count();
+    return able.isEmpty() ? home : able.get((int) (turn % able.size()));
   }
 
   private void sendRosters() {

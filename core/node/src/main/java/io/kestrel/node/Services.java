@@ -5,6 +5,7 @@ import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.disk.Checkpoints;
 import io.kestrel.node.disk.GroupCommit;
+import io.kestrel.node.link.Absentees;
 import io.kestrel.node.link.Agents;
 import io.kestrel.node.link.Detours;
 import io.kestrel.node.link.Neighbours;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** The parts of a shard that all its partitions share. */
@@ -42,9 +44,14 @@ final class Services {
   final Neighbours neighbours;
   final Detours detours;
   final Backlog backlog;
+  final Absentees absentees;
   final Placement placement;
   final List<Partition> hosted = new ArrayList<>();
   boolean stopping;
+
+  /** The bytes of tables for which this shard has memory and disk left. */
+  LongSupplier roomBytes = () -> Long.MAX_VALUE;
+
   private final Consumer<String> say;
   private final Set<String> said = new HashSet<>();
 
@@ -76,7 +83,10 @@ final class Services {
         new Checkpoints(context, store, log, tuning.minLogBytes(), tuning.maxLogBytes(), hosted);
     transfers = new Transfers(pace);
     backlog = new Backlog(context, agents);
-    placement = new Placement(settings.self(), settings.topology(), neighbours);
+    absentees =
+        new Absentees(
+            context, neighbours, tuning.patience(), tuning.suspendNanos(), tuning.settleNanos());
+    placement = new Placement(context, settings.topology(), neighbours, absentees, hosted);
   }
 
   private void onRise(Level higher) {

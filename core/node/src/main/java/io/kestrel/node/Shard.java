@@ -23,6 +23,7 @@ import io.kestrel.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -83,6 +84,11 @@ public final class Shard implements Core {
     processCounters = counters;
   }
 
+  /** Says for how many more bytes of tables this shard has memory and disk. */
+  public void limitRebuilds(LongSupplier roomBytes) {
+    services.roomBytes = roomBytes;
+  }
+
   /** Writes every partition afresh, as after a change of the master key. */
   public void rewriteFiles() {
     partitions.rewriteFiles();
@@ -119,6 +125,7 @@ public final class Shard implements Core {
     counters.add(
         new Counter(
             "replicas_in_doubt", partitions.all().stream().filter(Partition::isInDoubt).count()));
+    counters.addAll(partitions.counters());
     counters.addAll(processCounters.get());
     counters.add(
         new Counter(
@@ -235,6 +242,7 @@ public final class Shard implements Core {
     if (context.nanosSince(heartbeatNanos) >= context.timings.heartbeatNanos()) {
       heartbeatNanos = context.nowNanos();
       services.agents.sendHeartbeats();
+      services.absentees.tick(services.stopping);
       partitions.fetchMissing();
       askForMending();
     }
@@ -345,6 +353,7 @@ public final class Shard implements Core {
           ToShard.Hosting _,
           ToShard.Dropped _,
           ToShard.Listed _,
+          ToShard.Missed _,
           ToShard.Seen _,
           ToShard.Roster _ -> {}
     }

@@ -1,5 +1,7 @@
 package io.kestrel.node;
 
+import io.kestrel.node.link.Patience;
+
 /**
  * Sizes that only the simulator and the warm-up change, to make rare paths run often.
  *
@@ -13,6 +15,7 @@ package io.kestrel.node;
  * @param settleNanos how long a site must be fit before ownership begins to return to it
  * @param suspendNanos how long a site's replica must be silent before it is suspended; the cluster
  *     file sets it
+ * @param patience so it does this
  */
 public record Tuning(
     long windowSeqs,
@@ -22,11 +25,37 @@ public record Tuning(
     long minLogBytes,
     long maxLogBytes,
     long settleNanos,
-    long suspendNanos) {
+    long suspendNanos,
+    Patience patience) {
   public static final Tuning DEFAULT =
       new Tuning(1 << 14, 16, 16_384, 4096, 64L << 20, 16L << 30, 3_000_000_000L, 60_000_000_000L);
 
+  public Tuning(
+      long windowSeqs,
+      int ceilingEpochs,
+      int retainedEntries,
+      int windowEntries,
+      long minLogBytes,
+      long maxLogBytes,
+      long settleNanos,
+      long suspendNanos) {
+    this(
+        windowSeqs,
+        ceilingEpochs,
+        retainedEntries,
+        windowEntries,
+        minLogBytes,
+        maxLogBytes,
+        settleNanos,
+        suspendNanos,
+        Patience.DEFAULT);
+  }
+
   public Tuning suspendingAfter(long nanos) {
+    return waiting(nanos, patience);
+  }
+
+  public Tuning waiting(long forASiteNanos, Patience forANode) {
     return new Tuning(
         windowSeqs,
         ceilingEpochs,
@@ -35,6 +64,7 @@ public record Tuning(
         minLogBytes,
         maxLogBytes,
         settleNanos,
-        nanos);
+        forASiteNanos,
+        forANode);
   }
 }

@@ -36,6 +36,10 @@ public record Topology(int partitions, List<Node> nodes) {
     return nodes.stream().flatMap(node -> node.endpoints().stream()).toList();
   }
 
+  public List<Node> nodesAt(int site) {
+    return nodes.stream().filter(node -> node.site == site).toList();
+  }
+
   /**
    * Each partition's shard at a site, by rendezvous hashing with equal shares. Few partitions move
    * when a node comes or goes, and sites of one shape get one layout.

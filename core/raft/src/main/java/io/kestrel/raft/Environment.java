@@ -78,6 +78,9 @@ public interface Environment {
   /** Whether this replica takes the place of one on a node that is silent or cannot write. */
   boolean displacesAbsentNode();
 
+  /** Whether a generation that is taken now is that of a stand-in. */
+  boolean isAwayFromHome();
+
   /** Notes a committed entry where it outlives the disk, though not a reboot. */
   void witness(Position committed);
 
@@ -103,7 +106,7 @@ public interface Environment {
   Transfers transfers();
 
   /** A later generation has this replica's place. It must be closed. */
-  void onSuperseded();
+  void onSuperseded(long generation);
 
   /**
    * The other two sites have gone on without this replica, which may hold the only copy of an

@@ -5,6 +5,7 @@ import java.util.random.RandomGenerator;
 /**
  * A generation names one life of a replica's disk: a count in the upper half, and in the lower a
  * random part, so that two recoveries never choose the same one. A lower half of 0 marks a waiver.
+ * The highest lower halves mark a replica that stands in for another node's.
  */
 public final class Generation {
   /** More recoveries than a waived site can have gone through unseen. */
@@ -13,10 +14,21 @@ public final class Generation {
   /** More tries than a lost disk can have made at a suspended site alone. */
   private static final long UNSEEN_TRIES = 16;
 
+  private static final long FIRST_OF_STAND_INS = 0xff00_0000L;
+
   private Generation() {}
 
-  static long after(long generation, RandomGenerator random) {
-    return ((generation >>> 32) + 1) << 32 | random.nextLong(1, 1L << 32);
+  static long after(long generation, boolean standIn, RandomGenerator random) {
+    long lower =
+        standIn
+            ? random.nextLong(FIRST_OF_STAND_INS, 1L << 32)
+            : random.nextLong(1, FIRST_OF_STAND_INS);
+    return ((generation >>> 32) + 1) << 32 | lower;
+  }
+
+  /** Whether it was taken away from the partition's home. All three disks thus record that. */
+  public static boolean isOfAStandIn(long generation) {
+    return Integer.toUnsignedLong((int) generation) >= FIRST_OF_STAND_INS;
   }
 
   /** Another name for the same life. It stays below any that a successor can have taken. */

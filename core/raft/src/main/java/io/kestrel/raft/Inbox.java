@@ -98,7 +98,7 @@ final class Inbox<R> {
     if (Generation.isWaivedBetween(hardState.generation(peers.self), envelope.toGeneration())) {
       env.onWaived();
     } else {
-      env.onSuperseded();
+      env.onSuperseded(envelope.toGeneration());
     }
   }
 

@@ -71,10 +71,14 @@ final class Recovery {
   }
 
   void inherit(Bequest left) {
-    if (hardState.hasRecoveryNote()) {
+    if (hardState.hasRecoveryNote() && !pastAbsentNode) {
       bequest = left;
       peers.sites.forEach(site -> learn(site, left.generations().get(site)));
     }
+  }
+
+  long formerGeneration() {
+    return formerGeneration;
   }
 
   /** While it asks, a replica takes no part in anything else. */
@@ -214,9 +218,9 @@ final class Recovery {
         && hardState.log.lastIndex() > 0) {
       env.onWaived();
     } else if (known > inheritedGeneration && !taken.contains(known) && !env.mayReplace(known)) {
-      env.onSuperseded();
+      env.onSuperseded(known);
     } else if (env.mayHaveMoved() && hardState.log.lastIndex() == 0) {
-      env.onSuperseded(); // It has nothing to lose, and would hold up the copy that has.
+      env.onSuperseded(known); // It has nothing to lose, and would hold up the copy that has.
     } else {
       replacedGenerations[site] = known;
       if (!pastAbsentNode && env.displacesAbsentNode()) {
@@ -387,7 +391,8 @@ final class Recovery {
 
   private void takeGenerationAbove(long generation) {
     Arrays.fill(reports, null);
-    hardState.setGeneration(peers.self, Generation.after(generation, env.random()));
+    hardState.setGeneration(
+        peers.self, Generation.after(generation, env.isAwayFromHome(), env.random()));
     taken.add(hardState.generation(peers.self));
     ask();
   }

@@ -334,6 +334,12 @@ public final class Replica<R> {
     return site == HardState.NOBODY ? 0 : 1 << site;
   }
 
+  /** Whether a peer may take the third site for suspended. */
+  public boolean mayHaveASuspendedPeer() {
+    int site = hardState.uncountedSite();
+    return site != HardState.NOBODY && site != peers.self;
+  }
+
   /** A bit for each site that was waived, and has not come back. */
   public int waivedSites() {
     return peers.sites.stream().filter(hardState::isWaived).mapToInt(site -> 1 << site).sum();
@@ -357,6 +363,11 @@ public final class Replica<R> {
   /** The last generation that this disk has taken, agreed or not. */
   public long storedGeneration() {
     return hardState.generation(peers.self);
+  }
+
+  /** The generation whose place this replica's recovery has taken. */
+  public long formerGeneration() {
+    return recovery.formerGeneration();
   }
 
   public long term() {

@@ -401,6 +401,11 @@ final class Trio {
     }
 
     @Override
+    public boolean isAwayFromHome() {
+      return false;
+    }
+
+    @Override
     public boolean displacesAbsentNode() {
       return false;
     }
@@ -444,7 +449,7 @@ final class Trio {
     }
 
     @Override
-    public void onSuperseded() {
+    public void onSuperseded(long generation) {
       throw new AssertionError("a site's one process has no successor");
     }
 

@@ -48,13 +48,15 @@ public final class Entries {
           out.putByte(61).putLong(walk.imsi()).putByte(walk.vectors()).putLong(walk.waiver());
       case Command.ReportEpoch report ->
           out.putByte(5).putByte(report.site()).putLong(report.epoch()).putInt(report.restarts());
-      case Command.RecoverLane lane ->
-          out.putByte(60)
-              .putByte(lane.site())
-              .putInt(lane.restarts())
-              .putLong(lane.waiver())
-              .putLong(lane.id())
-              .put(lane.overlap());
+      case Command.RecoverLane lane -> {
+        level.require(lane.released() ? Level.V7 : Level.V6);
+        yield out.putByte(lane.released() ? 63 : 60)
+            .putByte(lane.site())
+            .putInt(lane.restarts())
+            .putLong(lane.waiver())
+            .putLong(lane.id())
+            .put(lane.overlap());
+      }
       case Command.CoverWaiver cover -> {
         level.require(Level.V7);
         yield out.putByte(62).putLong(cover.waiver());
@@ -93,9 +95,9 @@ public final class Entries {
       case 20 -> new Command.Settle(in.getByte(), Settlement.decode(in));
       case 21 ->
           new Command.Overtaken(in.getByte(), (Request.UpdateLocation) Parts.read(in, level));
-      case 60 ->
+      case 60, 63 ->
           new Command.RecoverLane(
-              in.getByte(), in.getInt(), in.getLong(), in.getLong(), Overlap.decode(in));
+              in.getByte(), in.getInt(), in.getLong(), in.getLong(), Overlap.decode(in), tag == 63);
       case 61 -> new Command.Walk(in.getLong(), in.getByte(), in.getLong());
       case 62 -> new Command.CoverWaiver(in.getLong());
       default -> readEarlier(tag, in);

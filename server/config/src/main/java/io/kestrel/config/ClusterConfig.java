@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param hssHost the Origin-Host that every agent shows
  * @param roundTripMillis the longest round trip between two sites
  * @param suspendAfterSeconds how long a site or node must be silent before it is suspended
+ * @param rebuildAfterSeconds how long a node must be silent before it is given up, or 0 for never
  */
 public record ClusterConfig(
     String realm,
@@ -32,10 +33,12 @@ public record ClusterConfig(
     @Default("" + Topology.DEFAULT_PARTITIONS) int partitions,
     @Default("60") int roundTripMillis,
     @Default("" + ClusterConfig.USUAL_SUSPEND_SECONDS) int suspendAfterSeconds,
+    @Default("" + ClusterConfig.USUAL_REBUILD_SECONDS) int rebuildAfterSeconds,
     List<Site> sites,
     DiameterConfig diameter) {
 
   public static final int USUAL_SUSPEND_SECONDS = 60;
+  public static final int USUAL_REBUILD_SECONDS = 300;
 
   private static final int HIGHEST_ID = 9999;
   private static final int MOST_THREADS = 64;
@@ -47,6 +50,10 @@ public record ClusterConfig(
     requireRange("partitions", partitions, 1, 4096);
     requireRange("roundTripMillis", roundTripMillis, 0, 2000);
     requireRange("suspendAfterSeconds", suspendAfterSeconds, 5, 1_000_000);
+    require(
+        rebuildAfterSeconds == 0 || (rebuildAfterSeconds >= 5 && rebuildAfterSeconds <= 1_000_000),
+        "rebuildAfterSeconds",
+        "use 5 to 1000000, or 0 for never");
     require(sites.size() == Endpoint.SITES, "sites", "list exactly three sites");
     diameter.settings(hssHost, hssHost, realm);
     Set<String> names = new HashSet<>();
@@ -294,6 +301,10 @@ public record ClusterConfig(
       }
     }
     return new Topology(partitions, List.copyOf(nodes));
+  }
+
+  public Duration rebuildAfter() {
+    return Duration.ofSeconds(rebuildAfterSeconds);
   }
 
   public Duration suspendAfter() {

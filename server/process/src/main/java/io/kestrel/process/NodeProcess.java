@@ -9,6 +9,7 @@ import io.kestrel.node.ShardSettings;
 import io.kestrel.node.SupersededException;
 import io.kestrel.node.Tuning;
 import io.kestrel.node.link.OldImageException;
+import io.kestrel.node.link.Patience;
 import io.kestrel.process.warmup.WarmUp;
 import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.protocol.Topology;
@@ -126,6 +127,8 @@ final class NodeProcess implements Service {
     Restarts.refuseChange("dataDir", started, next, each -> each.process().dataDir());
     Restarts.refuseChange(
         "suspendAfterSeconds", started, next, each -> each.cluster().suspendAfter());
+    Restarts.refuseChange(
+        "rebuildAfterSeconds", started, next, each -> each.cluster().rebuildAfter());
     Restarts.refuseChange("witnessDir", started, next, Configuration::witnessDir);
     List<byte[]> masterKeys = next.masterKeys();
     long keyId = keys.currentId();
@@ -229,11 +232,14 @@ final class NodeProcess implements Service {
             started.cluster().topology(),
             started.cluster().timings(),
             founding,
-            Tuning.DEFAULT.suspendingAfter(started.cluster().suspendAfter().toNanos()));
+            Tuning.DEFAULT.waiting(
+                started.cluster().suspendAfter().toNanos(),
+                Patience.of(started.cluster().rebuildAfter().toNanos())));
     return CompletableFuture.supplyAsync(
         () -> {
           var core = new Shard(settings, store, new BufferedDrbg(), LOG::info);
           core.report(vitals::latest);
+          core.limitRebuilds(() -> vitals.roomBytes() / folders.size());
           subscribersRead.addAndGet(
               core.status().replicas().stream().mapToInt(ReplicaStatus::subscribers).sum());
           // At once: the store's callbacks may come before the links do.

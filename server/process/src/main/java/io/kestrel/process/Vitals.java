@@ -17,9 +17,15 @@ import java.util.function.ToLongFunction;
 
 /** What a node's cores cannot see: its disk, its JVM, and the keys that its files need. */
 final class Vitals {
+  /** A table on disk has its snapshot, its share of the log, and the next snapshot beside it. */
+  private static final int DISK_FOR_A_BYTE = 2;
+
+  private static final long SPARE_MEMORY_BYTES = 256 << 20;
+
   private final FileStore disk;
   private final List<Folder> folders;
   private volatile List<Counter> latest = List.of();
+  private volatile long roomBytes;
 
   Vitals(Path dataDir, List<Folder> folders) throws IOException {
     disk = Files.getFileStore(dataDir);
@@ -31,10 +37,19 @@ final class Vitals {
     return latest;
   }
 
+  /** The bytes of further tables that fit both the memory and the disk. */
+  long roomBytes() {
+    return roomBytes;
+  }
+
   /** Reads the header of every file, so keep it off the reactors. */
   void measure(Keyring currentKey, Instant certificateExpiry) throws IOException {
+    roomBytes =
+        Math.clamp(
+            FreeMemory.bytes() - SPARE_MEMORY_BYTES, 0, disk.getUsableSpace() / DISK_FOR_A_BYTE);
     latest =
         List.of(
+            new Counter("room_bytes", roomBytes),
             new Counter("disk_free_bytes", disk.getUsableSpace()),
             new Counter("disk_size_bytes", disk.getTotalSpace()),
             new Counter("gc_pauses_total", overPauses(GarbageCollectorMXBean::getCollectionCount)),

@@ -98,6 +98,7 @@ public record LabShape(
         partitions,
         roundTripMillis,
         ClusterConfig.USUAL_SUSPEND_SECONDS,
+        ClusterConfig.USUAL_REBUILD_SECONDS,
         sites,
         peers);
   }

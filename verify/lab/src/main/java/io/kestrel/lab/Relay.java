@@ -80,6 +80,7 @@ public final class Relay {
         plain.partitions(),
         plain.roundTripMillis(),
         plain.suspendAfterSeconds(),
+        plain.rebuildAfterSeconds(),
         plain.sites(),
         diameter);
   }

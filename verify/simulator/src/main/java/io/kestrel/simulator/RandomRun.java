@@ -6,6 +6,7 @@ import static io.kestrel.simulator.world.World.SECOND;
 import io.kestrel.aka.Sqn;
 import io.kestrel.check.Verdict;
 import io.kestrel.codec.Release;
+import io.kestrel.node.link.Patience;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.Shape;
@@ -40,9 +41,12 @@ public record RandomRun(
   /** One seed in so many begins with the last release, and upgrades during its faults. */
   private static final int UPGRADE_EVERY = 4;
 
+  /** One in so many has several nodes at each site, and loses some for long. */
+  private static final int HEALING_EVERY = 5;
+
   public static RandomRun of(long seed, World.@Nullable Trace trace) {
     World world = new World(seed, trace);
-    Cluster cluster = new Cluster(world, shape(world));
+    Cluster cluster = new Cluster(world, shape(world, seed % HEALING_EVERY == 0));
     if (seed % UPGRADE_EVERY == 0) {
       cluster.hosts().forEach(host -> host.install(Release.PREVIOUS));
     }
@@ -99,6 +103,9 @@ public record RandomRun(
     // A few runs outlast the protocol's longest memory, that of retransmissions.
     world.run(world.chance(0.02) ? 85 * SECOND : world.roughly(2 * SECOND, 12 * SECOND));
 
+    if (!simulation.cluster().shape().tuning().patience().equals(Patience.DEFAULT)) {
+      world.run(8 * SECOND);
+    }
     // Traffic that stops first leaves its cancels to be settled through the faults.
     if (world.chance(0.5)) {
       traffic.forEach(Mix::stop);
@@ -107,18 +114,19 @@ public record RandomRun(
     nemesis.heal();
     world.run(world.roughly(MS, SECOND));
     traffic.forEach(Mix::stop);
+    world.poll(() -> !simulation.cluster().hasProbation(), 600 * SECOND);
     simulation.require("every site has its data back", nemesis::isOver);
   }
 
-  private static Shape shape(World world) {
+  private static Shape shape(World world, boolean healing) {
     return new Shape(
         world.pick(List.of(1, 1, 2, 2, 3, 4)),
-        world.chance(0.3) ? 2 : 1,
+        healing ? world.between(2, 4) : world.chance(0.3) ? 2 : 1,
         world.chance(0.1) ? 2 : 1,
         world.chance(0.25) ? 2 : 1,
         world.chance(0.7) ? 28 * MS : world.roughly(MS / 2, 28 * MS),
         world.roughly(1, 2 * MS),
-        Tunings.draw(world),
+        healing ? Tunings.drawImpatient(world) : Tunings.draw(world),
         world.roughly(300, 1 << 16),
         world.chance(0.2) ? 8 << 10 : 1 << 20);
   }

@@ -4,11 +4,19 @@ import static io.kestrel.simulator.world.World.MS;
 import static io.kestrel.simulator.world.World.SECOND;
 
 import io.kestrel.node.Tuning;
+import io.kestrel.node.link.Patience;
 import io.kestrel.simulator.world.World;
 
 /** Shrinks each of a node's sizes in some runs, so that a few seconds reach the rare paths. */
 final class Tunings {
   private Tunings() {}
+
+  /** A site that gives a node up within seconds. */
+  static Tuning drawImpatient(World world) {
+    long urgentNanos = world.roughly(2500 * MS, 3 * SECOND);
+    var patience = new Patience(urgentNanos + world.roughly(MS, 2 * SECOND), urgentNanos);
+    return draw(world).waiting(world.roughly(400 * MS, 3 * SECOND), patience);
+  }
 
   static Tuning draw(World world) {
     Tuning real = Tuning.DEFAULT;

@@ -151,10 +151,11 @@ public final class Lane {
   }
 
   /** The command that ends a recovery which has begun. It may be submitted more than once. */
-  public @Nullable Command recovery(long waiver, Overlap overlap) {
+  public @Nullable Command recovery(long waiver, Overlap overlap, boolean released) {
     return formerRestarts < 0
         ? null
-        : new Command.RecoverLane(context.site(), formerRestarts, waiver, recoveryId, overlap);
+        : new Command.RecoverLane(
+            context.site(), formerRestarts, waiver, recoveryId, overlap, released);
   }
 
   /** Whether the log has this lane's recovery, however its proposals ended. */

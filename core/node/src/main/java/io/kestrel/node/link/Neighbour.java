@@ -30,6 +30,9 @@ public final class Neighbour {
   int nearSites;
   long stampNanos;
   boolean listed;
+  ToShard.@Nullable Missed missed;
+  ToShard.@Nullable Missed toldMissed;
+  final Echoes echoes = new Echoes();
   ToShard.Roster roster = new ToShard.Roster(List.of(), List.of());
   final LastEnvelopes received;
   private final Outgoing outgoing;

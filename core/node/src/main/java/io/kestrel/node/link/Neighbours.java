@@ -13,6 +13,7 @@ import io.kestrel.raft.Envelope;
 import io.kestrel.raft.Hearing;
 import io.kestrel.raft.Message;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ public final class Neighbours {
   private final Context context;
   private final int partitions;
   private final Map<Link, Neighbour> neighbours = new LinkedHashMap<>();
+  private final Map<Endpoint, Neighbour> byEndpoint = new HashMap<>();
 
   /** By site, then partition: the shard that has the highest generation. */
   private final @Nullable Neighbour[] hosts;
@@ -50,11 +52,12 @@ public final class Neighbours {
         new Neighbour(link, partitions, context.newContact(), lineage.with(link.peer()));
     neighbour.heartbeatNanos = context.nowNanos() - context.timings.heartbeatNanos();
     neighbours.put(link, neighbour);
+    byEndpoint.put(link.peer(), neighbour);
     remind(neighbour);
   }
 
   public void onClose(Link link) {
-    neighbours.remove(link);
+    byEndpoint.remove(link.peer(), neighbours.remove(link));
     gatherRosters();
     for (int partition = 0; partition < partitions; partition++) {
       Neighbour host = host(link.peer().site(), partition);
@@ -81,6 +84,7 @@ public final class Neighbours {
         from.acquaintance.heartbeats++;
         from.contact.onHeartbeat(heartbeat.hearsYou());
         from.contact.onEcho(heartbeat.echoNanos());
+        from.echoes.onEcho(heartbeat.echoNanos(), from.contact.stampNanos(), context.nowNanos());
         from.stampNanos = heartbeat.stampNanos();
         from.nearSites = heartbeat.nearSites();
         from.flushesQuickly = heartbeat.flushesQuickly();
@@ -94,6 +98,7 @@ public final class Neighbours {
         from.compared = true;
       }
       case ToShard.Seen seen -> latestHosts.onSeen(seen);
+      case ToShard.Missed missed -> from.missed = missed;
       case ToShard.Listed _ -> from.listed = true;
       case ToShard.Roster roster -> {
         from.roster = roster;
@@ -224,6 +229,32 @@ public final class Neighbours {
     return hasSuspendedUs(otherSite(1), partition) && hasSuspendedUs(otherSite(2), partition);
   }
 
+  /** The replica that runs with the third site suspended, and so holds every change. */
+  public @Nullable Neighbour soleSource(int partition) {
+    for (int step = 1; step < SITES; step++) {
+      Neighbour host = host(otherSite(step), partition);
+      ToShard.Hosting hosting = host == null ? null : host.hosted[partition];
+      if (hosting != null
+          && hosting.suspendedSites() == 1 << otherSite(SITES - step)
+          && runsAt(otherSite(step), partition)) {
+        return host;
+      }
+    }
+    return null;
+  }
+
+  /** Whether a shard of this site has a replica that is asking for a generation. */
+  public boolean isAskingAt(int site, int partition) {
+    return neighbours.values().stream()
+        .anyMatch(one -> one.endpoint().site() == site && one.generation(partition) == 0);
+  }
+
+  /** How long ago the last moment is that this shard has answered. See {@link Echoes}. */
+  public long nanosSinceAnswered(Endpoint shard) {
+    Neighbour one = byEndpoint.get(shard);
+    return one == null ? Long.MAX_VALUE : one.echoes.ageNanos(context.nowNanos());
+  }
+
   /** Whether both serve with ours suspended, and know no later waiver: they hold every change. */
   public boolean doWithoutUs(int partition, long waiver) {
     return haveSuspendedUs(partition)
@@ -298,13 +329,10 @@ public final class Neighbours {
     return hosts[site * partitions + partition];
   }
 
-  /** Whether all these shards have told us what they host. */
-  public boolean haveListed(List<Endpoint> shards) {
-    return neighbours.values().stream()
-        .filter(one -> one.listed)
-        .map(Neighbour::endpoint)
-        .toList()
-        .containsAll(shards);
+  /** Whether this shard has told us what it hosts. */
+  public boolean hasListed(Endpoint shard) {
+    Neighbour one = byEndpoint.get(shard);
+    return one != null && one.listed;
   }
 
   /** The nodes of our site that any neighbour's {@link ToShard.Roster} names. */

@@ -103,12 +103,18 @@ public sealed interface ToShard extends Encodable {
     }
   }
 
-  /** The receiver may now take the partition over. */
-  record Release(int partition, byte[] laneRecords) implements ToShard {
+  /**
+   * The receiver may now take the partition over.
+   *
+   * @param reported whether the log surely knows every epoch that the sender's lane has used
+   */
+  record Release(int partition, byte[] laneRecords, boolean reported) implements ToShard {
+    private static final int REPORTED = 1;
 
     @Override
     public void encode(Encoder out) {
       out.putByte(7).putShort(partition).putBytes(laneRecords);
+      out.putAdded(REPORTED, reported ? 1 : 0, 0);
     }
   }
 
@@ -224,6 +230,36 @@ public sealed interface ToShard extends Encodable {
     }
   }
 
+  /**
+   * The nodes of the receiver's site that the sender has not heard lately. From level 7 on, it
+   * follows each change. See {@link Absentees}.
+   *
+   * @param stopping whether the sender is about to stop in good order
+   */
+  record Missed(boolean stopping, List<Node> nodes) implements ToShard {
+    /** One silent node. */
+    public record Node(int id, Presence presence) {
+      private static Node decode(Decoder in) {
+        return new Node(in.getInt(), in.getEnum(Presence.values()));
+      }
+    }
+
+    /** A node that the sender's cluster file lacks counts as heard, until the files agree. */
+    Presence of(int id) {
+      return nodes.stream()
+          .filter(node -> node.id == id)
+          .map(Node::presence)
+          .findAny()
+          .orElse(Presence.HEARD);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(30).putBoolean(stopping);
+      out.putAll(nodes, node -> out.putInt(node.id).putEnum(node.presence));
+    }
+  }
+
   /** Tag 0 is {@link LastEnvelopes}' own. */
   static ToShard decode(int tag, Decoder in) {
     return switch (tag) {
@@ -247,7 +283,7 @@ public sealed interface ToShard extends Encodable {
       case 4 -> new Dropped(in.getShort());
       case 5 -> new Listed();
       case 6 -> new Want(in.getShort());
-      case 7 -> new Release(in.getShort(), in.getBytes());
+      case 7 -> new Release(in.getShort(), in.getBytes(), in.getAdded(Release.REPORTED, 0) != 0);
       case 8 -> new Bequeathed(in.getShort(), Bequest.decode(in));
       case 9 -> new Roster(in.getAll(Decoder::getInt), in.getAll(Decoder::getInt));
       case 10 -> Detour.decode(in);
@@ -258,6 +294,7 @@ public sealed interface ToShard extends Encodable {
       case 15 -> new KeysChecked(in.getBoolean());
       case 16 -> Age.decode(in);
       case 17 -> new Remembered(Age.decode(in));
+      case 30 -> new Missed(in.getBoolean(), in.getAll(Missed.Node::decode));
       default -> throw MalformedException.unknown("ToShard", tag);
     };
   }

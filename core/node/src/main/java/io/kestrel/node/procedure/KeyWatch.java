@@ -2,6 +2,7 @@ package io.kestrel.node.procedure;
 
 import io.kestrel.node.context.Context;
 import io.kestrel.node.link.KeyCheck;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class KeyWatch {
   private final Context context;
   private final PartitionLog log;
   private final LongFunction<@Nullable KeyCheck> checks;
+  private final BooleanSupplier mayHaveASuccessor;
   private final long leaseNanos;
   private boolean ticked;
   private long tickNanos;
@@ -41,7 +43,12 @@ public final class KeyWatch {
   private long shownIndex;
   private long shownNanos;
 
-  public KeyWatch(Context context, PartitionLog log, LongFunction<@Nullable KeyCheck> checks) {
+  public KeyWatch(
+      Context context,
+      PartitionLog log,
+      LongFunction<@Nullable KeyCheck> checks,
+      BooleanSupplier mayHaveASuccessor) {
+    this.mayHaveASuccessor = mayHaveASuccessor;
     this.context = context;
     this.log = log;
     this.checks = checks;
@@ -97,7 +104,9 @@ public final class KeyWatch {
     if (mayWait && isAsking()) {
       return Verdict.WAIT;
     }
-    return betterSiteServes || mayYetGetLinks() ? Verdict.GO_ELSEWHERE : Verdict.CHECK;
+    return betterSiteServes || mayYetGetLinks() || mayHaveASuccessor.getAsBoolean()
+        ? Verdict.GO_ELSEWHERE
+        : Verdict.CHECK;
   }
 
   boolean resumedAfter(long nanos) {

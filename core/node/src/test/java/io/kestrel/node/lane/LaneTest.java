@@ -52,7 +52,7 @@ class LaneTest implements LaneDisk {
     assertThat(disk.toBytes()).isEqualTo(records);
     assertThat(lane.handOver()).isEqualTo(records);
     assertThat(lane.isOpen()).isFalse();
-    assertThat(Encoder.bytesOf(new ToShard.Release(0, records)).length)
+    assertThat(Encoder.bytesOf(new ToShard.Release(0, records, true)).length)
         .isLessThan(Link.MAX_MESSAGE_BYTES);
 
     lane.coverRows(500_001);

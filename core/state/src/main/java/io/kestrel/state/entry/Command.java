@@ -116,8 +116,13 @@ public sealed interface Command {
   /** A lane has taken an epoch by itself. */
   record ReportEpoch(int site, long epoch, int restarts) implements Command {}
 
-  /** A lane that may have forgotten its epoch starts above the ceiling. */
-  record RecoverLane(int site, int restarts, long waiver, long id, Overlap overlap)
+  /**
+   * A lane that may have forgotten its epoch starts above the ceiling.
+   *
+   * @param released it follows a lane whose epochs the log knows, so the next one is enough
+   */
+  record RecoverLane(
+      int site, int restarts, long waiver, long id, Overlap overlap, boolean released)
       implements Command {
     /** Before format 6, each copy of a recovery counted. */
     public static final long NO_ID = 0;
@@ -129,6 +134,10 @@ public sealed interface Command {
 
     public RecoverLane(int site, int restarts, long waiver, long id) {
       this(site, restarts, waiver, id, Overlap.NONE);
+    }
+
+    public RecoverLane(int site, int restarts, long waiver, long id, Overlap overlap) {
+      this(site, restarts, waiver, id, overlap, false);
     }
   }
 

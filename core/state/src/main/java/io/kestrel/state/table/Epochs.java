@@ -109,7 +109,7 @@ public final class Epochs {
     }
     if (!named || !hasRecovered(lane.site(), lane.id())) {
       recoveries[lane.site()] = lane.id();
-      epoch = ceiling() + 1;
+      epoch = (lane.released() ? epoch : ceiling()) + 1;
       restarts[lane.site()] = Math.max(restarts[lane.site()], lane.restarts()) + 1;
     }
   }

@@ -27,6 +27,7 @@ public final class Cluster {
   private Topology topology;
   private int lastNodeId;
   private Consumer<NodeHost> onNodeEnd = _ -> {};
+  private Consumer<NodeHost> onRebuild = _ -> {};
 
   /** Builds a new cluster, with nothing started. */
   public Cluster(World world, Shape shape) {
@@ -50,6 +51,11 @@ public final class Cluster {
   /** The listener is told of each node whose process ends from now on. */
   public void onNodeEnd(Consumer<NodeHost> listener) {
     onNodeEnd = listener;
+  }
+
+  /** The listener is also told of each node that begins to rebuild a lost one's partition. */
+  public void onRebuild(Consumer<NodeHost> listener) {
+    onRebuild = onRebuild.andThen(listener);
   }
 
   public Network network() {
@@ -164,6 +170,11 @@ public final class Cluster {
         .anyMatch(replica -> replica.awaitedSites() == 1 << site);
   }
 
+  /** Whether a node that was given up is still kept waiting for its share. */
+  public boolean hasProbation() {
+    return total("replicas_withheld") > 0;
+  }
+
   public boolean isServing() {
     return hosts().stream().allMatch(Host::isWorking)
         && agents.stream().allMatch(AgentHost::isReady)
@@ -211,7 +222,8 @@ public final class Cluster {
         node -> {
           node.lastStatus().forEach(shard -> tally.addAll(shard.counters()));
           onNodeEnd.accept(node);
-        });
+        },
+        node -> onRebuild.accept(node));
   }
 
   private boolean allReplicas(int site, Predicate<Readiness> such) {

@@ -32,6 +32,7 @@ public final class NodeHost extends Host {
       Endpoint self, Shard shard, Loop loop, Station station, FlushWatch flushes) {}
 
   private final Consumer<NodeHost> onEnd;
+  private final Consumer<NodeHost> onRebuild;
   private final List<Disk> disks;
   private final List<Store> stores = new ArrayList<>();
   private final List<Running> shards = new ArrayList<>();
@@ -45,11 +46,19 @@ public final class NodeHost extends Host {
   private long waivedNanos = -1;
   private boolean failing;
   private boolean hasFailed;
+  private boolean hasRoom = true;
 
   NodeHost(
-      Mesh mesh, int site, int id, Topology topology, boolean founding, Consumer<NodeHost> onEnd) {
+      Mesh mesh,
+      int site,
+      int id,
+      Topology topology,
+      boolean founding,
+      Consumer<NodeHost> onEnd,
+      Consumer<NodeHost> onRebuild) {
     super(mesh, "node", site, id, topology);
     this.onEnd = onEnd;
+    this.onRebuild = onRebuild;
     this.founding = founding;
     disks =
         Stream.generate(() -> new Disk(mesh.world())).limit(mesh.shape().shardsPerNode()).toList();
@@ -124,6 +133,11 @@ public final class NodeHost extends Host {
     disks.forEach(disk -> disk.setFull(full));
   }
 
+  /** Whether it has the memory for another node's partitions. */
+  public void setRoom(boolean room) {
+    hasRoom = room;
+  }
+
   public void setSlow(long nanos) {
     trace("has a disk delay of " + nanos + " ns");
     disks.forEach(disk -> disk.setSlow(nanos));
@@ -179,6 +193,7 @@ public final class NodeHost extends Host {
           new ShardSettings(
               self, topology(), Timings.DEFAULT, founding, mesh.shape().tuning(), release());
       Shard shard = new Shard(settings, store, world.random().split(), this::trace);
+      shard.limitRebuilds(this::grantRoom);
       Invariant.check(release().level().atLeast(store.level()), "LEVEL a release reads its disk");
       Station station = new Station(mesh, self, release(), loop, shard);
       Running running = new Running(self, shard, loop, station, new FlushWatch(world, loop, log));
@@ -227,6 +242,15 @@ public final class NodeHost extends Host {
   /** The status of its latest process, even if that has ended. */
   public List<Answer.Status> lastStatus() {
     return shards.stream().map(running -> running.shard.status()).toList();
+  }
+
+  /** A shard asks just before it begins a rebuild. */
+  private long grantRoom() {
+    if (!hasRoom) {
+      return 0;
+    }
+    onRebuild.accept(this);
+    return Long.MAX_VALUE;
   }
 
   private static void dial(Running running, Topology topology) {

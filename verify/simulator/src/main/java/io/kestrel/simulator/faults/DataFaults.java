@@ -41,6 +41,18 @@ final class DataFaults {
     spoil(true, backup -> backup.node.wipe());
   }
 
+  /** A new machine takes its place after this time. */
+  void loseMachine(NodeHost node, long downNanos) {
+    spoil(
+        new Backup(node, List.of()),
+        true,
+        downNanos,
+        _ -> {
+          node.losePower();
+          node.wipe();
+        });
+  }
+
   void restoreOldDisks() {
     spoil(false, backup -> backup.node.restoreDisks(backup.copies));
   }

@@ -3,6 +3,7 @@ package io.kestrel.simulator.faults;
 import static io.kestrel.simulator.world.World.MS;
 
 import io.kestrel.codec.Release;
+import io.kestrel.node.link.Patience;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.traffic.Clients;
 import io.kestrel.simulator.traffic.History;
@@ -42,8 +43,9 @@ public final class Nemesis {
     var overloads = new Overloads(world, cluster, clients, outages);
     boolean old = cluster.nodes().getFirst().release().equals(Release.PREVIOUS);
     upgrade = old ? new Upgrade(world, cluster, outages, hosts) : null;
+    boolean losesNodes = !cluster.shape().tuning().patience().equals(Patience.DEFAULT);
     share = world.pick(List.of(0.15, 0.3, 0.7));
-    meanGapNanos = world.roughly(150 * MS, 1500 * MS);
+    meanGapNanos = world.roughly(150 * MS, 1500 * MS) * (losesNodes ? 3 : 1);
     while (mix.isEmpty()) {
       include(4, "isolated site", network::isolateSite);
       include(2, "cut link", network::cutLink);
@@ -83,6 +85,11 @@ public final class Nemesis {
 
     if (history.jumps().areExpected()) {
       mix.addAll(Collections.nCopies(1 + mix.size() / 4, new Kind("clock jump", hosts::jumpClock)));
+    }
+    if (losesNodes) {
+      var lost = new LostNodes(world, cluster, outages, hosts, data);
+      mix.addAll(Collections.nCopies(1 + mix.size() / 2, new Kind("lost node", lost::begin)));
+      lost.begin();
     }
     next();
   }

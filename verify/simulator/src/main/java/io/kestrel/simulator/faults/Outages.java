@@ -29,13 +29,15 @@ final class Outages {
   private final int[] disturbances = new int[SITES];
   private final long[] calmSinceNanos = new long[SITES];
   private final boolean[] serving = {true, true, true};
-  private boolean dataAtRisk;
+  private int dataRisks;
   private boolean healed;
 
   Outages(World world, Cluster cluster, History history) {
     this.world = world;
     this.cluster = cluster;
     this.history = history;
+    // A node that is given up counts as a lost disk, until it has its partitions back.
+    cluster.onRebuild(node -> riskData(node.site(), () -> isAtHome(node.site()), () -> {}));
     watch();
   }
 
@@ -72,7 +74,7 @@ final class Outages {
   }
 
   boolean mayRiskData() {
-    return !dataAtRisk;
+    return dataRisks == 0;
   }
 
   /** Lets a stopped node lose data, and no other site until this one has recovered. */
@@ -112,7 +114,7 @@ final class Outages {
   }
 
   private void riskData(int site, BooleanSupplier safe, Runnable afterwards) {
-    dataAtRisk = true;
+    dataRisks++;
     history.mark(Fault.DISTURBED, site);
     serving[site] = false;
     disturbances[site]++;
@@ -121,8 +123,17 @@ final class Outages {
         () -> {
           afterwards.run();
           disturbances[site]--;
-          dataAtRisk = false;
+          dataRisks--;
         });
+  }
+
+  private boolean isAtHome(int site) {
+    return cluster.nodes(site).stream().allMatch(Host::isWorking)
+        && cluster.nodes(site).stream()
+                .flatMap(node -> node.status().stream())
+                .mapToInt(shard -> shard.replicas().size())
+                .sum()
+            == cluster.topology().partitions();
   }
 
   private void when(BooleanSupplier condition, Runnable action) {

@@ -68,6 +68,7 @@ public final class History {
   public void watch(Cluster cluster) {
 
     cluster.onNodeEnd(this::onNodeEnd);
+    cluster.onRebuild(node -> slots.onGivenUp(node.site()));
   }
 
   private void onNodeEnd(NodeHost node) {

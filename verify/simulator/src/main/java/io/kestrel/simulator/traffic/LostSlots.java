@@ -19,6 +19,10 @@ public final class LostSlots implements SlotLosses {
   private enum Table {
     KEPT,
     EMPTIED,
+    /**
+     * Left behind on a node that was given up. Once it is merged, neither end of a half is safe.
+     */
+    LEFT,
     /** Put back in time or damaged, which a lane cannot tell from a reboot. */
     SPOILED
   }
@@ -58,6 +62,11 @@ public final class LostSlots implements SlotLosses {
     return () -> breaks.set(place, new Break(site, NEVER, world.nowNanos(), table, true, waived));
   }
 
+  /** The silent node may have restarted unreported, and issues until its tenure lapses. */
+  void onGivenUp(int site) {
+    breaks.add(new Break(site, NEVER, world.nowNanos(), Table.LEFT, true, true));
+  }
+
   /** Until the result is run, a full disk drops what is written behind. */
   public Runnable beginDropping(int site) {
     int place = breaks.size();
@@ -83,7 +92,8 @@ public final class LostSlots implements SlotLosses {
     // An unreported restart may be the one that turned to the other end of the halves.
     boolean endKnown =
         lostTables(unreported ? ever : since) == 1
-            && ever.stream().noneMatch(one -> one.table == Table.SPOILED);
+            && ever.stream().noneMatch(one -> one.table == Table.SPOILED)
+            && ever.stream().noneMatch(one -> one.table == Table.LEFT && one.nanos < askedNanos);
     return endKnown ? Loss.ONE_TABLE : Loss.ANY;
   }
 

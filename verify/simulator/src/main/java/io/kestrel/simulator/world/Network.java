@@ -5,6 +5,7 @@ import static io.kestrel.simulator.world.World.MICROSECOND;
 import io.kestrel.codec.Endpoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** The delays and silent cuts between the sites, and the open connections. */
 public final class Network {
@@ -15,6 +16,8 @@ public final class Network {
   private final boolean[][] cut = new boolean[Endpoint.SITES][Endpoint.SITES];
   private final long[][] queueNanos = new long[Endpoint.SITES][Endpoint.SITES];
   private final List<Socket> sockets = new ArrayList<>();
+  private Set<String> oneSide = Set.of();
+  private Set<String> otherSide = Set.of();
   private long jitterNanos;
   private double loss;
 
@@ -48,6 +51,17 @@ public final class Network {
   public void isolate(int site) {
     cut(site, (site + 1) % Endpoint.SITES);
     cut(site, (site + 2) % Endpoint.SITES);
+  }
+
+  /** Cuts two groups of machines apart, whatever their sites. Any other reaches both. */
+  public void separate(List<String> names, List<String> otherNames) {
+    oneSide = Set.copyOf(names);
+    otherSide = Set.copyOf(otherNames);
+    sockets().forEach(Socket::retransmit);
+  }
+
+  public void rejoin() {
+    separate(List.of(), List.of());
   }
 
   public void heal(int site, int other) {
@@ -92,7 +106,14 @@ public final class Network {
   }
 
   boolean carries(SimProcess from, SimProcess to) {
-    return !cut[from.site()][to.site()] && !to.isDark();
+    return !cut[from.site()][to.site()]
+        && !to.isDark()
+        && !areApart(from, to)
+        && !areApart(to, from);
+  }
+
+  private boolean areApart(SimProcess one, SimProcess other) {
+    return oneSide.contains(one.toString()) && otherSide.contains(other.toString());
   }
 
   long delayNanos(SimProcess from, SimProcess to) {

@@ -45,7 +45,7 @@ class CardTrapsTest {
       s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
       s.run(60_000);
       s.heal();
-      assertThat(s.replica(A).epoch() - before).isEqualTo(RECOVERY_EPOCHS);
+      assertThat(s.replica(A).epoch() - before).isOne();
     });
   }
 

@@ -24,6 +24,7 @@ import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A scripted run: one partition that site A owns, sites 58 ms apart by round trip, and MMEs that
@@ -181,6 +182,14 @@ final class Story {
     node(site).start();
   }
 
+  /** Cuts these machines off from all others. The MMEs still reach every agent. */
+  void cutOff(Host... group) {
+    List<String> names = Stream.of(group).map(Host::toString).toList();
+    network.separate(
+        names,
+        cluster.hosts().stream().map(Host::toString).filter(one -> !names.contains(one)).toList());
+  }
+
   /** Holds back what one host sends to another on the connections that are open now. */
   void stall(Host from, Host to) {
     for (Socket socket : network.sockets()) {
@@ -209,6 +218,7 @@ final class Story {
   /** Repairs everything, and waits until every site serves. */
   void heal() {
     network.heal();
+    network.rejoin();
     network.sockets().forEach(socket -> socket.setStalled(false));
     cluster.nodes().forEach(node -> node.setSlow(0));
     cluster.hosts().forEach(Host::resume);

@@ -1,0 +1,89 @@
+package io.kestrel.simulator.faults;
+
+import static io.kestrel.codec.Endpoint.SITES;
+import static io.kestrel.simulator.world.World.MS;
+import static io.kestrel.simulator.world.World.SECOND;
+
+import io.kestrel.node.Tuning;
+import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.simulator.world.World;
+import java.util.List;
+
+/** Nodes that are silent for about as long as their site waits for them, alive or not. */
+final class LostNodes {
+  private final World world;
+  private final Cluster cluster;
+  private final Outages outages;
+  private final HostFaults hosts;
+  private final DataFaults data;
+  private final Tuning tuning;
+  private boolean underWay;
+
+  LostNodes(World world, Cluster cluster, Outages outages, HostFaults hosts, DataFaults data) {
+    this.world = world;
+    this.cluster = cluster;
+    this.outages = outages;
+    this.hosts = hosts;
+    this.data = data;
+    tuning = cluster.shape().tuning();
+  }
+
+  void begin() {
+    if (underWay) {
+      return;
+    }
+    int site = world.between(0, SITES - 1);
+    boolean urgent = world.chance(0.6);
+    long leadNanos = urgent ? tuning.suspendNanos() + world.roughly(100 * MS, 2 * SECOND) : 0;
+    long nanos =
+        (urgent ? tuning.patience().urgentNanos() : tuning.patience().usualNanos())
+            + world.roughly(300 * MS, 10 * SECOND);
+    if (urgent) {
+      List<Host> away = List.copyOf(cluster.nodes((site + world.between(1, 2)) % SITES));
+      long beyondNanos = world.random().nextLong(-SECOND, 4 * SECOND);
+      hosts.takeDown(away, leadNanos + nanos + beyondNanos, Host::kill);
+    }
+    underWay = true;
+    outages.injectAfter(leadNanos, () -> silence(pick(site), nanos));
+    outages.injectAfter(
+        leadNanos + world.random().nextLong(nanos / 2, 2 * nanos), () -> underWay = false);
+  }
+
+  private NodeHost pick(int site) {
+    return world.chance(0.8) ? cluster.holder(site, 0) : world.pick(cluster.nodes(site));
+  }
+
+  private void silence(NodeHost node, long nanos) {
+    switch (world.between(0, 6)) {
+      case 0 -> hosts.takeDown(node, nanos, Host::kill);
+      case 1 -> hosts.takeDown(node, nanos, Host::losePower);
+      case 2 -> data.loseMachine(node, nanos);
+      case 3 -> {
+        outages.disturb(node.site(), nanos, node::resume);
+        node.pause();
+      }
+      case 4 -> separate(cluster.hosts().stream().filter(_ -> world.chance(0.5)).toList(), nanos);
+      default -> {
+        separate(List.of(node, cluster.firstAgent(node.site())), nanos);
+        // A restart on either side brings both lanes to one half of the INDs.
+        outages.injectAfter(
+            world.random().nextLong(nanos),
+            () -> hosts.takeDown(world.pick(cluster.nodes(node.site())), MS, Host::kill));
+      }
+    }
+  }
+
+  /** The MMEs reach the agents on both sides. */
+  private void separate(List<Host> group, long nanos) {
+    world.trace(() -> group + " are cut off");
+    List<String> names = group.stream().map(Host::toString).toList();
+    List<String> rest =
+        cluster.hosts().stream().filter(one -> !group.contains(one)).map(Host::toString).toList();
+    for (int site = 0; site < SITES; site++) {
+      outages.disturb(site, nanos, cluster.network()::rejoin);
+    }
+    cluster.network().separate(names, rest);
+  }
+}

@@ -1,0 +1,406 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.aka.Sqn;
+import io.kestrel.node.Tuning;
+import io.kestrel.node.link.Patience;
+import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.cluster.NodeHost;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A site gives a silent node up, and rebuilds its partition on another. */
+class LostNodeTest {
+  /** A site is suspended after 6 s. A node is given up after 8 s, or 3 s beside such a site. */
+  static final Tuning QUICK =
+      Tuning.DEFAULT.waiting(6 * SECOND, new Patience(8 * SECOND, 3 * SECOND));
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void itsPartitionIsRebuiltAndComesHomeWhenItReturns(int nodes) {
+    tell(
+        nodes,
+        QUICK,
+        s -> {
+          s.node(A).losePower();
+          s.run(7500);
+          assertThat(rebuilds(s)).isZero();
+          s.run(3000);
+          s.seqFrom(A);
+          assertThat(s.cluster.total("replicas_standing_in")).isOne();
+
+          s.node(A).start();
+          s.run(5000);
+          assertThat(s.cluster.replica(A, 0)).as("its replica, on probation").isEmpty();
+          s.heal();
+          assertThat(s.cluster.total("replicas_standing_in")).isZero();
+          assertThat(rebuilds(s)).isOne();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void registrationResumesBesideASuspendedSite(int nodes) {
+    tell(
+        nodes,
+        QUICK,
+        s -> {
+          suspendC(s);
+          s.succeed(s.first.register(ALICE, A));
+          loseForGood(s.node(A));
+          s.run(5000);
+          assertThat(s.succeed(s.query(A)).value()).isEqualTo(s.first.number());
+          s.succeed(s.second.register(ALICE, A));
+          s.assertServedOnlyBy(s.second);
+        });
+  }
+
+  @Test
+  void andAgainWhenTheStandInIsLostToo() {
+    tell(
+        4,
+        QUICK,
+        s -> {
+          suspendC(s);
+          loseForGood(s.node(A));
+          s.run(5000);
+          s.succeed(s.first.register(ALICE, A));
+          loseForGood(standIn(s, A));
+          s.run(5000);
+          assertThat(s.succeed(s.query(A)).value()).isEqualTo(s.first.number());
+        });
+  }
+
+  @Test
+  void aStandInKeepsThePartitionThroughAPowerCutAtBothSites() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          loseForGood(s.node(A));
+          s.run(5000);
+          s.succeed(s.first.register(ALICE, A));
+          List<NodeHost> running = s.cluster.nodes().stream().filter(Host::isUp).toList();
+          running.forEach(Host::losePower);
+          running.forEach(Host::start);
+          s.run(3000);
+          assertThat(s.succeed(s.query(A)).value()).isEqualTo(s.first.number());
+        });
+  }
+
+  @Test
+  void nothingIsRebuiltBesideADeadSiteThatWasNotSuspended() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          s.network.isolate(B);
+          s.succeed(s.first.register(ALICE, A));
+          s.cluster.nodes(C).forEach(Host::kill);
+          s.node(A).kill();
+          s.run(3000);
+          s.network.heal();
+          s.run(20_000);
+          assertThat(rebuilds(s)).isZero();
+          s.assertRegisteredAt(s.first);
+        });
+  }
+
+  @Test
+  void aSiteThatIsCutOffGivesNobodyUpNotEvenAsItsLinksReturn() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          s.network.isolate(A);
+          s.node(A).kill();
+          s.run(20_000);
+          s.network.heal();
+          s.run(5000);
+          assertThat(rebuilds(s)).isZero();
+        });
+  }
+
+  @Test
+  void aNodeThatAnotherSiteHearsIsNotGivenUp() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          s.network.separate(List.of(s.node(A).toString()), List.of(sibling(s, A).toString()));
+          s.run(20_000);
+          assertThat(rebuilds(s)).isZero();
+        });
+  }
+
+  @Test
+  void norIsOneThatMostOfItsSiteMayHear() {
+    tell(
+        3,
+        QUICK,
+        s -> {
+          for (NodeHost other : s.cluster.nodes(A)) {
+            if (!other.equals(s.node(A))) {
+              s.cutOff(s.node(A), other, s.agent(A));
+              s.run(12_000);
+              assertThat(rebuilds(s)).isZero();
+              s.seqFrom(A);
+              s.heal();
+            }
+          }
+        });
+  }
+
+  @Test
+  void aPlannedRestartMayTakeLongerThanACrash() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          s.node(A).stop();
+          s.run(5500);
+          s.node(A).start();
+          s.run(3000);
+          assertThat(rebuilds(s)).isZero();
+        });
+  }
+
+  @Test
+  void siblingsWithoutRoomSaySoAndWait() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          sibling(s, A).setRoom(false);
+          s.node(A).kill();
+          s.run(10_000);
+          assertThat(rebuilds(s)).isZero();
+          assertThat(s.cluster.total("replicas_without_room")).isOne();
+          sibling(s, A).setRoom(true);
+          s.run(2000);
+          s.seqFrom(A);
+          assertThat(s.cluster.total("replicas_without_room")).isZero();
+        });
+  }
+
+  /** Each side has one replica, and a sibling of the other. Both must not go on. */
+  @Test
+  void twoLiveSitesThatAreCutAcrossKeepOneHistory() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          s.cutOff(s.node(A), sibling(s, B), s.agent(A));
+          s.run(12_000);
+          s.assertFails(s.first.register(ALICE, A));
+          s.assertFails(s.second.register(ALICE, B));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void noCardRefusesAVectorOfANodeThatIsCutOffWithItsMmes(int nodes) {
+    tell(
+        nodes,
+        QUICK,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          suspendC(s);
+          NodeHost former = s.node(A);
+          s.cutOff(former, s.agent(A));
+          s.run(1000);
+          assertThat(fetchAll(card)).hasSize(5).allMatch(card::accepts);
+
+          // The agent changes sides. A restart brings the successor to the first one's INDs.
+          s.cutOff(former);
+          s.world.poll(() -> rebuilds(s) > 0, 5 * SECOND);
+          assertThat(s.cluster.total("replicas_fenced")).isOne();
+          s.run(2000);
+          standIn(s, A).restart();
+          s.run(1500);
+          assertThat(fetchAll(card))
+              .hasSize(5)
+              .allMatch(sqn -> Sqn.ind(sqn) < 10 && card.accepts(sqn));
+
+          s.cutOff(former, s.agent(A));
+          for (int restarts = 0; restarts < 3; restarts++) {
+            s.agent(A).restart();
+            s.run(1000);
+            assertThat(fetchAll(card)).allMatch(card::accepts);
+            former.restart();
+          }
+          card.delete();
+        });
+  }
+
+  @Test
+  void norOfOneThatReturnsInASplitToAllButItsSuccessor() {
+    tell(
+        4,
+        QUICK,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          s.node(A).kill();
+          s.run(10_500);
+          assertThat(fetchAll(card)).hasSize(5).allMatch(card::accepts);
+          s.network.isolate(A);
+          standIn(s, A).kill();
+          s.node(A).start();
+          s.agent(A).restart();
+          s.run(3000);
+          assertThat(fetchAll(card)).allMatch(card::accepts);
+          card.delete();
+        });
+  }
+
+  @Test
+  void aLoneSiteAuthenticatesWhileMostOfItsNodesRun() {
+    tell(
+        3,
+        QUICK,
+        s -> {
+          s.network.isolate(A);
+          s.restart(A);
+          s.run(1000);
+          sibling(s, A).kill();
+          s.run(20_000);
+          s.seqFrom(A);
+        });
+  }
+
+  @Test
+  void aNodeRunsOnIfItsStandInHasLostItsDiskMeanwhile() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          s.node(A).kill();
+          s.run(10_500);
+          s.succeed(s.first.register(ALICE, A));
+          sibling(s, A).wipe();
+          s.assertRegisteredAt(s.first);
+        });
+  }
+
+  @Test
+  void anOwnerThatReturnsAsItIsReplacedLeavesNoClaimToItsLastEntries() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          s.cutOff(s.node(A), s.agent(A));
+          s.first.register(ALICE, A);
+          s.world.poll(() -> rebuilds(s) > 0, 5 * SECOND);
+          s.runUpTo(400);
+          s.network.rejoin();
+          s.run(5000);
+          s.succeed(s.second.register(ALICE, B));
+        });
+  }
+
+  @Test
+  void eachRelapseDoublesTheProbation() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          for (long seconds : List.of(6L, 12L, 24L)) {
+            s.node(A).kill();
+            s.run(10_500);
+            long backNanos = s.world.nowNanos();
+            s.heal();
+            assertThat((s.world.nowNanos() - backNanos) / SECOND).isBetween(seconds, seconds + 4);
+          }
+        });
+  }
+
+  @Test
+  void theOperatorMayRemoveTheStandInAndThenTheLostNode() {
+    tell(
+        3,
+        QUICK,
+        s -> {
+          NodeHost lost = s.node(A);
+          loseForGood(lost);
+          s.run(10_500);
+          s.succeed(s.first.register(ALICE, A));
+          NodeHost first = standIn(s, A);
+          s.cluster.markLeaving(first);
+          s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+          s.run(4000);
+          assertThat(first.status().getFirst().replicas()).isEmpty();
+          s.seqFrom(A);
+          s.cluster.remove(lost);
+          s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+          s.assertRegisteredAt(s.first);
+        });
+  }
+
+  @Test
+  void aMoveSpendsOneEpoch() {
+    tell(s -> {
+      s.seqFrom(C);
+      long before = s.replica(A).epoch();
+      s.cluster.markLeaving(s.node(C));
+      s.cluster.addNode(C);
+      s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+      s.heal();
+      s.seqFrom(C);
+      assertThat(s.replica(C).epoch()).isEqualTo(before + 1);
+    });
+  }
+
+  static void suspendC(Story s) {
+    s.cluster.nodes(C).forEach(Host::kill);
+    s.run(7000);
+    assertThat(s.replica(B).suspendedSites()).isEqualTo(1 << C);
+  }
+
+  static NodeHost sibling(Story s, int site) {
+    return s.cluster.nodes(site).stream()
+        .filter(one -> !one.equals(s.node(site)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static NodeHost standIn(Story s, int site) {
+    return s.cluster.nodes(site).stream()
+        .filter(one -> !one.equals(s.node(site)))
+        .filter(one -> one.status().stream().anyMatch(shard -> !shard.replicas().isEmpty()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void loseForGood(NodeHost node) {
+    node.losePower();
+    node.wipe();
+  }
+
+  /** A vector from site a on each IND of its half. */
+  private static List<Long> fetchAll(Card card) {
+    List<Long> sqns = new ArrayList<>();
+    for (long mme = 10; mme < 15; mme++) {
+      sqns.addAll(card.fetchAs(mme, A, 1));
+    }
+    return sqns;
+  }
+
+  private static long rebuilds(Story s) {
+    return s.cluster.total("replicas_rebuilt_total");
+  }
+}
