@@ -1,5 +1,6 @@
 package io.kestrel.agent;
 
+import io.kestrel.agent.app.PeerRequests;
 import io.kestrel.agent.messages.AnswerEncoder;
 import io.kestrel.agent.messages.RequestEncoder;
 import io.kestrel.agent.migration.Migration;
@@ -10,6 +11,7 @@ import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.peers.Redialler;
 import io.kestrel.agent.peers.Ways;
+import io.kestrel.agent.routing.RouteTable;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.agent.watch.EventLog;
@@ -19,6 +21,7 @@ import io.kestrel.codec.Core;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Invariant;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.Link;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Message;
@@ -29,7 +32,9 @@ import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -46,6 +51,8 @@ public final class Agent implements Core {
 
   private final AgentMetrics metrics = new AgentMetrics();
   private final List<Reset> resets = new ArrayList<>();
+  private final Endpoint self;
+  private final LongSupplier wallMillis;
   private final NodeClient client;
   private final Traces traces;
   private final EventLog log;
@@ -53,7 +60,10 @@ public final class Agent implements Core {
   private final Admission admission;
   private final RequestEncoder requests;
   private final Migration migration;
+  private final RouteTable table;
   private final Relay relay;
+  private final OtherAgents otherAgents;
+  private final PeerRequests peerRequests;
   private final Router router;
   private Switchboard switchboard =
       new Switchboard(List.of(new Switchboard.Line(this, Runnable::run)));
@@ -76,6 +86,8 @@ public final class Agent implements Core {
       RandomGenerator random,
       LongSupplier wallMillis,
       Consumer<String> log) {
+    this.self = self;
+    this.wallMillis = wallMillis;
     this.log = new EventLog(log);
     client = new NodeClient(self.site(), topology, timings);
     traces = new Traces(wallMillis);
@@ -100,22 +112,29 @@ public final class Agent implements Core {
     Transactions transactions =
         new Transactions(peers, client, admission, new AnswerEncoder(origin), timings);
     migration = new Migration(peers, client);
-    client.onRetired(migration::forget);
+    client.onRetired(this::forget);
     client.deliverTo(new Notices(peers, client, requests)::deliver);
+    table = new RouteTable(settings, timings.roundTripNanos());
+    var rejections = new Rejections(transactions, origin);
     relay =
         new Relay(
             peers,
-            transactions,
-            admission,
-            migration,
+            table,
+            rejections,
             relayed -> switchboard.carry(this, relayed),
             () -> switchboard.lastRelays);
+    otherAgents = new OtherAgents(self, client, peers, relay);
+    peerRequests = new OwnRequests(relay, requests);
+    var hssRoutes =
+        new HssRoutes(
+            peers, transactions, admission, table, relay, migration, () -> switchboard.lastRelays);
     router =
         new Router(
             peers,
             transactions,
-            relay,
-            new OtherHss(peers, client, relay, () -> switchboard.realms));
+            hssRoutes,
+            new Forwarder(peers, admission, table, relay, rejections),
+            new OtherHss(peers, client, relay, hssRoutes, () -> switchboard.realms));
   }
 
   /**
@@ -139,6 +158,7 @@ public final class Agent implements Core {
   public void reconfigure(AgentSettings settings) {
     Invariant.check(settings.hasNamesOf(peers.settings()), "an agent keeps its names");
     peers.reconfigure(settings);
+    table.reconfigure(settings);
     admission.reconfigure(settings.limits());
   }
 
@@ -147,6 +167,10 @@ public final class Agent implements Core {
     this.stopped = stopped;
     connectedNanos = client.nowNanos();
     peers.stop();
+  }
+
+  public PeerRequests peerRequests() {
+    return peerRequests;
   }
 
   /** Sends a Reset to each MME that this thread can reach. */
@@ -162,6 +186,7 @@ public final class Agent implements Core {
   /** Takes a retired MME off the list of those that a Reset must reach. */
   public void forget(long hostKey) {
     migration.forget(hostKey);
+    metrics.sightings().forget(hostKey);
   }
 
   /** What a Reset needs to know of the HSS that we replace. */
@@ -177,6 +202,10 @@ public final class Agent implements Core {
   /** Whether every partition is served at this site. */
   public boolean isReady() {
     return client.isReady();
+  }
+
+  public Level level() {
+    return client.level();
   }
 
   public AgentMetrics metrics() {
@@ -214,6 +243,10 @@ public final class Agent implements Core {
     }
   }
 
+  OtherAgents otherAgents() {
+    return otherAgents;
+  }
+
   Relay relay() {
     return relay;
   }
@@ -244,8 +277,10 @@ public final class Agent implements Core {
     }
     client.setOverloaded(admission.isFull());
     admission.setFullEverywhere(client.isOverloadedEverywhere());
-    metrics.publish(
-        new AgentMetrics.Gauges(admission.isOverloaded(), client.inFlight(), peers.describe()));
+    table.poll(nowNanos);
+    List<AgentMetrics.OpenPeer> open = peers.describe();
+    otherAgents.poll(open);
+    publish(open);
     if (!peers.isEmpty()) {
       connectedNanos = nowNanos;
     }
@@ -254,6 +289,16 @@ public final class Agent implements Core {
       stopped.run();
       stopped = null;
     }
+  }
+
+  /** The first thread of a process also speaks for the other agents. */
+  private void publish(List<AgentMetrics.OpenPeer> open) {
+    metrics.publish(new AgentMetrics.Gauges(admission.isOverloaded(), client.inFlight(), open));
+    metrics.publish(table.describe(client.nowNanos()), peers.settings().peers());
+    Map<Endpoint, List<AgentMetrics.OpenPeer>> connected =
+        new LinkedHashMap<>(self.thread() == 0 ? otherAgents.peers() : Map.of());
+    connected.put(self, open);
+    metrics.sightings().update(connected, wallMillis.getAsLong());
   }
 
   private void onRequest(PeerLink link, Message request, long arrivedNanos) {

@@ -30,9 +30,16 @@ final class OtherHss {
   private final Peers peers;
   private final NodeClient client;
   private final Relay relay;
+  private final HssRoutes hssRoutes;
   private final Supplier<RealmRights> realms;
 
-  OtherHss(Peers peers, NodeClient client, Relay relay, Supplier<RealmRights> realms) {
+  OtherHss(
+      Peers peers,
+      NodeClient client,
+      Relay relay,
+      HssRoutes hssRoutes,
+      Supplier<RealmRights> realms) {
+    this.hssRoutes = hssRoutes;
     this.realms = realms;
     this.peers = peers;
     this.client = client;
@@ -44,7 +51,7 @@ final class OtherHss {
     if (!route.isByImsi()
         && link.handler().registersSender()
         && HomeNetworks.haveHost(link.fields().hostNetwork(), origin.rule(), peers.settings())) {
-      realms.get().onUlr(link.fields().imsi(), route);
+      realms.get().onUlr(link.fields().imsi(), route.forRealm(link.fields().destinationRealm()));
     }
   }
 
@@ -63,7 +70,7 @@ final class OtherHss {
     if (request.command() != Command.RESET && request.command() != Command.ALERT_SERVICE_CENTRE) {
       fields.require(Avp.USER_NAME);
     }
-    Route route = routeOf(link, fields);
+    Route route = routeOf(link, fields, request.applicationId());
     if (route == null
         || !route.leadsTo(link.host())
         || !mayUseName(link, fields.originHost())
@@ -82,12 +89,12 @@ final class OtherHss {
       throw new DiameterException(Result.AUTHORIZATION_REJECTED);
     }
     boolean mayBeOurs = fields.imsi() != Digits.NONE && !route.isByImsi();
-    Relayed relayed = relay.prepare(link, Router.proxiable(request));
-    List<String> target = List.of(fields.destinationHost());
+    Relayed relayed = hssRoutes.prepare(link, Router.proxiable(request));
+
     if (mayBeOurs) {
-      forwardUnlessHeld(relayed, target, fields.imsi());
+      forwardUnlessHeld(relayed, fields.imsi());
     } else {
-      link.sequence().add(() -> relay.forward(relayed, target));
+      link.sequence().add(() -> relay.forward(relayed));
     }
   }
 
@@ -104,10 +111,13 @@ final class OtherHss {
    * The route of the IMSI, or else that of the Origin-Realm. An RSR, or an ALR for a number, may
    * also come from any HSS that has some of our IMSIs.
    */
-  private @Nullable Route routeOf(PeerLink link, RequestFields fields) {
+  private @Nullable Route routeOf(PeerLink link, RequestFields fields, int application) {
     List<Route> routes = peers.settings().routes();
     return routes.stream()
-        .filter(each -> each.matches(fields.originRealm(), fields.imsi(), Digits.NONE))
+        .filter(each ->
+            HssRoutes.fits(
+                each, peers.settings(), application, fields.originRealm(), fields.imsi()))
+        .map(each -> each.forRealm(fields.originRealm()))
         .reduce((first, next) -> next.isByImsi() && !first.isByImsi() ? next : first)
         .or(() ->
             routes.stream()
@@ -142,22 +152,22 @@ final class OtherHss {
   }
 
   /** Any replica can tell. What the HSS sends next waits, or a ULA would overtake this CLR. */
-  private void forwardUnlessHeld(Relayed relayed, List<String> target, long imsi) {
+  private void forwardUnlessHeld(Relayed relayed, long imsi) {
     if (client.inFlight() >= peers.settings().limits().maxInFlight()) {
       throw new DiameterException(Result.UNABLE_TO_DELIVER);
     }
-    relayed.sender.begin();
-    Consumer<Runnable> place = relayed.sender.sequence().reserve();
+    relayed.sender().begin();
+    Consumer<Runnable> place = relayed.sender().sequence().reserve();
     client.call(
         new Provision.Get(imsi, false),
         client.nowNanos(),
-        answer -> place.accept(() -> onLookedUp(relayed, target, answer)));
+        answer -> place.accept(() -> onLookedUp(relayed, answer)));
   }
 
-  private void onLookedUp(Relayed relayed, List<String> target, Answer answer) {
-    relayed.sender.end();
+  private void onLookedUp(Relayed relayed, Answer answer) {
+    relayed.sender().end();
     switch (answer) {
-      case Answer.Missing _ -> relay.forward(relayed, target);
+      case Answer.Missing _ -> relay.forward(relayed);
       case Answer.Found _ ->
           relay.refuse(relayed, new DiameterException(Result.AUTHORIZATION_REJECTED));
       default -> relay.refuse(relayed, new DiameterException(Result.UNABLE_TO_DELIVER));

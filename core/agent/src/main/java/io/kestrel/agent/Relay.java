@@ -1,21 +1,17 @@
 package io.kestrel.agent;
 
-import io.kestrel.agent.messages.RequestFields;
-import io.kestrel.agent.overload.Admission;
-import io.kestrel.agent.overload.Arrival;
+import io.kestrel.agent.messages.RelayedAnswer;
 import io.kestrel.agent.overload.Gate;
-import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
-import io.kestrel.agent.peers.RelayListener;
 import io.kestrel.agent.peers.Ways;
+import io.kestrel.agent.routing.Itinerary;
+import io.kestrel.agent.routing.RouteTable;
 import io.kestrel.agent.settings.Role;
-import io.kestrel.agent.settings.Route;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
-import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
@@ -24,13 +20,16 @@ import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Carries the requests that are not ours to another peer, and their answers back. */
+/**
+ * Carries requests to other peers, and their answers back. One that loses its way takes another.
+ */
 final class Relay {
   private static final int MAX_RELAYED_BYTES = 32 << 20;
   private static final int MAX_SPARE = 1 << 15;
@@ -39,99 +38,65 @@ final class Relay {
   /** The request itself may be what ends each connection. */
   private static final int MAX_RESENDS = 2;
 
-  private final DiameterException undeliverable = new DiameterException(Result.UNABLE_TO_DELIVER);
+  static final DiameterException UNDELIVERABLE = new DiameterException(Result.UNABLE_TO_DELIVER);
+
   private final MessageWriter out = new MessageWriter();
   private final Message view = new Message();
+  private final RelayedAnswer seen = new RelayedAnswer();
   private final ArrayDeque<Relayed> spare = new ArrayDeque<>();
+  private final OpenNotices notices = new OpenNotices();
   private final Peers peers;
-  private final Transactions transactions;
-  private final Admission admission;
+  private final RouteTable table;
+  private final Rejections rejections;
   private final Consumer<Relayed> carrier;
   private final Supplier<LastRelays> lastRelays;
-  private final RelayListener listener;
-  private final OpenNotices notices = new OpenNotices();
   private int relayedBytes;
 
-  /** {@code carrier} takes a request to the first of its hosts that any thread can reach. */
+  /** {@code carrier} takes a request to a thread or an agent that reaches its host. */
   Relay(
       Peers peers,
-      Transactions transactions,
-      Admission admission,
-      RelayListener listener,
+      RouteTable table,
+      Rejections rejections,
       Consumer<Relayed> carrier,
       Supplier<LastRelays> lastRelays) {
-    this.lastRelays = lastRelays;
-    this.listener = listener;
     this.peers = peers;
-    this.transactions = transactions;
-    this.admission = admission;
+    this.table = table;
+    this.rejections = rejections;
     this.carrier = carrier;
+    this.lastRelays = lastRelays;
   }
 
-  /** Sends the request in hand along one of the routes, when that has room for it. */
-  void forwardOnRoute(PeerLink link, Origin origin, Message request, Arrival arrival, int route) {
-    int maxPerSecond = origin.rule().maxRequestsPerSecond();
-    switch (admission.admitToRoute(
-        origin.sender(),
-        maxPerSecond,
-        route,
-        transactions.workOf(request.command()),
-        request,
-        link.fields(),
-        arrival)) {
-      case SERVE -> {
-        Route way = peers.settings().routes().get(route);
-        Relayed relayed = prepare(link, request);
-        if (link.isRelay()) {
-          lastRelays.get().onHeard(origin.hostKey(), link.peerHost().key());
-        }
-        relayed.watcher = listener.onRouted(link, origin, way);
-        relayed.gate = admission.routeGate(route);
-        relayed.gate.enter();
-        forward(relayed, way.via());
-      }
-      case WAIT -> link.begin();
-      case REFUSE -> {
-        peers.metrics().count(AgentMetrics.Event.SHED);
-        transactions.reject(
-            link,
-            transactions.next().envelope,
-            request.command(),
-            link.fields().subscriber(),
-            undeliverable);
-      }
-    }
-  }
-
-  /** Sends a prepared request that names only a number. {@code holder} has that here, if any. */
-  void forwardByNumber(Relayed relayed, Route route, long msisdn, long holder) {
-    relayed.watcher = listener.onRoutedByNumber(msisdn, holder);
-    forward(relayed, route.via());
-  }
-
-  /** Copies the request in hand as the next hop is to see it. */
-  Relayed prepare(PeerLink link, Message request) {
-    Relayed relayed = spare.isEmpty() ? new Relayed(this) : spare.pop();
-    relayed.sender = link;
-    relayed.senderHopByHopId = request.hopByHopId();
+  /** A record with no request, sender or itinerary yet. */
+  Relayed open(Relayed.Purpose purpose) {
+    Relayed relayed = spare.isEmpty() ? new Relayed(this, table) : spare.pop();
+    relayed.purpose = purpose;
+    relayed.sender = null;
+    relayed.senderKey = 0;
+    relayed.guest = false;
+    relayed.hidesDoic = false;
     relayed.gate = null;
-    relayed.fromHss = request.command().isFromHss();
-    relayed.destinationHost = link.fields().destinationHost();
     relayed.watcher = null;
+    relayed.refusal = null;
+    relayed.wayHome = null;
+    relayed.lastResort = false;
     relayed.resends = MAX_RESENDS;
     relayed.failedHops.clear();
-    if (relayed.fromHss || request.command() == Command.UPDATE_LOCATION) {
-      RequestFields fields = link.fields();
-      String mme = relayed.fromHss ? fields.destinationHost() : fields.originHost();
-      relayed.subject = Hashes.mix(fields.imsi()) + Hashes.hostKey(mme);
-    }
+    return relayed;
+  }
+
+  /**
+   * Copies a peer's request as the next hop is to see it (RFC 6733 6.1.9).
+   *
+   * @param namesUs whether it has a Destination-Host of ours, which is left out
+   */
+  Relayed prepare(Relayed.Purpose purpose, PeerLink link, Message request, boolean namesUs) {
+    Relayed relayed = open(purpose);
+    relayed.sender = link;
+    relayed.senderKey = link.peerHost().key();
+    relayed.senderHopByHopId = request.hopByHopId();
     MessageWriter copy = relayed.request.beginLike(request, 0);
-    if (peers.settings().isOurHost(link.fields().destinationHost())) {
-      for (AvpReader avps = request.avps(); avps.next(); ) {
-        if (avps.avp() != Avp.DESTINATION_HOST) {
-          copy.putAvp(avps);
-        }
-      }
+    if (namesUs) {
+      putAllBut(copy, request, avp -> avp == Avp.DESTINATION_HOST);
     } else {
       copy.putAvpsOf(request);
     }
@@ -139,65 +104,45 @@ final class Relay {
     return relayed;
   }
 
-  void forward(Relayed relayed, List<String> hosts) {
-    boolean full = relayedBytes > MAX_RELAYED_BYTES;
-    relayedBytes += relayed.request.length();
-    relayed.sender.begin();
-    relayed.hosts = namedFirst(hosts, relayed.destinationHost);
-    if (relayed.fromHss) {
-      notices.add(relayed);
-    }
-    if (full) {
-      finish(relayed, null, false);
-    } else {
+  /** Sends it along its itinerary. */
+  void forward(Relayed relayed) {
+    boolean fits = hold(relayed);
+    relayed.itinerary.start(relayed.request.length(), peers.nowNanos());
+    if (fits) {
       peers.metrics().count(AgentMetrics.Event.FORWARDED);
-      carrier.accept(relayed);
+      advance(relayed);
+    } else {
+      giveUp(relayed);
     }
   }
 
-  /** RFC 6733 6.1.5. */
-  private static List<String> namedFirst(List<String> hosts, String named) {
-    return hosts.size() == 1
-        ? hosts
-        : hosts.stream()
-            .sorted(Comparator.comparing(host -> !host.equalsIgnoreCase(named)))
-            .toList();
+  /** Gives another agent's request one attempt, by a connection of this thread. */
+  void host(Ways.Kind kind, Relayed relayed) {
+    relayed.guest = true;
+    if (!hold(relayed) || !send(kind, relayed)) {
+      finish(relayed, Relayed.Fate.UNSENT, null);
+    }
   }
 
-  /**
-   * Sends a request that any thread has prepared, if this one has a way to the host.
-   *
-   * @param lastResort whether it may join a long queue or, if another HSS sent it, take any relay
-   */
-  boolean send(Ways.Kind kind, String host, Relayed relayed, boolean lastResort) {
-    boolean anyWay = !relayed.fromHss || lastResort || kind == Ways.Kind.OWN;
-    LastRelays.Word word =
-        anyWay ? LastRelays.Word.NONE : lastRelays.get().of(Hashes.hostKey(host));
+  /** Sends a request that any thread has prepared, if this one has such a way to its host. */
+  boolean send(Ways.Kind kind, Relayed relayed) {
     MessageWriter request = relayed.request;
-    Application application = view.wrap(request.array(), 0).command().application();
-    PeerLink link =
-        peers
-            .ways()
-            .find(
-                kind,
-                Hashes.hostKey(host),
-                way ->
-                    way.takes(application, lastResort && !relayed.fromHss)
-                        && word.favours(way.peerHost().key())
-                        && !relayed.failedHops.contains(way.peerHost().key())
-                        && (relayed.fromHss ? way.mayDeliver(host, application) : way.has(Role.HSS))
-                        && (kind != Ways.Kind.ANY_RELAY || !way.equals(relayed.sender)));
-    if (link == null) {
-      return false;
+    view.wrap(request.array(), 0);
+    List<PeerLink> ways = peers.ways().all(kind, relayed.hostKey);
+    for (int i = 0; i < ways.size(); i++) {
+      PeerLink link = ways.get(i);
+      if (fits(link, kind, relayed)) {
+        relayed.nextHop = link;
+        relayed.nextHopsNotices = notices;
+        link.connection().send(request.setHopByHopId(link.nextHopByHopId()));
+        link.await(view, Digits.NONE, relayed);
+        return true;
+      }
     }
-    relayed.nextHop = link;
-    relayed.nextHopsNotices = notices;
-    link.connection().send(request.setHopByHopId(link.nextHopByHopId()));
-    link.await(view, Digits.NONE, relayed);
-    return true;
+    return false;
   }
 
-  /** Notes how a relay has fared with another HSS's request. It runs on the relay's thread. */
+  /** Notes how a relay has fared with an HSS's request. It runs on the relay's thread. */
   void onTried(PeerLink relay, long hostKey, @Nullable Message answer) {
     if (answer != null && relay.senderOf(answer) == hostKey) {
       lastRelays.get().onHeard(hostKey, relay.peerHost().key());
@@ -209,43 +154,182 @@ final class Relay {
   /** Answers a prepared request with an error. */
   void refuse(Relayed relayed, DiameterException fault) {
     view.wrap(relayed.request.setHopByHopId(relayed.senderHopByHopId).array(), 0);
-    transactions.reject(relayed.sender, Envelope.of(view), view.command(), Digits.NONE, fault);
+    rejections.reject(relayed.sender(), Envelope.of(view), view.command(), fault);
   }
 
-  /** A request whose way is lost takes another (RFC 6733 5.5.4). */
-  void finish(Relayed relayed, @Nullable Message answer, boolean wayLost) {
-    if (wayLost && relayed.resends-- > 0 && !relayed.sender.isGone()) {
-      relayed.request.markRetransmitted();
-      carrier.accept(relayed);
+  /** Ends one attempt. */
+  void finish(Relayed relayed, Relayed.Fate fate, @Nullable Message answer) {
+    if (relayed.guest) {
+      relayed.asker.accept(fate, answer);
+      release(relayed);
       return;
     }
-    if (answer == null) {
-      fail(relayed, undeliverable);
-    } else if (relayed.watcher != null) {
+    if (fate != Relayed.Fate.UNSENT) {
+      relayed.refusal = null; // Busy would say that nothing has happened.
+    }
+    switch (fate) {
+      case ANSWERED -> onAnswer(relayed, Objects.requireNonNull(answer));
+      case UNSENT -> {
+        relayed.itinerary.onUnsent();
+        advance(relayed);
+      }
+      case LOST -> {
+        relayed.itinerary.onLost();
+        resend(relayed);
+      }
+      case SILENT -> {
+        relayed.itinerary.onSilence(peers.nowNanos());
+        giveUp(relayed);
+      }
+    }
+  }
+
+  void pass(Relayed relayed, Message answer) {
+    PeerLink sender = relayed.sender;
+    if (sender == null) {
+      relayed.asker.accept(Relayed.Fate.ANSWERED, answer);
+    } else {
+      out.beginLike(answer, relayed.senderHopByHopId);
+      if (relayed.hidesDoic) {
+        putAllBut(out, answer, avp -> avp == Avp.OC_SUPPORTED_FEATURES || avp == Avp.OC_OLR);
+      } else {
+        out.putAvpsOf(answer);
+      }
+      sender.connection().send(out.end());
+    }
+    release(relayed);
+  }
+
+  void fail(Relayed relayed, DiameterException fault) {
+    if (relayed.sender == null) {
+      relayed.asker.accept(Relayed.Fate.SILENT, null);
+    } else {
+      refuse(relayed, fault);
+    }
+    release(relayed);
+  }
+
+  private boolean fits(PeerLink link, Ways.Kind kind, Relayed relayed) {
+    long peerKey = link.peerHost().key();
+    Application application = view.command().application();
+    return switch (relayed.purpose) {
+      case TO_HSS -> link.has(Role.HSS) && link.takes(application, relayed.lastResort);
+      case FROM_HSS ->
+          link.takes(application)
+              && link.mayDeliver(relayed.host, application)
+              && !relayed.failedHops.contains(peerKey)
+              && (kind != Ways.Kind.ANY_RELAY || peerKey != relayed.senderKey)
+              && (kind == Ways.Kind.OWN
+                  || relayed.lastResort
+                  || lastRelays.get().of(relayed.hostKey).favours(peerKey));
+      case APPLICATION ->
+          link.takesRelayed(view.applicationId(), relayed.lastResort)
+              && peerKey != relayed.senderKey
+              && (!relayed.detour
+                  || (link.mayPassOn()
+                      && (!link.isScreened()
+                          || link.screen()
+                              .letsOut(view.avps().require(Avp.DESTINATION_HOST).text()))))
+              && (kind == Ways.Kind.OWN || link.mayCarry(relayed.host, view.applicationId()));
+    };
+  }
+
+  private void advance(Relayed relayed) {
+    Itinerary itinerary = relayed.itinerary;
+    while (!itinerary.advance(peers.nowNanos())) {
+      if (relayed.lastResort) {
+        giveUp(relayed);
+        return;
+      }
+      relayed.lastResort = true;
+      itinerary.repeat();
+    }
+    relayed.host = itinerary.host();
+    relayed.hostKey = itinerary.hostKey();
+    relayed.detour = relayed.purpose == Relayed.Purpose.APPLICATION && itinerary.isDetour();
+    carrier.accept(relayed);
+  }
+
+  /** RFC 6733 5.5.4. */
+  private void resend(Relayed relayed) {
+    if (relayed.resends-- > 0 && (relayed.sender == null || !relayed.sender.isGone())) {
+      relayed.request.markRetransmitted();
+      relayed.lastResort = false;
+      advance(relayed);
+    } else {
+      giveUp(relayed);
+    }
+  }
+
+  private void onAnswer(Relayed relayed, Message answer) {
+    Itinerary itinerary = relayed.itinerary;
+    long nowNanos = peers.nowNanos();
+    if (!seen.read(answer)) {
+      itinerary.onRefusal(true, nowNanos);
+      giveUp(relayed);
+      return;
+    }
+    if (seen.hasReport()) {
+      takeReports(itinerary, answer);
+    }
+    if (!seen.isRefusal()) {
+      itinerary.onAnswer(nowNanos);
+    } else {
+      itinerary.onRefusal(seen.isBusy(), nowNanos);
+      if (relayed.purpose == Relayed.Purpose.APPLICATION && !itinerary.isHostRouted()) {
+        relayed.refusal = new Message().wrap(answer.copy(), 0);
+        resend(relayed);
+        return;
+      }
+    }
+    if (relayed.watcher != null) {
       relayed.watcher.onAnswer(answer, relayed);
     } else {
       pass(relayed, answer);
     }
   }
 
-  void pass(Relayed relayed, Message answer) {
-    relayed
-        .sender
-        .connection()
-        .send(out.beginLike(answer, relayed.senderHopByHopId).putAvpsOf(answer).end());
-    release(relayed);
+  private void takeReports(Itinerary itinerary, Message answer) {
+    try {
+      long originKey = Hashes.hostKey(answer.avps().require(Avp.ORIGIN_HOST).identity());
+      for (AvpReader avps = answer.avps(); avps.find(Avp.OC_OLR); ) {
+        itinerary.onReport(avps, originKey, peers.nowNanos());
+      }
+    } catch (DiameterException malformed) {
+      peers.log().add("Ignored a malformed overload report from " + itinerary.host());
+    }
   }
 
-  void fail(Relayed relayed, DiameterException fault) {
-    refuse(relayed, fault);
-    release(relayed);
+  private void giveUp(Relayed relayed) {
+    boolean withheld = relayed.itinerary.giveUp();
+    if (relayed.refusal != null) {
+      pass(relayed, relayed.refusal);
+    } else if (withheld && relayed.sender != null && relayed.resends == MAX_RESENDS) {
+      fail(relayed, new DiameterException(Result.base(relayed.sender.rule().busyCode())));
+    } else {
+      fail(relayed, UNDELIVERABLE);
+    }
+  }
+
+  /** Counts it until its release, and returns whether it may go. */
+  private boolean hold(Relayed relayed) {
+    relayedBytes += relayed.request.length();
+    if (relayed.sender != null) {
+      relayed.sender.begin();
+      if (relayed.isFromHss()) {
+        notices.add(relayed);
+      }
+    }
+    return relayedBytes <= MAX_RELAYED_BYTES && relayed.request.length() <= Message.MAX_BYTES;
   }
 
   private void release(Relayed relayed) {
-    if (relayed.fromHss) {
-      notices.remove(relayed);
+    if (relayed.sender != null) {
+      relayed.sender.end();
+      if (relayed.isFromHss()) {
+        notices.remove(relayed);
+      }
     }
-    relayed.sender.end();
     relayedBytes -= relayed.request.length();
     Gate gate = relayed.gate;
     if (gate != null) {
@@ -253,6 +337,14 @@ final class Relay {
     }
     if (spare.size() < MAX_SPARE && relayed.request.array().length <= MAX_SPARE_BYTES) {
       spare.push(relayed);
+    }
+  }
+
+  private static void putAllBut(MessageWriter copy, Message message, Predicate<Avp> leftOut) {
+    for (AvpReader avps = message.avps(); avps.next(); ) {
+      if (!leftOut.test(avps.avp())) {
+        copy.putAvp(avps);
+      }
     }
   }
 }

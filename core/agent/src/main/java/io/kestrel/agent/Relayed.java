@@ -4,15 +4,18 @@ import io.kestrel.agent.messages.NoticeResults;
 import io.kestrel.agent.overload.Gate;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.RelayListener;
+import io.kestrel.agent.routing.Itinerary;
+import io.kestrel.agent.routing.RouteTable;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
-import io.kestrel.protocol.Hashes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,55 +26,106 @@ import org.jspecify.annotations.Nullable;
 // Only a record that has been prepared, and then sent, is read.
 @SuppressWarnings("NullAway.Init")
 final class Relayed implements Consumer<@Nullable Message>, RelayListener.Exit {
+  /** Which rules say by what connections it may leave. */
+  enum Purpose {
+    TO_HSS,
+    /** A request to one of our peers from another HSS, or from ourselves. */
+    FROM_HSS,
+    APPLICATION
+  }
+
+  /** How one attempt has ended. */
+  enum Fate {
+    ANSWERED,
+    UNSENT,
+    /** It may have arrived, but its way has gone. */
+    LOST,
+    SILENT
+  }
+
   /** As the next hop is to see it. */
   final MessageWriter request = new MessageWriter();
 
+  final Itinerary itinerary;
+
+  /** The keys of the relays, and of the other agents, that have failed to deliver it. */
+  final List<Long> failedHops = new ArrayList<>();
+
   private final Relay home;
-  PeerLink sender;
+
+  Purpose purpose;
+
+  /** Null if it is our own, or another agent's. Its end then goes to {@link #asker}. */
+  @Nullable PeerLink sender;
+
+  BiConsumer<Fate, @Nullable Message> asker;
+
+  /** Whether another agent has chosen its host, and will choose again if that fails. */
+  boolean guest;
+
+  /** The peer that gave it to us or to that agent, or 0. */
+  long senderKey;
+
   int senderHopByHopId;
 
-  /** Where it may go, by preference. */
-  List<String> hosts;
-
-  /** Or empty. */
-  String destinationHost;
+  /** Whether we have offered DOIC for its sender, who must then see none of it. */
+  boolean hidesDoic;
 
   /** Its route's, if it has passed that. */
   @Nullable Gate gate;
 
-  /** Whether it is another HSS's request to one of our peers. */
-  boolean fromHss;
-
   RelayListener.@Nullable Watcher watcher;
 
-  /** The host keys of the relays that have said that they cannot deliver it. */
-  final List<Long> failedHops = new ArrayList<>();
+  /** A target's refusal, which stands unless another answers. */
+  @Nullable Message refusal;
 
   int resends;
-  PeerLink nextHop;
-  OpenNotices nextHopsNotices;
 
   /** Stands for the phone and the MME, if it is a ULR or another HSS's request. */
   long subject;
 
+  // The present attempt.
+  String host;
+  long hostKey;
+
+  /** Whether the host must be a relay, since the request names another. */
+  boolean detour;
+
+  /** Whether it may join a long queue or, if an HSS sent it, take any relay. */
+  boolean lastResort;
+
+  PeerLink nextHop;
+  OpenNotices nextHopsNotices;
+
   /** The way onto the sender's thread, while it is on another. */
   @Nullable Executor wayHome;
 
-  Relayed(Relay home) {
+  Relayed(Relay home, RouteTable table) {
     this.home = home;
+    itinerary = new Itinerary(table);
+  }
+
+  boolean isFromHss() {
+    return purpose == Purpose.FROM_HSS;
+  }
+
+  PeerLink sender() {
+    return Objects.requireNonNull(sender, "a peer of this thread sent it");
   }
 
   /** Takes its answer, or null if none will come. */
   @Override
   public void accept(@Nullable Message answer) {
-    if (fromHss && !nextHop.host().equalsIgnoreCase(hosts.getFirst())) {
-      home.onTried(nextHop, Hashes.hostKey(hosts.getFirst()), answer);
+    boolean byRelay = isFromHss() && nextHop.peerHost().key() != hostKey;
+    if (byRelay) {
+      home.onTried(nextHop, hostKey, answer);
     }
     if (answer == null) {
-      end(null, nextHop.isGone());
-    } else if (isRelaysFailure(answer)) {
+      end(nextHop.isGone() ? Fate.LOST : Fate.SILENT, null);
+    } else if (byRelay && NoticeResults.isUndelivered(Result.orNone(answer))) {
+      // Another relay may still have a way to the host.
       failedHops.add(nextHop.peerHost().key());
-      end(null, true);
+      end(Fate.LOST, null);
     } else if (nextHop.sequence().isEmpty()) {
       takeHome(answer);
     } else {
@@ -90,26 +144,19 @@ final class Relayed implements Consumer<@Nullable Message>, RelayListener.Exit {
     home.fail(this, fault);
   }
 
+  void end(Fate fate, @Nullable Message answer) {
+    if (wayHome == null) {
+      home.finish(this, fate, answer);
+    } else {
+      Message kept = answer == null ? null : new Message().wrap(answer.copy(), 0);
+      wayHome.execute(() -> home.finish(this, fate, kept));
+    }
+  }
+
   private void takeHome(Message answer) {
     if (answer.command() == Command.UPDATE_LOCATION && Result.orNone(answer).isSuccess()) {
       nextHopsNotices.onUla(subject);
     }
-    end(answer, false);
-  }
-
-  /** Another relay may still have a way to the host. */
-  private boolean isRelaysFailure(Message answer) {
-    return fromHss
-        && NoticeResults.isUndelivered(Result.orNone(answer))
-        && !nextHop.host().equalsIgnoreCase(hosts.getFirst());
-  }
-
-  void end(@Nullable Message answer, boolean wayLost) {
-    if (wayHome == null) {
-      home.finish(this, answer, wayLost);
-    } else {
-      Message kept = answer == null ? null : new Message().wrap(answer.copy(), 0);
-      wayHome.execute(() -> home.finish(this, kept, wayLost));
-    }
+    end(Fate.ANSWERED, answer);
   }
 }

@@ -6,7 +6,6 @@ import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.settings.AgentSettings;
-import io.kestrel.agent.settings.Route;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
@@ -14,12 +13,10 @@ import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Decides whether a request is served here, relayed or rejected (RFC 6733 6.1). */
 final class Router {
-  private static final int NO_ROUTE = -1;
+
   private static final Avp[] GUARDED = {
     Avp.ORIGIN_HOST, Avp.ORIGIN_REALM, Avp.USER_NAME, Avp.USER_IDENTIFIER
   };
@@ -27,20 +24,25 @@ final class Router {
   private final Arrival latest = new Arrival();
   private final Peers peers;
   private final Transactions transactions;
-  private final Relay relay;
+  private final HssRoutes hssRoutes;
+  private final Forwarder forwarder;
   private final OtherHss otherHss;
 
-  Router(Peers peers, Transactions transactions, Relay relay, OtherHss otherHss) {
+  Router(
+      Peers peers,
+      Transactions transactions,
+      HssRoutes hssRoutes,
+      Forwarder forwarder,
+      OtherHss otherHss) {
     this.otherHss = otherHss;
     this.peers = peers;
     this.transactions = transactions;
-    this.relay = relay;
+    this.hssRoutes = hssRoutes;
+    this.forwarder = forwarder;
   }
 
   void onRequest(PeerLink link, Message request, long arrivedNanos) {
-    if (request.command() == Command.UNKNOWN) {
-      throw new DiameterException(Result.COMMAND_UNSUPPORTED);
-    }
+
     dispatch(
         link,
         request,
@@ -57,6 +59,19 @@ final class Router {
   }
 
   private void dispatch(PeerLink link, Message request, Arrival arrival) {
+    if ((link.isScreened() || link.relays(request.applicationId()))
+        && forwarder.takes(link, request, arrival)) {
+      return;
+    }
+    if (request.command() == Command.UNKNOWN) {
+      transactions.reject(
+          link,
+          Envelope.of(request),
+          Command.UNKNOWN,
+          Digits.NONE,
+          new DiameterException(Result.COMMAND_UNSUPPORTED));
+      return;
+    }
     if (transactions.setsAside(link, request, arrival)) {
       return;
     }
@@ -78,26 +93,23 @@ final class Router {
   private void direct(PeerLink link, Message request, Arrival arrival) {
     AgentSettings settings = peers.settings();
     RequestFields fields = link.fields();
-    for (int i = 0; i < fields.routeRecords().size(); i++) {
-      if (settings.isOurHost(fields.routeRecords().get(i))) {
-        throw new DiameterException(Result.LOOP_DETECTED);
-      }
-    }
+    Forwarder.refuseLoop(fields.routeRecords(), settings);
     if (request.command().isFromHss()) {
       otherHss.forward(link, request);
       return;
     }
-    int route = route(settings.routes(), fields.destinationRealm(), fields.imsi());
-    if (route != NO_ROUTE) {
+    int route =
+        HssRoutes.find(settings, request.applicationId(), fields.destinationRealm(), fields.imsi());
+    if (route >= 0) {
       // The next hop must read what our guards have read.
       fields.requireSound(GUARDED);
       Origin origin = transactions.authorise(link, request.command());
       otherHss.onRouted(link, origin, settings.routes().get(route));
-      relay.forwardOnRoute(link, origin, proxiable(request), arrival, route);
+      hssRoutes.forward(link, origin, proxiable(request), arrival, route);
     } else if (settings.servesRealm(fields.destinationRealm())
         || settings.isOurHost(fields.destinationHost())) {
       // Any other Destination-Host in our realm is one that an MME remembered, and is served too.
-      transactions.serve(link, request, arrival, elsewhere(link, request));
+      transactions.serve(link, request, arrival, hssRoutes.elsewhere(link, request));
     } else {
       throw new DiameterException(Result.REALM_NOT_SERVED);
     }
@@ -108,44 +120,5 @@ final class Router {
       throw new DiameterException(Result.UNABLE_TO_DELIVER);
     }
     return request;
-  }
-
-  /** The position of the first route that matches. */
-  private static int route(List<Route> routes, String realm, long imsi) {
-    for (int i = 0; i < routes.size(); i++) {
-      if (routes.get(i).matches(realm, imsi, Digits.NONE)) {
-        return i;
-      }
-    }
-    return NO_ROUTE;
-  }
-
-  /** A number has no IMSI to route on, until our own subscribers have been asked. */
-  private Transaction.@Nullable Elsewhere elsewhere(PeerLink link, Message request) {
-    if (link.fields().imsi() != Digits.NONE || !request.isProxiable()) {
-      return null;
-    }
-    List<Route> routes = peers.settings().routes();
-    for (Route first : routes) {
-      if (first.isByImsi()) {
-        String realm = link.fields().destinationRealm();
-        Relayed prepared = relay.prepare(link, request);
-        long number = link.fields().msisdn();
-        return new Transaction.Elsewhere() {
-          @Override
-          public boolean takes(long imsi) {
-            // A number that is not ours may be one that has yet to move.
-            return imsi == Digits.NONE || route(routes, realm, imsi) != NO_ROUTE;
-          }
-
-          @Override
-          public void forward(long imsi) {
-            Route route = imsi == Digits.NONE ? first : routes.get(route(routes, realm, imsi));
-            relay.forwardByNumber(prepared, route, number, imsi);
-          }
-        };
-      }
-    }
-    return null;
   }
 }

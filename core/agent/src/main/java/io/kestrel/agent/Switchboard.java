@@ -35,9 +35,8 @@ public final class Switchboard {
   }
 
   /**
-   * Sends a request to the first of its hosts that any thread can reach, the caller's own first.
-   * One that its gate has counted joins a long queue if it finds no short one. Another HSS's takes
-   * any relay if it finds no favoured one.
+   * Sends a request to its present host by the surest kind of way that anybody has: the caller's
+   * own thread first, then the others of the process, and then other agents.
    */
   void carry(Agent from, Relayed relayed) {
     relayed.wayHome = null;
@@ -45,19 +44,15 @@ public final class Switchboard {
     offer(home, home, 0, relayed);
   }
 
-  /** Runs on the thread {@code here}. A route's target is reached by its own connections alone. */
+  /** Runs on the thread {@code here}. */
   private void offer(int home, int here, int firstAttempt, Relayed relayed) {
-    int kinds = relayed.fromHss ? KINDS.length : 1;
-    int ways = relayed.hosts.size() * kinds * lines.size();
-    for (int attempt = firstAttempt;
-        attempt < (relayed.gate == null && !relayed.fromHss ? 1 : 2) * ways;
-        attempt++) {
-      int index = (home + attempt) % lines.size();
-      int choice = attempt % ways / lines.size();
-      String host = relayed.hosts.get(choice / kinds);
-      Ways.Kind kind = KINDS[choice % kinds];
+    int places = lines.size() + 1;
+    for (int attempt = firstAttempt; attempt < kindsFor(relayed) * places; attempt++) {
+      Ways.Kind kind = KINDS[attempt / places];
+      boolean far = attempt % places == lines.size();
+      int index = (home + attempt % places) % lines.size();
       Line line = lines.get(index);
-      if (!line.agent.ways().has(kind, Hashes.hostKey(host))) {
+      if (!far && !line.agent.ways().has(kind, relayed.hostKey)) {
         continue;
       }
       if (index != here) {
@@ -66,11 +61,22 @@ public final class Switchboard {
         line.thread.execute(() -> offer(home, index, next, relayed));
         return;
       }
-      if (line.agent.relay().send(kind, host, relayed, attempt >= ways)) {
+      if (far
+          ? line.agent.otherAgents().send(kind, relayed)
+          : line.agent.relay().send(kind, relayed)) {
         return;
       }
     }
-    relayed.end(null, false);
+    relayed.end(Relayed.Fate.UNSENT, null);
+  }
+
+  /** A route's target is reached by its own connections alone, and only an HSS tries any relay. */
+  private static int kindsFor(Relayed relayed) {
+    return switch (relayed.purpose) {
+      case TO_HSS -> 1;
+      case APPLICATION -> relayed.itinerary.isHostRouted() && !relayed.detour ? 2 : 1;
+      case FROM_HSS -> KINDS.length;
+    };
   }
 
   private int indexOf(Agent agent) {

@@ -91,8 +91,8 @@ final class Rig implements Link {
         List.of("20801"),
         rules,
         dial,
-        routes,
-        List.of(),
+        routes.stream().filter(route -> Route.isOfHss(route.application())).toList(),
+        routes.stream().filter(route -> !Route.isOfHss(route.application())).toList(),
         Limits.DEFAULT,
         false);
   }

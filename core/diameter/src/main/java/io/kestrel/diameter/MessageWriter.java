@@ -72,6 +72,12 @@ public final class MessageWriter {
     return this;
   }
 
+  /** Sets the E flag. */
+  public MessageWriter markError() {
+    bytes[4] |= (byte) Message.ERROR;
+    return this;
+  }
+
   /** Completes the message that was begun, by filling in its length. */
   public MessageWriter end() {
     BigEndian.putInt(bytes, 0, Message.VERSION << 24 | length);

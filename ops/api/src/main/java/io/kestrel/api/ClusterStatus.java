@@ -3,6 +3,7 @@ package io.kestrel.api;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +21,19 @@ public record ClusterStatus(
     List<Integer> owners,
     List<Alarm> alarms,
     @Nullable Integer level,
-    List<Process> processes) {
+    List<Process> processes,
+    List<RouteStatus> routes) {
 
   public ClusterStatus {
     processes = Objects.requireNonNullElse(processes, List.of());
+    routes = Objects.requireNonNullElse(routes, List.of());
+  }
+
+  /** With what the agent knows of its peers. */
+  public ClusterStatus with(List<RouteStatus> agentsRoutes, List<Alarm> more) {
+    List<Alarm> all = Stream.concat(alarms.stream(), more.stream()).toList();
+    return new ClusterStatus(
+        seenFrom, subscribers, sites, links, owners, all, level, processes, agentsRoutes);
   }
 
   /** Those of all sites. */

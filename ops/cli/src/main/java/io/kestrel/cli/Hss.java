@@ -7,6 +7,7 @@ import io.kestrel.load.CheckCommand;
 import io.kestrel.load.LoadCommand;
 import io.kestrel.operator.AuditCommand;
 import io.kestrel.operator.ForgetCommand;
+import io.kestrel.operator.PeersCommand;
 import io.kestrel.operator.ProfileCommand;
 import io.kestrel.operator.ResetCommand;
 import io.kestrel.operator.SiteCommand;
@@ -45,6 +46,7 @@ public final class Hss {
           NodeCommand.class,
           AgentCommand.class,
           StatusCommand.class,
+          PeersCommand.class,
           SubscriberCommand.class,
           ProfileCommand.class,
           ImportCommand.class,

@@ -15,7 +15,8 @@ import picocli.CommandLine.Option;
 /** {@code hss status}. */
 @Command(
     name = "status",
-    description = "Shows the sites, links, ownership, versions and alarms. Exits 1 on an alarm.")
+    description =
+        "Shows the sites, links, ownership, versions, routes and alarms. Exits 1 on an alarm.")
 public final class StatusCommand extends ApiCommand {
   @Option(names = "--json", description = "Print all of it, as JSON.")
   boolean json;
@@ -78,6 +79,7 @@ public final class StatusCommand extends ApiCommand {
                 TreeMap::new,
                 Collectors.mapping(ClusterStatus.Process::name, Collectors.joining(", "))))
         .forEach((version, names) -> say("Version " + version + ": " + names));
+    PeersCommand.sayRoutes(this, status.routes());
     if (status.alarms().isEmpty()) {
       say("No alarms.");
     }

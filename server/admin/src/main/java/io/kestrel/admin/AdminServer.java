@@ -18,6 +18,7 @@ import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Roster;
 import io.kestrel.admin.watch.AgentCounts;
 import io.kestrel.admin.watch.Metrics;
+import io.kestrel.admin.watch.PeerWatch;
 import io.kestrel.admin.watch.Pulse;
 import io.kestrel.api.Json;
 import io.kestrel.client.NodeClient;
@@ -67,7 +68,9 @@ public final class AdminServer implements AutoCloseable {
         new Cluster(reactor, client, settings.siteNames(), settings.site(), settings.topology());
     gate = new TokenCheck(settings.tokens());
     audit = new AuditLog(settings.auditLog());
-    var counts = new AgentCounts(agents.stream().map(thread -> thread.agent().metrics()).toList());
+    var threads = agents.stream().map(thread -> thread.agent().metrics()).toList();
+    var counts = new AgentCounts(threads);
+    var peers = new PeerWatch(threads, settings.siteNames(), System::currentTimeMillis);
     metrics = new Metrics(counts, audit);
     tls = settings.tls().map(AdminServer::factoryOf);
     http = Javalin.create(config -> configure(config, settings));
@@ -77,7 +80,8 @@ public final class AdminServer implements AutoCloseable {
     http.beforeMatched("/v1/*", request -> audit.begin(request, contract.mayChange(request)));
     http.beforeMatched(contract::admit);
     http.beforeMatched("/v1/*", AdminServer::refuseAbandoned);
-    routes.watch(metrics, counts, new Pulse(agents.stream().map(AgentThread::executor).toList()));
+    routes.watch(
+        metrics, counts, peers, new Pulse(agents.stream().map(AgentThread::executor).toList()));
     routes.provision();
     backupKey = new AtomicReference<>(settings.backupKey());
     routes.operate(agents, backupKey::get);

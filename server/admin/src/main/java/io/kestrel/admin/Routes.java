@@ -26,6 +26,7 @@ import io.kestrel.admin.provision.ProfileRoutes;
 import io.kestrel.admin.provision.SubscriberRoutes;
 import io.kestrel.admin.watch.AgentCounts;
 import io.kestrel.admin.watch.Metrics;
+import io.kestrel.admin.watch.PeerWatch;
 import io.kestrel.admin.watch.Pulse;
 import io.kestrel.admin.watch.Survey;
 import io.kestrel.api.ApiException;
@@ -79,7 +80,7 @@ final class Routes {
         });
   }
 
-  void watch(Metrics metrics, AgentCounts counts, Pulse pulse) {
+  void watch(Metrics metrics, AgentCounts counts, PeerWatch peers, Pulse pulse) {
     http.get("/healthz", request -> request.json(Map.of("alive", true)));
     http.get("/readyz", request -> ready(request, pulse));
     http.get(
@@ -87,8 +88,10 @@ final class Routes {
         request ->
             request
                 .contentType("text/plain; version=0.0.4; charset=utf-8")
-                .result(metrics.scrape(Survey.take(cluster).status())));
-    http.get("/v1/status", request -> request.json(Survey.take(cluster).status()));
+                .result(metrics.scrape(peers.complete(Survey.take(cluster).status()))));
+    http.get("/v1/status", request -> request.json(peers.complete(Survey.take(cluster).status())));
+    http.get("/v1/peers", request -> request.json(peers.peers()));
+    http.get("/v1/token", TokenCheck::describe);
     http.get("/v1/traffic", request -> request.json(counts.traffic()));
   }
 

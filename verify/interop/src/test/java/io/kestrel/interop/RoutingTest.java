@@ -59,8 +59,7 @@ class RoutingTest extends LabTest {
     assertThat(answerer(mme, ulr(ours))).isEqualTo(HSS);
     assertThat(answerer(mme, srr(ours))).isEqualTo(HSS);
 
-    // The old HSS may choose any agent, and an agent relays only to its own peers.
-    mme.connect(lab.port("a")).connect(lab.port("b")).awaitConnections(AGENTS);
+    // The old HSS may choose any agent, and the MME is connected to one.
     assertThat(answerer(old, clr(UNMOVED, mme))).isEqualTo(mme.host());
     Avps cancel = mme.await("CLR");
     assertThat(cancel.text("Origin-Host")).isEqualTo(old.host());

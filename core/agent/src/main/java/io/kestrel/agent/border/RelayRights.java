@@ -4,6 +4,7 @@ import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
+import io.kestrel.agent.settings.Screening;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,7 @@ public final class RelayRights {
    * its notices leave only by a connection on which it has spoken.
    */
   public boolean mustHaveHeard(String host) {
-    return isLimited()
+    return (isLimited() || relay.screening() == Screening.ENFORCE)
         && Plmn.networkIn(host) == Plmn.NO_NETWORK
         && settings.ruleFor(host) == null
         && !isInOurRealms(host);

@@ -17,12 +17,14 @@ final class Names {
   static final class Name {
     final String text;
     final int network;
+    final long key;
     private final byte[] bytes;
 
     private Name(byte[] bytes, String text) {
       this.bytes = bytes;
       this.text = text;
       network = Plmn.networkIn(text);
+      key = Hashes.hostKey(text);
     }
   }
 

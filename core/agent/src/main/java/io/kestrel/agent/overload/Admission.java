@@ -1,7 +1,6 @@
 package io.kestrel.agent.overload;
 
 import io.kestrel.agent.app.Handler.Work;
-import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.settings.Limits;
 import io.kestrel.client.Window;
 import io.kestrel.diameter.Glance;
@@ -113,14 +112,14 @@ public final class Admission {
     return verdict;
   }
 
-  /** The same, for a request that is relayed along the route at this position in the settings. */
+  /** The same, for a request that is relayed, at the gate with this number. */
   public Verdict admitToRoute(
       Sender sender,
       int maxPerSecond,
       int route,
       Work work,
       Message request,
-      RequestFields fields,
+      int drmp,
       Arrival arrival) {
     if (arrival.verdict != null) {
       return arrival.verdict;
@@ -130,7 +129,7 @@ public final class Admission {
     }
     // All classes share this gate, and an attach that is under way comes before a new one.
     int lead = work == Work.UPDATE ? UPDATE_LEAD : 0;
-    int priority = fields.priorityOr(limits.defaultPriority()) - lead;
+    int priority = drmp - lead;
     return routeGate(route)
         .offer(sender.backlog(FIRST_ROUTE + route), request, arrival, priority, null);
   }
@@ -188,7 +187,10 @@ public final class Admission {
     window.probe(nowNanos);
     for (int i = FIRST_ROUTE; i < gates.size(); i++) {
       Gate gate = gates.get(i);
-      gate.room().beginTurn(nowNanos, routeWindow(), routeWindow());
+      // The first is that of other applications. They give way while our own requests wait.
+      int size =
+          i == FIRST_ROUTE && !room.isLeft() ? Math.ceilDiv(routeWindow(), 8) : routeWindow();
+      gate.room().beginTurn(nowNanos, routeWindow(), size);
       while (gate.startNext(nowNanos)) {}
     }
   }

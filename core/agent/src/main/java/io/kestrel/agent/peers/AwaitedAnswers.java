@@ -4,6 +4,7 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Our open requests on one connection. Each ends exactly once: with its answer, or with null. */
@@ -34,6 +35,7 @@ final class AwaitedAnswers {
 
   private Awaited spare = head;
   private int spares;
+  private boolean lastUnanswered;
 
   boolean isEmpty() {
     return open == 0;
@@ -83,15 +85,23 @@ final class AwaitedAnswers {
     awaited.newer = spare;
     spare = awaited;
     spares++;
+    lastUnanswered = answer == null;
     done.accept(answer);
+  }
+
+  /** Whether one has waited 2 s, or the last to end got no answer. */
+  boolean areIgnored(long nowNanos) {
+    return lastUnanswered || longestWaitNanos(nowNanos) > 4 * SLOW_NANOS;
   }
 
   boolean areSlow(long nowNanos) {
     return longestWaitNanos(nowNanos) > SLOW_NANOS;
   }
 
-  void expire(long nowNanos) {
+  /** {@code silent} gets the command and the wait of each request that is given up. */
+  void expire(long nowNanos, ObjLongConsumer<Command> silent) {
     while (longestWaitNanos(nowNanos) > PATIENCE_NANOS) {
+      silent.accept(head.newer.command, longestWaitNanos(nowNanos));
       end(head.newer, null);
     }
   }

@@ -1,6 +1,7 @@
 package io.kestrel.agent.peers;
 
 import io.kestrel.agent.border.RelayRights;
+import io.kestrel.agent.messages.Heading;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.overload.Sender;
 import io.kestrel.agent.settings.PeerRule;
@@ -88,6 +89,11 @@ final class Origins {
         && (!rights().mustHaveHeard(host) || origins.containsKey(Hashes.hostKey(host)));
   }
 
+  boolean mayCarry(String host, int application) {
+    PeerRule rule = rights().ruleFor(host);
+    return rule != null && rule.has(application);
+  }
+
   Host peerHost() {
     return Objects.requireNonNull(peerHost);
   }
@@ -95,10 +101,26 @@ final class Origins {
   /** The sender of a request. Throws, and learns nothing, unless it may use this role here. */
   Origin of(RequestFields request, Role role, Origin peer) {
     Origin origin = approved.get(request.originHost());
-    if (origin != null && origin.host().realm().equals(request.originRealm())) {
-      return origin;
-    }
-    Host host = new Host(request.originHost(), request.originRealm());
+    return origin != null && origin.host().realm().equals(request.originRealm())
+        ? origin
+        : approve(
+            new Host(request.originHost(), request.originRealm()), rule -> rule.has(role), peer);
+  }
+
+  /** The same for an application that we relay. */
+  Origin of(Heading request, int application, Origin peer) {
+    Origin origin = approved.get(request.originHost());
+    return origin != null
+            && origin.host().realm().equals(request.originRealm())
+            && origin.rule().has(application)
+        ? origin
+        : approve(
+            new Host(request.originHost(), request.originRealm()),
+            rule -> rule.has(application),
+            peer);
+  }
+
+  private Origin approve(Host host, Predicate<PeerRule> allows, Origin peer) {
     PeerRule rule = host.key() == peer.hostKey() ? peer.rule() : rights().ruleFor(host.name());
     if (rule == null && rights().isLimited() && peer.rule().has(Role.RELAY)) {
       peers
@@ -107,10 +129,10 @@ final class Origins {
               "Refused %s behind %s, whose plmns do not cover that host"
                   .formatted(host.name(), link.host()));
     }
-    if (rule == null || !rule.has(role)) {
+    if (rule == null || !allows.test(rule)) {
       throw new DiameterException(Result.AUTHORIZATION_REJECTED);
     }
-    origin = remember(host, rule, peer);
+    Origin origin = remember(host, rule, peer);
     if (approved.size() < 2 * MAX_ORIGINS) {
       approved.put(host.name(), origin);
     }

@@ -2,6 +2,8 @@ package io.kestrel.agent.peers;
 
 import io.kestrel.agent.app.DiameterApp;
 import io.kestrel.agent.app.Handler;
+import io.kestrel.agent.border.Screen;
+import io.kestrel.agent.messages.Heading;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.settings.DialledPeer;
 import io.kestrel.agent.settings.PeerRule;
@@ -56,13 +58,18 @@ public final class PeerLink implements Peer.Handler {
   private boolean wasHeldUp;
   private boolean refused;
   private boolean gone;
+  private boolean screened;
   private byte[] routeRecord = new byte[0];
 
   /** The applications of its entry that the peer has offered. */
   private final IntHashSet relayed = new IntHashSet();
 
   private record Opened(
-      RemoteNode remote, Origin origin, PeerMetrics metrics, AgentMetrics.OpenPeer description) {}
+      RemoteNode remote,
+      Origin origin,
+      PeerMetrics metrics,
+      AgentMetrics.OpenPeer description,
+      Screen screen) {}
 
   /** {@code dialled} is null for a connection that was accepted. */
   PeerLink(
@@ -102,6 +109,19 @@ public final class PeerLink implements Peer.Handler {
 
   public boolean has(Role role) {
     return opened().origin.rule().has(role);
+  }
+
+  public PeerRule rule() {
+    return opened().origin.rule();
+  }
+
+  /** Whether its requests must pass the {@link #screen}. */
+  public boolean isScreened() {
+    return screened;
+  }
+
+  public Screen screen() {
+    return opened().screen;
   }
 
   public PeerMetrics metrics() {
@@ -147,6 +167,21 @@ public final class PeerLink implements Peer.Handler {
     return origin;
   }
 
+  /** The same for an application that the peer {@link #relays}. */
+  public Origin authorise(Heading request, int application) {
+    return origins.of(request, application, opened().origin);
+  }
+
+  /** Whether a relayed request for a host behind this peer may leave by it. */
+  public boolean mayCarry(String host, int application) {
+    return origins.mayCarry(host, application) && screen().letsOut(host);
+  }
+
+  /** Whether the peer takes requests that name other hosts. */
+  public boolean mayPassOn() {
+    return opened().description.relay();
+  }
+
   /**
    * The sender of a request that has not been read, or null if only reading it can tell. It has yet
    * to be {@linkplain #authorise authorised}.
@@ -162,7 +197,8 @@ public final class PeerLink implements Peer.Handler {
     Role role = peers.applications().of(application).role();
     return has(role)
         && opened().remote.applications().contains(application)
-        && (host.equalsIgnoreCase(host()) || origins.mayCarry(host, role));
+        && (host.equalsIgnoreCase(host()) || origins.mayCarry(host, role))
+        && screen().letsOut(host);
   }
 
   /**
@@ -260,10 +296,15 @@ public final class PeerLink implements Peer.Handler {
   }
 
   public boolean takes(Application application, boolean evenIfBehind) {
-    return peer.isOpen()
-        && (evenIfBehind || connection.isWritable())
-        && !awaited.isFull()
-        && opened().remote.applications().contains(application);
+    return hasRoom(evenIfBehind) && opened().remote.applications().contains(application);
+  }
+
+  public boolean takesRelayed(int application, boolean evenIfBehind) {
+    return hasRoom(evenIfBehind) && relays(application);
+  }
+
+  private boolean hasRoom(boolean evenIfBehind) {
+    return peer.isOpen() && (evenIfBehind || connection.isWritable()) && !awaited.isFull();
   }
 
   public int nextHopByHopId() {
@@ -324,7 +365,7 @@ public final class PeerLink implements Peer.Handler {
 
   @Override
   public boolean relays(int applicationId) {
-    return relayed.contains(applicationId);
+    return !relayed.isEmpty() && relayed.contains(applicationId);
   }
 
   @Override
@@ -396,7 +437,10 @@ public final class PeerLink implements Peer.Handler {
   }
 
   AgentMetrics.OpenPeer describe() {
-    return opened().description;
+    AgentMetrics.OpenPeer usual = opened().description;
+    return awaited.areIgnored(peers.nowNanos())
+        ? new AgentMetrics.OpenPeer(usual.host(), usual.realm(), usual.relay(), usual.tls(), true)
+        : usual;
   }
 
   void poll() {
@@ -419,7 +463,9 @@ public final class PeerLink implements Peer.Handler {
     if (probeMillis > 0) {
       peer.probe(probeMillis * 1_000_000L);
     }
-    awaited.expire(peers.nowNanos());
+    awaited.expire(
+        peers.nowNanos(),
+        (command, waitNanos) -> metrics().record(command, Result.NONE, waitNanos));
     watchDelivery();
   }
 
@@ -483,12 +529,22 @@ public final class PeerLink implements Peer.Handler {
     }
     relayed.clear();
     rule.applications().stream().filter(remote::offers).forEach(relayed::add);
-    var description = new AgentMetrics.OpenPeer(remote.host(), remote.realm(), relay, tls);
-    opened = new Opened(remote, origin, peers.metrics().forPeer(remote.host()), description);
+    var description =
+        new AgentMetrics.OpenPeer(
+            remote.host(), remote.realm(), rule.has(Role.RELAY) || remote.relay(), tls, false);
+    var screen = new Screen(remote.host(), rule, peers.settings(), this::onBreach);
+    screened = screen.isNeeded();
+    opened =
+        new Opened(remote, origin, peers.metrics().forPeer(remote.host()), description, screen);
     peer.setStrictWatchdog(rule.strictWatchdog());
     peer.setWatchdogNanos(peers.localNode().watchdogNanos());
     lastOrigin = null;
     routeRecord = new MessageWriter().putText(Avp.ROUTE_RECORD, remote.host()).toBytes();
+  }
+
+  private void onBreach(String line) {
+    peers.metrics().count(AgentMetrics.Event.SCREENED);
+    peers.log().add(line);
   }
 
   private Opened opened() {

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All the connections of one agent thread. */
@@ -201,7 +202,9 @@ public final class Peers {
 
   private boolean isRouteTarget(PeerLink link) {
     return link.isOpen()
-        && settings.routes().stream().flatMap(route -> route.via().stream()).anyMatch(link::isWith);
+        && Stream.concat(settings.routes().stream(), settings.applicationRoutes().stream())
+            .flatMap(route -> route.via().stream())
+            .anyMatch(link::isWith);
   }
 
   boolean wantsConnectionTo(String host) {

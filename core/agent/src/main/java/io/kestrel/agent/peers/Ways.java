@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Which of one thread's connections lead to each host. Other threads may only ask {@link #has}. */
@@ -17,33 +16,41 @@ public final class Ways {
     ANY_RELAY
   }
 
-  private record Key(Kind kind, long hostKey) {
-    Key {
-      hostKey = kind == Kind.ANY_RELAY ? ToNode.Reaches.ANY_HOST : hostKey;
-    }
-  }
+  private final Map<Long, List<PeerLink>> links = new ConcurrentHashMap<>();
+  private @Nullable List<Long> codes;
 
-  private final Map<Key, List<PeerLink>> links = new ConcurrentHashMap<>();
+  /** Stands for one kind of way to one host. Agents tell each other these, so they never change. */
+  public static long code(Kind kind, long hostKey) {
+    return switch (kind) {
+      case OWN -> hostKey;
+      case SEEN_BEHIND -> ~hostKey;
+      case ANY_RELAY -> ToNode.Reaches.ANY_HOST;
+    };
+  }
 
   public boolean has(Kind kind, long hostKey) {
-    return links.containsKey(new Key(kind, hostKey));
+    return links.containsKey(code(kind, hostKey));
   }
 
-  /** The oldest such connection that passes the test. */
-  public @Nullable PeerLink find(Kind kind, long hostKey, Predicate<PeerLink> fits) {
-    for (PeerLink link : links.getOrDefault(new Key(kind, hostKey), List.of())) {
-      if (fits.test(link)) {
-        return link;
-      }
+  /** The oldest first. */
+  public List<PeerLink> all(Kind kind, long hostKey) {
+    return links.getOrDefault(code(kind, hostKey), List.of());
+  }
+
+  public List<Long> codes() {
+    if (codes == null) {
+      codes = List.copyOf(links.keySet());
     }
-    return null;
+    return codes;
   }
 
   void add(Kind kind, long hostKey, PeerLink link) {
-    links.computeIfAbsent(new Key(kind, hostKey), _ -> new ArrayList<>()).add(link);
+    links.computeIfAbsent(code(kind, hostKey), _ -> new ArrayList<>()).add(link);
+    codes = null;
   }
 
   void remove(PeerLink link) {
     links.values().removeIf(leading -> leading.remove(link) && leading.isEmpty());
+    codes = null;
   }
 }

@@ -55,7 +55,7 @@ public record AgentSettings(
       for (String host : route.via()) {
         PeerRule rule = ruleFor(peers, host);
         Checks.require(
-            rule != null && rule.applications().contains(route.application()),
+            rule != null && rule.has(route.application()),
             "a route leads to %s, so list that peer with 'applications: [%s]'"
                 .formatted(host, ApplicationIds.name(route.application())));
       }

@@ -1,7 +1,11 @@
 package io.kestrel.agent.settings;
 
+import java.util.regex.Pattern;
+
 /** The checks that several settings share. */
 final class Checks {
+  static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,254}");
+
   private Checks() {}
 
   static void require(boolean holds, String remedy) {
@@ -15,8 +19,6 @@ final class Checks {
   }
 
   static void requireName(String name) {
-    require(
-        name.matches("[A-Za-z0-9_][A-Za-z0-9_.-]{0,254}"),
-        "'" + name + "' is not a host or realm name");
+    require(NAME.matcher(name).matches(), "'" + name + "' is not a host or realm name");
   }
 }

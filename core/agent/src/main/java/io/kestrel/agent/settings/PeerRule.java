@@ -110,6 +110,15 @@ public record PeerRule(
     return roles.contains(role);
   }
 
+  public boolean has(int application) {
+    for (int i = 0; i < applications.size(); i++) {
+      if (applications.get(i) == application) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public boolean isWildcard() {
     return host.startsWith("*");
   }

@@ -48,6 +48,7 @@ public record Route(
       Checks.require(
           imsis == null || application == HSS,
           "S6a and S6c move together, so leave the application out of an IMSI route");
+      Checks.require(!offerDoic, "offerDoic is for applications other than S6a and S6c");
       Checks.require(msisdns == null, "S6a and S6c are routed by IMSI, and not by number");
     } else {
       Checks.require(
@@ -123,7 +124,11 @@ public record Route(
             || realm.equalsIgnoreCase(destinationRealm));
   }
 
-  /** What a default route is to one realm. */
+  public static boolean isName(String realm) {
+    return Checks.NAME.matcher(realm).matches();
+  }
+
+  /** What a default route is to one realm, which must be a {@linkplain #isName name}. */
   public Route forRealm(String name) {
     return isDefault() ? new Route(application, name, null, null, targets, offerDoic) : this;
   }

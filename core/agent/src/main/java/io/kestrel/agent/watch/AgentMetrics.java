@@ -1,5 +1,6 @@
 package io.kestrel.agent.watch;
 
+import io.kestrel.agent.settings.PeerRule;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -34,11 +35,18 @@ public final class AgentMetrics {
     /** A request that was relayed to another peer. */
     FORWARDED,
     /** A connection that the allow list or the limit turned away. */
-    PEER_REFUSED
+    PEER_REFUSED,
+    /** A request from or for an external peer that screening refused, or only logged. */
+    SCREENED
   }
 
-  /** An open connection. */
-  public record OpenPeer(String host, String realm, boolean relay, boolean tls) {}
+  /**
+   * An open connection.
+   *
+   * @param relay whether the peer takes requests that name other hosts
+   * @param silent whether the peer leaves our requests unanswered
+   */
+  public record OpenPeer(String host, String realm, boolean relay, boolean tls, boolean silent) {}
 
   /** The state at the last look, a tenth of a second ago at most. */
   public record Gauges(boolean overloaded, int inFlight, List<OpenPeer> peers) {}
@@ -46,6 +54,9 @@ public final class AgentMetrics {
   private final AtomicLongArray events = new AtomicLongArray(Event.values().length);
   private final Queue<Series> series = new ConcurrentLinkedQueue<>();
   private final Map<String, PeerMetrics> peers = new HashMap<>();
+  private final PeerSightings sightings = new PeerSightings();
+  private volatile List<RouteState> routes = List.of();
+  private volatile List<PeerRule> rules = List.of();
   private volatile Gauges gauges = new Gauges(false, 0, List.of());
 
   public long total(Event event) {
@@ -61,12 +72,31 @@ public final class AgentMetrics {
     return gauges;
   }
 
+  public PeerSightings sightings() {
+    return sightings;
+  }
+
+  /** As at the last look. */
+  public List<RouteState> routes() {
+    return routes;
+  }
+
+  /** The allow list in use. */
+  public List<PeerRule> rules() {
+    return rules;
+  }
+
   public void count(Event event) {
     events.setRelease(event.ordinal(), events.getPlain(event.ordinal()) + 1);
   }
 
   public void publish(Gauges gauges) {
     this.gauges = gauges;
+  }
+
+  public void publish(List<RouteState> routes, List<PeerRule> rules) {
+    this.routes = routes;
+    this.rules = rules;
   }
 
   public PeerMetrics forPeer(String host) {

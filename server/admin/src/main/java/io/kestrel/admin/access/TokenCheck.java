@@ -8,12 +8,15 @@ import io.javalin.http.HandlerType;
 import io.kestrel.api.ApiException;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Admits requests by their token. Only a GET is open to a read-only one. */
 public final class TokenCheck {
   private static final String SCHEME = "Bearer ";
   private static final String HOLDER = "holder";
+
+  private static final String MAY_WRITE = "mayWrite";
 
   private volatile List<Token> tokens;
 
@@ -32,9 +35,15 @@ public final class TokenCheck {
       throw new ApiException(ApiException.UNAUTHORIZED, "a valid bearer token is needed");
     }
     http.attribute(HOLDER, token.name());
+    http.attribute(MAY_WRITE, token.mayWrite());
     if (!token.mayWrite() && !isRead(http)) {
       throw new ApiException(ApiException.FORBIDDEN, "this token is read-only");
     }
+  }
+
+  /** Tells the caller what its own token allows. */
+  public static void describe(Context http) {
+    http.json(Map.of(MAY_WRITE, Boolean.TRUE.equals(http.attribute(MAY_WRITE))));
   }
 
   public static boolean isRead(Context http) {

@@ -38,6 +38,8 @@ final class Alarms {
     NOTICE_BACKLOG(
         "Reconnect any MME that has no link. For one that is gone for good, run `hss forget`."),
     NOTICES_REFUSED("Find the peer and its result in the agents' logs."),
+    PEER_DOWN(
+        "Run `hss peers`, and look for the reason in the agents' logs. For an MME that is gone for good, run `hss forget`."),
     EPOCHS_LOW("Stop whatever restarts its nodes, and restore a link."),
     DISK_STALLED("Check the devices, and run `hss site drain SITE` for a repair."),
     DISK_FILLING("Make room or enlarge them. Delete nothing in a node's data folder."),
@@ -52,6 +54,10 @@ final class Alarms {
 
     Kind(String action) {
       this.action = action;
+    }
+
+    Alarm at(String site, String detail) {
+      return new Alarm(name(), site, detail, action.replace("SITE", site));
     }
   }
 
@@ -266,7 +272,7 @@ final class Alarms {
 
   private void raiseIf(boolean condition, Kind kind, String site, String detail) {
     if (condition) {
-      raised.add(new Alarm(kind.name(), site, detail, kind.action.replace("SITE", site)));
+      raised.add(kind.at(site, detail));
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.kestrel.admin.watch;
 
 import io.kestrel.api.ClusterStatus;
+import io.kestrel.api.RouteStatus;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -46,12 +47,29 @@ final class StatusMetrics {
     status
         .links()
         .forEach(link -> add("link_up", link.up() ? 1 : 0, "from", link.from(), "to", link.to()));
+    status.routes().forEach(this::addRoute);
     for (Alarms.Kind kind : Alarms.Kind.values()) {
       add(
           "alarms",
           status.alarms().stream().filter(alarm -> alarm.name().equals(kind.name())).count(),
           "alarm",
           kind.name());
+    }
+  }
+
+  private void addRoute(RouteStatus route) {
+    add("route_requests_total", route.requests(), "route", route.name());
+    add("route_undelivered_total", route.undelivered(), "route", route.name());
+    for (RouteStatus.Target target : route.targets()) {
+      String[] labels = {"route", route.name(), "target", target.host()};
+      add("route_target_up", target.sites().isEmpty() ? 0 : 1, labels);
+      add("route_target_answered_total", target.answered(), labels);
+      add("route_target_failed_total", target.failed(), labels);
+      add("route_target_open", target.open(), labels);
+      add("route_target_reduction_percent", target.reductionPercent(), labels);
+      Gauge.builder("hss_route_target_wait_seconds", () -> target.waitMillis() / 1000)
+          .tags(labels)
+          .register(registry);
     }
   }
 

@@ -93,7 +93,8 @@ public final class Survey {
         owners,
         Alarms.of(this, sites, links, owners),
         releases.level().map(Level::number).orElse(null),
-        releases.processes());
+        releases.processes(),
+        List.of());
   }
 
   public Releases releases() {

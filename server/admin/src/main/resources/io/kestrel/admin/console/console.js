@@ -2,7 +2,8 @@
 import { call, hasStatus, UNAUTHORIZED } from "./api.js";
 import { showCluster } from "./cluster.js";
 import { byId } from "./dom.js";
-import { showOwners, startSubscriberPanel } from "./subscriber.js";
+import { showRoutes } from "./routes.js";
+import { showOwners, showRights, startSubscriberPanel } from "./subscriber.js";
 import { showTraffic } from "./traffic.js";
 
 const POLL_MILLIS = 1000;
@@ -13,7 +14,7 @@ const SILENCE_MILLIS = 4000;
 /** This agent's rates are taken over this many polls, so that the order of its peers holds still. */
 const TRAFFIC_POLLS = 5;
 
-/** Oldest first. @type {{status: import("./cluster.js").Status, traffic: import("./traffic.js").Traffic, millis: number}[]} */
+/** Oldest first. @type {{status: import("./cluster.js").Status & {routes: import("./routes.js").Route[]}, traffic: import("./traffic.js").Traffic, millis: number}[]} */
 let polls = [];
 
 /** @param {string} message empty for none */
@@ -40,12 +41,15 @@ async function poll() {
   const millis = performance.now();
   const silence = setTimeout(showSilence, SILENCE_MILLIS);
   try {
-    const [status, traffic] = await Promise.all([call("status"), call("traffic")]);
+    const [status, traffic, { peers }, token] = await Promise.all(["status", "traffic", "peers", "token"].map((path) => call(path)));
+    showRights(token.mayWrite);
     const last = polls.at(-1);
     showCluster(status, last?.status, (millis - (last?.millis ?? NaN)) / 1000);
     showOwners(status.owners);
     if (last) {
-      showTraffic(traffic, polls[0].traffic, (millis - polls[0].millis) / 1000);
+      const seconds = (millis - polls[0].millis) / 1000;
+      showTraffic(traffic, polls[0].traffic, seconds, peers);
+      showRoutes(status.routes, polls[0].status.routes, seconds);
     }
     polls = [...polls, { status, traffic, millis }].slice(-TRAFFIC_POLLS);
     document.body.classList.remove("stale");

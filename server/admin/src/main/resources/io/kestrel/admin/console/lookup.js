@@ -14,14 +14,14 @@ export function plainNumber(typed) {
   return typed.replace(/(?<=\d\s*)\(0\)|[\s\p{Cf}\p{Pd}().]/gu, "");
 }
 
-/** Tries digits as an IMSI, then as an MSISDN, which a plus sign asks for. @param {string} typed @returns {Promise<Found>} */
+/** Tries digits as an IMSI, then as an MSISDN, which a plus sign asks for. 00 may begin either. @param {string} typed @returns {Promise<Found>} */
 export async function lookUp(typed) {
   const number = plainNumber(typed);
-  if (!/^\+?\d{1,15}$/.test(number)) {
+  if (!/^(\+|00)?\d{1,15}$/.test(number)) {
     throw new Error(`${typed} is neither an IMSI nor an MSISDN.`);
   }
-  const asNumber = `numbers/${number.replace("+", "")}`;
-  const paths = /^\d{6,}$/.test(number) ? [`subscribers/${number}`, asNumber] : [asNumber];
+  const asNumber = `numbers/${number.replace(/^(\+|00)(?=\d)/, "")}`;
+  const paths = /^\d{6,15}$/.test(number) ? [`subscribers/${number}`, asNumber] : [asNumber];
   let certain = true;
   for (const path of paths) {
     try {

@@ -19,9 +19,21 @@ paths:
     get: {summary: Metrics for Prometheus, security: [], responses: {"200": {description: The text format}}}
   /v1/status:
     get:
-      summary: Sites, links, ownership and alarms
+      summary: Sites, links, ownership, routes and alarms
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/peers:
+    get:
+      summary: The Diameter peers of every agent in reach, and those that have gone in the last day
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/token:
+    get:
+      summary: Whether the caller's token may make changes
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object, properties: {mayWrite: {type: boolean}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/traffic:
     get:

@@ -24,6 +24,13 @@ let doubted = "";
 /** Whether the owner is being asked to confirm what is shown. */
 let confirming = false;
 
+/** @param {boolean} mayWrite */
+export function showRights(mayWrite) {
+  document.body.classList.toggle("read-only", !mayWrite);
+  byId("read-only").hidden = mayWrite;
+  markUnconfirmed(shown?.confirmed === false);
+}
+
 /** Marks a subscriber whose owner is out of reach, until the owner has been asked again. @param {number[]} owners */
 export function showOwners(owners) {
   if (shown && owners[shown.copies.partition] < 0) {
@@ -69,7 +76,7 @@ function showDeleted(text, tone) {
 
 /** @param {boolean} unconfirmed */
 function markUnconfirmed(unconfirmed) {
-  /** @type {HTMLFieldSetElement} */ (byId("changes")).disabled = unconfirmed;
+  /** @type {HTMLFieldSetElement} */ (byId("changes")).disabled = unconfirmed || !byId("read-only").hidden;
   byId("unconfirmed").hidden = !unconfirmed;
 }
 

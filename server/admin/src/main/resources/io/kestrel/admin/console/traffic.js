@@ -6,13 +6,14 @@ import { badge, byId, count, fillTable } from "./dom.js";
  * @typedef {{overloaded: boolean, boundsMillis: number[],
  *   commands: (Counts & {command: string, buckets: number[]})[],
  *   peers: (Counts & {host: string, connections: number})[]}} Traffic
+ * @typedef {{host: string, state: "UP"|"SILENT"|"GONE", since: string}} Peer as all agents see it
  */
 
-/** Failing peers beyond this many take their place by rate, so that the busiest stay in sight too. */
+/** Of the gone, the silent and the failing peers, those beyond this many take their place by rate, so that the busiest stay in sight too. */
 const FAILING_FIRST = 5;
 
-/** Counts are compared with those of some seconds before. @param {Traffic} traffic @param {Traffic} before @param {number} seconds */
-export function showTraffic(traffic, before, seconds) {
+/** Counts are compared with those of some seconds before. @param {Traffic} traffic @param {Traffic} before @param {number} seconds @param {Peer[]} known */
+export function showTraffic(traffic, before, seconds, known) {
   byId("overloaded").hidden = !traffic.overloaded;
   fillTable(
     "commands",
@@ -24,24 +25,36 @@ export function showTraffic(traffic, before, seconds) {
       return [now.command.replaceAll("_", " "), ...cells(growth(now, then), seconds), ...waits];
     }),
   );
-  showPeers(traffic, before, seconds);
+  showPeers(traffic, before, seconds, known);
 }
 
-/** @param {Traffic} traffic @param {Traffic} before @param {number} seconds */
-function showPeers(traffic, before, seconds) {
+/** @param {Traffic} traffic @param {Traffic} before @param {number} seconds @param {Peer[]} known */
+function showPeers(traffic, before, seconds, known) {
+  const states = new Map(known.map((peer) => [peer.host, peer]));
   const earlier = new Map(before.peers.map((peer) => [peer.host, peer]));
-  const peers = traffic.peers.map((peer) => ({ ...peer, ...growth(peer, earlier.get(peer.host)) }));
+  const peers = traffic.peers.map((peer) => ({ state: "", since: "", ...states.get(peer.host), ...peer, ...growth(peer, earlier.get(peer.host)) }));
   const failing = peers.filter((peer) => peer.failed).sort((a, b) => b.failed - a.failed);
+  const gone = peers.filter((peer) => peer.state === "GONE").sort((a, b) => b.since.localeCompare(a.since));
+  const silent = peers.filter((peer) => peer.state === "SILENT");
+  const troubled = [gone, silent, failing].flatMap((kind) => kind.slice(0, FAILING_FIRST));
   const connected = peers.filter((peer) => peer.connections).length;
-  byId("peer-count").textContent = `(${connected} connected, ${peers.length - connected} gone, ${failing.length} failing)`;
+  byId("peer-count").textContent = `(${connected} connected, ${gone.length} gone, ${new Set([...silent, ...failing]).size} failing)`;
   const wanted = /** @type {HTMLInputElement} */ (byId("peer-filter")).value.trim().toLowerCase();
   fillTable(
     "peers",
     ["Host", "Links", "Per second", "Declined", "Failed"],
-    [...new Set([...failing.slice(0, FAILING_FIRST), ...peers.sort((a, b) => b.total - a.total)])]
+    [...new Set([...troubled, ...peers.sort((a, b) => b.total - a.total)])]
       .filter((peer) => peer.host.includes(wanted))
-      .map((peer) => [peer.host, peer.connections ? count(peer.connections) : badge("none", "bad"), ...cells(peer, seconds)]),
+      .map((peer) => [peer.host, links(peer), ...cells(peer, seconds)]),
   );
+}
+
+/** @param {{state: string, connections: number}} peer */
+function links({ state, connections }) {
+  if (state === "GONE" || state === "SILENT") {
+    return badge(state === "GONE" ? "gone" : "no answers", "bad");
+  }
+  return connections ? count(connections) : badge(state ? "elsewhere" : "none", "unknown");
 }
 
 /** @param {Counts} now @param {Counts|undefined} then @returns {Counts} */
@@ -53,9 +66,12 @@ function growth(now, then) {
 
 /** @param {Counts} counts @param {number} seconds */
 function cells({ total, declined, failed }, seconds) {
-  /** A rare event is not rounded away. @param {number} events */
-  const rate = (events) => (events && events < seconds ? (events / seconds).toPrecision(1) : count(events / seconds));
-  return [rate(total), rate(declined), failed ? badge(rate(failed), "bad") : rate(failed)];
+  return [rate(total, seconds), rate(declined, seconds), failed ? badge(rate(failed, seconds), "bad") : "0"];
+}
+
+/** A rare event is not rounded away. @param {number} events @param {number} seconds */
+export function rate(events, seconds) {
+  return events && events < seconds ? (events / seconds).toPrecision(1) : count(events / seconds);
 }
 
 /** @param {number[]} buckets @param {number[]} bounds @param {number} share */

@@ -27,6 +27,6 @@ class ClusterEditorTest {
             new ClusterStatus.Shard(2, 0, true, replicasLeft, Map.of()));
     var site = new ClusterStatus.Site("a", state, false, 0, 8, 0, 0, 0, 0, shards);
     return new ClusterStatus(
-        "a", 0, List.of(site), List.of(), List.of(), List.of(), null, List.of());
+        "a", 0, List.of(site), List.of(), List.of(), List.of(), null, List.of(), List.of());
   }
 }

@@ -19,8 +19,12 @@ public final class Relay implements AutoCloseable {
         name,
         "No_SCTP;",
         link("127.0.0.1", tls ? lab.tlsPort() : lab.port("a"), tls ? "" : "No_TLS;"),
-        peer,
+        peer.host(),
         peerPort);
+  }
+
+  public Relay(TestLab lab, String name, String peer, int peerPort) throws Exception {
+    this(lab, name, "No_SCTP;", link("127.0.0.1", lab.port("a"), "No_TLS;"), peer, peerPort);
   }
 
   /** Reaches site a over SCTP, and the other peer over TCP. */
@@ -28,10 +32,10 @@ public final class Relay implements AutoCloseable {
       throws Exception {
     String hss = link(TestLab.SCTP_HOSTS.getFirst(), lab.port("a"), "No_TLS; No_TCP;");
     // It does not start without an address beyond loopback, though that goes only into its CER.
-    return new Relay(lab, name, "ListenOn = \"192.0.2.1\";", hss, peer, peerPort);
+    return new Relay(lab, name, "ListenOn = \"192.0.2.1\";", hss, peer.host(), peerPort);
   }
 
-  private Relay(TestLab lab, String name, String options, String hss, OtpPeer peer, int peerPort)
+  private Relay(TestLab lab, String name, String options, String hss, String peer, int peerPort)
       throws Exception {
     host = name + "." + TestLab.REALM;
     Path folder = Files.createDirectories(TestLab.FOLDER.resolve(name));
@@ -59,7 +63,7 @@ public final class Relay implements AutoCloseable {
                 files.authority(),
                 TestLab.HSS,
                 hss,
-                peer.host(),
+                peer,
                 link("127.0.0.1", peerPort, "No_TLS; No_SCTP;")));
     log = folder.resolve("relay.log");
     process =

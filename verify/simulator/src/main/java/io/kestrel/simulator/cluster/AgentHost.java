@@ -2,6 +2,7 @@ package io.kestrel.simulator.cluster;
 
 import io.kestrel.agent.Agent;
 import io.kestrel.agent.Reset;
+import io.kestrel.agent.app.PeerRequests;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.Limits;
 import io.kestrel.agent.settings.PeerRule;
@@ -10,6 +11,8 @@ import io.kestrel.agent.settings.Route;
 import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Invariant;
+import io.kestrel.codec.Level;
+import io.kestrel.diameter.ApplicationIds;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Timings;
@@ -35,18 +38,14 @@ import org.jspecify.annotations.Nullable;
 public final class AgentHost extends Host {
   public static final String REALM = "epc.mnc001.mcc001.3gppnetwork.org";
   public static final String OLD_HSS = "old.example";
+  public static final int GX = ApplicationIds.parse("gx");
+  public static final String GX_DOMAIN = "pcc.example";
+  public static final List<String> GX_SERVERS = List.of("one." + GX_DOMAIN, "two." + GX_DOMAIN);
 
   /** Each simulated MME also plays a partner's. */
   private static final List<String> ANY_NETWORK = List.of(PeerRule.ANY_PLMN);
 
-  private static final AgentSettings SETTINGS =
-      AgentSettings.of(
-          "hss." + REALM,
-          REALM,
-          List.of(
-              withOneIdCounter("mme1." + REALM).limitedTo(ANY_NETWORK, 0),
-              PeerRule.of("*." + REALM, Role.MME, Role.SMS_CENTRE, Role.RELAY)
-                  .limitedTo(ANY_NETWORK, 0)));
+  private static final AgentSettings SETTINGS = settings(List.of());
 
   private record Front(Agent agent, Loop loop, Station station) {}
 
@@ -66,6 +65,16 @@ public final class AgentHost extends Host {
         && (admin == null || (admin.client.isReady() && !admin.client.doubtsNumbers()));
   }
 
+  public Level level() {
+    return front().agent.level();
+  }
+
+  /** Runs a step of an application that sends requests of its own. The agent must be up. */
+  public void ask(Consumer<PeerRequests> step) {
+    Front current = front();
+    current.loop.execute(() -> step.accept(current.agent.peerRequests()));
+  }
+
   /** Opens a Diameter connection, and returns the caller's end. The agent must be up. */
   public Socket connect(SimProcess from) {
     Socket socket = mesh.network().connect(from, process());
@@ -80,20 +89,34 @@ public final class AgentHost extends Host {
 
   /** The same for a route to the {@link #OLD_HSS}. */
   public void routeAway(String firstImsi, String lastImsi) {
-    reconfigure(
-        new AgentSettings(
-            SETTINGS.hssHost(),
-            SETTINGS.peerHost(),
-            REALM,
-            SETTINGS.otherRealms(),
-            SETTINGS.homePlmns(),
-            Stream.concat(SETTINGS.peers().stream(), Stream.of(PeerRule.of(OLD_HSS, Role.HSS)))
-                .toList(),
-            SETTINGS.dial(),
-            List.of(Route.toHss("", firstImsi, lastImsi, List.of(OLD_HSS))),
-            List.of(),
-            SETTINGS.limits(),
-            false));
+    reconfigure(settings(List.of(Route.toHss("", firstImsi, lastImsi, List.of(OLD_HSS)))));
+  }
+
+  private static AgentSettings settings(List<Route> toOldHss) {
+    List<Route.Target> servers =
+        GX_SERVERS.stream().map(host -> new Route.Target(host, 1, 1)).toList();
+    return new AgentSettings(
+        "hss." + REALM,
+        "hss." + REALM,
+        REALM,
+        List.of(),
+        List.of(),
+        Stream.concat(
+                Stream.of(
+                    rule("mme1." + REALM, Set.of(Role.MME), true, List.of()),
+                    rule(
+                        "*." + REALM,
+                        Set.of(Role.MME, Role.SMS_CENTRE, Role.RELAY),
+                        false,
+                        List.of()),
+                    rule("*." + GX_DOMAIN, Set.of(), false, List.of(GX))),
+                toOldHss.stream().map(_ -> PeerRule.of(OLD_HSS, Role.HSS)))
+            .toList(),
+        List.of(),
+        toOldHss,
+        List.of(new Route(GX, GX_DOMAIN, null, null, servers, false)),
+        Limits.DEFAULT,
+        false);
   }
 
   private void reconfigure(AgentSettings settings) {
@@ -181,20 +204,21 @@ public final class AgentHost extends Host {
     }
   }
 
-  private static PeerRule withOneIdCounter(String host) {
+  private static PeerRule rule(
+      String host, Set<Role> roles, boolean oneIdCounter, List<Integer> applications) {
     return new PeerRule(
         host,
-        Set.of(Role.MME),
+        roles,
         PeerRule.DEFAULT_BUSY_CODE,
         PeerRule.DEFAULT_FATE_UNKNOWN_CODE,
         false,
         false,
         0,
-        List.of(),
+        ANY_NETWORK,
         false,
-        true,
+        oneIdCounter,
         List.of(),
-        List.of(),
+        applications,
         null);
   }
 

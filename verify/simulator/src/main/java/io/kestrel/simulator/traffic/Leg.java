@@ -139,7 +139,7 @@ final class Leg {
       } else if (abandoned.containsKey(message.hopByHopId())) {
         abandoned.remove(message.hopByHopId()).accept(message);
       }
-    } else if (message.command().application() == Application.BASE) {
+    } else if (message.applicationId() == Application.BASE.id()) {
       open &= message.command() != Command.DISCONNECT_PEER;
       answer(message, host, Result.SUCCESS);
     } else {

@@ -38,7 +38,7 @@ public final class Port {
   private boolean away;
   private @Nullable String answersAs;
 
-  Port(World world, String host, int application, List<AgentHost> agents) {
+  public Port(World world, String host, int application, List<AgentHost> agents) {
     this.world = world;
     this.host = host;
     this.application = application;
@@ -89,7 +89,7 @@ public final class Port {
   }
 
   /** The handler takes the requests that are addressed to this host. */
-  void serve(String destination, Function<Message, Result> handler) {
+  public void serve(String destination, Function<Message, Result> handler) {
     handlers.put(destination, handler);
   }
 
@@ -145,7 +145,8 @@ public final class Port {
   }
 
   private void onRequest(Leg leg, Message request) {
-    String destination = request.avps().require(Avp.DESTINATION_HOST).identity();
+    boolean byRealm = application == AgentHost.GX && !request.avps().find(Avp.DESTINATION_HOST);
+    String destination = byRealm ? host : request.avps().require(Avp.DESTINATION_HOST).identity();
     Function<Message, Result> handler = handlers.get(destination.toLowerCase(Locale.ROOT));
     if (handler != null) {
       leg.answer(

@@ -1,0 +1,45 @@
+package io.kestrel.agent;
+
+import io.kestrel.agent.app.PeerRequests;
+import io.kestrel.agent.messages.RequestEncoder;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Host;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Our own requests take the ways of another HSS's. */
+final class OwnRequests implements PeerRequests {
+  private final Relay relay;
+  private final RequestEncoder requests;
+
+  OwnRequests(Relay relay, RequestEncoder requests) {
+    this.relay = relay;
+    this.requests = requests;
+  }
+
+  @Override
+  public void ask(
+      Host host, Command command, Consumer<MessageWriter> body, Consumer<@Nullable Message> done) {
+    MessageWriter out = requests.begin(command, 0, host);
+    body.accept(out);
+    Message request = new Message().wrap(out.end().array(), 0);
+    Relayed relayed = relay.open(Relayed.Purpose.FROM_HSS);
+    relayed.request.beginLike(request, 0).putAvpsOf(request).end();
+    relayed.asker =
+        (_, answer) -> done.accept(answer != null && isFrom(host, answer) ? answer : null);
+    relayed.itinerary.open(request.applicationId(), Hashes.hostKey(host.realm()), false);
+    relayed.itinerary.name(host.name(), host.key());
+    relay.forward(relayed);
+  }
+
+  /** A relay may have answered, or have taken the request to another host of the realm. */
+  private static boolean isFrom(Host host, Message answer) {
+    AvpReader avps = answer.avps();
+    return avps.find(Avp.ORIGIN_HOST) && avps.text().equalsIgnoreCase(host.name());
+  }
+}

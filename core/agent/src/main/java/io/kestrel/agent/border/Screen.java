@@ -1,0 +1,129 @@
+package io.kestrel.agent.border;
+
+import io.kestrel.agent.messages.Heading;
+import io.kestrel.agent.messages.Plmn;
+import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.settings.PeerRule;
+import io.kestrel.agent.settings.Role;
+import io.kestrel.agent.settings.Screening;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.Message;
+import io.kestrel.protocol.Digits;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds an external peer to what is its own: its names, its network and its IMSIs. The same holds
+ * for a host whose own entry is external, behind any relay.
+ */
+public final class Screen {
+  private final String peer;
+  private final PeerRule rule;
+  private final AgentSettings settings;
+  private final Consumer<String> onBreach;
+
+  /** {@code onBreach} gets a line for the log. */
+  public Screen(String peer, PeerRule rule, AgentSettings settings, Consumer<String> onBreach) {
+    this.peer = peer;
+    this.rule = rule;
+    this.settings = settings;
+    this.onBreach = onBreach;
+  }
+
+  /** Whether any request on this connection can be an external host's. */
+  public boolean isNeeded() {
+    return rule.screening() != null
+        || (rule.has(Role.RELAY)
+            && settings.peers().stream().anyMatch(each -> each.screening() != null));
+  }
+
+  public boolean passes(Message request, Heading heading) {
+    PeerRule own = Objects.requireNonNullElse(settings.ruleFor(heading.originHost()), rule);
+    Screening screening =
+        rule.screening() == null || own.screening() == Screening.ENFORCE
+            ? own.screening()
+            : rule.screening();
+    if (screening == null) {
+      return true;
+    }
+    String objection =
+        objection(request, heading, own.plmns().isEmpty() ? rule.plmns() : own.plmns());
+    return objection == null
+        || tolerates(
+            screening,
+            "a request from %s, as %s of %s: %s"
+                .formatted(peer, heading.originHost(), heading.originRealm(), objection));
+  }
+
+  /** Whether a request for this host may leave by the connection. */
+  public boolean letsOut(String host) {
+    Screening screening = rule.screening();
+    return screening == null
+        || !isOurHost(host)
+        || tolerates(screening, "to give " + peer + " a request for our host " + host);
+  }
+
+  private boolean tolerates(Screening screening, String what) {
+    onBreach.accept(
+        (screening == Screening.LOG ? "Screening would have refused " : "Screening refused ")
+            + what);
+    return screening == Screening.LOG;
+  }
+
+  private @Nullable String objection(Message request, Heading heading, List<String> plmns) {
+    String realm = heading.originRealm();
+    if (isOurHost(heading.originHost()) || isOurName(realm)) {
+      return "an external peer may not use our names";
+    }
+    int network = Plmn.networkIn(realm);
+    int hostNetwork = Plmn.networkIn(heading.originHost());
+    if (hostNetwork != Plmn.NO_NETWORK && hostNetwork != network) {
+      return "its host is not of its realm";
+    }
+    // A hub lists many partners, so a list adds only the further networks of the realm's country.
+    List<String> networks =
+        Stream.concat(
+                network == Plmn.NO_NETWORK ? Stream.empty() : Plmn.spellings(network).stream(),
+                plmns.stream()
+                    .filter(plmn -> !plmn.equals(PeerRule.ANY_PLMN))
+                    .filter(plmn ->
+                        network == Plmn.NO_NETWORK || Plmn.network(plmn) / 1000 == network / 1000))
+            .toList();
+    for (AvpReader avps = request.avps(); avps.find(Avp.VISITED_PLMN_ID); ) {
+      if (!Plmn.isAmong(avps.int24(), networks)) {
+        return "its realm does not fit the visited network "
+            + Digits.unpack(Plmn.digits(avps.int24()));
+      }
+    }
+    if (request.command().isFromHss()) {
+      heading.readSubscriber(request);
+      if (heading.imsi() != Digits.NONE && !Plmn.isOfAny(heading.imsi(), networks)) {
+        return "its realm does not fit the IMSI";
+      }
+    }
+    return null;
+  }
+
+  /** A listed host is ours unless its entry or its name says that it is another network's. */
+  private boolean isOurHost(String host) {
+    PeerRule entry = settings.ruleFor(host);
+    return isOurName(host)
+        || (entry != null
+            && entry.screening() == null
+            && HomeNetworks.haveHost(Plmn.networkIn(host), entry, settings));
+  }
+
+  /** homePlmns do not count, since they may list a national roaming partner. */
+  private boolean isOurName(String name) {
+    int network = Plmn.networkIn(name);
+    return settings.isOurHost(name.substring(0, Plmn.lengthOf(name)))
+        || Stream.concat(Stream.of(settings.realm()), settings.otherRealms().stream())
+            .anyMatch(realm ->
+                Domains.has(realm, "any." + name)
+                    || (network != Plmn.NO_NETWORK && network == Plmn.networkIn(realm)));
+  }
+}

@@ -1,0 +1,144 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traffic.CreditControl.GATEWAY;
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Host;
+import io.kestrel.simulator.cluster.AgentHost;
+import io.kestrel.simulator.traffic.CreditControl;
+import io.kestrel.simulator.traffic.CreditControl.Call;
+import io.kestrel.simulator.traffic.Port;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+
+/** Requests between peers at different sites: a gateway at a, and servers at b and c. */
+class RoutingTrapsTest {
+  private static final String AT_B = AgentHost.GX_SERVERS.getFirst();
+  private static final String AT_C = AgentHost.GX_SERVERS.getLast();
+
+  @Test
+  void aRequestTakesOneRoundTripInEitherDirection() {
+    tell(s -> {
+      CreditControl gx = connect(s);
+      var calls = List.of(gx.send(GATEWAY, AT_B), gx.send(AT_C, GATEWAY));
+      s.run(70);
+      assertThat(calls).extracting(Call::answeredBy).containsExactly(AT_B, GATEWAY);
+    });
+  }
+
+  @Test
+  void noSingleFaultFailsARequestThatAnyServerMayTake() {
+    List<BiConsumer<Story, CreditControl>> faults =
+        List.of(
+            (_, gx) -> gx.port(AT_B).setAway(true),
+            (s, _) -> s.agent(B).kill(),
+            (s, _) -> s.agent(B).stop(),
+            (s, _) -> s.agent(B).pause(),
+            (s, _) -> s.node(A).kill(),
+            (s, _) -> s.node(B).pause(),
+            (s, _) -> s.network.isolate(B));
+    faults.forEach(fault ->
+        tell(s -> {
+          CreditControl gx = connect(s);
+          assertThat(during(s, gx, "", () -> fault.accept(s, gx)))
+              .extracting(Call::result)
+              .containsOnly(Result.SUCCESS);
+        }));
+  }
+
+  @Test
+  void aCutLinkIsBypassedThroughTheThirdSite() {
+    tell(s ->
+        assertThat(during(s, connect(s), AT_B, () -> s.network.cut(A, B)))
+            .extracting(Call::answeredBy)
+            .containsOnly(AT_B));
+  }
+
+  @Test
+  void aShortPauseOfTheOtherAgentFailsNothing() {
+    tell(s -> {
+      List<Call> calls =
+          during(
+              s,
+              connect(s),
+              AT_B,
+              () -> {
+                s.agent(B).pause();
+                s.world.after(500 * MS, s.agent(B)::resume);
+              });
+      assertThat(calls).extracting(Call::answeredBy).containsOnly(AT_B);
+    });
+  }
+
+  @Test
+  void aSplitEndsPendingRequestsWithinASecondAndRefusesLaterOnesAtOnce() {
+    tell(s -> {
+      CreditControl gx = connect(s);
+      s.network.isolate(A);
+      Call pending = gx.send(GATEWAY, "");
+      s.run(1000);
+      Call later = gx.send(AT_B, GATEWAY);
+      s.run(10);
+      assertThat(List.of(pending, later))
+          .extracting(Call::result)
+          .containsOnly(Result.UNABLE_TO_DELIVER);
+      s.network.heal();
+      s.run(1500);
+      Call healed = gx.send(AT_B, GATEWAY);
+      s.run(70);
+      assertThat(healed.answeredBy()).isEqualTo(GATEWAY);
+    });
+  }
+
+  @Test
+  void anApplicationAsksAnMmeThatIsConnectedAtAnotherSite() {
+    tell(s -> {
+      var mme = new Host("far." + AgentHost.REALM, AgentHost.REALM);
+      Port port = new Port(s.world, mme.name(), Application.S6A.id(), List.of(s.agent(C)));
+      port.serve(mme.name(), _ -> Result.SUCCESS);
+      List<Result> results = new ArrayList<>();
+      for (boolean away : List.of(false, true)) {
+        port.setAway(away);
+        s.run(500);
+        s.agent(A)
+            .ask(peers ->
+                peers.ask(
+                    mme,
+                    Command.INSERT_SUBSCRIBER_DATA,
+                    out -> out.putText(Avp.USER_NAME, "001010000000001"),
+                    answer -> results.add(answer == null ? Result.NONE : Result.of(answer))));
+        s.run(70);
+      }
+      assertThat(results).containsExactly(Result.SUCCESS, Result.NONE);
+    });
+  }
+
+  private static CreditControl connect(Story s) {
+    var gx = new CreditControl(s.world, s.cluster, A);
+    s.run(500);
+    return gx;
+  }
+
+  /** Sends a request every 10 ms, from before a fault until well after it. */
+  private static List<Call> during(Story s, CreditControl gx, String to, Runnable fault) {
+    s.world.after(s.world.roughly(100 * MS, 200 * MS), fault);
+    List<Call> calls = new ArrayList<>();
+    for (int i = 0; i < 150; i++) {
+      calls.add(gx.send(GATEWAY, to));
+      s.run(10);
+    }
+    s.run(300);
+    return calls;
+  }
+}
