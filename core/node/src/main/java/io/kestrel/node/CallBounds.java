@@ -72,7 +72,7 @@ public final class CallBounds {
           Provision.Get _,
           Provision.PutProfile _,
           Provision.DeleteProfile _,
-          Provision.GetProfiles _,
+          Provision.GetItems _,
           Provision.Scan _,
           Maintenance.GetStatus _,
           Maintenance.Forget _,

@@ -176,19 +176,68 @@ public sealed interface Answer extends Encodable {
     }
   }
 
-  /** A partition's copies, and the names of those that its subscribers have, and may not take. */
-  record Profiles(List<Profile> profiles, List<String> inUse, List<String> closed)
+  /**
+   * Some of a partition's items, in order, and those of them that are in use, or that nothing may
+   * name.
+   *
+   * @param more whether the selection goes on behind the last
+   * @param digest of all that the partition has, or {@link #NO_DIGEST}
+   * @param freeBytes the room that is left
+   */
+  record Items(
+      List<Item> items,
+      List<Item.Ref> inUse,
+      List<Item.Ref> closed,
+      boolean more,
+      long digest,
+      int freeBytes)
       implements Answer {
-    public Profiles(List<Profile> profiles) {
-      this(profiles, List.of(), List.of());
+    /** From release 0.7.0, whose answer has every item. */
+    public static final long NO_DIGEST = 0;
+
+    private static final int MORE = 1;
+    private static final int DIGEST = 2;
+    private static final int FREE_BYTES = 3;
+
+    /** As release 0.7.0 answers. */
+    public Items(List<? extends Item> all, List<Item.Ref> inUse, List<Item.Ref> closed) {
+      this(
+          List.copyOf(all),
+          inUse,
+          closed,
+          false,
+          NO_DIGEST,
+          Item.room(Level.V6) - all.stream().mapToInt(Item::bytes).sum());
+    }
+
+    public Items(List<? extends Item> all) {
+      this(all, List.of(), List.of());
+    }
+
+    private static Items decode(Decoder in) {
+      List<Item> items = in.getAll(Item::decode);
+      List<Item.Ref> inUse = in.getAll(Item.Ref::decode);
+      List<Item.Ref> closed = in.getAll(Item.Ref::decode);
+      long digest = in.getAdded(DIGEST, NO_DIGEST);
+      return digest == NO_DIGEST
+          ? new Items(items, inUse, closed)
+          : new Items(
+              items,
+              inUse,
+              closed,
+              in.getAdded(MORE, 0) == 1,
+              digest,
+              (int) in.getAdded(FREE_BYTES, 0));
     }
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(11)
-          .putAll(profiles, out::put)
-          .putAll(inUse, out::putString)
-          .putAll(closed, out::putString);
+      out.putByte(11).putAll(items, out::put).putAll(inUse, out::put).putAll(closed, out::put);
+      if (digest != NO_DIGEST) {
+        out.putAdded(MORE, more ? 1 : 0, 0)
+            .putAdded(DIGEST, digest, NO_DIGEST)
+            .putAdded(FREE_BYTES, freeBytes, 0);
+      }
     }
   }
 
@@ -311,11 +360,7 @@ public sealed interface Answer extends Encodable {
       case 80 -> new Dated(in.getLong());
       case 9 -> new Missing(in.getInt());
       case 10 -> new Stored(in.getInt(), in.getBoolean());
-      case 11 ->
-          new Profiles(
-              in.getAll(Profile::decode),
-              in.getAll(Decoder::getString),
-              in.getAll(Decoder::getString));
+      case 11 -> Items.decode(in);
       case 12 ->
           new Page(
               in.getAll(each -> SubscriberState.decode(each.getSized())),

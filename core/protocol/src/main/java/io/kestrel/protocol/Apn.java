@@ -14,17 +14,71 @@ public record Apn(
     boolean mayPreempt,
     boolean preemptable,
     long uplinkBitsPerSecond,
-    long downlinkBitsPerSecond)
+    long downlinkBitsPerSecond,
+    Attributes attributes)
     implements Encodable {
   private static final int IPV4 = 0;
   private static final int IPV6 = 1;
 
-  /** Whether the PDN-Type allows an address of this family. */
-  public boolean carries(StaticAddress address) {
-    return pdnType != (address.isIpv6() ? IPV4 : IPV6);
+  /** Our own value, beside those of PDN-Type. It came with level 7. */
+  public static final int NON_IP = 4;
+
+  public static final String WILDCARD = "*";
+
+  public Apn(
+      int contextId,
+      String name,
+      int pdnType,
+      int qci,
+      int priorityLevel,
+      boolean mayPreempt,
+      boolean preemptable,
+      long uplink,
+      long downlink) {
+    this(
+        contextId,
+        name,
+        pdnType,
+        qci,
+        priorityLevel,
+        mayPreempt,
+        preemptable,
+        uplink,
+        downlink,
+        Attributes.NONE);
   }
 
-  public static Apn decode(Decoder in) {
+  public Apn withContextId(int id) {
+    return with(id, uplinkBitsPerSecond, downlinkBitsPerSecond, attributes);
+  }
+
+  public Apn withRates(long uplink, long downlink) {
+    return with(contextId, uplink, downlink, attributes);
+  }
+
+  public Apn with(Attributes others) {
+    return with(contextId, uplinkBitsPerSecond, downlinkBitsPerSecond, others);
+  }
+
+  private Apn with(int id, long uplink, long downlink, Attributes others) {
+    return new Apn(
+        id, name, pdnType, qci, priorityLevel, mayPreempt, preemptable, uplink, downlink, others);
+  }
+
+  public boolean isNonIp() {
+    return pdnType == NON_IP;
+  }
+
+  /** Whether the PDN-Type allows an address of this family. */
+  public boolean carries(StaticAddress address) {
+    return !isNonIp() && pdnType != (address.isIpv6() ? IPV4 : IPV6);
+  }
+
+  static Apn decode(Decoder in) {
+    return decodePlain(in).with(Attributes.decode(in));
+  }
+
+  static Apn decodePlain(Decoder in) {
     return new Apn(
         in.getInt(),
         in.getString(),
@@ -39,6 +93,12 @@ public record Apn(
 
   @Override
   public void encode(Encoder out) {
+    encodePlain(out);
+    out.put(attributes);
+  }
+
+  /** The layout of level 6. */
+  void encodePlain(Encoder out) {
     out.putInt(contextId)
         .putString(name)
         .putByte(pdnType)

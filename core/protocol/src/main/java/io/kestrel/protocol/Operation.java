@@ -55,12 +55,11 @@ public enum Operation {
   PUT(11, WRITE, HARMLESS, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.Put::decode),
   DELETE(12, WRITE, HARMLESS, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.Delete::decode),
   DATE_WRITE(80, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.DateWrite::decode),
-  PUT_PROFILE(13, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.PutProfile::decode),
-  DELETE_PROFILE(
+  PUT_ITEMS(13, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.PutProfile::decode),
+  DELETE_ITEM(
       14, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.DeleteProfile::decode),
-  GET_PROFILES(15, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.GetProfiles::decode),
-  GET_PROFILES_LOCALLY(
-      15, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.GetProfiles::decode),
+  GET_ITEMS(15, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.GetItems::decode),
+  GET_ITEMS_LOCALLY(15, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.GetItems::decode),
   SCAN(16, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Scan::decode),
   SCAN_LOCALLY(16, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Scan::decode),
   CANCEL(40, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Cancel::decode),

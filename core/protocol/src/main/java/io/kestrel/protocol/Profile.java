@@ -1,12 +1,13 @@
 package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
-import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import java.util.List;
+import java.util.function.Function;
 
 /**
- * A service that many subscribers share. Every partition has its own copy.
+ * A service that many subscribers share.
  *
  * @param accessRestrictions the bits of Access-Restriction-Data (TS 29.272 7.3.31)
  * @param apns the first is the default; none means no EPS subscription
@@ -19,10 +20,9 @@ public record Profile(
     boolean roaming,
     boolean sms,
     int periodicUpdateSeconds,
-    List<Apn> apns)
-    implements Encodable {
-  /** Of all profiles. They travel in one message, and a listing reads every partition's copy. */
-  public static final int MAX_TOTAL_BYTES = 200_000;
+    List<Apn> apns,
+    Attributes attributes)
+    implements Item {
 
   /** Every partition starts with this one, which can be changed but not deleted. */
   public static final Profile DEFAULT =
@@ -36,16 +36,119 @@ public record Profile(
           3240,
           List.of(new Apn(1, "internet", 2, 9, 8, false, true, 100_000_000, 200_000_000)));
 
+  public Profile(
+      String name,
+      long uplink,
+      long downlink,
+      int accessRestrictions,
+      boolean roaming,
+      boolean sms,
+      int periodicUpdateSeconds,
+      List<Apn> apns) {
+    this(
+        name,
+        uplink,
+        downlink,
+        accessRestrictions,
+        roaming,
+        sms,
+        periodicUpdateSeconds,
+        apns,
+        Attributes.NONE);
+  }
+
+  public Profile withRates(long uplink, long downlink) {
+    return new Profile(
+        name,
+        uplink,
+        downlink,
+        accessRestrictions,
+        roaming,
+        sms,
+        periodicUpdateSeconds,
+        apns,
+        attributes);
+  }
+
+  public Profile withAccess(int restrictions, boolean mayRoam) {
+    return new Profile(
+        name,
+        uplinkBitsPerSecond,
+        downlinkBitsPerSecond,
+        restrictions,
+        mayRoam,
+        sms,
+        periodicUpdateSeconds,
+        apns,
+        attributes);
+  }
+
+  /** "true", "false" or the name of an agreement. */
+  public String roamingRule() {
+    return attributes.has(Attribute.ROAMING)
+        ? attributes.text(Attribute.ROAMING)
+        : Boolean.toString(roaming);
+  }
+
+  public Profile withRoaming(String rule) {
+    return withAccess(accessRestrictions, !rule.equals("false"))
+        .with(apns, attributes.with(Attribute.ROAMING, Syntax.isFlag(rule) ? "" : rule));
+  }
+
+  public Profile with(List<Apn> otherApns, Attributes others) {
+    return new Profile(
+        name,
+        uplinkBitsPerSecond,
+        downlinkBitsPerSecond,
+        accessRestrictions,
+        roaming,
+        sms,
+        periodicUpdateSeconds,
+        otherApns,
+        others);
+  }
+
+  @Override
+  public Kind kind() {
+    return Kind.PROFILE;
+  }
+
+  @Override
+  public List<Ref> references() {
+    return attributes.references();
+  }
+
+  @Override
+  public Level level() {
+    return attributes.isEmpty()
+            && apns.stream().allMatch(apn -> apn.attributes().isEmpty() && !apn.isNonIp())
+        ? Level.V6
+        : Level.V7;
+  }
+
   /** Whether it has the APN of this name, or without a name, of this Context-Identifier. */
   public boolean allowsApn(String apnName, int contextId) {
     return apns.stream()
         .anyMatch(apn ->
             apnName.isEmpty()
                 ? apn.contextId() == contextId
-                : apn.name().equalsIgnoreCase(apnName) || apn.name().equals("*"));
+                : apn.name().equalsIgnoreCase(apnName) || apn.name().equals(Apn.WILDCARD));
   }
 
   public static Profile decode(Decoder in) {
+    return (Profile) Item.decode(in);
+  }
+
+  static Profile decodePlain(Decoder in) {
+    return decodeFields(in, Apn::decodePlain);
+  }
+
+  static Profile decodeWithAttributes(Decoder in) {
+    Profile fields = decodeFields(in, Apn::decode);
+    return fields.with(fields.apns, Attributes.decode(in));
+  }
+
+  private static Profile decodeFields(Decoder in, Function<Decoder, Apn> apn) {
     return new Profile(
         in.getString(),
         in.getLong(),
@@ -54,18 +157,25 @@ public record Profile(
         in.getBoolean(),
         in.getBoolean(),
         in.getInt(),
-        in.getAll(Apn::decode));
+        in.getAll(apn));
   }
 
   @Override
   public void encode(Encoder out) {
-    out.putString(name)
+    if (level() == Level.V6) {
+      putFields(out).putAll(apns, apn -> apn.encodePlain(out));
+    } else {
+      putFields(kind().begin(out)).putAll(apns, out::put).put(attributes);
+    }
+  }
+
+  private Encoder putFields(Encoder out) {
+    return out.putString(name)
         .putLong(uplinkBitsPerSecond)
         .putLong(downlinkBitsPerSecond)
         .putInt(accessRestrictions)
         .putBoolean(roaming)
         .putBoolean(sms)
-        .putInt(periodicUpdateSeconds)
-        .putAll(apns, out::put);
+        .putInt(periodicUpdateSeconds);
   }
 }

@@ -2,8 +2,11 @@ package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
+import java.util.ArrayList;
+import java.util.List;
 
-/** The requests that read and write subscribers, their numbers and profiles. */
+/** The requests that read and write subscribers, their numbers and the catalogue. */
 public sealed interface Provision extends Request {
   /**
    * Before level 7, versions went on after a restore or a waiver from a further multiple of this.
@@ -123,6 +126,11 @@ public sealed interface Provision extends Request {
       return Operation.PUT;
     }
 
+    @Override
+    public Level level() {
+      return subscriber.level();
+    }
+
     static Put decode(Decoder in) {
       return new Put(Subscriber.decode(in), in.getInt(), in.getBoolean(), WriteDate.getAdded(in));
     }
@@ -203,69 +211,108 @@ public sealed interface Provision extends Request {
     }
   }
 
-  /** Answered with {@link Answer.Done}. Attached subscribers are then told, at a measured pace. */
-  record PutProfile(int partition, Profile profile) implements Provision, Partitioned, EpsChange {
+  /**
+   * Stores items in order, up to the first that is refused: as a conflict if there is no room, or
+   * as an unknown profile if it names an item that is missing or closed. Answered with {@link
+   * Answer.Done}. Attached subscribers are then told, at a measured pace.
+   */
+  record PutProfile(int partition, List<Item> items) implements Provision, Partitioned, EpsChange {
+    private static final int OTHERS = 1;
+
+    public PutProfile(int partition, Item item) {
+      this(partition, List.of(item));
+    }
+
+    @Override
+    public Level level() {
+      return items.size() == 1 ? items.getFirst().level() : Level.V7;
+    }
+
     @Override
     public Operation operation() {
-      return Operation.PUT_PROFILE;
+      return Operation.PUT_ITEMS;
     }
 
     static PutProfile decode(Decoder in) {
-      return new PutProfile(in.getShort(), Profile.decode(in));
+      int partition = in.getShort();
+      List<Item> items = new ArrayList<>(List.of(Item.decode(in)));
+      items.addAll(in.getAdded(OTHERS, others -> others.getAll(Item::decode), List.of()));
+      return new PutProfile(partition, items);
     }
 
     @Override
     public void encode(Encoder out) {
-      operation().begin(out).putShort(partition).put(profile);
+      operation().begin(out).putShort(partition).put(items.getFirst());
+      if (items.size() > 1) {
+        out.putAdded(
+            OTHERS,
+            Encoder.bytesOf(list -> list.putAll(items.subList(1, items.size()), list::put)));
+      }
     }
   }
 
   /**
-   * Answered with {@link Answer.Done}, or refused as a conflict while subscribers have it.
+   * Answered with {@link Answer.Done}, or refused as a conflict while a subscriber or a profile
+   * names it.
    *
-   * @param onlyCloses keeps the copy, but lets no subscriber take it until it is put again
+   * @param onlyCloses keeps the copy, but lets nothing name it until it is put again
    */
-  record DeleteProfile(int partition, String name, boolean onlyCloses)
+  record DeleteProfile(int partition, Item.Ref item, boolean onlyCloses)
       implements Provision, Partitioned, EpsChange {
-    public DeleteProfile(int partition, String name) {
-      this(partition, name, false);
+    public DeleteProfile(int partition, String profile) {
+      this(partition, profile, false);
+    }
+
+    public DeleteProfile(int partition, String profile, boolean onlyCloses) {
+      this(partition, Item.Kind.PROFILE.named(profile), onlyCloses);
     }
 
     @Override
     public Operation operation() {
-      return Operation.DELETE_PROFILE;
+      return Operation.DELETE_ITEM;
     }
 
     static DeleteProfile decode(Decoder in) {
-      return new DeleteProfile(in.getShort(), in.getString(), in.getBoolean());
+      return new DeleteProfile(in.getShort(), Item.Ref.decode(in), in.getBoolean());
     }
 
     @Override
     public void encode(Encoder out) {
-      operation().begin(out).putShort(partition).putString(name).putBoolean(onlyCloses);
+      operation().begin(out).putShort(partition).put(item).putBoolean(onlyCloses);
     }
   }
 
-  /** Answered with {@link Answer.Profiles}. */
-  record GetProfiles(int partition, boolean fresh) implements Provision, Partitioned {
+  /**
+   * Answered with {@link Answer.Items}. Release 0.7.0 knows no selection, and gives all that it
+   * has.
+   */
+  record GetItems(int partition, boolean fresh, Selection selection)
+      implements Provision, Partitioned {
     private static final int FRESH = 1;
+    private static final int SELECTION = 2;
 
-    public GetProfiles(int partition) {
-      this(partition, true);
+    public GetItems(int partition) {
+      this(partition, true, Selection.EVERYTHING.withUse());
     }
 
     @Override
     public Operation operation() {
-      return fresh ? Operation.GET_PROFILES : Operation.GET_PROFILES_LOCALLY;
+      return fresh ? Operation.GET_ITEMS : Operation.GET_ITEMS_LOCALLY;
     }
 
-    static GetProfiles decode(Decoder in) {
-      return new GetProfiles(in.getShort(), in.getAdded(FRESH, 1) == 1);
+    static GetItems decode(Decoder in) {
+      return new GetItems(
+          in.getShort(),
+          in.getAdded(FRESH, 1) == 1,
+          in.getAdded(SELECTION, Selection::decode, Selection.EVERYTHING.withUse()));
     }
 
     @Override
     public void encode(Encoder out) {
       operation().begin(out).putShort(partition).putAdded(FRESH, fresh ? 1 : 0, 1);
+      if (!selection.equals(Selection.EVERYTHING.withUse())) {
+        out.putAdded(SELECTION, Encoder.bytesOf(selection));
+      }
     }
   }
 

@@ -25,6 +25,7 @@ public enum Refusal {
   APN_NOT_SUBSCRIBED,
   /** The condition of a write does not hold. */
   CONFLICT,
+  /** An item of the catalogue that the write names is missing or closed. */
   UNKNOWN_PROFILE,
   /** A new subscriber came without keys. */
   KEYS_MISSING,
@@ -33,7 +34,9 @@ public enum Refusal {
   /** As {@link #BUSY}, for a ULR, a PUR or a write that may have been overtaken inside the HSS. */
   STRAGGLER,
   /** As {@link #FATE_UNKNOWN}, for a copy of a ULR that may be older than the registration. */
-  OLD_COPY;
+  OLD_COPY,
+  /** The partition's subscribers have too many different plans. It came with level 7. */
+  NO_ROOM_FOR_PLAN;
 
   /** Whether it is what the subscription says to a ULR. */
   public boolean deniesService() {

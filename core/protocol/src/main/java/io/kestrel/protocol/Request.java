@@ -3,6 +3,7 @@ package io.kestrel.protocol;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import java.util.List;
 
 /**
@@ -38,7 +39,7 @@ public sealed interface Request extends Encodable
   sealed interface Partitioned extends Request
       permits Provision.PutProfile,
           Provision.DeleteProfile,
-          Provision.GetProfiles,
+          Provision.GetItems,
           Provision.DateWrite,
           Provision.Scan,
           Maintenance.Drain,
@@ -57,7 +58,12 @@ public sealed interface Request extends Encodable
   }
 
   /** A request that a replica can apply. No other may enter the log. */
-  sealed interface Change extends Request permits CommonChange, EpsChange {}
+  sealed interface Change extends Request permits CommonChange, EpsChange {
+    /** The lowest level whose log can hold it. */
+    default Level level() {
+      return Level.OLDEST;
+    }
+  }
 
   /** A change to what all applications share. */
   sealed interface CommonChange extends Change

@@ -3,9 +3,24 @@ package io.kestrel.protocol;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import java.net.InetAddress;
 
 /** A subscriber's fixed IPv4 or IPv6 address, as a literal, on one APN. */
 public record StaticAddress(String apn, String address) implements Encodable {
+
+  /** Whether every agent reads the text as one IP address. */
+  public static boolean isLiteral(String text) {
+    try {
+      InetAddress parsed = InetAddress.ofLiteral(text);
+      // The JDK also reads "10.1" as an IPv4 address, which here is a slip.
+      // A zone, as in "fe80::1%eth0", would not parse on an agent whose host lacks the interface.
+      return parsed.getAddress().length > Integer.BYTES
+          ? !parsed.getHostAddress().contains("%")
+          : parsed.getHostAddress().equals(text);
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+  }
 
   public boolean isIpv6() {
     return address.indexOf(':') >= 0;

@@ -3,6 +3,7 @@ package io.kestrel.protocol;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.UUID;
@@ -12,6 +13,7 @@ import java.util.UUID;
  *
  * @param keys K then OPc; empty where a write keeps the stored keys, or a read leaves them out
  * @param seq in a write, the highest SEQ used so far; in a read, a SEQ that no site has passed
+ * @param attributes what it has of its own, over its profile; none before level 7
  */
 public record Subscriber(
     long imsi,
@@ -21,22 +23,51 @@ public record Subscriber(
     long seq,
     String profile,
     boolean barred,
-    List<StaticAddress> staticAddresses)
+    List<StaticAddress> staticAddresses,
+    Attributes attributes)
     implements Encodable {
   public static final int KEYS_BYTES = 32;
 
+  // Level 6 has only the first of these flags.
+  private static final int BARRED = 1;
+  private static final int HAS_ATTRIBUTES = 2;
+
+  public Subscriber(
+      long imsi,
+      long msisdn,
+      byte[] keys,
+      int amf,
+      long seq,
+      String profile,
+      boolean barred,
+      List<StaticAddress> staticAddresses) {
+    this(imsi, msisdn, keys, amf, seq, profile, barred, staticAddresses, Attributes.NONE);
+  }
+
+  public Plan plan() {
+    return new Plan(profile, attributes);
+  }
+
+  /** The lowest level that can hold it. */
+  public Level level() {
+    return attributes.isEmpty() ? Level.V6 : Level.V7;
+  }
+
   public Subscriber withSeq(long newSeq) {
-    return new Subscriber(imsi, msisdn, keys, amf, newSeq, profile, barred, staticAddresses);
+    return new Subscriber(
+        imsi, msisdn, keys, amf, newSeq, profile, barred, staticAddresses, attributes);
   }
 
   public Subscriber withKeys(byte[] others) {
-    return new Subscriber(imsi, msisdn, others, amf, seq, profile, barred, staticAddresses);
+    return new Subscriber(
+        imsi, msisdn, others, amf, seq, profile, barred, staticAddresses, attributes);
   }
 
   /** Whether an MME would be told the same of both. */
   public boolean hasServiceOf(Subscriber other) {
     return msisdn == other.msisdn
         && profile.equals(other.profile)
+        && attributes.equals(other.attributes)
         && barred == other.barred
         && staticAddresses.equals(other.staticAddresses);
   }
@@ -62,15 +93,23 @@ public record Subscriber(
   }
 
   public static Subscriber decode(Decoder in) {
+    long imsi = in.getLong();
+    long msisdn = in.getLong();
+    byte[] keys = in.getBytes();
+    int amf = in.getShort();
+    long seq = in.getLong();
+    String profile = in.getString();
+    int flags = in.getByte();
     return new Subscriber(
-        in.getLong(),
-        in.getLong(),
-        in.getBytes(),
-        in.getShort(),
-        in.getLong(),
-        in.getString(),
-        in.getBoolean(),
-        in.getAll(StaticAddress::decode));
+        imsi,
+        msisdn,
+        keys,
+        amf,
+        seq,
+        profile,
+        (flags & BARRED) != 0,
+        in.getAll(StaticAddress::decode),
+        (flags & HAS_ATTRIBUTES) == 0 ? Attributes.NONE : Attributes.decode(in));
   }
 
   @Override
@@ -81,7 +120,10 @@ public record Subscriber(
         .putShort(amf)
         .putLong(seq)
         .putString(profile)
-        .putBoolean(barred)
+        .putByte((barred ? BARRED : 0) | (attributes.isEmpty() ? 0 : HAS_ATTRIBUTES))
         .putAll(staticAddresses, out::put);
+    if (!attributes.isEmpty()) {
+      out.put(attributes);
+    }
   }
 }

@@ -25,8 +25,9 @@ public record Subscription(
   }
 
   /** The same for an MME other than the registered one. */
-  public Subscription forMme(boolean itHasSms, int itsMissingFeatures) {
-    return new Subscription(msisdn, barred, itHasSms, profile, staticAddresses, itsMissingFeatures);
+  public Subscription forMme(byte[] itsProfile, boolean itHasSms, int itsMissingFeatures) {
+    return new Subscription(
+        msisdn, barred, itHasSms, itsProfile, staticAddresses, itsMissingFeatures);
   }
 
   public static Subscription decode(Decoder in) {

@@ -52,7 +52,7 @@ final class CommonChunks {
               .putInt(state.movingSite)
               .putLong(state.notices.lastId);
           state.epochs.save(out);
-          state.eps.saveHead(out);
+          state.eps.saveHead(out, state.level);
         });
     chunks.add(
         SIZES, out -> out.putInt(state.subscribers.size()).putInt(state.numbers.rows.size()));

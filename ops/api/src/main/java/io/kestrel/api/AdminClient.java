@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.api.http.Chunks;
 import io.kestrel.api.http.Connections;
 import io.kestrel.api.http.Exchange;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -136,10 +138,21 @@ public final class AdminClient implements AutoCloseable {
     call("PUT", ProfileSpec.path(profile.name()), ProfileSpec.of(profile), JsonNode.class);
   }
 
-  /** Puts back a backup's profile, even one that {@link ServiceRules} would refuse. */
-  public void restoreProfile(Profile profile) {
-    String path = ProfileSpec.path(profile.name()) + "?" + ServiceRules.VERBATIM + "=true";
-    call("PUT", path, ProfileSpec.of(profile), JsonNode.class);
+  public List<Item> catalogue() {
+    return CatalogueSpec.parse(call("GET", CatalogueSpec.PATH, null, ObjectNode.class))
+        .toItems(_ -> null);
+  }
+
+  /**
+   * Stores a {@link CatalogueSpec}, which can take minutes, and returns the number of its items.
+   *
+   * @param verbatim for a backup's items, which {@link ServiceRules} do not judge
+   */
+  public int putCatalogue(Object catalogue, boolean verbatim) {
+    String path = CatalogueSpec.PATH + "?" + ServiceRules.VERBATIM + "=" + verbatim;
+    return read("PUT", open("PUT", path, Json.bytes(catalogue), NO_TIMEOUT), JsonNode.class)
+        .path("stored")
+        .asInt();
   }
 
   /** As {@link #bulk(Iterator)}, for a backup's rows, which {@link ServiceRules} do not judge. */

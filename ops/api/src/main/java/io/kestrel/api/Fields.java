@@ -3,14 +3,12 @@ package io.kestrel.api;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.aka.Sqn;
-import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Item;
+import io.kestrel.protocol.Syntax;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
-import java.util.Locale;
-import java.util.UUID;
-import java.util.regex.Pattern;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks single values. A message never quotes one: a misplaced column may hold a key. */
@@ -21,10 +19,6 @@ public final class Fields {
   private static final int MIN_IMSI_DIGITS = 6;
 
   private static final int KEY_BYTES = 16;
-  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
-
-  private static final int MAX_APN_CHARS = 63;
-  private static final Pattern APN = Pattern.compile("\\w[\\w-]*(\\.[\\w-]+)*");
 
   private Fields() {}
 
@@ -63,20 +57,21 @@ public final class Fields {
 
   /** An APN's network identifier (TS 23.003 9.1), in lower case since its case means nothing. */
   public static String apn(@Nullable String text) {
-    if (text == null || text.length() > MAX_APN_CHARS || !APN.matcher(text).matches()) {
-      throw ApiException.invalid(
-          "an APN must be up to 63 letters, digits and hyphens, in labels with dots between");
-    }
-    return text.toLowerCase(Locale.ROOT);
+    return spelt("an APN", Syntax.APN, text);
   }
 
   /** The name of a profile or a site. */
   public static String name(String field, @Nullable String text) {
-    if (text == null || !NAME.matcher(text).matches()) {
-      throw ApiException.invalid(
-          field + " must be 1 to 63 letters, digits, dots, hyphens or underscores");
+    return spelt(field, Syntax.NAME, text);
+  }
+
+  /** Has a check's complaint say in which part of a document it arose. */
+  public static <T> T within(String part, Supplier<T> check) {
+    try {
+      return check.get();
+    } catch (ApiException e) {
+      throw new ApiException(e.status(), "in " + part + ", " + e.reason());
     }
-    return text;
   }
 
   public static long inRange(String field, long value, long min, long max) {
@@ -90,10 +85,17 @@ public final class Fields {
     return (int) inRange(field, requireNonNullElse(value, usual), min, max);
   }
 
-  /** Sixteen hex digits that change with anything in the profile. */
-  public static String fingerprint(Profile profile) {
-    return HexFormat.of()
-        .toHexDigits(UUID.nameUUIDFromBytes(Encoder.bytesOf(profile)).getLeastSignificantBits());
+  /** Sixteen hex digits that change with anything in the item. */
+  public static String fingerprint(Item item) {
+    return HexFormat.of().toHexDigits(item.fingerprint());
+  }
+
+  private static String spelt(String field, Syntax syntax, @Nullable String text) {
+    String spelt = text == null ? null : syntax.spelling().apply(text);
+    if (spelt == null) {
+      throw ApiException.invalid(field + " must be " + syntax.expected());
+    }
+    return spelt;
   }
 
   private static byte[] hex(String field, String text, int bytes) {

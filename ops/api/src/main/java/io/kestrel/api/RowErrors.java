@@ -1,6 +1,9 @@
 package io.kestrel.api;
 
+import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Item;
+import java.util.Arrays;
 
 /** Why a well-formed write is refused, in the same words from the cluster and from a dry run. */
 public final class RowErrors {
@@ -8,6 +11,14 @@ public final class RowErrors {
   public static final String KEYS_MISSING = "a new subscriber needs k, and op or opc";
 
   private RowErrors() {}
+
+  public static String lacks(Item.Ref item) {
+    return Arrays.stream(Attribute.values())
+        .filter(each -> each.syntax.names() == item.kind())
+        .findFirst()
+        .map(each -> each.field + " names the " + item + ", which the catalogue lacks")
+        .orElse(UNKNOWN_PROFILE);
+  }
 
   public static String numberTaken(long holderImsi) {
     return "the msisdn belongs to " + Digits.unpack(holderImsi);

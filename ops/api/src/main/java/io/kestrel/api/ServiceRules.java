@@ -2,7 +2,10 @@ package io.kestrel.api;
 
 import io.kestrel.aka.Sqn;
 import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.CatalogueApn;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Subscriber;
 import java.util.ArrayList;
@@ -22,7 +25,7 @@ public final class ServiceRules {
 
   private ServiceRules() {}
 
-  public static void check(Profile wanted, @Nullable Profile stored) {
+  public static void check(Item wanted, @Nullable Item stored) {
     List<String> faults = faultsOf(wanted);
     if (stored != null) {
       faults.removeAll(faultsOf(stored));
@@ -35,12 +38,12 @@ public final class ServiceRules {
   /**
    * Checks a write to a subscriber.
    *
-   * @param profiles gives null for an unknown name; asked only if there are static addresses
+   * @param catalogue gives null for an unknown name; asked only if there are static addresses
    */
   public static void check(
       Subscriber wanted,
       @Nullable Subscriber stored,
-      Function<String, @Nullable Profile> profiles) {
+      Function<Item.Ref, @Nullable Item> catalogue) {
     checkSeq(wanted.seq());
     // No country code begins with 0 (E.164), and SMS centres ask for the international form.
     if ((stored == null || stored.msisdn() != wanted.msisdn())
@@ -50,13 +53,13 @@ public final class ServiceRules {
     }
     boolean unchanged =
         stored != null
-            && stored.profile().equals(wanted.profile())
+            && stored.plan().equals(wanted.plan())
             && stored.staticAddresses().equals(wanted.staticAddresses());
     if (!unchanged && !wanted.staticAddresses().isEmpty()) {
       StaticAddresses.check(
           wanted.staticAddresses(),
           stored == null ? List.of() : stored.staticAddresses(),
-          profiles.apply(wanted.profile()));
+          wanted.plan().resolve(catalogue));
     }
   }
 
@@ -68,7 +71,13 @@ public final class ServiceRules {
   }
 
   /** What TS 29.272 forbids an HSS to send. */
-  public static List<String> faultsOf(Profile profile) {
+  public static List<String> faultsOf(Item item) {
+    return item instanceof Profile profile
+        ? faultsOfProfile(profile)
+        : item instanceof CatalogueApn(Apn apn) ? faultsOfApn(apn) : new ArrayList<>();
+  }
+
+  private static List<String> faultsOfProfile(Profile profile) {
     List<String> faults = new ArrayList<>();
     if (profile.uplinkBitsPerSecond() == 0 && profile.downlinkBitsPerSecond() == 0) { // 7.3.2
       faults.add(
@@ -77,13 +86,24 @@ public final class ServiceRules {
     if (!profile.apns().isEmpty() && profile.apns().getFirst().name().equals("*")) { // 5.2.1.1.3
       faults.add("the first APN is the default one, and cannot be the wildcard");
     }
-    for (Apn apn : profile.apns()) {
-      if (isGuaranteed(apn.qci())) { // 7.3.37
-        faults.add(
-            "the qci of APN "
-                + apn.name()
-                + " is for GBR bearers: a default bearer needs one such as 5 to 9");
-      }
+    profile.apns().forEach(apn -> faults.addAll(faultsOfApn(apn)));
+    return faults;
+  }
+
+  private static List<String> faultsOfApn(Apn apn) {
+    List<String> faults = new ArrayList<>();
+    if (isGuaranteed(apn.qci())) { // 7.3.37
+      faults.add(
+          "the qci of APN "
+              + apn.name()
+              + " is for GBR bearers: a default bearer needs one such as 5 to 9");
+    }
+    boolean scef = apn.attributes().has(Attribute.SCEF_ID);
+    if (scef != apn.attributes().has(Attribute.SCEF_REALM) || (scef && !apn.isNonIp())) { // 7.3.35
+      faults.add(
+          "scefId and scefRealm of APN "
+              + apn.name()
+              + " go together, and need the pdnType non-ip");
     }
     return faults;
   }

@@ -1,5 +1,8 @@
 package io.kestrel.api;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ServingNode;
@@ -24,6 +27,7 @@ public record SubscriberView(
     String profile,
     boolean barred,
     Map<String, String> staticAddresses,
+    @JsonAnySetter @JsonAnyGetter Map<String, JsonNode> attributes,
     int version,
     State state) {
 
@@ -61,6 +65,7 @@ public record SubscriberView(
         subscriber.profile(),
         subscriber.barred(),
         addressesOf(subscriber),
+        JsonAttributes.of(subscriber.attributes()),
         state.version(),
         new State(
             mme == null ? null : mme.host().name(),

@@ -2,12 +2,17 @@ package io.kestrel.api;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.aka.Milenage;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
-import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,11 +47,13 @@ public record SubscriberWrite(
     @Nullable Long line,
     @Nullable IfStored ifStored,
     @Nullable Integer version,
-    SubscriberView.@Nullable State state) {
+    SubscriberView.@Nullable State state,
+    @JsonAnySetter @JsonAnyGetter Map<String, JsonNode> attributes) {
   private static final int DEFAULT_AMF = 0x8000;
   private static final int MAX_STATIC_ADDRESSES = 16;
 
   public SubscriberWrite {
+    attributes = JsonAttributes.known(Attribute.Scope.SUBSCRIBER, attributes);
     boolean isAnswer =
         (version != null && state != null)
             || (imsi != null && amf != null && profile != null && barred != null);
@@ -90,7 +97,29 @@ public record SubscriberWrite(
       @Nullable Long line,
       @Nullable IfStored ifStored) {
     this(
-        imsi, msisdn, k, op, opc, amf, sqn, profile, barred, addresses, line, ifStored, null, null);
+        imsi, msisdn, k, op, opc, amf, sqn, profile, barred, addresses, line, ifStored, null, null,
+        Map.of());
+  }
+
+  public SubscriberWrite with(Map<String, JsonNode> others) {
+    return others.equals(attributes)
+        ? this
+        : new SubscriberWrite(
+            imsi,
+            msisdn,
+            k,
+            op,
+            opc,
+            amf,
+            sqn,
+            profile,
+            barred,
+            staticAddresses,
+            line,
+            ifStored,
+            version,
+            state,
+            others);
   }
 
   /** A subscriber on the default profile. */
@@ -105,32 +134,23 @@ public record SubscriberWrite(
     int half = keys.length / 2;
     HexFormat hex = HexFormat.of();
     return new SubscriberWrite(
-        Digits.unpack(subscriber.imsi()),
-        Digits.unpack(subscriber.msisdn()),
-        half == 0 ? null : hex.formatHex(keys, 0, half),
-        null,
-        half == 0 ? null : hex.formatHex(keys, half, keys.length),
-        hex.toHexDigits((short) subscriber.amf()),
-        Fields.sqnOf(subscriber.seq()),
-        subscriber.profile(),
-        subscriber.barred(),
-        SubscriberView.addressesOf(subscriber),
-        line);
+            Digits.unpack(subscriber.imsi()),
+            Digits.unpack(subscriber.msisdn()),
+            half == 0 ? null : hex.formatHex(keys, 0, half),
+            null,
+            half == 0 ? null : hex.formatHex(keys, half, keys.length),
+            hex.toHexDigits((short) subscriber.amf()),
+            Fields.sqnOf(subscriber.seq()),
+            subscriber.profile(),
+            subscriber.barred(),
+            SubscriberView.addressesOf(subscriber),
+            line)
+        .with(JsonAttributes.of(subscriber.attributes()));
   }
 
   /** The service of a stored subscriber, which an answer may hold. */
   public static SubscriberWrite withoutSecrets(Subscriber s) {
-    return of(
-        new Subscriber(
-            s.imsi(),
-            s.msisdn(),
-            new byte[0],
-            s.amf(),
-            0,
-            s.profile(),
-            s.barred(),
-            s.staticAddresses()),
-        null);
+    return of(s.withKeys(new byte[0]).withSeq(0), null);
   }
 
   /** Checks the fields, and gives the default to each that is absent. */
@@ -160,7 +180,15 @@ public record SubscriberWrite(
         sqn == null ? 0 : Fields.seqOf(sqn),
         profile == null ? stored.profile() : Fields.name("profile", profile),
         barred == null ? stored.barred() : barred,
-        staticAddresses == null ? stored.staticAddresses() : addresses(staticAddresses));
+        staticAddresses == null ? stored.staticAddresses() : addresses(staticAddresses),
+        JsonAttributes.over(stored.attributes(), Attribute.Scope.SUBSCRIBER, attributes));
+  }
+
+  /** With the default for what is absent. */
+  public Plan plan() {
+    return new Plan(
+        requireNonNullElse(profile, Profile.DEFAULT.name()),
+        JsonAttributes.over(Attributes.NONE, Attribute.Scope.SUBSCRIBER, attributes));
   }
 
   /** The static addresses, checked, one by one. */
@@ -222,17 +250,8 @@ public record SubscriberWrite(
   }
 
   private static String literal(String address) {
-    try {
-      InetAddress parsed = InetAddress.ofLiteral(address);
-      // The JDK also reads "10.1" as an IPv4 address, which here is a slip.
-      // A zone, as in "fe80::1%eth0", would not parse on an agent whose host lacks the interface.
-      if (parsed.getAddress().length > Integer.BYTES
-          ? !parsed.getHostAddress().contains("%")
-          : parsed.getHostAddress().equals(address)) {
-        return address;
-      }
-    } catch (IllegalArgumentException _) {
-      // Reported below, without the value.
+    if (StaticAddress.isLiteral(address)) {
+      return address;
     }
     throw ApiException.invalid("a static address must be an IPv4 or IPv6 address");
   }

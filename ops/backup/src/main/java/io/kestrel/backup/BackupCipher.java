@@ -2,6 +2,7 @@ package io.kestrel.backup;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.kestrel.codec.Level;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -30,7 +31,7 @@ import javax.crypto.spec.SecretKeySpec;
  */
 final class BackupCipher {
   enum Kind {
-    PROFILES,
+    ITEMS,
     SUBSCRIBERS,
     END,
     /** Since format 2. */
@@ -41,7 +42,11 @@ final class BackupCipher {
   }
 
   private static final byte[] MAGIC = "KHSSBACK".getBytes(US_ASCII);
-  private static final short VERSION = 3;
+
+  /** Format 4 has what came with level 7. Until then, a backup stays one that 0.7.0 reads. */
+  private static final short VERSION = 4;
+
+  private static final short VERSION_AT_LEVEL_6 = 3;
   private static final int TIME_OFFSET = 10;
   private static final int CAPSULE_OFFSET = 18;
   private static final int HEADER_BYTES = 50;
@@ -57,12 +62,13 @@ final class BackupCipher {
     this.key = new SecretKeySpec(shared.getEncoded(), "AES");
   }
 
-  static BackupCipher create(PublicKey recipient, Instant taken) throws GeneralSecurityException {
+  static BackupCipher create(PublicKey recipient, Instant taken, Level level)
+      throws GeneralSecurityException {
     KEM.Encapsulated capsule = KEM.getInstance("DHKEM").newEncapsulator(recipient).encapsulate();
     return new BackupCipher(
         ByteBuffer.allocate(HEADER_BYTES)
             .put(MAGIC)
-            .putShort(VERSION)
+            .putShort(level.atLeast(Level.V7) ? VERSION : VERSION_AT_LEVEL_6)
             .putLong(taken.getEpochSecond())
             .put(capsule.encapsulation())
             .array(),

@@ -2,7 +2,7 @@ package io.kestrel.backup;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.protocol.Host;
-import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.Uncancelled;
@@ -34,7 +34,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
 
   private final DataInputStream in;
   private final BackupCipher envelope;
-  private final Map<String, Profile> profiles = new TreeMap<>();
+  private final Map<Item.Ref, Item> items = new TreeMap<>();
   private final Deque<Entry> entries = new ArrayDeque<>();
   private final List<Uncancelled> uncancelled = new ArrayList<>();
   private List<Host> mmes = List.of();
@@ -62,8 +62,8 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   }
 
   /** Complete once every entry has been read. */
-  public List<Profile> profiles() {
-    return List.copyOf(profiles.values());
+  public List<Item> items() {
+    return List.copyOf(items.values());
   }
 
   /** Known once every entry has been read. Format 1 names none. */
@@ -105,8 +105,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
     Decoder frame = new Decoder(openFrame());
     frames++;
     switch (frame.getEnum(BackupCipher.Kind.values())) {
-      case PROFILES ->
-          frame.getAll(Profile::decode).forEach(profile -> profiles.put(profile.name(), profile));
+      case ITEMS -> frame.getAll(Item::decode).forEach(item -> items.put(item.ref(), item));
       case SUBSCRIBERS -> {
         frame.getAll(Subscriber::decode).forEach(each -> entries.add(new Entry(each, false)));
         frame.getAll(Subscriber::decode).forEach(each -> entries.add(new Entry(each, true)));

@@ -3,8 +3,9 @@ package io.kestrel.backup;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Host;
-import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.Uncancelled;
@@ -30,10 +31,11 @@ public final class BackupWriter {
   private final BackupCipher envelope;
 
   /** The time is when the first subscriber had yet to be read. */
-  public BackupWriter(OutputStream out, PublicKey recipient, Instant taken) throws IOException {
+  public BackupWriter(OutputStream out, PublicKey recipient, Instant taken, Level level)
+      throws IOException {
     this.out = new DataOutputStream(out);
     try {
-      envelope = BackupCipher.create(recipient, taken);
+      envelope = BackupCipher.create(recipient, taken, level);
     } catch (GeneralSecurityException e) {
       throw new IOException("the backup key cannot be used", e);
     }
@@ -48,10 +50,10 @@ public final class BackupWriter {
     }
   }
 
-  /** A later profile replaces an earlier one of its name. */
-  public void writeProfiles(List<Profile> profiles) throws IOException {
-    Encoder frame = new Encoder().putEnum(BackupCipher.Kind.PROFILES);
-    write(frame.putAll(profiles, frame::put));
+  /** A later item replaces an earlier one of its name. */
+  public void writeItems(List<? extends Item> items) throws IOException {
+    Encoder frame = new Encoder().putEnum(BackupCipher.Kind.ITEMS);
+    write(frame.putAll(items, frame::put));
   }
 
   /** The MMEs that serve the subscribers. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.StaticAddress;
@@ -53,8 +54,8 @@ class BackupFormatTest {
 
   private byte[] backup() throws IOException {
     var bytes = new ByteArrayOutputStream();
-    var writer = new BackupWriter(bytes, pair.getPublic(), TAKEN);
-    writer.writeProfiles(List.of(Profile.DEFAULT));
+    var writer = new BackupWriter(bytes, pair.getPublic(), TAKEN, Level.LATEST);
+    writer.writeItems(List.of(Profile.DEFAULT));
     writer.writeSubscribers(List.of(ALICE), List.of(GONE));
     writer.finish();
     return bytes.toByteArray();
@@ -68,7 +69,7 @@ class BackupFormatTest {
         .usingRecursiveComparison()
         .isEqualTo(
             List.of(new BackupReader.Entry(ALICE, false), new BackupReader.Entry(GONE, true)));
-    assertThat(reader.profiles()).containsExactly(Profile.DEFAULT);
+    assertThat(reader.items()).containsExactly(Profile.DEFAULT);
     assertThat(reader.taken()).isEqualTo(TAKEN);
   }
 

@@ -126,7 +126,8 @@ class ArchitectureTest {
 
   @Test
   void thePartsOfTheStateStandApart() {
-    String[] machinery = packages("state.entry", "state.table", "state.notice", "state.part");
+    String[] machinery =
+        packages("state.entry", "state.table", "state.notice", "state.part", "state.tariff");
     // The machine at the top knows every part. Any other package of the module is an application.
     slices()
         .matching("io.kestrel.state.(*)..")

@@ -9,22 +9,26 @@ import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Fields;
 import io.kestrel.api.Json;
+import io.kestrel.api.JsonAttributes;
 import io.kestrel.api.MmeList;
 import io.kestrel.api.SubscriberAtSites;
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.Written;
+import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Digits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -126,6 +130,7 @@ public final class SubscriberCommand {
                   view.barred() ? ", BARRED" : ""));
       view.staticAddresses()
           .forEach((apn, address) -> say("Static address " + address + " on " + apn));
+      view.attributes().forEach((field, value) -> say("Its own " + field + ": " + value));
       say("ETag " + etag);
     }
 
@@ -212,6 +217,24 @@ public final class SubscriberCommand {
             "A static address, or IPV4,IPV6. Those given replace all others; APN= alone clears them.")
     @Nullable List<String> addresses;
 
+    @Option(
+        names = "--extra-apns",
+        paramLabel = "APN,...",
+        description = "APNs of the catalogue, beside the profile's. '' for none.")
+    @Nullable String extraApns;
+
+    @Option(
+        names = "--roaming",
+        paramLabel = "true|false|AGREEMENT",
+        description = "In place of the profile's. '' for the profile's.")
+    @Nullable String roaming;
+
+    @Option(names = "--uplink", paramLabel = "BIT/S", description = "The same, for the rate.")
+    @Nullable String uplink;
+
+    @Option(names = "--downlink", paramLabel = "BIT/S", description = "The same.")
+    @Nullable String downlink;
+
     private record Keys(@Nullable String k, @Nullable String op, @Nullable String opc) {}
 
     /** An APN may be named twice, once for each family. */
@@ -229,6 +252,21 @@ public final class SubscriberCommand {
       return byApn;
     }
 
+    private Map<String, JsonNode> attributes() {
+      Map<String, JsonNode> given = new LinkedHashMap<>();
+      BiConsumer<Attribute, @Nullable String> take =
+          (attribute, text) -> {
+            if (text != null) {
+              given.put(attribute.field, JsonAttributes.ofText(attribute, text));
+            }
+          };
+      take.accept(Attribute.EXTRA_APNS, extraApns);
+      take.accept(Attribute.ROAMING, roaming);
+      take.accept(Attribute.UPLINK, uplink);
+      take.accept(Attribute.DOWNLINK, downlink);
+      return given;
+    }
+
     void send(AdminClient api, String method, String... headers) throws IOException {
       Keys keys =
           keysFile == null
@@ -243,17 +281,18 @@ public final class SubscriberCommand {
       }
       var write =
           new SubscriberWrite(
-              null,
-              msisdn,
-              keys.k,
-              keys.op,
-              keys.opc,
-              amf,
-              sqn,
-              profile,
-              barred == null ? null : Boolean.valueOf(barred),
-              addresses == null ? null : byApn(addresses),
-              null);
+                  null,
+                  msisdn,
+                  keys.k,
+                  keys.op,
+                  keys.opc,
+                  amf,
+                  sqn,
+                  profile,
+                  barred == null ? null : Boolean.valueOf(barred),
+                  addresses == null ? null : byApn(addresses),
+                  null)
+              .with(attributes());
       AdminClient.Tagged<Written> written =
           api.callTagged(method, AdminClient.subscriberPath(imsi), write, Written.class, headers);
       say(

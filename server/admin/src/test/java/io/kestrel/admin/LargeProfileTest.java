@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.api.AdminClient;
 import io.kestrel.client.NodeClient;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
@@ -34,13 +35,13 @@ class LargeProfileTest {
         @Override
         Answer serve(Request request) {
           return switch (request) {
-            case Provision.GetProfiles(int partition, _)
+            case Provision.GetItems(int partition, _, _)
                 when busyReads.merge(partition, -1, Integer::sum) >= 0 ->
                 Refusal.BUSY.answer();
-            case Provision.GetProfiles(int partition, _) ->
-                new Answer.Profiles(List.of(copies.getOrDefault(partition, Profile.DEFAULT)));
-            case Provision.PutProfile(int partition, Profile copy) -> {
-              copies.put(partition, copy);
+            case Provision.GetItems(int partition, _, _) ->
+                new Answer.Items(List.of(copies.getOrDefault(partition, Profile.DEFAULT)));
+            case Provision.PutProfile(int partition, List<Item> items) -> {
+              copies.put(partition, (Profile) items.getFirst());
               yield Answer.DONE;
             }
             default -> super.serve(request);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.api.ApiException;
 import io.kestrel.client.NodeClient;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
@@ -54,14 +56,14 @@ class ManyPartitionsTest {
         @Override
         Answer serve(Request request) {
           return switch (request) {
-            case Provision.GetProfiles(int partition, _) -> {
+            case Provision.GetItems(int partition, _, _) -> {
               reads++;
-              yield new Answer.Profiles(List.of(copies.getOrDefault(partition, Profile.DEFAULT)));
+              yield new Answer.Items(List.of(copies.getOrDefault(partition, Profile.DEFAULT)));
             }
             case Provision.PutProfile _ when writes == WRITES_IN_A_TURN -> Refusal.BUSY.answer();
-            case Provision.PutProfile(int partition, Profile copy) -> {
+            case Provision.PutProfile(int partition, List<Item> items) -> {
               writes++;
-              copies.put(partition, copy);
+              copies.put(partition, (Profile) items.getFirst());
               afterWrite.accept(copies.size());
               yield Answer.DONE;
             }
@@ -84,7 +86,7 @@ class ManyPartitionsTest {
   @Test
   void theAnswersToAListFitInATrunk() {
     assertThat(agent.api.profiles().incomplete()).isEmpty();
-    assertThat(mostReadsInATurn * Profile.MAX_TOTAL_BYTES).isBetween(1, TRUNK_CLOSES_ABOVE_BYTES);
+    assertThat(mostReadsInATurn * Item.room(Level.V6)).isBetween(1, TRUNK_CLOSES_ABOVE_BYTES);
   }
 
   @Test

@@ -83,7 +83,7 @@ class NodeCallsTest {
   void anAgentThatPausesAfterItsCheckWritesNothing() {
     node.afterAnswer =
         request -> {
-          if (request instanceof Provision.GetProfiles) {
+          if (request instanceof Provision.GetItems) {
             client.setTime(client.nowNanos() + Duration.ofSeconds(15).toNanos());
           }
         };

@@ -87,9 +87,9 @@ class PlayedNode implements Link {
             new SubscriberState(stored, 1, List.of(), 0, false, 0, List.of(), List.of()));
       }
       case Provision.Put _ -> new Answer.Stored(2, false);
-      case Provision.GetProfiles _ -> new Answer.Profiles(List.of(profile));
+      case Provision.GetItems _ -> new Answer.Items(List.of(profile));
       case Provision.PutProfile put -> {
-        profile = put.profile();
+        profile = (Profile) put.items().getFirst();
         yield Answer.DONE;
       }
       default -> throw new AssertionError(request);

@@ -2,6 +2,7 @@ package io.kestrel.admin;
 
 import io.kestrel.client.NodeClient;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
@@ -84,19 +85,21 @@ final class StoringNode extends PlayedNode {
           subscribers.containsKey(imsi) && subscribers.get(imsi).msisdn() == msisdn
               ? Refusal.CONFLICT.answer()
               : Answer.DONE;
-      case Provision.GetProfiles(int partition, _) ->
-          new Answer.Profiles(
+      case Provision.GetItems(int partition, _, _) ->
+          new Answer.Items(
               List.copyOf(profiles.get(partition).values()),
               profiles.get(partition).keySet().stream()
                   .filter(name -> isInUse(partition, name))
+                  .map(Item.Kind.PROFILE::named)
                   .toList(),
-              List.copyOf(closed.get(partition)));
-      case Provision.PutProfile(int partition, Profile wanted) -> {
+              closed.get(partition).stream().map(Item.Kind.PROFILE::named).toList());
+      case Provision.PutProfile(int partition, List<Item> items) -> {
+        var wanted = (Profile) items.getFirst();
         profiles.get(partition).put(wanted.name(), wanted);
         closed.get(partition).remove(wanted.name());
         yield Answer.DONE;
       }
-      case Provision.DeleteProfile(int partition, String name, boolean onlyCloses) -> {
+      case Provision.DeleteProfile(int partition, Item.Ref(_, String name), boolean onlyCloses) -> {
         if (isInUse(partition, name)) {
           yield Refusal.CONFLICT.answer();
         }

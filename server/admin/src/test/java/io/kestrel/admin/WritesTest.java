@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import io.kestrel.client.NodeClient;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Selection;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Topology;
 import java.io.IOException;
@@ -176,7 +179,11 @@ class WritesTest {
   @Test
   void aProfileThatIsTakenJustAfterTheCheckIsDeletedNowhere() {
     send("PUT", GOLD, "{}").join();
-    var check = new Provision.GetProfiles(TOPOLOGY.partitionOf(Digits.pack(IMSI)));
+    var check =
+        new Provision.GetItems(
+            TOPOLOGY.partitionOf(Digits.pack(IMSI)),
+            true,
+            Selection.of(Item.Kind.PROFILE.named("gold")).withUse());
     var fewestCopies = new AtomicInteger(TOPOLOGY.partitions());
     node.afterAnswer =
         request -> {
@@ -203,7 +210,7 @@ class WritesTest {
 
   @Test
   void aProfileForWhichOnePartitionLacksRoomIsStoredNowhere() {
-    String name = "x".repeat(Profile.MAX_TOTAL_BYTES - 150);
+    String name = "x".repeat(Item.room(Level.V6) - 150);
     node.profiles.getLast().put(name, new Profile(name, 1, 1, 0, true, true, 0, List.of()));
     assertThat(status("PUT", GOLD, "{}")).isEqualTo(409);
     assertThat(node.served).noneMatch(Provision.PutProfile.class::isInstance);

@@ -40,7 +40,11 @@ final class Stored {
       throw new Violation("AGREEMENT the sites differ: " + sites);
     }
     for (int partition = 0; partition < partitions(); partition++) {
-      profiles.add(ask(0, new Provision.GetProfiles(partition), Answer.Profiles.class).profiles());
+      profiles.add(
+          ask(0, new Provision.GetItems(partition), Answer.Items.class).items().stream()
+              .filter(Profile.class::isInstance)
+              .map(Profile.class::cast)
+              .toList());
     }
   }
 

@@ -135,9 +135,9 @@ final class PlayedCluster implements AutoCloseable {
           new Answer.Status(List.of(), List.of(new Counter("master_key_id", 1)), List.of());
       case Maintenance.GetSurcharge(int partition, _) ->
           new Answer.Surcharged(surcharges.getOrDefault(partition, Surcharge.NONE));
-      case Provision.GetProfiles _ when refusedProfileReads.getAndDecrement() > 0 ->
+      case Provision.GetItems _ when refusedProfileReads.getAndDecrement() > 0 ->
           Refusal.BUSY.answer();
-      case Provision.GetProfiles _ -> new Answer.Profiles(List.copyOf(profiles.values()));
+      case Provision.GetItems _ -> new Answer.Items(List.copyOf(profiles.values()));
       case Request.FindNumber find ->
           claims.getOrDefault(find.msisdn(), new Answer.Claim(Digits.NONE, 0));
       case Provision.ClaimNumber(long key, long claimant, int _) ->

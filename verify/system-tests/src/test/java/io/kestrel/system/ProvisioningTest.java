@@ -10,6 +10,7 @@ import io.kestrel.api.ApiException;
 import io.kestrel.api.BulkResult;
 import io.kestrel.api.Existing;
 import io.kestrel.api.Json;
+import io.kestrel.api.ProfileSpec;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.protocol.Apn;
@@ -293,7 +294,11 @@ class ProvisioningTest {
         new SubscriberWrite(
             imsi, "0770", K, null, K, null, null, "old", null, Map.of("a", "2001:db8::"), null);
     assertThatThrownBy(() -> api.putProfile(profile)).hasMessageContainingAll("GBR", "UE-AMBR");
-    api.restoreProfile(profile);
+    api.call(
+        "PUT",
+        ProfileSpec.path(profile.name()) + "?verbatim=true",
+        ProfileSpec.of(profile),
+        JsonNode.class);
     assertThatThrownBy(() -> api.put(imsi, row)).hasMessageContaining("international");
     assertThat(api.restore(List.of(row).iterator()).created()).isOne();
     assertThat(lab.run("subscriber set " + imsi + " --address a=2001:db8:1::").output())

@@ -7,6 +7,7 @@ import io.kestrel.api.Existing;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.backup.BackupKeys;
 import io.kestrel.backup.BackupWriter;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Subscriber;
@@ -118,8 +119,9 @@ class WholeRestoreTest {
     Path file = Files.createTempDirectory(work, "backup").resolve("monday.backup");
     Path publicKey = lab.dir.resolve("deployment/hosts/127.0.0.1/backup.pub");
     try (OutputStream out = Files.newOutputStream(file)) {
-      var backup = new BackupWriter(out, BackupKeys.readPublic(publicKey), Instant.now());
-      backup.writeProfiles(List.of(Profile.DEFAULT));
+      var backup =
+          new BackupWriter(out, BackupKeys.readPublic(publicKey), Instant.now(), Level.LATEST);
+      backup.writeItems(List.of(Profile.DEFAULT));
       backup.writeSubscribers(rows, List.of());
       backup.finish();
     }

@@ -82,8 +82,12 @@ public final class Procedures {
               () ->
                   new Answer.Surcharged(
                       log.state().epochs.surcharge(), get.fresh() ? 0 : log.stalenessNanos()));
-      case Provision.GetProfiles get ->
-          read(get.fresh(), arrivedNanos, reply, () -> log.state().eps.records.profileCopies());
+      case Provision.GetItems get ->
+          read(
+              get.fresh(),
+              arrivedNanos,
+              reply,
+              () -> log.state().eps.records.items(get.selection(), context.level()));
       case Provision.DateWrite date ->
           read(true, arrivedNanos, reply, () -> date(arrivedNanos - date.ageNanos()));
       case Provision.Put put ->
@@ -118,7 +122,11 @@ public final class Procedures {
   }
 
   private void change(Request.Change request, long arrivedNanos, Consumer<Answer> done) {
-    log.submit(new Command.Call(context.site(), request), arrivedNanos, done);
+    if (context.level().atLeast(request.level())) {
+      log.submit(new Command.Call(context.site(), request), arrivedNanos, done);
+    } else {
+      done.accept(Refusal.BUSY.answer());
+    }
   }
 
   /** In a first migration none of these concerns us, and they need no entry. */

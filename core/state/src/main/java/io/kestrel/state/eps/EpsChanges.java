@@ -7,6 +7,7 @@ import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
@@ -28,6 +29,7 @@ public final class EpsChanges {
   private EpsChanges() {}
 
   public static Encoder write(Request.EpsChange change, Level level, Encoder out) {
+    level.require(change.level());
     return switch (change) {
       case Request.UpdateLocation ulr ->
           out.putByte(ulr.isNoAttach() ? 72 : 2)
@@ -71,11 +73,14 @@ public final class EpsChanges {
               delete.date(),
               level,
               out.putByte(12).putLong(delete.imsi()).putInt(delete.expectedVersion()));
-      case Provision.PutProfile put -> out.putByte(13).putShort(put.partition()).put(put.profile());
+      case Provision.PutProfile put when put.level() == Level.V6 ->
+          out.putByte(13).putShort(put.partition()).put(put.items().getFirst());
+      case Provision.PutProfile put ->
+          out.putByte(90).putShort(put.partition()).putAll(put.items(), out::put);
       case Provision.DeleteProfile delete ->
           out.putByte(delete.onlyCloses() ? 77 : 14)
               .putShort(delete.partition())
-              .putString(delete.name());
+              .put(delete.item());
 
       case Request.Retransmitted copy -> write(copy.original(), level, out.putByte(20));
       case Maintenance.Forget forget ->
@@ -152,7 +157,8 @@ public final class EpsChanges {
           new Provision.Delete(
               in.getLong(), in.getInt(), in.getLong(), tag == 49, readDate(in, level));
       case 13 -> new Provision.PutProfile(in.getShort(), Profile.decode(in));
-      case 14, 77 -> new Provision.DeleteProfile(in.getShort(), in.getString(), tag == 77);
+      case 90 -> new Provision.PutProfile(in.getShort(), in.getAll(Item::decode));
+      case 14, 77 -> new Provision.DeleteProfile(in.getShort(), Item.Ref.decode(in), tag == 77);
 
       case 20 -> new Request.Retransmitted(readReport(in.getByte(), in, level));
       case 21 -> new Maintenance.Forget(in.getShort(), in.getLong());

@@ -5,6 +5,7 @@ import static io.kestrel.codec.Level.V7;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.PeerReport;
@@ -22,6 +23,7 @@ import io.kestrel.state.table.Catalogue;
 import io.kestrel.state.table.Epochs;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
+import io.kestrel.state.tariff.Items;
 
 /** What a partition holds for S6a and S6c, and the way from each change to its rule. */
 public final class EpsPart implements Part<Request.EpsChange> {
@@ -35,9 +37,13 @@ public final class EpsPart implements Part<Request.EpsChange> {
   private static final int CLOSED_PROFILES = 19;
   private static final int RETIRED_MMES = 21;
   private static final int FURTHER_CENTRES = 25;
+  private static final int ITEMS = 50;
+  private static final int PLANS = 51;
+  private static final int WIDE_PLAN_IDS = 52;
 
   public final Registrations registrations = new Registrations(this);
   public final MessageWaiting messageWaiting;
+  public final Items items;
   public final Records records = new Records(this);
   public final Rollbacks rollbacks = new Rollbacks(this);
   public final RecentRegistrations recent = new RecentRegistrations();
@@ -50,7 +56,8 @@ public final class EpsPart implements Part<Request.EpsChange> {
   final RetiredMmes retiredMmes = new RetiredMmes();
   final Unlocated unlocated = new Unlocated(this);
   final SmsRegistrations smsRegistrations = new SmsRegistrations(this);
-  final Profiles profiles;
+  final CatalogueChanges catalogueChanges = new CatalogueChanges(this);
+  final Plans plans;
   final Catalogue<ServingNode> mmes;
 
   public EpsPart(
@@ -64,18 +71,24 @@ public final class EpsPart implements Part<Request.EpsChange> {
     this.epochs = epochs;
     this.notices = notices;
     messageWaiting = new MessageWaiting(this, tables.memory);
-    profiles = new Profiles(tables);
+    items = new Items(tables.tariffs);
+    plans = new Plans(tables, items);
     mmes =
         new Catalogue<>(
             ShardTables.MAX_MMES, ServingNode::fingerprint, tables::share, tables.mmeKeys);
   }
 
   public boolean isSweeping() {
-    return profiles.sweepRow != Profiles.NONE;
+    return plans.sweepRow != Plans.NONE;
   }
 
+  /** With the subscriber's own attributes worked in. */
   public Profile profileOf(int row) {
-    return profiles.get(subscribers.profile(row)).profile;
+    return planOf(row).tariff.profile();
+  }
+
+  Plans.Slot planOf(int row) {
+    return plans.of(subscribers, row);
   }
 
   @Override
@@ -101,8 +114,9 @@ public final class EpsPart implements Part<Request.EpsChange> {
       case Provision.Disown disown -> provisioner.disown(entry, disown);
       case Provision.Put put -> provisioner.put(entry, put);
       case Provision.Delete delete -> provisioner.delete(entry, delete);
-      case Provision.PutProfile put -> provisioner.putProfile(entry, put.profile());
-      case Provision.DeleteProfile delete -> profiles.delete(delete.name(), delete.onlyCloses());
+      case Provision.PutProfile put -> catalogueChanges.put(entry, put.items());
+      case Provision.DeleteProfile delete ->
+          catalogueChanges.delete(delete.item(), delete.onlyCloses());
     };
   }
 
@@ -127,8 +141,13 @@ public final class EpsPart implements Part<Request.EpsChange> {
     chunks.add(UNLOCATED_SCOPE, unlocated::saveScope);
     chunks.add(FORMER_HSSES, formerHsses::save);
     chunks.add(RETIRED_MMES, retiredMmes::save);
-    chunks.add(CLOSED_PROFILES, profiles::saveClosed);
-    chunks.add(SWEEP_ENDS, profiles::saveEnds);
+    if (chunks.level().atLeast(V7)) {
+      chunks.addAll(ITEMS, items.all());
+      chunks.addAll(PLANS, plans.saved());
+      chunks.addRows(WIDE_PLAN_IDS, plans.wideIds);
+    }
+    chunks.add(CLOSED_PROFILES, items::saveClosed);
+    chunks.add(SWEEP_ENDS, plans::saveEnds);
     chunks.addAll(AWAITED_NUMBERS, messageWaiting.awaitedNumbers.all());
     if (chunks.level().atLeast(V7)) {
       chunks.addRows(FURTHER_CENTRES, messageWaiting.lists.further);
@@ -145,8 +164,11 @@ public final class EpsPart implements Part<Request.EpsChange> {
       }
       case UNLOCATED_SCOPE -> unlocated.loadScope(in);
       case RETIRED_MMES -> retiredMmes.load(in);
-      case CLOSED_PROFILES -> profiles.loadClosed(in);
-      case SWEEP_ENDS -> profiles.loadEnds(in);
+      case CLOSED_PROFILES -> items.loadClosed(in);
+      case ITEMS -> items.load(in);
+      case PLANS -> plans.load(in);
+      case WIDE_PLAN_IDS -> plans.wideIds.load(in);
+      case SWEEP_ENDS -> plans.loadEnds(in);
       case FURTHER_CENTRES -> messageWaiting.lists.loadFurther(in);
       case FORMER_HSSES -> formerHsses.load(in);
       case AWAITED_NUMBERS ->
@@ -159,14 +181,14 @@ public final class EpsPart implements Part<Request.EpsChange> {
   }
 
   /** The format puts these at the end of the snapshot's common head. */
-  public void saveHead(Encoder out) {
-    profiles.save(out);
+  public void saveHead(Encoder out, Level level) {
+    plans.saveHead(out, level);
     mmes.save(out);
     messageWaiting.lists.centres.save(out);
   }
 
   public void loadHead(Decoder in) {
-    profiles.load(in);
+    plans.loadHead(in);
     mmes.load(in, ServingNode::decode);
     messageWaiting.lists.centres.load(in, ServiceCentre::decode);
   }
@@ -181,12 +203,13 @@ public final class EpsPart implements Part<Request.EpsChange> {
 
   @Override
   public long bytes() {
-    return messageWaiting.lists.bytes();
+    return messageWaiting.lists.bytes() + plans.wideIds.bytes() + items.bytes();
   }
 
   @Override
   public void close() {
     messageWaiting.lists.close();
+    plans.wideIds.close();
   }
 
   private Answer forget(Applying entry, long hostKey) {

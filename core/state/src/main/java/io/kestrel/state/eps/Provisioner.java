@@ -8,6 +8,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
@@ -42,7 +43,7 @@ final class Provisioner {
   Answer put(Applying entry, Provision.Put request) {
     SubscriberTable table = state.subscribers;
     Subscriber wanted = request.subscriber();
-    int profile = state.profiles.find(wanted.profile());
+    Plan plan = wanted.plan();
     boolean created = table.find(wanted.imsi()) == SubscriberTable.NO_ROW;
     if (state.records.version(wanted.imsi()) != request.expectedVersion()
         || !isAsRead(wanted.imsi(), request.date())) {
@@ -54,9 +55,13 @@ final class Provisioner {
                 state.records.subscriber(table.find(wanted.imsi()), true)))) {
       return Refusal.STRAGGLER.answer();
     }
-    if (profile == Profiles.NONE || state.profiles.get(profile).closed) {
+    if (!state.items.areOpen(plan.references())) {
       return Refusal.UNKNOWN_PROFILE.answer();
     }
+    if (!state.plans.hasRoomFor(plan)) {
+      return Refusal.NO_ROOM_FOR_PLAN.answer();
+    }
+    Profile profile = state.plans.tariffOf(plan).profile();
     if (wanted.keys().length != Subscriber.KEYS_BYTES && (created || wanted.keys().length != 0)) {
       return Refusal.KEYS_MISSING.answer();
     }
@@ -64,13 +69,13 @@ final class Provisioner {
     if (created) {
       // A subscriber that the backup lacks may be attached all the same.
       if (entry.since(V6)
-          && (wanted.barred() || state.profiles.get(profile).profile.apns().isEmpty())
+          && (wanted.barred() || profile.apns().isEmpty())
           && state.unlocated.isUnlocated(row, entry)) {
         if (!cutOff(row, entry, request.routedAway())) {
           return Refusal.BUSY.answer();
         }
       }
-      create(row, entry, profile, wanted);
+      create(row, entry, wanted);
     } else if (entry.since(V5) && endsService(row, profile, wanted)) {
       if (!cutOff(row, entry, request.routedAway())) {
         return Refusal.BUSY.answer();
@@ -78,9 +83,9 @@ final class Provisioner {
       if (!request.routedAway() && !wanted.keepsKeysOf(state.records.subscriber(row, true))) {
         retireSim(row, entry);
       }
-      change(row, entry, profile, wanted);
+      change(row, entry, wanted);
     } else {
-      change(row, entry, profile, wanted);
+      change(row, entry, wanted);
     }
     state.messageWaiting.onNumberGiven(row, entry);
     if (request.routedAway()) {
@@ -173,11 +178,10 @@ final class Provisioner {
       }
     }
     state.subscribers.provisioned--;
-    state.profiles.get(table.profile(row)).subscribers--;
+    state.plans.takeFrom(table, row, entry);
     table.set(row, Flag.PROVISIONED, false);
     write(
         row,
-        0,
         new Subscriber(
             request.imsi(),
             Digits.NONE,
@@ -257,13 +261,6 @@ final class Provisioner {
     return true;
   }
 
-  Answer putProfile(Applying entry, Profile profile) {
-    if (entry.since(V5) && profile.sms()) {
-      state.smsRegistrations.dropUnconfirmedOf(profile.name());
-    }
-    return state.profiles.put(profile, entry);
-  }
-
   Answer disown(Applying entry, Provision.Disown request) {
     int row = state.subscribers.findOrAdd(request.imsi());
     if (state.subscribers.msisdn(row) == request.msisdn()) {
@@ -293,52 +290,55 @@ final class Provisioner {
   }
 
   void sweep(Applying entry) {
-    Profiles profiles = state.profiles;
+    Plans plans = state.plans;
     SubscriberTable table = state.subscribers;
     if (!state.isSweeping()) {
       return;
     }
-    int end = Math.min(table.size(), profiles.sweepRow + SWEEP_ROWS);
-    for (int updates = 0; profiles.sweepRow < end && updates < SWEEP_UPDATES; profiles.sweepRow++) {
-      Withdrawn change = profiles.changeAtSweep(table.profile(profiles.sweepRow));
-      if (change != null && state.registrations.update(profiles.sweepRow, entry, change)) {
+    int end = Math.min(table.size(), plans.sweepRow + SWEEP_ROWS);
+    for (int updates = 0; plans.sweepRow < end && updates < SWEEP_UPDATES; plans.sweepRow++) {
+      int row = plans.sweepRow;
+      Withdrawn change = plans.changeAtSweep(state.planOf(row), Roaming.placeOf(state, row));
+      if (change != null && state.registrations.update(row, entry, change)) {
         updates++;
       }
     }
-    profiles.endStep(table.size(), entry);
+    plans.endStep(table.size(), entry);
   }
 
   /**
    * An MME never checks the keys of an attached phone, so new ones must detach the old SIM. A
    * restriction goes to a known MME as an update, but one that was lost track of is cancelled.
    */
-  private boolean endsService(int row, int profile, Subscriber wanted) {
+  private boolean endsService(int row, Profile to, Subscriber wanted) {
     Subscriber before = state.records.subscriber(row, true);
     if (!wanted.keepsKeysOf(before)) {
       return true;
     }
-    Profile to = state.profiles.get(profile).profile;
+
     Profile from = state.profileOf(row);
     boolean restricts =
         (wanted.barred() && !before.barred())
             || (to.apns().isEmpty() && !from.apns().isEmpty())
-            || (from.roaming() && !to.roaming());
+            || (from.roaming()
+                && !to.roamingRule().equals("true")
+                && !to.roamingRule().equals(from.roamingRule()));
     return restricts && state.registrations.mme(row) == null;
   }
 
-  private void create(int row, Applying entry, int profile, Subscriber wanted) {
+  private void create(int row, Applying entry, Subscriber wanted) {
     SubscriberTable table = state.subscribers;
     if (table.hasOffset(row)) {
       table.raiseOffset(row, table.offset(row) + state.epochs.windowSeqs());
     }
     table.raiseVersionTo(row, firstVersion(entry));
     state.subscribers.provisioned++;
-    state.profiles.get(profile).subscribers++;
+    state.plans.give(table, row, wanted.plan());
     table.set(row, Flag.PROVISIONED, true);
-    write(row, profile, wanted);
+    write(row, wanted);
   }
 
-  private void change(int row, Applying entry, int profile, Subscriber wanted) {
+  private void change(int row, Applying entry, Subscriber wanted) {
     Subscriber before = state.records.subscriber(row, true);
     boolean sameService = wanted.hasServiceOf(before);
     if (wanted.changesNothingIn(before)) {
@@ -354,32 +354,33 @@ final class Provisioner {
     if (before.msisdn() != wanted.msisdn()) {
       state.messageWaiting.onNumberLost(row, entry);
     }
-    Profiles.Slot from = state.profiles.get(state.subscribers.profile(row));
-    Profiles.Slot to = state.profiles.get(profile);
+    Profile from = state.records.told(row).profile();
+    Withdrawn unswept = state.planOf(row).change;
     if (entry.since(V5)) {
       state.smsRegistrations.dropUnconfirmed(row);
     }
-    from.subscribers--;
-    to.subscribers++;
-    write(row, profile, wanted);
+    if (!wanted.plan().equals(before.plan())) {
+      state.plans.takeFrom(state.subscribers, row, entry);
+      state.plans.give(state.subscribers, row, wanted.plan());
+    }
+    write(row, wanted);
     if (!sameService) {
       Withdrawn withdrawn =
-          Withdrawn.between(from.profile, to.profile, entry)
+          Withdrawn.between(from, state.records.told(row).profile(), entry)
               .and(new Withdrawn(before.msisdn() == Digits.NONE ? 0 : Withdrawn.MSISDN, List.of()));
       // The sweep of the old profile may not have come by yet.
-      state.registrations.update(
-          row, entry, from.change == null ? withdrawn : withdrawn.and(from.change));
+      state.registrations.update(row, entry, unswept == null ? withdrawn : withdrawn.and(unswept));
     }
   }
 
-  private void write(int row, int profile, Subscriber wanted) {
+  private void write(int row, Subscriber wanted) {
     SubscriberTable table = state.subscribers;
     if (wanted.keys().length > 0) {
       table.setKeys(row, wanted.keys());
     }
     table.setAmf(row, wanted.amf());
     table.setMsisdn(row, wanted.msisdn());
-    table.setProfile(row, profile);
+
     table.set(row, Flag.BARRED, wanted.barred());
     if (!wanted.staticAddresses().isEmpty()) {
       state.subscribers.staticAddresses.put(wanted.imsi(), wanted.staticAddresses());

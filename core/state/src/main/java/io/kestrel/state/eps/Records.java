@@ -1,29 +1,34 @@
 package io.kestrel.state.eps;
 
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.MissingFeatures;
 import io.kestrel.protocol.Notice;
-import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Selection;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.Subscription;
+import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.protocol.Uncancelled;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
+import io.kestrel.state.tariff.Tariff;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns rows into the records that callers get. It changes nothing. */
 public final class Records {
@@ -40,15 +45,32 @@ public final class Records {
 
   public Subscription subscription(int row) {
     SubscriberTable table = state.subscribers;
-    Profiles.Slot slot = state.profiles.get(table.profile(row));
-    boolean sms = state.smsRegistrations.isConfirmed(row, state.registrations.mme(row));
+    ServingNode mme = state.registrations.mme(row);
+    boolean sms = state.smsRegistrations.isConfirmed(row, mme);
     return new Subscription(
         table.msisdn(row),
         table.has(row, Flag.BARRED),
         sms,
-        slot.encoded,
+        told(row, mme).encoded(),
         staticAddresses(row),
         table.missingFeatures(row));
+  }
+
+  /** The tariff as the subscriber's MME is to have it. */
+  Tariff told(int row) {
+    return told(row, state.registrations.mme(row));
+  }
+
+  /** The tariff as a ULR's MME would have it. */
+  Tariff offered(int row, Request.UpdateLocation ulr) {
+    return state.items.narrow(state.planOf(row).tariff, ulr.mme(), ulr.roaming());
+  }
+
+  private Tariff told(int row, @Nullable ServingNode mme) {
+    Tariff whole = state.planOf(row).tariff;
+    return mme == null
+        ? whole
+        : state.items.narrow(whole, mme, state.subscribers.has(row, Flag.ROAMING));
   }
 
   /** What to send for a notice that is still owed, from the subscription as it is now. */
@@ -70,8 +92,12 @@ public final class Records {
         boolean keepsMsisdn =
             now.msisdn() != Digits.NONE || now.misses(MissingFeatures.REMOVAL_OF_MSISDN);
         Withdrawn gone =
-            owed.withdrawn().absentFrom(state.profileOf(row), now.registeredForSms(), keepsMsisdn);
-        yield new Notice.Update(now, gone.flags(), gone.contexts());
+            owed.withdrawn().absentFrom(told(row).profile(), now.registeredForSms(), keepsMsisdn);
+        ServingNode mme = state.registrations.mme(row);
+        yield new Notice.Update(
+            now,
+            gone.dsrFlags(mme == null ? TariffFeatures.NONE : mme.features()),
+            gone.contexts());
       }
     };
   }
@@ -116,12 +142,8 @@ public final class Records {
         row == table.size() ? -1 : row);
   }
 
-  public List<Profile> profiles() {
-    return state.profiles.all();
-  }
-
-  public Answer.Profiles profileCopies() {
-    return new Answer.Profiles(profiles(), state.profiles.inUse(), state.profiles.closed());
+  public Answer.Items items(Selection selection, Level level) {
+    return state.items.read(selection, state.catalogueChanges::inUse, level);
   }
 
   public Answer.Mmes mmes() {
@@ -153,7 +175,8 @@ public final class Records {
         state.epochs.boundFor(table.offset(row)),
         state.profileOf(row).name(),
         table.has(row, Flag.BARRED),
-        staticAddresses(row));
+        staticAddresses(row),
+        state.planOf(row).plan.own());
   }
 
   /** An MME that was merely replaced no longer has the phone, so it is not among them. */

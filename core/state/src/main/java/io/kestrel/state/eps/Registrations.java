@@ -65,7 +65,8 @@ public final class Registrations {
     boolean sms = request.mme().smsNumber() != Digits.NONE && state.profileOf(row).sms();
     return isAttachedAt(row, request.mme().host())
         ? stored
-        : stored.forMme(sms, request.missingFeatures());
+        : stored.forMme(
+            state.records.offered(row, request).encoded(), sms, request.missingFeatures());
   }
 
   public Answer register(Applying entry, Command.Register command) {
@@ -168,7 +169,9 @@ public final class Registrations {
     if (copy) {
       return Answer.DONE; // RFC 6733 3: a copy must not undo a NOR or an RDR that came between.
     }
-    boolean keepsSms = state.smsRegistrations.outlasts(row, entry, previous, request);
+    boolean keepsSms =
+        state.smsRegistrations.outlasts(row, entry, previous, request)
+            && renewMme(row, request.mme());
     if (!keepsSms) {
       state.recent.onRegisteredAnew(previous);
       setMme(row, state.mmes.acquire(request.mme()));
@@ -335,9 +338,10 @@ public final class Registrations {
     if (mme == null || state.subscribers.has(row, Flag.PURGED)) {
       return false;
     }
-    Profile profile = state.profileOf(row);
+    Profile profile = state.records.told(row).profile();
+    boolean mayRoam = profile.roaming() && !Roaming.isInUnknownNetwork(state, row, mme);
     if (profile.apns().isEmpty()
-        || (!profile.roaming() && Roaming.isAbroad(state, row, mme.host(), change, entry))
+        || (!mayRoam && Roaming.isAbroad(state, row, mme.host(), change, entry))
         || (state.subscribers.has(row, Flag.BARRED) && state.subscribers.ignoresBars(row))) {
       withdraw(row, entry);
     } else {
@@ -395,7 +399,7 @@ public final class Registrations {
   }
 
   private @Nullable Refusal profileRefusal(int row, Request.UpdateLocation request) {
-    Profile profile = state.profileOf(row);
+    Profile profile = state.records.offered(row, request).profile();
     if (profile.apns().isEmpty()) {
       return Refusal.NO_EPS_SUBSCRIPTION;
     }
@@ -418,6 +422,23 @@ public final class Registrations {
   void stamp(int row, long index) {
     state.recent.add(index, state.subscribers.registeredIndex(row));
     state.subscribers.setRegisteredIndex(row, index);
+  }
+
+  /**
+   * Takes the features and the network from a ULR that keeps the number for SMS. Returns false if
+   * there is no room.
+   */
+  private boolean renewMme(int row, ServingNode now) {
+    ServingNode stored = Objects.requireNonNull(mme(row));
+    if (stored.features() == now.features() && stored.visitedPlmn() == now.visitedPlmn()) {
+      return true;
+    }
+    ServingNode renewed = now.withSmsNumber(stored.smsNumber());
+    boolean fits = state.mmes.hasRoomFor(renewed);
+    if (fits) {
+      setMme(row, state.mmes.acquire(renewed));
+    }
+    return fits;
   }
 
   private void setMme(int row, int id) {

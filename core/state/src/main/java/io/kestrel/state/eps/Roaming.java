@@ -4,10 +4,12 @@ import static io.kestrel.codec.Level.V6;
 
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ServingNode;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
+import io.kestrel.state.tariff.AgreementChange;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -31,6 +33,21 @@ final class Roaming {
     }
     Matcher realm = REALM.matcher(mme.realm());
     return realm.matches() ? isForeign(realm, table.imsi(row)) : change.hasRoaming();
+  }
+
+  /**
+   * Whether an agreement covers the phone, and its ULR, from before level 7, left no network to
+   * judge it by.
+   */
+  static boolean isInUnknownNetwork(EpsPart state, int row, ServingNode mme) {
+    return mme.visitedPlmn() == ServingNode.NO_PLMN && state.planOf(row).tariff.agreement() != null;
+  }
+
+  static long placeOf(EpsPart state, int row) {
+    ServingNode mme =
+        state.subscribers.has(row, Flag.ROAMING) ? state.registrations.mme(row) : null;
+    return AgreementChange.placeOf(
+        mme != null, mme == null ? ServingNode.NO_PLMN : mme.visitedPlmn());
   }
 
   private static boolean isForeign(Matcher realm, long imsi) {

@@ -29,7 +29,7 @@ final class SmsRegistrations {
 
   /** Whether the MME is to hear that it is registered. */
   boolean isConfirmed(int row, @Nullable ServingNode mme) {
-    return exists(row, mme) && mayHoldSms(state.profiles.get(state.subscribers.profile(row)));
+    return exists(row, mme) && mayHoldSms(state.planOf(row));
   }
 
   /** TS 29.272 7.3.162: a ULR that says nothing of SMS changes nothing about it. */
@@ -88,12 +88,9 @@ final class SmsRegistrations {
 
   /** The same for all who have a profile that is about to gain SMS. */
   void dropUnconfirmedOf(String profile) {
-    int id = state.profiles.find(profile);
-    if (id != Profiles.NONE && !mayHoldSms(state.profiles.get(id))) {
-      for (int row = 0; row < state.subscribers.size(); row++) {
-        if (state.subscribers.profile(row) == id) {
-          dropUnconfirmed(row);
-        }
+    for (int row = 0; row < state.subscribers.size(); row++) {
+      if (state.planOf(row).plan.profile().equals(profile)) {
+        dropUnconfirmed(row);
       }
     }
   }
@@ -103,7 +100,7 @@ final class SmsRegistrations {
   }
 
   /** A profile that has lost SMS still has registrations, until its sweep has told each MME. */
-  private static boolean mayHoldSms(Profiles.Slot slot) {
-    return slot.profile.sms() || (slot.change != null && slot.change.hasSms());
+  private static boolean mayHoldSms(Plans.Slot slot) {
+    return slot.tariff.profile().sms() || (slot.change != null && slot.change.hasSms());
   }
 }

@@ -6,10 +6,12 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Profile;
 import io.kestrel.state.entry.Applying;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +31,17 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
 
   /** Our own flag, which no MME gets. */
   private static final int ROAMING = 1 << SILENCES_SHIFT - 1;
+
+  /**
+   * The withdrawal of eDRX lies among the count's bits, so it is stored in a flag that we never
+   * send.
+   */
+  private static final int EDRX = Attribute.EDRX.dsrFlag();
+
+  private static final int STORED_EDRX = 1 << 26;
+
+  private static final List<Attribute> ATTRIBUTES = Attribute.Scope.PROFILE.attributes();
+  private static final int OF_PROFILE = PERIODIC_TIMER | flagsOf(_ -> true);
 
   public static final Withdrawn NOTHING = new Withdrawn(0, List.of());
 
@@ -54,6 +67,11 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
     return new Withdrawn(flags, contexts, count);
   }
 
+  /** TS 29.272 7.3.10: nothing is withdrawn that an MME with these features was never sent. */
+  public int dsrFlags(int features) {
+    return flags & ~flagsOf(each -> (each.feature() & ~features) != 0);
+  }
+
   public boolean hasRoaming() {
     return (flags & ROAMING) != 0;
   }
@@ -72,23 +90,39 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
         contexts.stream()
             .filter(id -> profile.apns().stream().noneMatch(apn -> apn.contextId() == id))
             .toList();
-    int stillGone =
-        PERIODIC_TIMER & ~heldIn(profile) | (hasSms ? 0 : SMS) | (hasMsisdn ? 0 : MSISDN);
+    int stillGone = OF_PROFILE & ~heldIn(profile) | (hasSms ? 0 : SMS) | (hasMsisdn ? 0 : MSISDN);
     return new Withdrawn(flags & stillGone | (gone.isEmpty() ? 0 : CONTEXTS), gone);
   }
 
   private static int heldIn(Profile profile) {
-    return (profile.sms() ? SMS : 0) | (profile.periodicUpdateSeconds() > 0 ? PERIODIC_TIMER : 0);
+    return (profile.sms() ? SMS : 0)
+        | (profile.periodicUpdateSeconds() > 0 ? PERIODIC_TIMER : 0)
+        | flagsOf(profile.attributes()::has);
+  }
+
+  private static int flagsOf(Predicate<Attribute> chosen) {
+    int flags = 0;
+    for (Attribute each : ATTRIBUTES) {
+      flags |= chosen.test(each) ? each.dsrFlag() : 0;
+    }
+    return flags;
+  }
+
+  private static int moved(int flags, int from, int to) {
+    return (flags & from) == 0 ? flags : flags & ~from | to;
   }
 
   public static Withdrawn decode(Decoder in) {
     int bits = in.getInt();
     return new Withdrawn(
-        bits & (1 << SILENCES_SHIFT) - 1, in.getAll(Decoder::getInt), bits >>> SILENCES_SHIFT);
+        moved(bits & (1 << SILENCES_SHIFT) - 1, STORED_EDRX, EDRX),
+        in.getAll(Decoder::getInt),
+        bits >>> SILENCES_SHIFT);
   }
 
   @Override
   public void encode(Encoder out) {
-    out.putInt(flags | silences << SILENCES_SHIFT).putAll(contexts, out::putInt);
+    out.putInt(moved(flags, EDRX, STORED_EDRX) | silences << SILENCES_SHIFT)
+        .putAll(contexts, out::putInt);
   }
 }

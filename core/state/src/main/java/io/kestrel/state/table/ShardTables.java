@@ -1,8 +1,8 @@
 package io.kestrel.state.table;
 
 import io.kestrel.codec.Encoder;
-import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.state.tariff.Tariffs;
 import io.kestrel.store.Lookahead;
 import io.kestrel.store.Memory;
 import java.util.HashMap;
@@ -13,19 +13,13 @@ public final class ShardTables {
   /** As many as one partition can name. */
   public static final int MAX_MMES = 8192;
 
-  private static final int MAX_PROFILES = 4096;
-
-  /** A profile with its bytes. */
-  public record SharedProfile(Profile profile, byte[] encoded) {}
-
   public final Lookahead lookahead;
   public final Memory memory;
   public final PeerKeys mmeKeys = new PeerKeys();
+  public final Tariffs tariffs = new Tariffs();
   public final Encoder scratch = new Encoder();
   public final Epochs.Rules rules;
   private final Map<ServingNode, ServingNode> mmes = new HashMap<>();
-
-  private final Map<Profile, SharedProfile> profiles = new HashMap<>();
 
   public ShardTables(Memory memory, Epochs.Rules rules) {
     this.memory = memory;
@@ -41,14 +35,5 @@ public final class ShardTables {
       mmes.clear();
     }
     return mmes.computeIfAbsent(mme, first -> first);
-  }
-
-  /** The same for a profile. */
-  public SharedProfile share(Profile profile) {
-    if (profiles.size() > MAX_PROFILES) {
-      profiles.clear();
-    }
-    return profiles.computeIfAbsent(
-        profile, first -> new SharedProfile(first, Encoder.bytesOf(first)));
   }
 }

@@ -25,8 +25,9 @@ public final class SubscriberTable {
   public static final int MAX_REQUESTS = 3;
   public static final int MAX_WALKS = (1 << Extras.WALKS.bits() + Extras.MORE_WALKS.bits()) - 1;
 
-  /** Ids are reused, and the bytes allowed hold fewer than 6,300 of the shortest profiles. */
   private static final int PROFILE_BITS = 13;
+
+  public static final int MAX_PROFILE_ID = (1 << PROFILE_BITS) - 1;
 
   /** The bits of a row's flags. */
   public enum Flag {

@@ -12,6 +12,7 @@ import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Selection;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.WriteDate;
@@ -63,7 +64,8 @@ class LateWritesTest {
           .isEqualTo(Refusal.CONFLICT.answer());
     }
     assertThat(put(BARRED, WriteDate.PROMPT.over(ALICE))).isEqualTo(new Answer.Stored(2, false));
-    assertThat(machine.state().eps.records.profileCopies().inUse()).containsExactly("default");
+    assertThat(machine.state().eps.records.items(Selection.EVERYTHING.withUse(), Level.V7).inUse())
+        .containsExactly(Profile.DEFAULT.ref());
   }
 
   @Test
@@ -92,8 +94,9 @@ class LateWritesTest {
     var close = new Provision.DeleteProfile(0, "gold", true);
     call(new Provision.PutProfile(0, gold));
     assertThat(call(close)).isEqualTo(Answer.DONE);
-    assertThat(machine.state().eps.records.profileCopies())
-        .isEqualTo(new Answer.Profiles(List.of(Profile.DEFAULT, gold), List.of(), List.of("gold")));
+    assertThat(machine.state().eps.records.items(Selection.EVERYTHING.withUse(), Level.V7))
+        .extracting(Answer.Items::items, Answer.Items::inUse, Answer.Items::closed)
+        .containsExactly(List.of(Profile.DEFAULT, gold), List.of(), List.of(gold.ref()));
     assertThat(call(new Provision.Put(taker, 0))).isEqualTo(Refusal.UNKNOWN_PROFILE.answer());
     call(new Provision.PutProfile(0, gold));
     assertThat(call(new Provision.Put(taker, 0))).isInstanceOf(Answer.Stored.class);

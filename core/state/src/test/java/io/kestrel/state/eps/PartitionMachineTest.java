@@ -91,7 +91,7 @@ class PartitionMachineTest {
     while (call(new Provision.PutProfile(0, profile("p" + profiles))).equals(Answer.DONE)) {
       profiles++;
     }
-    assertThat(profiles).isBetween(2000, 3000);
+    assertThat(profiles).isBetween(150_000, 200_000);
     assertThat(copyState()).isLessThan(Link.MAX_MESSAGE_BYTES);
 
     assertThat(register(ALICE, mme(-1))).isEqualTo(BUSY);

@@ -9,6 +9,7 @@ import io.kestrel.codec.Level;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Selection;
 import io.kestrel.state.Logged;
 import io.kestrel.state.PartitionMachine;
 import io.kestrel.state.PartitionState;
@@ -98,7 +99,7 @@ class ReplicaAgreementTest {
         answer,
         hex(state.eps.records.scan(scan, state.subscribers::walks)),
         hex(state.eps.records.scan(listing, state.subscribers::walks)),
-        state.eps.records.profiles(),
+        state.eps.records.items(Selection.EVERYTHING.withUse(), state.level()),
         state.eps.records.mmes(),
         RandomCommands.NUMBERS.stream().map(state.numbers::find).toList(),
         notices,
@@ -106,7 +107,6 @@ class ReplicaAgreementTest {
         state.notices.saved.copies(),
         Set.copyOf(state.notices.saved.alerts()),
         state.eps.messageWaiting.awaitedNumbers.all(),
-        state.eps.profiles.closed(),
         fieldsOf(state.epochs),
         state.notices.lastId,
         state.numbers.doubt(),

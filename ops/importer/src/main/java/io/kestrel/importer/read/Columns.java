@@ -4,10 +4,13 @@ import static java.util.stream.Collectors.toSet;
 
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Json;
+import io.kestrel.api.JsonAttributes;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Syntax;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -51,6 +54,8 @@ final class Columns {
 
   private final Map<Column, Integer> indexes = new HashMap<>();
 
+  private final Map<Attribute, Integer> attributeColumns = new EnumMap<>(Attribute.class);
+
   /** The columns that tell of each row's encryption. */
   private final List<Integer> signColumns = new ArrayList<>();
 
@@ -71,7 +76,15 @@ final class Columns {
     for (int i = 0; i < width; i++) {
       String name = plain(header.get(i));
       Optional<Column> column = columnOf(name);
-      if (column.isPresent() && indexes.put(column.get(), i) != null) {
+      Optional<Attribute> attribute =
+          Attribute.Scope.SUBSCRIBER.attributes().stream()
+              .filter(each -> plain(each.field).equals(name))
+              .findFirst();
+      if (attribute.isPresent()) {
+        if (attributeColumns.put(attribute.get(), i) != null) {
+          throw ApiException.invalid("the header has two columns for " + attribute.get().field);
+        }
+      } else if (column.isPresent() && indexes.put(column.get(), i) != null) {
         throw ApiException.invalid(
             "the header has two columns for " + column.get().name().toLowerCase(Locale.ROOT));
       } else if (column.isEmpty() && (name.contains("sqn") || name.contains("sequence"))) {
@@ -107,7 +120,9 @@ final class Columns {
     leastCells =
         named.separator() == Text.BLANKS
             ? (int) header.reversed().stream().dropWhile(String::isEmpty).count()
-            : Collections.max(indexes.values()) + 1;
+            : Stream.concat(indexes.values().stream(), attributeColumns.values().stream())
+                    .reduce(0, Math::max)
+                + 1;
     namesEncryptedKeys =
         indexes.containsKey(Column.K)
             && ENCRYPTED.matcher(plain(header.get(indexes.get(Column.K)))).matches();
@@ -224,6 +239,8 @@ final class Columns {
                 "the row has " + cells.size() + " cells, and the header " + width);
           }
           checkKindOfKeys(cells);
+          attributeColumns.forEach(
+              (attribute, index) -> readAttribute(draft, attribute, cells.get(index)));
           indexes.forEach((column, index) -> {
             if (!cells.get(index).isEmpty()) {
               fill(draft, column, cells.get(index));
@@ -279,6 +296,19 @@ final class Columns {
     return parts.stream().allMatch(part -> part.length() >= MIN_LISTED_DIGITS)
         ? parts
         : List.of(cell);
+  }
+
+  /** As with the other columns, an empty cell leaves what is stored. */
+  private static void readAttribute(Draft draft, Attribute attribute, String cell) {
+    Boolean truth =
+        attribute.syntax.shape() == Syntax.Shape.FLAG_OR_TEXT
+            ? TRUTHS.get(cell.toLowerCase(Locale.ROOT))
+            : null;
+    if (!cell.isEmpty()) {
+      draft.attributes.put(
+          attribute.field,
+          JsonAttributes.ofText(attribute, truth == null ? cell : truth.toString()));
+    }
   }
 
   private static void readAddresses(Draft draft, String cell) {

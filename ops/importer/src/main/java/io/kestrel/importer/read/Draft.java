@@ -3,6 +3,7 @@ package io.kestrel.importer.read;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.aka.Sqn;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Fields;
@@ -11,6 +12,7 @@ import io.kestrel.api.SubscriberWrite;
 import io.kestrel.importer.TransportKey;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +54,7 @@ final class Draft {
   @Nullable Profile profile;
   @Nullable Boolean barred;
   @Nullable Map<String, String> staticAddresses;
+  final Map<String, JsonNode> attributes = new LinkedHashMap<>();
   private final Set<String> notes = new LinkedHashSet<>();
 
   /** Has a format fill in a draft, and makes any complaint, its own or the format's, a bad row. */
@@ -123,8 +126,8 @@ final class Draft {
     }
     String name = options.profile().orElse(profile == null ? profileName : profile.name());
     var write =
-        new SubscriberWrite(
-            imsi, msisdn, k, op, opc, amf, sqn, name, barred, staticAddresses, line);
+        new SubscriberWrite(imsi, msisdn, k, op, opc, amf, sqn, name, barred, staticAddresses, line)
+            .with(attributes);
     write.toSubscriber(packedImsi);
     Profile defined = options.profile().isPresent() ? null : profile;
     if (defined != null) {

@@ -11,6 +11,7 @@ import io.kestrel.protocol.Profile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +108,8 @@ final class Open5gsService {
         null,
         mode == PACKET_AND_CIRCUIT,
         minutes * SECONDS_A_MINUTE,
-        sessions.stream().map(session -> apn(session, uplink, downlink)).toList());
+        sessions.stream().map(session -> apn(session, uplink, downlink)).toList(),
+        Map.of());
   }
 
   /** A session without a rate of its own is limited by the subscriber's alone. */
@@ -128,7 +130,8 @@ final class Open5gsService {
         isEnabled(arp, "pre_emption_capability"),
         isEnabled(arp, "pre_emption_vulnerability"),
         or(rate(session, "uplink"), ueUplink, "session.ambr.uplink", " bit/s"),
-        or(rate(session, "downlink"), ueDownlink, "session.ambr.downlink", " bit/s"));
+        or(rate(session, "downlink"), ueDownlink, "session.ambr.downlink", " bit/s"),
+        Map.of());
   }
 
   private void readAddresses(JsonNode session) {

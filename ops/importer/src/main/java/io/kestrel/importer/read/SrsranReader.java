@@ -125,7 +125,7 @@ final class SrsranReader implements RowReader {
             Fields.inRange(
                 "QCI", qciText.matches("[0-9]{1,3}") ? Integer.parseInt(qciText) : 0, 1, MAX_QCI);
     if (qci != usual.qci()) {
-      var apn = new ApnSpec(usual.name(), null, null, qci, null, null, null, null, null);
+      var apn = new ApnSpec(usual.name(), null, null, qci, null, null, null, null, null, Map.of());
       draft.profile =
           ProfileSpec.of(Profile.DEFAULT).withApns(List.of(apn)).toNamed("srsran-qci" + qci);
     } else if (cells.containsKey(Cell.QCI)) {

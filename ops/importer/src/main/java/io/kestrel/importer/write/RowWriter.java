@@ -6,12 +6,16 @@ import io.kestrel.api.SubscriberWrite;
 import io.kestrel.importer.Format;
 import io.kestrel.importer.TransportKey;
 import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Attributes;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.StaticAddress;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -22,29 +26,35 @@ import org.jspecify.annotations.Nullable;
  * none can begin a spreadsheet's formula.
  */
 public final class RowWriter {
+  private static final List<Attribute> OWN = Attribute.Scope.SUBSCRIBER.attributes();
+
   private final Format format;
   private final Writer out;
-  private final Map<String, Profile> profiles;
+  private final Map<Item.Ref, Item> catalogue;
   private final Optional<TransportKey> transportKey;
 
   /** Writes the header. The count is for a vendor file's. */
   public RowWriter(
       Format format,
       Writer out,
-      List<Profile> profiles,
+      List<? extends Item> items,
       long count,
       Optional<TransportKey> transportKey)
       throws IOException {
     this.format = format;
     this.out = out;
-    this.profiles = profiles.stream().collect(Collectors.toMap(Profile::name, profile -> profile));
+    catalogue = items.stream().collect(Collectors.toMap(Item::ref, item -> item));
     this.transportKey = transportKey;
     out.write(
         switch (format) {
           case CSV ->
               "imsi,msisdn,"
                   + (transportKey.isPresent() ? "eki,eopc" : "ki,opc")
-                  + ",amf,sqn,profile,barred,static_addresses\n";
+                  + ",amf,sqn,profile,barred,static_addresses,"
+                  + OWN.stream()
+                      .map(each -> each.field.replaceAll("[A-Z]", "_$0").toLowerCase(Locale.ROOT))
+                      .collect(Collectors.joining(","))
+                  + "\n";
           case VENDOR ->
               "*HEADER DESCRIPTION\nQuantity: "
                   + count
@@ -77,7 +87,8 @@ public final class RowWriter {
                   String.valueOf(row.barred()),
                   addresses.stream()
                       .map(each -> each.apn() + "=" + each.address())
-                      .collect(Collectors.joining(" ")));
+                      .collect(Collectors.joining(" ")),
+                  ownCells(row.plan().own()));
           case VENDOR -> String.join(" ", row.imsi(), k, opc, row.amf(), Long.toString(sqn));
           case SRSRAN -> {
             Apn apn =
@@ -105,7 +116,13 @@ public final class RowWriter {
   }
 
   private Profile profile(SubscriberWrite row) {
-    return requireNonNull(profiles.get(row.profile()));
+    return requireNonNull(row.plan().resolve(catalogue::get));
+  }
+
+  private static String ownCells(Attributes own) {
+    return OWN.stream()
+        .map(each -> own.text(each).replace(',', ' '))
+        .collect(Collectors.joining(","));
   }
 
   private String key(@Nullable String hex) {

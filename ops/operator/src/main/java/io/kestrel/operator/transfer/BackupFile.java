@@ -5,6 +5,7 @@ import io.kestrel.backup.BackupReader;
 import io.kestrel.config.Secrets;
 import io.kestrel.operator.TerminalProgress;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.Uncancelled;
@@ -17,6 +18,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * A backup that has been read to its end, and so is known to be sound.
@@ -28,7 +30,7 @@ record BackupFile(
     PrivateKey key,
     String id,
     Instant taken,
-    List<Profile> profiles,
+    List<Item> items,
     Set<String> lackedProfiles,
     List<Host> mmes,
     List<Uncancelled> uncancelled,
@@ -60,13 +62,13 @@ record BackupFile(
               lacked.add(entry.subscriber().profile());
             }
           }
-          reader.profiles().forEach(profile -> lacked.remove(profile.name()));
+          profilesAmong(reader.items()).forEach(profile -> lacked.remove(profile.name()));
           return new BackupFile(
               file,
               key,
               reader.id(),
               reader.taken(),
-              reader.profiles(),
+              reader.items(),
               lacked,
               reader.mmes(),
               reader.uncancelled(),
@@ -89,9 +91,13 @@ record BackupFile(
     }
   }
 
+  private static Stream<Item> profilesAmong(List<Item> items) {
+    return items.stream().filter(Profile.class::isInstance);
+  }
+
   @Override
   public String toString() {
     return "Backup %s, taken %s: %,d subscribers, %,d deleted ones, %d profiles."
-        .formatted(id, taken, subscribers, deleted, profiles.size());
+        .formatted(id, taken, subscribers, deleted, profilesAmong(items).count());
   }
 }

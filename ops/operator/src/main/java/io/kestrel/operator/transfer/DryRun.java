@@ -1,14 +1,12 @@
 package io.kestrel.operator.transfer;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Existing;
 import io.kestrel.api.RowStanding;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.importer.read.Row;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -42,16 +40,9 @@ final class DryRun {
     this.existing = existing;
     this.taken = taken;
     this.refusals = refusals;
-    rehearsal =
-        new Rehearsal(
-            existing,
-            api == null
-                ? List.of()
-                : api.profiles().profiles().stream()
-                    .map(spec -> spec.toNamed(requireNonNull(spec.name())))
-                    .toList());
+    rehearsal = new Rehearsal(existing, api == null ? List.of() : api.catalogue());
     if (api == null) {
-      rehearsal.assume(Profile.DEFAULT.name());
+      rehearsal.assume(Profile.DEFAULT.ref());
     }
   }
 
@@ -106,11 +97,15 @@ final class DryRun {
   /** With no cluster to ask, what a row needs of one is taken to be there, and noted. */
   private RowStanding assume(Row.Good row) {
     SubscriberWrite write = row.write();
-    String profile = requireNonNullElse(write.profile(), Profile.DEFAULT.name());
-    if (!rehearsal.knows(profile)) {
-      rehearsal.assume(profile);
-      rows.print(
-          row.line(), "the cluster must have the profile that this row is the first to name");
+    for (Item.Ref item : write.plan().references()) {
+      if (!rehearsal.knows(item)) {
+        rehearsal.assume(item);
+        rows.print(
+            row.line(),
+            "the cluster must have the "
+                + item.kind().noun
+                + " that this row is the first to name");
+      }
     }
     if (write.k() != null || existing == Existing.KEEP) {
       return RowStanding.NEW;

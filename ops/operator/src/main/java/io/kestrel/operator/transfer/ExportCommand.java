@@ -11,6 +11,7 @@ import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.backup.BackupReader;
+import io.kestrel.codec.Level;
 import io.kestrel.config.setup.PrivateFile;
 import io.kestrel.importer.Format;
 import io.kestrel.importer.KnownCard;
@@ -19,16 +20,17 @@ import io.kestrel.importer.write.RowWriter;
 import io.kestrel.operator.ApiCommand;
 import io.kestrel.operator.TerminalProgress;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +71,8 @@ public final class ExportCommand extends ApiCommand {
 
   private long written;
   private long barred;
-  private final Set<String> bansRoaming = new HashSet<>();
+  private final Map<Item.Ref, Item> catalogue = new HashMap<>();
+  private long simplified;
   private long banned;
   private final SeenNumbers numbers = new SeenNumbers();
   private @Nullable KnownCard knownCard;
@@ -103,7 +106,7 @@ public final class ExportCommand extends ApiCommand {
     }
     BackupFile backup = BackupFile.verify(backupFile, keyFile);
     write(
-        backup.profiles(),
+        backup.items(),
         backup.subscribers(),
         transportKey,
         rows ->
@@ -177,7 +180,10 @@ public final class ExportCommand extends ApiCommand {
     rows.write(row);
     written++;
     barred += Boolean.TRUE.equals(row.barred()) ? 1 : 0;
-    banned += bansRoaming.contains(row.profile()) ? 1 : 0;
+    if (format != Format.CSV && row.plan().resolve(catalogue::get) instanceof Profile profile) {
+      banned += profile.roamingRule().equals("true") ? 0 : 1;
+      simplified += profile.withRoaming("true").level() == Level.V6 ? 0 : 1;
+    }
     if (format == Format.CSV || format == Format.OPEN5GS) {
       warnOfSecondHolder(row);
     }
@@ -195,17 +201,18 @@ public final class ExportCommand extends ApiCommand {
 
   private static SubscriberWrite withoutKeys(SubscriberView view) {
     return new SubscriberWrite(
-        view.imsi(),
-        requireNonNullElse(view.msisdn(), ""),
-        null,
-        null,
-        null,
-        view.amf(),
-        view.sqn(),
-        view.profile(),
-        view.barred(),
-        view.staticAddresses(),
-        null);
+            view.imsi(),
+            requireNonNullElse(view.msisdn(), ""),
+            null,
+            null,
+            null,
+            view.amf(),
+            view.sqn(),
+            view.profile(),
+            view.barred(),
+            view.staticAddresses(),
+            null)
+        .with(view.attributes());
   }
 
   private record Place(int partition, @Nullable String cursor) {}
@@ -214,13 +221,12 @@ public final class ExportCommand extends ApiCommand {
     void copyTo(RowWriter rows) throws IOException;
   }
 
-  private void write(
-      List<Profile> profiles, long count, Optional<TransportKey> transportKey, Source rows)
+  private void write(List<Item> items, long count, Optional<TransportKey> transportKey, Source rows)
       throws IOException {
-    profiles.stream().filter(each -> !each.roaming()).map(Profile::name).forEach(bansRoaming::add);
+    items.forEach(item -> catalogue.put(item.ref(), item));
     try (var target = PrivateFile.createNew(file)) {
       var text = new OutputStreamWriter(target.out(), UTF_8);
-      rows.copyTo(new RowWriter(format, text, profiles, count, transportKey));
+      rows.copyTo(new RowWriter(format, text, items, count, transportKey));
       text.flush();
       target.commit();
     }
@@ -234,7 +240,12 @@ public final class ExportCommand extends ApiCommand {
           "This format has no place for bars: %,d barred subscribers are in the file as if they had service. A csv export lists them."
               .formatted(barred));
     }
-    if (banned > 0 && format != Format.CSV) {
+    if (simplified > 0) {
+      warn(
+          "This format has no place for some fields of the tariffs of %,d subscribers. A csv export and 'hss catalogue export' hold all of them."
+              .formatted(simplified));
+    }
+    if (banned > 0) {
       warn(
           "This format has no place for a ban on roaming: %,d subscribers are in the file as if they may roam. A csv export names their profiles."
               .formatted(banned));

@@ -10,7 +10,6 @@ import io.kestrel.importer.read.ReadOptions;
 import io.kestrel.importer.read.Row;
 import io.kestrel.importer.read.RowReader;
 import io.kestrel.importer.write.RowWriter;
-import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.StaticAddress;
 import java.io.ByteArrayInputStream;
@@ -71,19 +70,7 @@ record FormatView(@Nullable String profile, boolean wholeProfile, List<StaticAdd
         p.roaming(),
         p.sms(),
         p.periodicUpdateSeconds(),
-        p.apns().stream().map(FormatView::serviceOf).toList());
-  }
-
-  private static Apn serviceOf(Apn a) {
-    return new Apn(
-        0,
-        a.name(),
-        a.pdnType(),
-        a.qci(),
-        a.priorityLevel(),
-        a.mayPreempt(),
-        a.preemptable(),
-        a.uplinkBitsPerSecond(),
-        a.downlinkBitsPerSecond());
+        p.apns().stream().map(apn -> apn.withContextId(0)).toList(),
+        p.attributes());
   }
 }

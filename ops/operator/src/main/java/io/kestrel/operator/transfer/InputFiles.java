@@ -92,17 +92,18 @@ final class InputFiles implements RowReader, Closeable {
           new Row.Good(
               place,
               new SubscriberWrite(
-                  w.imsi(),
-                  w.msisdn(),
-                  w.k(),
-                  w.op(),
-                  w.opc(),
-                  w.amf(),
-                  w.sqn(),
-                  w.profile(),
-                  w.barred(),
-                  w.staticAddresses(),
-                  place),
+                      w.imsi(),
+                      w.msisdn(),
+                      w.k(),
+                      w.op(),
+                      w.opc(),
+                      w.amf(),
+                      w.sqn(),
+                      w.profile(),
+                      w.barred(),
+                      w.staticAddresses(),
+                      place)
+                  .with(w.attributes()),
               profile,
               rowNotes);
     };

@@ -9,6 +9,8 @@ import io.kestrel.api.ServiceRules;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.importer.read.Row;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Item;
+import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -31,35 +34,39 @@ final class Rehearsal {
   }
 
   /** As little of a subscriber as later rows depend on, since a file can have millions. */
-  private record Written(
-      long msisdn, long keysHash, String profile, List<StaticAddress> addresses) {}
+  private record Written(long msisdn, long keysHash, Plan plan, List<StaticAddress> addresses) {}
 
   private final Existing existing;
-  private final Map<String, Profile> profiles = new HashMap<>();
-  private final Set<String> assumed = new HashSet<>();
+  private final Map<Item.Ref, Item> catalogue = new HashMap<>();
+  private final Map<Plan, Plan> plans = new HashMap<>();
+  private final Set<Item.Ref> assumed = new HashSet<>();
   private final Long2ObjectHashMap<Written> written = new Long2ObjectHashMap<>();
   private final Long2LongHashMap holders = new Long2LongHashMap(Digits.NONE);
 
-  Rehearsal(Existing existing, List<Profile> stored) {
+  Rehearsal(Existing existing, List<Item> stored) {
     this.existing = existing;
-    stored.forEach(profile -> profiles.put(profile.name(), profile));
+    stored.forEach(item -> catalogue.put(item.ref(), item));
   }
 
-  boolean knows(String profile) {
-    return profiles.containsKey(profile) || assumed.contains(profile);
+  boolean knows(Item.Ref item) {
+    return catalogue.containsKey(item) || assumed.contains(item);
   }
 
   /** Throws where the import would stop. */
   void define(Profile profile) {
-    if (!knows(profile.name())) {
-      Upload.requireRoomAfter(profiles.size() + assumed.size());
-      profiles.put(profile.name(), profile);
+    if (!knows(profile.ref())) {
+      Upload.requireRoomAfter(
+          (int)
+              Stream.concat(catalogue.keySet().stream(), assumed.stream())
+                  .filter(item -> item.kind() == Item.Kind.PROFILE)
+                  .count());
+      catalogue.put(profile.ref(), profile);
     }
   }
 
-  /** Takes on trust a profile that only the cluster could confirm. */
-  void assume(String profile) {
-    assumed.add(profile);
+  /** Takes on trust an item that only the cluster could confirm. */
+  void assume(Item.Ref item) {
+    assumed.add(item);
   }
 
   /** Throws the error that the row would get. */
@@ -76,7 +83,7 @@ final class Rehearsal {
       return Outcome.UPDATED;
     }
     if (existing == Existing.KEEP) {
-      ServiceRules.check(fresh, null, profiles::get);
+      ServiceRules.check(fresh, null, catalogue::get);
     }
     Written earlier = written.get(imsi);
     if (earlier == null
@@ -91,19 +98,29 @@ final class Rehearsal {
     Written earlier = written.get(imsi);
     if (earlier != null) {
       return new Subscriber(
-          imsi, earlier.msisdn, new byte[0], 0, 0, earlier.profile, false, earlier.addresses);
+          imsi,
+          earlier.msisdn,
+          new byte[0],
+          0,
+          0,
+          earlier.plan.profile(),
+          false,
+          earlier.addresses,
+          earlier.plan.own());
     }
     return stored == null ? null : stored.toSubscriber(imsi);
   }
 
   private void write(Subscriber wanted, @Nullable Subscriber before, RowStanding standing) {
-    ServiceRules.check(wanted, before, profiles::get);
+    ServiceRules.check(wanted, before, catalogue::get);
     long holder = holderOf(wanted.msisdn(), standing.numberHolder());
     if (holder != Digits.NONE && holder != wanted.imsi()) {
       throw ApiException.invalid(RowErrors.numberTaken(holder));
     }
-    if (!knows(wanted.profile())) {
-      throw ApiException.invalid(RowErrors.UNKNOWN_PROFILE);
+    for (Item.Ref item : wanted.plan().references()) {
+      if (!knows(item)) {
+        throw ApiException.invalid(RowErrors.lacks(item));
+      }
     }
     if (before == null && wanted.keys().length == 0) {
       throw ApiException.invalid(RowErrors.KEYS_MISSING);
@@ -119,7 +136,7 @@ final class Rehearsal {
         new Written(
             wanted.msisdn(),
             hashOfKeys(wanted),
-            wanted.profile().intern(),
+            plans.computeIfAbsent(wanted.plan(), first -> first),
             List.copyOf(wanted.staticAddresses())));
   }
 

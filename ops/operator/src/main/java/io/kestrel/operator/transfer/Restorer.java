@@ -4,11 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.BulkResult;
 import io.kestrel.api.Fields;
+import io.kestrel.api.ItemSpec;
 import io.kestrel.api.ServiceRules;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.Tombstone;
 import io.kestrel.backup.BackupReader;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
@@ -42,7 +44,13 @@ final class Restorer {
   /** Whether all went back as it was. */
   boolean run() throws IOException {
     api.call("POST", "/v1/surcharge", backup.surcharge().plus(jump), Surcharge.class);
-    backup.profiles().forEach(api::restoreProfile);
+    for (Item item : backup.items()) {
+      api.call(
+          "PUT",
+          ItemSpec.pathOf(item.kind(), item.name()) + "?verbatim=true",
+          ItemSpec.of(item),
+          JsonNode.class);
+    }
     if (backup.deleted() > 0) {
       // First, since one that has been added again may hold a number.
       restoreTombstones();
@@ -158,7 +166,8 @@ final class Restorer {
             seqToWrite(s),
             backup.lackedProfiles().contains(s.profile()) ? Profile.DEFAULT.name() : s.profile(),
             s.barred(),
-            s.staticAddresses()),
+            s.staticAddresses(),
+            s.attributes()),
         s.imsi());
   }
 

@@ -8,10 +8,10 @@ import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Maintenance;
-import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Selection;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
@@ -84,7 +84,8 @@ public class Cluster {
     return switch (read) {
       case Provision.Scan(int partition, int fromRow, int rows, _, boolean withKeys) ->
           new Provision.Scan(partition, fromRow, rows, false, withKeys);
-      case Provision.GetProfiles get -> new Provision.GetProfiles(get.partition(), false);
+      case Provision.GetItems get ->
+          new Provision.GetItems(get.partition(), false, get.selection());
       case Maintenance.GetMmes get -> new Maintenance.GetMmes(get.partition(), false);
       case Maintenance.GetSurcharge get -> new Maintenance.GetSurcharge(get.partition(), false);
       default -> read;
@@ -124,18 +125,26 @@ public class Cluster {
     reactor.execute(() -> client.raiseLevel(level));
   }
 
+  public Level level() {
+    return CompletableFuture.supplyAsync(client::level, reactor).join();
+  }
+
   /** Refuses a feature, such as "Roaming profiles", while the cluster is below its level. */
   public void require(Level level, String feature) {
     // An agent hears the level on a link before it hears of any replica.
     boolean informed = CompletableFuture.supplyAsync(client::reachesAnOwner, reactor).join();
-    if (!CompletableFuture.supplyAsync(client::level, reactor).join().atLeast(level)) {
+    if (!level().atLeast(level)) {
       throw informed
-          ? new ApiException(
-              ApiException.CONFLICT,
-              "%s: this needs feature level %d, and the upgrade has not been finalized. Run 'hss cluster finalize'"
-                  .formatted(feature, level.number()))
+          ? unfinalized(level, feature)
           : new ApiException(ApiException.UNAVAILABLE, "no site within reach serves");
     }
+  }
+
+  public static ApiException unfinalized(Level level, String feature) {
+    return new ApiException(
+        ApiException.CONFLICT,
+        "%s: this needs feature level %d, and the upgrade has not been finalized. Run 'hss cluster finalize'"
+            .formatted(feature, level.number()));
   }
 
   public void setRestoring(boolean restoring) {
@@ -323,11 +332,9 @@ public class Cluster {
             .toList());
   }
 
-  /** Every partition's copy of every profile. */
-  public List<Profile> profileCopies() {
-    return ProfileCalls.read(this::askAll, IntStream.range(0, topology.partitions())).stream()
-        .flatMap(answer -> answer.profiles().stream())
-        .toList();
+  public CatalogueCopies catalogue(Selection selection) {
+    return CatalogueCalls.readAll(
+        this::askAll, IntStream.range(0, topology.partitions()), selection);
   }
 
   /** Asks, all at once, what may be asked twice, and gives the answers in order. */

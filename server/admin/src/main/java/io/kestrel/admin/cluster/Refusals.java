@@ -59,6 +59,10 @@ public final class Refusals {
               "the subscriber already exists, or has changed since it was read");
       case UNKNOWN_PROFILE -> ApiException.invalid(RowErrors.UNKNOWN_PROFILE);
       case KEYS_MISSING -> ApiException.invalid(RowErrors.KEYS_MISSING);
+      case NO_ROOM_FOR_PLAN ->
+          new ApiException(
+              ApiException.CONFLICT,
+              "subscribers have too many different combinations of a profile and fields of their own: use fewer different rates");
       case FATE_UNKNOWN ->
           new ApiException(
               ApiException.UNAVAILABLE,

@@ -61,7 +61,10 @@ public final class BackupRoute {
       SqnMark mark = source.sqnMark();
       var backup =
           new BackupWriter(
-              http.contentType("application/octet-stream").res().getOutputStream(), key, began);
+              http.contentType("application/octet-stream").res().getOutputStream(),
+              key,
+              began,
+              cluster.level());
       Set<Host> owed =
           new BackupScan(source::askAll, source::askInTurn, source.topology().partitions(), backup)
               .copy(mark::putOn);

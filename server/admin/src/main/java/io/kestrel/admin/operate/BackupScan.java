@@ -1,14 +1,15 @@
 package io.kestrel.admin.operate;
 
-import io.kestrel.admin.cluster.ProfileCalls;
+import io.kestrel.admin.cluster.CatalogueCalls;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
 import io.kestrel.backup.BackupWriter;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
-import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Selection;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import java.io.IOException;
@@ -17,13 +18,14 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
-/** Copies every subscriber into a backup, each after its profile. */
+/** Copies every subscriber into a backup, each after the items that it names. */
 final class BackupScan {
   /** Each page waits a wide-area round trip. */
   private static final int PARTITIONS_AT_ONCE = 32;
@@ -36,7 +38,7 @@ final class BackupScan {
   private final Function<Provision.Scan, Supplier<Answer>> askInTurn;
   private final int partitions;
   private final BackupWriter backup;
-  private final Set<String> written = new HashSet<>();
+  private final Set<Item.Ref> written = new HashSet<>();
 
   BackupScan(
       Function<List<? extends Request>, List<Answer>> ask,
@@ -52,7 +54,7 @@ final class BackupScan {
   /** Returns the MMEs that are owed the cancels which it has copied. */
   Set<Host> copy(UnaryOperator<Subscriber> mark) throws IOException {
     Set<Host> owed = new LinkedHashSet<>();
-    copyProfiles(IntStream.range(0, partitions));
+    copyCatalogue(IntStream.range(0, partitions));
     Deque<Provision.Scan> due = new ArrayDeque<>();
     IntStream.range(0, partitions).forEach(partition -> due.add(scan(partition, 0)));
     Deque<Reading> open = new ArrayDeque<>();
@@ -62,7 +64,7 @@ final class BackupScan {
         open.add(new Reading(scan, askInTurn.apply(scan)));
       }
       Reading oldest = open.remove();
-      Answer.Page page = withItsProfiles(oldest.scan, oldest.answer.get());
+      Answer.Page page = withItsItems(oldest.scan, oldest.answer.get());
       backup.writeSubscribers(
           page.subscribers().stream().map(SubscriberState::subscriber).map(mark).toList(),
           page.deleted());
@@ -74,19 +76,19 @@ final class BackupScan {
         due.add(scan(oldest.scan.partition(), page.nextRow()));
       }
     }
-    copyProfiles(IntStream.range(0, partitions));
+    copyCatalogue(IntStream.range(0, partitions));
     return owed;
   }
 
   /** A profile that is gone before it can be read has lost its rows, so the page is read again. */
-  private Answer.Page withItsProfiles(Provision.Scan scan, Answer first) throws IOException {
+  private Answer.Page withItsItems(Provision.Scan scan, Answer first) throws IOException {
     Answer answer = first;
     for (int reads = 0; reads < READS_OF_A_PAGE; reads++) {
       Answer.Page page = Refusals.expect(answer, Answer.Page.class);
-      if (!hasProfilesOf(page)) {
-        copyProfiles(IntStream.of(scan.partition()));
+      if (!hasItemsOf(page)) {
+        copyCatalogue(IntStream.of(scan.partition()));
       }
-      if (hasProfilesOf(page)) {
+      if (hasItemsOf(page)) {
         return page;
       }
       answer = ask.apply(List.of(scan)).getFirst();
@@ -94,20 +96,23 @@ final class BackupScan {
     throw new ApiException(ApiException.UNAVAILABLE, "profiles come and go too fast to be copied");
   }
 
-  private boolean hasProfilesOf(Answer.Page page) {
+  private boolean hasItemsOf(Answer.Page page) {
     return page.subscribers().stream()
-        .allMatch(each -> written.contains(each.subscriber().profile()));
+        .allMatch(each -> written.containsAll(each.subscriber().plan().references()));
   }
 
-  /** Of copies that differ, the API shows the first, and a restore takes the last written. */
-  private void copyProfiles(IntStream from) throws IOException {
-    List<Profile> profiles =
-        ProfileCalls.read(ask, from).stream()
-            .flatMap(answer -> answer.profiles().stream())
-            .distinct()
+  /**
+   * A restore takes the last that was written. A profile that outlived what it names has changed
+   * since it was read.
+   */
+  private void copyCatalogue(IntStream from) throws IOException {
+    Map<Item.Ref, Item> read = CatalogueCalls.readAll(ask, from, Selection.EVERYTHING).items();
+    List<Item> items =
+        read.values().stream()
+            .filter(item -> read.keySet().containsAll(item.references()))
             .toList();
-    backup.writeProfiles(profiles.reversed());
-    profiles.forEach(profile -> written.add(profile.name()));
+    backup.writeItems(items);
+    items.forEach(item -> written.add(item.ref()));
   }
 
   private static Provision.Scan scan(int partition, int row) {

@@ -1,12 +1,15 @@
 package io.kestrel.admin.operate;
 
+import io.kestrel.admin.cluster.CatalogueCalls;
 import io.kestrel.api.AuditResult;
 import io.kestrel.api.StaticAddresses;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Selection;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
@@ -24,6 +27,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what the sites disagree on. Under traffic they are read at different moments, so a
@@ -49,7 +53,7 @@ final class Comparison {
               "msisdn", subscriber.msisdn(),
               "keys", HexFormat.of().formatHex(subscriber.keys()),
               "amf", subscriber.amf(),
-              "profile", subscriber.profile(),
+              "profile", subscriber.plan(),
               "barred", subscriber.barred(),
               "staticAddresses", subscriber.staticAddresses(),
               "mme", state.servingNode(),
@@ -66,7 +70,7 @@ final class Comparison {
   private final Function<Request, List<Answer>> askEverySite;
   private final Duration pause;
   private final List<AuditResult.Difference> differences = new ArrayList<>();
-  private final Map<String, Profile> profiles = new HashMap<>();
+  private final Map<Item.Ref, Item> catalogue = new HashMap<>();
   private final List<AuditResult.Address> addresses = new ArrayList<>();
   private long unsettled;
   private long differing;
@@ -78,27 +82,30 @@ final class Comparison {
   }
 
   AuditResult of(int partition) {
-    settle(profiles(partition), () -> profiles(partition));
+    if (!agreeOnCatalogue(partition)) {
+      settle(profiles(partition), () -> profiles(partition));
+    }
     long compared = 0;
     for (int row = 0; row >= 0; ) {
       int from = row;
       Stretch first = read(partition, from, false);
       compared += first.byImsi.size();
-      first.addressed.values().forEach(this::listAddresses);
+      first.addressed.values().forEach(each -> listAddresses(partition, each));
       settle(first.byImsi, () -> read(partition, from, true).byImsi);
       row = first.nextRow;
     }
     return new AuditResult(compared, unsettled, differing, differences, addresses);
   }
 
-  private void listAddresses(Subscriber subscriber) {
+  private void listAddresses(int partition, Subscriber subscriber) {
     for (StaticAddress fixed : subscriber.staticAddresses()) {
       addresses.add(
           new AuditResult.Address(
               Digits.unpack(subscriber.imsi()),
               fixed.apn(),
               fixed.address(),
-              StaticAddresses.faultOf(fixed, profiles.get(subscriber.profile())).orElse(null)));
+              StaticAddresses.faultOf(fixed, subscriber.plan().resolve(ref -> item(partition, ref)))
+                  .orElse(null)));
     }
   }
 
@@ -151,18 +158,54 @@ final class Comparison {
   }
 
   private Map<String, List<Facts>> profiles(int partition) {
-    List<Answer> answers = askEverySite.apply(new Provision.GetProfiles(partition));
-    ((Answer.Profiles) answers.getFirst()).profiles().forEach(one -> profiles.put(one.name(), one));
-    return Map.of(
-        "profiles",
-        answers.stream()
-            .map(answer ->
-                new Facts(
-                    ((Answer.Profiles) answer)
-                        .profiles().stream()
-                            .collect(Collectors.toMap(Profile::name, profile -> profile)),
-                    0))
-            .toList());
+    Map<Selection, List<Answer>> asked = new HashMap<>();
+    List<Facts> copies = new ArrayList<>();
+    for (int site : IntStream.range(0, siteNames.size()).toArray()) {
+      List<Item> items =
+          CatalogueCalls.pages(
+              rest ->
+                  (Answer.Items)
+                      asked
+                          .computeIfAbsent(
+                              rest,
+                              _ ->
+                                  askEverySite.apply(new Provision.GetItems(partition, true, rest)))
+                          .get(site),
+              Selection.EVERYTHING);
+      copies.add(
+          new Facts(
+              items.stream()
+                  .collect(
+                      Collectors.toMap(
+                          item -> item instanceof Profile ? item.name() : item.ref().toString(),
+                          item -> item)),
+              0));
+    }
+    return Map.of("profiles", copies);
+  }
+
+  /**
+   * The catalogue can be large, so it is read only if the sites' digests do not show it to be the
+   * same.
+   */
+  private boolean agreeOnCatalogue(int partition) {
+    List<Long> digests =
+        askEverySite.apply(new Provision.GetItems(partition, true, Selection.NOTHING)).stream()
+            .map(answer -> ((Answer.Items) answer).digest())
+            .toList();
+    return agree(digests) && !digests.contains(Answer.Items.NO_DIGEST);
+  }
+
+  private @Nullable Item item(int partition, Item.Ref ref) {
+    if (catalogue.isEmpty()) {
+      CatalogueCalls.pages(
+              rest ->
+                  (Answer.Items)
+                      askEverySite.apply(new Provision.GetItems(partition, false, rest)).getFirst(),
+              Selection.EVERYTHING)
+          .forEach(item -> catalogue.put(item.ref(), item));
+    }
+    return catalogue.get(ref);
   }
 
   /** Each site may end its page elsewhere, so all go on from the shortest. */

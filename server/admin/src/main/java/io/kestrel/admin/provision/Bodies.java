@@ -8,7 +8,7 @@ import java.io.IOException;
 
 /** Reads a request's JSON. Javalin's own limit does not hold for a body that comes in chunks. */
 public final class Bodies {
-  private static final int MAX_BYTES = 64 * 1024;
+  static final int MAX_BYTES = 64 * 1024;
 
   private record Empty() {}
 
@@ -30,17 +30,25 @@ public final class Bodies {
     return Json.parse(read(http), type);
   }
 
+  static <T> T parse(Context http, Class<T> type, int maxBytes) {
+    return Json.parse(read(http, maxBytes), type);
+  }
+
   static <T> T parseWithoutNulls(Context http, Class<T> type) {
     byte[] bytes = read(http);
     return Json.parseWithoutNulls(bytes, 0, bytes.length, type);
   }
 
   private static byte[] read(Context http) {
+    return read(http, MAX_BYTES);
+  }
+
+  private static byte[] read(Context http, int maxBytes) {
     try {
-      byte[] bytes = http.bodyInputStream().readNBytes(MAX_BYTES + 1);
-      if (bytes.length > MAX_BYTES) {
+      byte[] bytes = http.bodyInputStream().readNBytes(maxBytes + 1);
+      if (bytes.length > maxBytes) {
         throw new ApiException(
-            HttpStatus.CONTENT_TOO_LARGE.getCode(), "a body can have " + MAX_BYTES + " bytes");
+            HttpStatus.CONTENT_TOO_LARGE.getCode(), "a body can have " + maxBytes + " bytes");
       }
       return bytes;
     } catch (IOException e) {

@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -65,6 +66,9 @@ final class BulkLoad {
 
     /** Ends the attempt with an answer that it takes a blocking call to find. */
     void answerWith(Supplier<Answer> answer);
+
+    /** Refuses the row if a blocking call finds a reason, and otherwise has it sent again. */
+    void refuseOrRepeat(Supplier<Optional<String>> reason);
   }
 
   private record Write(long imsi, long msisdn, Operation operation) {}
@@ -115,6 +119,15 @@ final class BulkLoad {
     @Override
     public void answerWith(Supplier<Answer> answer) {
       replies.add(() -> onAnswer(this, answer.get()));
+    }
+
+    @Override
+    public void refuseOrRepeat(Supplier<Optional<String>> reason) {
+      replies.add(() ->
+          reason
+              .get()
+              .ifPresentOrElse(
+                  found -> onError(this, found), () -> onAnswer(this, Refusal.BUSY.answer())));
     }
   }
 

@@ -7,21 +7,24 @@ import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Existing;
+import io.kestrel.api.RowErrors;
 import io.kestrel.api.ServiceRules;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.client.Provisioning;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Item;
+import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Selection;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that the lines of one bulk load stand for. They run on the reactor's thread. */
@@ -30,12 +33,13 @@ final class BulkWrites {
   private final Provisioning provisioning;
   private final Existing existing;
   private final SqnMark mark;
+  private final Level level;
   private final boolean verbatim;
   private final AuditLog.Trail audit;
-  private final MissingProfiles missing;
+  private final MissingItems missing;
 
   /** Read when a row with static addresses first needs them, and again if one is not there. */
-  private volatile Map<String, Profile> profiles = Map.of();
+  private volatile Map<Item.Ref, Item> catalogue = Map.of();
 
   private final AtomicInteger profileReads = new AtomicInteger();
 
@@ -47,7 +51,8 @@ final class BulkWrites {
     this.verbatim = verbatim;
     this.mark = cluster.sqnMark();
     this.audit = audit;
-    missing = new MissingProfiles(cluster);
+    level = cluster.level();
+    missing = new MissingItems(cluster);
   }
 
   /**
@@ -77,9 +82,12 @@ final class BulkWrites {
     /** So that a row which is sent again and again is announced once. */
     private @Nullable Change announced;
 
+    private Plan sentPlan;
+
     RowWrite(SubscriberWrite row, Subscriber fresh) {
       this.row = row;
       this.fresh = fresh;
+      sentPlan = fresh.plan();
     }
 
     @Override
@@ -87,8 +95,7 @@ final class BulkWrites {
       Consumer<Answer> done =
           answer -> {
             if (Refusal.UNKNOWN_PROFILE.matches(answer)) {
-              turn.answerWith(
-                  () -> missing.exists(fresh.profile()) ? Refusal.BUSY.answer() : answer);
+              turn.refuseOrRepeat(() -> missing.of(sentPlan).map(RowErrors::lacks));
             } else {
               answered.accept(mayHaveAdded ? asAdded(answer) : answer);
             }
@@ -193,15 +200,18 @@ final class BulkWrites {
 
     private boolean isAllowed(Subscriber wanted, @Nullable Subscriber stored, BulkLoad.Turn turn) {
       try {
+        if (!level.atLeast(wanted.level())) {
+          throw Cluster.unfinalized(wanted.level(), ItemRoutes.FEATURE);
+        }
         if (row.ifStored() != null) {
           row.ifStored().check(wanted, stored);
         }
         if (!verbatim) {
           boolean unread = profileReads.get() == readsOnArrival;
-          Map<String, Profile> known = profiles;
+          Map<Item.Ref, Item> known = catalogue;
           ServiceRules.check(wanted, stored, known::get);
           if (!wanted.staticAddresses().isEmpty()
-              && !known.containsKey(wanted.profile())
+              && !known.keySet().containsAll(wanted.plan().references())
               && unread) {
             turn.answerWith(this::readProfiles);
             return false;
@@ -219,9 +229,7 @@ final class BulkWrites {
      */
     private Answer readProfiles() {
       if (profileReads.get() == readsOnArrival) {
-        profiles =
-            cluster.profileCopies().stream()
-                .collect(Collectors.toMap(Profile::name, copy -> copy, (first, _) -> first));
+        catalogue = cluster.catalogue(Selection.EVERYTHING).items();
         profileReads.incrementAndGet();
       }
       return Refusal.BUSY.answer();
@@ -237,6 +245,7 @@ final class BulkWrites {
         Consumer<Answer> done,
         BulkLoad.Turn turn,
         Cluster.Operation write) {
+      sentPlan = wanted.plan();
       boolean notable =
           before == null
               ? wanted.barred()

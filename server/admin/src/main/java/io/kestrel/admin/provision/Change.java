@@ -1,5 +1,8 @@
 package io.kestrel.admin.provision;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.api.JsonAttributes;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Subscriber;
@@ -14,6 +17,7 @@ record Change(
     String profile,
     boolean barred,
     Map<String, String> staticAddresses,
+    @JsonAnyGetter Map<String, JsonNode> attributes,
     boolean newKeys,
     long seq) {
 
@@ -25,6 +29,7 @@ record Change(
         subscriber.profile(),
         subscriber.barred(),
         SubscriberView.addressesOf(subscriber),
+        JsonAttributes.of(subscriber.attributes()),
         subscriber.keys().length > 0,
         subscriber.seq());
   }

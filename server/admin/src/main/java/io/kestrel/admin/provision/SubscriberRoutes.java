@@ -12,6 +12,7 @@ import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Fields;
+import io.kestrel.api.RowErrors;
 import io.kestrel.api.ServiceRules;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.Tombstone;
@@ -19,6 +20,7 @@ import io.kestrel.api.Written;
 import io.kestrel.client.Provisioning;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -158,7 +160,8 @@ public final class SubscriberRoutes {
   }
 
   private void check(Subscriber wanted, @Nullable Subscriber stored) {
-    ServiceRules.check(wanted, stored, name -> ProfileRoutes.find(cluster, wanted.imsi(), name));
+    ItemRoutes.requireLevel(cluster, wanted.level());
+    ServiceRules.check(wanted, stored, item -> ItemCopies.find(cluster, wanted.imsi(), item));
   }
 
   /** Checks a write against the record that was read, and returns the step that makes it. */
@@ -186,8 +189,12 @@ public final class SubscriberRoutes {
     Provisioning provisioning = provisioning(http);
     Cluster.Operation put = done -> provisioning.put(subscriber, condition, done);
     Answer answer = cluster.run(put);
-    while (Refusal.UNKNOWN_PROFILE.matches(answer)
-        && ProfileCopies.mend(cluster, subscriber.profile())) {
+    while (Refusal.UNKNOWN_PROFILE.matches(answer)) {
+      for (Item.Ref item : subscriber.plan().references()) {
+        if (!ItemCopies.mend(cluster, item)) {
+          throw ApiException.invalid(RowErrors.lacks(item));
+        }
+      }
       answer = cluster.run(put);
     }
     return answer;

@@ -6,8 +6,10 @@ import io.kestrel.api.ProfileSpec;
 import io.kestrel.backup.BackupKeys;
 import io.kestrel.backup.BackupReader;
 import io.kestrel.backup.BackupWriter;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
@@ -34,7 +36,7 @@ class BackupScanTest {
       throws Exception {
     KeyPair keys = KeyPairGenerator.getInstance(BackupKeys.ALGORITHM).generateKeyPair();
     var bytes = new ByteArrayOutputStream();
-    var backup = new BackupWriter(bytes, keys.getPublic(), Instant.EPOCH);
+    var backup = new BackupWriter(bytes, keys.getPublic(), Instant.EPOCH, Level.LATEST);
     new BackupScan(
             requests -> List.of(serve(requests.getFirst(), ++calls > 1 && calls <= lastCall)),
             scan -> () -> serve(scan, ++calls <= lastCall),
@@ -46,13 +48,12 @@ class BackupScanTest {
     var reader = new BackupReader(new ByteArrayInputStream(bytes.toByteArray()), keys.getPrivate());
     assertThat(reader.next().subscriber().profile()).isEqualTo(profile);
     assertThat(reader.hasNext()).isFalse();
-    assertThat(reader.profiles()).extracting(Profile::name).contains(profile);
+    assertThat(reader.items()).extracting(Item::name).contains(profile);
   }
 
   private static Answer serve(Request request, boolean onTrial) {
-    if (request instanceof Provision.GetProfiles) {
-      return new Answer.Profiles(
-          onTrial ? List.of(Profile.DEFAULT, TRIAL) : List.of(Profile.DEFAULT));
+    if (request instanceof Provision.GetItems) {
+      return new Answer.Items(onTrial ? List.of(Profile.DEFAULT, TRIAL) : List.of(Profile.DEFAULT));
     }
     var row =
         new Subscriber(

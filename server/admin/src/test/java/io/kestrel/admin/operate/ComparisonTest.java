@@ -25,7 +25,7 @@ class ComparisonTest {
    * reading.
    */
   private AuditResult compare(IntFunction<Answer> siteC) {
-    Answer profiles = new Answer.Profiles(List.of(Profile.DEFAULT));
+    Answer profiles = new Answer.Items(List.of(Profile.DEFAULT));
     return new Comparison(
             List.of("a", "b", "c"),
             request ->
@@ -55,7 +55,7 @@ class ComparisonTest {
 
   @Test
   void comparesEveryRowThoughEachPageEndsElsewhere() {
-    Answer profiles = new Answer.Profiles(List.of(Profile.DEFAULT));
+    Answer profiles = new Answer.Items(List.of(Profile.DEFAULT));
     AuditResult result =
         new Comparison(
                 List.of("a", "b", "c"),

@@ -2,10 +2,12 @@ package io.kestrel.admin.provision;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.api.ProfileSpec;
+import io.kestrel.admin.cluster.CatalogueCopies;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import java.util.AbstractList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ProfileListTest {
@@ -13,7 +15,7 @@ class ProfileListTest {
   private static final int PARTITIONS = 256;
 
   /** Every partition's copy of every profile, of which the very last differs. */
-  private static final class Copies extends AbstractList<Profile> {
+  private static final class Copies extends AbstractList<Item> {
     int reads;
 
     @Override
@@ -32,9 +34,14 @@ class ProfileListTest {
   @Test
   void theListReadsEachCopyOnce() {
     var copies = new Copies();
-    ProfileSpec.Catalogue list = ProfileRoutes.catalogue(copies, PARTITIONS);
-    assertThat(list.profiles()).hasSize(PROFILES);
-    assertThat(list.incomplete()).containsExactly("p249");
+    CatalogueCopies list =
+        CatalogueCopies.of(
+            IntStream.range(0, PARTITIONS)
+                .mapToObj(at -> copies.subList(at * PROFILES, (at + 1) * PROFILES))
+                .toList(),
+            0);
+    assertThat(list.items()).hasSize(PROFILES);
+    assertThat(list.incomplete()).containsExactly(Item.Kind.PROFILE.named("p249"));
     assertThat(copies.reads).isEqualTo(copies.size());
   }
 }

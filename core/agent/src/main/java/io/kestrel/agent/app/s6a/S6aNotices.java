@@ -33,7 +33,7 @@ final class S6aNotices {
     if (update.withdrawsSms()) {
       idr.putInt32(Avp.IDR_FLAGS, REMOVE_SMS_REGISTRATION);
     }
-    subscriptions.put(idr, update.subscription());
+    subscriptions.putChanged(idr, update.subscription());
     out.send(idr);
     if (update.withdrawn() != 0) {
       deleteData(out, imsi, update);

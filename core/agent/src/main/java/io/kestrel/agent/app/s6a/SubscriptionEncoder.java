@@ -5,6 +5,8 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.MissingFeatures;
 import io.kestrel.protocol.Profile;
@@ -17,12 +19,15 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** Writes Subscription-Data (TS 29.272 7.3.2). A shared profile's AVPs are encoded once. */
 final class SubscriptionEncoder {
-  private static final int MAX_PROFILES = 1024;
+  private static final int MAX_PROFILES = 1 << 15;
   private static final long MAX_UNSIGNED32 = 0xffffffffL;
   private static final int ALL_PACKET_SERVICES = 1;
   private static final int PACKET_AND_CIRCUIT = 0;
   private static final int PACKET_ONLY = 2;
   private static final int ALL_APNS_INCLUDED = 0;
+
+  /** The grammar demands one even of a non-IP APN (7.3.204). */
+  private static final int IGNORED_PDN_TYPE = 0;
 
   /** The bits of Access-Restriction-Data that belong to a feature. */
   private static final int NR_NOT_ALLOWED = 1 << 8;
@@ -38,7 +43,7 @@ final class SubscriptionEncoder {
   private static final byte[] RECEIVING_AND_SENDING =
       new MessageWriter().putEncoded(RECEIVING).putOctets(Avp.TS_CODE, new byte[] {0x22}).toBytes();
 
-  private record Encoded(byte[] profile, byte[][] variants) {}
+  private record Encoded(byte[] profile, int barring, boolean hasPriority, byte[][] variants) {}
 
   /** By the hash of the profile. */
   private final Int2ObjectHashMap<Encoded> profiles = new Int2ObjectHashMap<>();
@@ -49,32 +54,57 @@ final class SubscriptionEncoder {
   }
 
   void put(MessageWriter out, Subscription subscription) {
-    out.beginGroup(Avp.SUBSCRIPTION_DATA)
-        .putInt32(Avp.SUBSCRIBER_STATUS, subscription.barred() ? 1 : 0);
+    begin(out, subscription, known(subscription)).endGroup();
+  }
+
+  /** For an IDR, which must also lift a priority, since no DSR can. */
+  void putChanged(MessageWriter out, Subscription subscription) {
+    Encoded known = known(subscription);
+    begin(out, subscription, known);
+    if (!known.hasPriority) {
+      out.putInt32(Avp.MPS_PRIORITY, 0);
+    }
+    out.endGroup();
+  }
+
+  private static MessageWriter begin(MessageWriter out, Subscription subscription, Encoded known) {
+    int barring = known.barring | (subscription.barred() ? ALL_PACKET_SERVICES : 0);
+    out.beginGroup(Avp.SUBSCRIPTION_DATA).putInt32(Avp.SUBSCRIBER_STATUS, barring != 0 ? 1 : 0);
     if (subscription.msisdn() != Digits.NONE) {
       DigitAvps.putTbcd(out, Avp.MSISDN, subscription.msisdn());
     }
-    if (subscription.barred()) {
-      out.putInt32(Avp.OPERATOR_DETERMINED_BARRING, ALL_PACKET_SERVICES);
+    if (barring != 0) {
+      out.putInt32(Avp.OPERATOR_DETERMINED_BARRING, barring);
     }
     if (subscription.registeredForSms()) {
       out.putOctets(Avp.TELESERVICE_LIST, smsCodes(subscription));
     }
-    out.putEncoded(
-            subscription.staticAddresses().isEmpty() ? shared(subscription) : encode(subscription))
-        .endGroup();
+    return out.putEncoded(
+        subscription.staticAddresses().isEmpty()
+            ? shared(subscription, known)
+            : encode(subscription));
   }
 
-  private byte[] shared(Subscription subscription) {
+  private Encoded known(Subscription subscription) {
     if (profiles.size() > MAX_PROFILES) {
       profiles.clear();
     }
     int hash = Arrays.hashCode(subscription.profile());
     Encoded known = profiles.get(hash);
     if (known == null || !Arrays.equals(known.profile, subscription.profile())) {
-      known = new Encoded(subscription.profile(), new byte[SECONDARY_RATS + 1][]);
+      Attributes attributes = Profile.decode(new Decoder(subscription.profile())).attributes();
+      known =
+          new Encoded(
+              subscription.profile(),
+              attributes.bits(Attribute.BARRING),
+              attributes.has(Attribute.MPS_PRIORITY),
+              new byte[SECONDARY_RATS + 1][]);
       profiles.put(hash, known);
     }
+    return known;
+  }
+
+  private static byte[] shared(Subscription subscription, Encoded known) {
     byte[][] variants = known.variants;
     int variant = subscription.missingFeatures() & SECONDARY_RATS;
     if (variants[variant] == null) {
@@ -108,6 +138,7 @@ final class SubscriptionEncoder {
     if (profile.periodicUpdateSeconds() > 0) {
       out.putInt32(Avp.SUBSCRIBED_PERIODIC_RAU_TAU_TIMER, profile.periodicUpdateSeconds());
     }
+    profile.attributes().putAvps(out);
     return out.toBytes();
   }
 
@@ -122,7 +153,7 @@ final class SubscriptionEncoder {
       }
     }
     // For both kinds of pre-emption, 0 means enabled.
-    out.putInt32(Avp.PDN_TYPE, apn.pdnType())
+    out.putInt32(Avp.PDN_TYPE, apn.isNonIp() ? IGNORED_PDN_TYPE : apn.pdnType())
         .putText(Avp.SERVICE_SELECTION, apn.name())
         .beginGroup(Avp.EPS_SUBSCRIBED_QOS_PROFILE)
         .putInt32(Avp.QOS_CLASS_IDENTIFIER, apn.qci())
@@ -133,6 +164,10 @@ final class SubscriptionEncoder {
         .endGroup()
         .endGroup();
     putAmbr(out, apn.uplinkBitsPerSecond(), apn.downlinkBitsPerSecond(), nr);
+    if (apn.isNonIp()) {
+      out.putInt32(Avp.NON_IP_PDN_TYPE_INDICATOR, 1);
+    }
+    apn.attributes().putAvps(out);
     out.endGroup();
   }
 

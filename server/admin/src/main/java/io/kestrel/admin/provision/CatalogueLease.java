@@ -1,12 +1,14 @@
 package io.kestrel.admin.provision;
 
+import io.kestrel.admin.cluster.CatalogueCalls;
+import io.kestrel.admin.cluster.CatalogueCopies;
 import io.kestrel.admin.cluster.Cluster;
-import io.kestrel.admin.cluster.ProfileCalls;
 import io.kestrel.api.ApiException;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Selection;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -15,14 +17,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The right to change profiles, which one request in the cluster has at a time, so that nothing
- * comes between what it reads and what it writes.
+ * The right to change the catalogue, which one request in the cluster has at a time, so that
+ * nothing comes between what it reads and what it writes.
  *
  * <p>It is a claim in the number directory. A holder starts no write after its term, and a rival
  * takes the claim over only after seeing it stand for longer than that and a last call. So a
  * renewal that is answered within the term shows that no rival has come between.
  */
-final class ProfileLease implements AutoCloseable {
+final class CatalogueLease implements AutoCloseable {
   /** No digits pack to it, and the SQN mark has 1. */
   private static final long KEY = 2;
 
@@ -39,7 +41,7 @@ final class ProfileLease implements AutoCloseable {
   private int version;
   private long endNanos;
 
-  private ProfileLease(Cluster cluster, long self, int version, long endNanos) {
+  private CatalogueLease(Cluster cluster, long self, int version, long endNanos) {
     this.cluster = cluster;
     this.self = self;
     this.version = version;
@@ -47,15 +49,15 @@ final class ProfileLease implements AutoCloseable {
   }
 
   /** Waits until no other request has it, and holds it for the work. */
-  static <T> T hold(Cluster cluster, Function<ProfileLease, T> work) {
+  static <T> T hold(Cluster cluster, Function<CatalogueLease, T> work) {
     synchronized (cluster.profileQueue()) {
-      try (ProfileLease lease = take(cluster)) {
+      try (CatalogueLease lease = take(cluster)) {
         return work.apply(lease);
       }
     }
   }
 
-  private static ProfileLease take(Cluster cluster) {
+  private static CatalogueLease take(Cluster cluster) {
     // The directory keeps it in the place of an IMSI.
     long self = ThreadLocalRandom.current().nextLong(1, 1L << Digits.BITS);
     long callNanos = cluster.timings().callNanos();
@@ -69,7 +71,8 @@ final class ProfileLease implements AutoCloseable {
       Answer.Claim claim =
           cluster.ask(new Provision.ClaimNumber(KEY, self, takeOver), Answer.Claim.class);
       if (claim.imsi() == self) {
-        return new ProfileLease(cluster, self, claim.version(), nowNanos + TERM_CALLS * callNanos);
+        return new CatalogueLease(
+            cluster, self, claim.version(), nowNanos + TERM_CALLS * callNanos);
       }
       if (claim.version() != seenVersion) {
         seenVersion = claim.version();
@@ -78,28 +81,35 @@ final class ProfileLease implements AutoCloseable {
       LockSupport.parkNanos(POLL_NANOS);
     }
     throw new ApiException(
-        ApiException.UNAVAILABLE, "other agents keep changing profiles: send it again");
+        ApiException.UNAVAILABLE, "other agents keep changing the catalogue: send it again");
   }
 
-  /** Every partition's profiles. */
-  List<Answer.Profiles> read() {
-    return ProfileCalls.read(
-        batch -> {
-          renewIfDue();
-          return cluster.askAll(batch);
-        },
-        IntStream.range(0, cluster.topology().partitions()));
+  List<Answer.Items> read(Selection selection) {
+    return CatalogueCalls.read(this::ask, partitions(), selection);
+  }
+
+  CatalogueCopies readAll() {
+    return CatalogueCalls.readAll(this::ask, partitions(), Selection.EVERYTHING);
+  }
+
+  IntStream partitions() {
+    return IntStream.range(0, cluster.topology().partitions());
   }
 
   /** Once the term is over, the answers are BUSY. */
   List<Answer> write(Stream<? extends Request> requests) {
-    return ProfileCalls.write(
+    return CatalogueCalls.write(
         batch -> {
           renewIfDue();
           return cluster.repeatAll(
               batch.stream().map(request -> cluster.callBefore(endNanos, request)).toList());
         },
         requests);
+  }
+
+  private List<Answer> ask(List<? extends Request> batch) {
+    renewIfDue();
+    return cluster.askAll(batch);
   }
 
   private void renewIfDue() {

@@ -1,0 +1,157 @@
+package io.kestrel.state.tariff;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Item;
+import io.kestrel.protocol.Plan;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Selection;
+import io.kestrel.protocol.ServingNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A partition's copy of the catalogue. Each item costs it one reference. */
+public final class Items {
+  private final Tariffs shared;
+  private final List<SharedItem> sorted = new ArrayList<>();
+
+  /** Nothing may name these, since they are about to be deleted everywhere. */
+  private final Set<Item.Ref> closed = new TreeSet<>();
+
+  private int bytes;
+  private long digest;
+
+  public Items(Tariffs shared) {
+    this.shared = shared;
+    put(Profile.DEFAULT);
+  }
+
+  public @Nullable SharedItem find(Item.@Nullable Ref ref) {
+    int at = ref == null ? -1 : placeOf(ref);
+    return at < 0 ? null : sorted.get(at);
+  }
+
+  public @Nullable Item get(Item.Ref ref) {
+    SharedItem found = find(ref);
+    return found == null ? null : found.item();
+  }
+
+  public boolean areOpen(List<Item.Ref> refs) {
+    return refs.stream().allMatch(ref -> placeOf(ref) >= 0 && !closed.contains(ref));
+  }
+
+  /** What the catalogue's items name. */
+  public Stream<Item.Ref> references() {
+    return sorted.stream().flatMap(each -> each.references().stream());
+  }
+
+  /** What a snapshot holds of it. */
+  public int bytes() {
+    return bytes;
+  }
+
+  /** For a plan whose items are all here. */
+  public Tariff resolve(Plan plan) {
+    return shared.share(Objects.requireNonNull(plan.resolve(this::get)));
+  }
+
+  /** What an MME is told of a tariff. At home, that is nearly always all of it. */
+  public Tariff narrow(Tariff whole, ServingNode mme, boolean abroad) {
+    if (!abroad && (whole.features() & ~mme.features()) == 0) {
+      return whole;
+    }
+    return shared.at(mme, abroad, whole, abroad ? find(whole.agreement()) : null);
+  }
+
+  /** It also opens the item. */
+  public void put(Item item) {
+    closed.remove(item.ref());
+    put(shared.share(Encoder.bytesOf(item)));
+  }
+
+  public void close(Item.Ref ref) {
+    closed.add(ref);
+  }
+
+  public void remove(Item.Ref ref) {
+    closed.remove(ref);
+    count(sorted.remove(placeOf(ref)), -1);
+  }
+
+  public Answer.Items read(Selection selection, Supplier<Set<Item.Ref>> inUse, Level level) {
+    List<SharedItem> page = new ArrayList<>();
+    int first = placeOf(selection.first());
+    int at = Math.max(first, ~first);
+    for (int pageBytes = 0; isSelected(at, selection) && pageBytes <= Item.MAX_BYTES; at++) {
+      page.add(sorted.get(at));
+      pageBytes += sorted.get(at).encoded().length;
+    }
+    List<Item.Ref> refs = page.stream().map(SharedItem::ref).toList();
+    return new Answer.Items(
+        page.stream().map(SharedItem::item).toList(),
+        selection.showsUse() ? refs.stream().filter(inUse.get()::contains).toList() : List.of(),
+        refs.stream().filter(closed::contains).toList(),
+        isSelected(at, selection),
+        digest | 1,
+        Item.room(level) - bytes);
+  }
+
+  /** For a snapshot, whose chunks {@link #load} reads. */
+  public List<SharedItem> all() {
+    return List.copyOf(sorted);
+  }
+
+  public void load(Decoder in) {
+    in.getAll(Decoder::getBytes).forEach(item -> put(shared.share(item)));
+  }
+
+  public void saveClosed(Encoder out) {
+    out.putAll(closed, out::put);
+  }
+
+  public void loadClosed(Decoder in) {
+    closed.addAll(in.getAll(Item.Ref::decode));
+  }
+
+  private void put(SharedItem item) {
+    int at = placeOf(item.ref());
+    if (at < 0) {
+      sorted.add(~at, item);
+    } else {
+      count(sorted.set(at, item), -1);
+    }
+    count(item, 1);
+  }
+
+  private void count(SharedItem item, int sign) {
+    bytes += sign * item.encoded().length;
+    digest += sign * item.fingerprint();
+  }
+
+  private boolean isSelected(int at, Selection selection) {
+    return at < sorted.size() && selection.has(sorted.get(at).ref());
+  }
+
+  /** As {@link java.util.Collections#binarySearch} gives it. */
+  private int placeOf(Item.Ref ref) {
+    int low = 0;
+    for (int high = sorted.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      int order = sorted.get(middle).ref().compareTo(ref);
+      if (order == 0) {
+        return middle;
+      }
+      low = order < 0 ? middle + 1 : low;
+      high = order < 0 ? high : middle;
+    }
+    return ~low;
+  }
+}

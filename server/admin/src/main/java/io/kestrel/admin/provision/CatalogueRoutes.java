@@ -1,0 +1,83 @@
+package io.kestrel.admin.provision;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.javalin.http.Context;
+import io.kestrel.admin.access.AuditLog;
+import io.kestrel.admin.cluster.Caller;
+import io.kestrel.admin.cluster.CatalogueCopies;
+import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.CatalogueSpec;
+import io.kestrel.api.Fields;
+import io.kestrel.api.RowErrors;
+import io.kestrel.codec.Level;
+import io.kestrel.protocol.Item;
+import io.kestrel.protocol.Selection;
+import java.util.List;
+import java.util.Map;
+
+/** Many items of the catalogue at once. */
+public final class CatalogueRoutes {
+  private static final int MAX_BODY_BYTES = 32 << 20;
+
+  /** A shard applies this much for each of its partitions, between attaches. */
+  private static final int CALL_BYTES = 8 << 10;
+
+  private final Cluster cluster;
+
+  public CatalogueRoutes(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  public void list(Context http, Item.Kind kind) {
+    show(http, List.of(kind), Selection.of(kind));
+  }
+
+  public void get(Context http) {
+    show(http, List.of(Item.Kind.values()), Selection.EVERYTHING);
+  }
+
+  /** Creates or replaces the items, once all have been checked. Others stay. */
+  public void put(Context http) {
+    CatalogueSpec spec = CatalogueSpec.parse(Bodies.parse(http, ObjectNode.class, MAX_BODY_BYTES));
+    int stored = CatalogueLease.hold(cluster, lease -> store(lease, http, spec));
+    http.json(Map.of("stored", stored));
+  }
+
+  private int store(CatalogueLease lease, Context http, CatalogueSpec spec) {
+    CatalogueCopies before = lease.readAll();
+    List<Item> items = spec.toItems(before.items()::get);
+    long growth = 0;
+    for (Item item : items) {
+      Item earlier = before.items().get(item.ref());
+      Fields.within(
+          item.ref().toString(),
+          () -> {
+            for (Item.Ref named : item.references()) {
+              if (!spec.specs().containsKey(named) && !before.items().containsKey(named)) {
+                throw ApiException.invalid(RowErrors.lacks(named));
+              }
+            }
+            return ItemRoutes.admitted(cluster, http, item, earlier);
+          });
+      growth += item.bytes() - (earlier == null ? 0 : earlier.bytes());
+    }
+    if (growth > before.freeBytes()) {
+      throw ItemCopies.noRoom();
+    }
+    AuditLog.announce(http, CatalogueSpec.show(List.of(Item.Kind.values()), items));
+    for (List<Item> batch :
+        CatalogueSpec.inBatches(items, cluster.level().atLeast(Level.V7) ? CALL_BYTES : 0)) {
+      new Caller(http).require();
+      ItemCopies.write(lease, batch, lease.partitions());
+    }
+    return items.size();
+  }
+
+  private void show(Context http, List<Item.Kind> kinds, Selection selection) {
+    CatalogueCopies copies = cluster.catalogue(selection);
+    Map<String, Object> lists = CatalogueSpec.show(kinds, copies.items().values());
+    lists.put(CatalogueSpec.INCOMPLETE, copies.incomplete().stream().map(Item.Ref::name).toList());
+    http.json(lists);
+  }
+}
