@@ -69,6 +69,11 @@ final class Transaction extends Call implements Handler.Caller {
     transactions.finish(this, answer);
   }
 
+  @Override
+  protected long fetch() {
+    return super.fetch() + holder + envelope.fetch();
+  }
+
   /** Takes the request whose fields the link holds, and whose AVPs {@link #envelope} has kept. */
   void open(PeerLink link, Origin origin, Message request, Arrival arrival, long nowNanos) {
     retry = null;

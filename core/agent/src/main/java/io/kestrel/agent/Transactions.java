@@ -26,7 +26,6 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -38,12 +37,11 @@ final class Transactions {
   private static final int MAX_HELD_BYTES = 4096;
 
   private static final int MAX_RETRIES = 3;
-  private static final int MAX_SPARE = 4096;
 
   private final MessageWriter out = new MessageWriter();
   private final Glance glance = new Glance();
   private final Long2ObjectHashMap<Transaction> updates = new Long2ObjectHashMap<>();
-  private final ArrayDeque<Transaction> spare = new ArrayDeque<>();
+  private final SpareTransactions spare = new SpareTransactions(this);
   private final Peers peers;
   private final NodeClient client;
 
@@ -70,10 +68,7 @@ final class Transactions {
    * served.
    */
   Transaction next() {
-    if (spare.isEmpty()) {
-      spare.push(new Transaction(this));
-    }
-    return spare.getFirst();
+    return spare.next();
   }
 
   /**
@@ -119,7 +114,7 @@ final class Transactions {
     if (!request.isRetransmitted() && origin.sampler().takes(arrival.readNanos())) {
       client.sample(origin.hostKey(), request.endToEndId(), arrival.echoNanos());
     }
-    Transaction transaction = spare.pop();
+    Transaction transaction = spare.take();
     transaction.open(link, origin, request, arrival, client.nowNanos());
     transaction.elsewhere = elsewhere;
     if (transaction.retransmitted && joinOriginal(transaction)) {
@@ -272,14 +267,7 @@ final class Transactions {
         write(next, next.resultOf(answer), answer);
       }
     }
-    release(original);
-  }
-
-  /** The newest record is used first, since it is still in the processor's cache. */
-  private void release(Transaction transaction) {
-    if (transaction.isReusable() && spare.size() < MAX_SPARE) {
-      spare.push(transaction);
-    }
+    spare.offer(original);
   }
 
   /** The original's routes decide, since they chose between a look-up and the request itself. */

@@ -20,6 +20,7 @@ public abstract class Call {
   private static final Request NONE = new Maintenance.GetStatus();
 
   Request request = NONE;
+  private Operation operation = NONE.operation();
   long arrivedNanos;
 
   /** The only shard that may be asked; null if the partition decides. */
@@ -75,6 +76,14 @@ public abstract class Call {
 
   protected abstract void onAnswer(Answer answer);
 
+  /**
+   * Brings this record into the processor's cache, by adding up fields that lie far apart. A
+   * subclass adds its own.
+   */
+  protected long fetch() {
+    return arrivedNanos + passedAtAttempt + attempts;
+  }
+
   /** Whether it may carry another request, once it has its answer. */
   public final boolean isReusable() {
     return !queued;
@@ -82,7 +91,7 @@ public abstract class Call {
 
   final Call begin(Request next, long nextArrivedNanos) {
     check(!queued && shard == null, "a call is used again only once nothing holds it");
-    request = next;
+    carry(next);
     arrivedNanos = nextArrivedNanos;
     declinedSites = 0;
     secondRound = false;
@@ -90,6 +99,11 @@ public abstract class Call {
     abandoned = false;
     answered = false;
     return this;
+  }
+
+  final void carry(Request next) {
+    request = next;
+    operation = next.operation();
   }
 
   /** Gives the caller its answer. A spare record keeps no request alive. */
@@ -102,16 +116,16 @@ public abstract class Call {
   void abandon() {
     abandoned = true;
     if (request instanceof Request.UpdateLocation update) {
-      request = update.repeated();
+      carry(update.repeated());
     }
   }
 
   /** Goes on to the second step of an SRR for an absent phone, if the answer asks for that. */
   boolean turnsToStoring(Answer answer) {
-    if (!(request instanceof Request.RouteSms query) || !Refusal.CONFLICT.matches(answer)) {
+    if (!Refusal.CONFLICT.matches(answer) || !(request instanceof Request.RouteSms query)) {
       return false;
     }
-    request = query.storing();
+    carry(query.storing());
     abandoned = false; // No attempt so far could write.
     return true;
   }
@@ -126,7 +140,7 @@ public abstract class Call {
   }
 
   Operation operation() {
-    return request.operation();
+    return operation;
   }
 
   /**
@@ -148,8 +162,8 @@ public abstract class Call {
 
   /** Withdraws a refusal's claim that nothing happened, if an abandoned attempt may belie it. */
   Answer honest(Answer answer) {
-    if (request instanceof Request.UpdateLocation
-        && answer instanceof Answer.Refused(Refusal reason)
+    if (answer instanceof Answer.Refused(Refusal reason)
+        && request instanceof Request.UpdateLocation
         && reason.deniesService()) {
       return answer; // Nodes say that to a repeat only if no other attempt has or will have an
       // effect.

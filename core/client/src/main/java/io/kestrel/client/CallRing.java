@@ -14,6 +14,12 @@ final class CallRing {
   private long oldest;
   private long next;
   private int size;
+  private final long[] expected = new long[64];
+  private int expectedCount;
+
+  /** Keeps the compiler from dropping loads whose values nobody needs. */
+  @SuppressWarnings("UnusedVariable")
+  private long fetched;
 
   void add(Call call) {
     if (next - oldest == calls.length) {
@@ -30,6 +36,25 @@ final class CallRing {
 
   @Nullable Call get(long number) {
     return number >= oldest && number < next ? calls[slotOf(number)] : null;
+  }
+
+  /** Notes a call that will soon be used. The number need not be any call's. */
+  void expect(long number) {
+    expected[expectedCount++] = number;
+    if (expectedCount == expected.length) {
+      fetchExpected();
+    }
+  }
+
+  /** A call has left the processor's cache when its answer comes. These loads overlap. */
+  void fetchExpected() {
+    long sum = 0;
+    for (int i = 0; i < expectedCount; i++) {
+      Call call = get(expected[i]);
+      sum += call == null ? 0 : call.fetch();
+    }
+    fetched = sum;
+    expectedCount = 0;
   }
 
   void remove(Call call) {

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.codec.Decoder;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Refusal;
@@ -58,6 +59,13 @@ final class Dispatcher {
     }
   }
 
+  void expect(Decoder messages) {
+    for (var message = new Decoder(); messages.remaining() > 0; ) {
+      calls.expect(Call.numberOf(ToAgent.Reply.idIn(messages.getSized(message))));
+    }
+    calls.fetchExpected();
+  }
+
   void onReply(ShardLink from, ToAgent.Reply reply, long nowNanos) {
     if (reply.id() == Window.PROBE_ID) {
       from.onTaken(from.probe);
@@ -84,7 +92,7 @@ final class Dispatcher {
 
   /** The site that took a registration may know its order with a PUR, though no other does. */
   private boolean asksAnotherSite(Call call, ShardLink from, Answer answer, long nowNanos) {
-    if (!(call.request instanceof PeerReport.Purge pur) || !Refusal.STRAGGLER.matches(answer)) {
+    if (!Refusal.STRAGGLER.matches(answer) || !(call.request instanceof PeerReport.Purge pur)) {
       return false;
     }
     call.declinedSites |= 1 << from.link.peer().site();
@@ -94,7 +102,7 @@ final class Dispatcher {
       call.declinedSites = 0;
     }
     long ageNanos = Math.max(1, nowNanos - call.startedNanos);
-    call.request = new PeerReport.Purge(pur.imsi(), pur.hostKey(), ageNanos);
+    call.carry(new PeerReport.Purge(pur.imsi(), pur.hostKey(), ageNanos));
     return router.apply(call) != null;
   }
 

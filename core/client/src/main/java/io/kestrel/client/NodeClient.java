@@ -255,6 +255,11 @@ public final class NodeClient implements Core {
   }
 
   @Override
+  public void expect(Decoder messages) {
+    dispatcher.expect(messages);
+  }
+
+  @Override
   public void onMessage(Link link, Decoder message) {
     ShardLink shard = shardsByLink.get(link);
     if (shard == null || level.onMessage(message)) {

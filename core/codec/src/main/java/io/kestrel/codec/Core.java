@@ -13,6 +13,12 @@ public interface Core {
 
   void onOpen(Link link);
 
+  /**
+   * Shows the messages that come next, each behind its length, so that what they need can be brought
+   * into the processor's cache together. It changes nothing, and a link need not call it.
+   */
+  default void expect(Decoder messages) {}
+
   /** The decoder is valid during this call alone. */
   void onMessage(Link link, Decoder message);
 

@@ -97,6 +97,11 @@ public final class Envelope {
     return hash;
   }
 
+  /** Brings what is held into the processor's cache. The sum means nothing. */
+  public int fetch() {
+    return sessionBytes + sessionId[sessionId.length / 2] + sessionId[sessionId.length - 1];
+  }
+
   /** How much of the request is held. */
   public int heldBytes() {
     return sessionBytes + (proxyInfo == null ? 0 : proxyInfo.length());

@@ -76,10 +76,17 @@ public sealed interface ToAgent extends Encodable {
   }
 
   record Reply(long id, Answer answer) implements ToAgent {
+    private static final int TAG = 3;
+
+    /** Reads no more than the id, which is 0 if the message is no reply. */
+    public static long idIn(Decoder message) {
+      return message.getByte() == TAG ? message.getLong() : 0;
+    }
+
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(3).putLong(id).put(answer);
+      out.putByte(TAG).putLong(id).put(answer);
     }
   }
 
@@ -173,7 +180,7 @@ public sealed interface ToAgent extends Encodable {
               in.getBoolean(),
               in.getVarLong(),
               in.getAdded(1, 0));
-      case 3 -> new Reply(in.getLong(), Answer.decode(in));
+      case Reply.TAG -> new Reply(in.getLong(), Answer.decode(in));
       case 4 ->
           new Deliver(
               in.getShort(),

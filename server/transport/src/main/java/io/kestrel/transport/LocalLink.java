@@ -15,6 +15,7 @@ import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
  */
 public final class LocalLink implements Link {
   private static final int SOFT_BOUND_BYTES = 1 << 20;
+  private static final int CACHE_LINE_BYTES = 64;
   private static final int USUAL_BATCH_BYTES = 4 << 10;
 
   /** While this many batches are unread, the next one grows. */
@@ -45,6 +46,10 @@ public final class LocalLink implements Link {
   private Encoder batch = new Encoder(USUAL_BATCH_BYTES);
 
   private int unreadBytes;
+
+  /** Keeps the compiler from dropping loads whose values nobody needs. */
+  @SuppressWarnings("UnusedVariable")
+  private int fetched;
 
   private LocalLink(End near, End far, Pipe out, Pipe in) {
     this.near = near;
@@ -112,6 +117,8 @@ public final class LocalLink implements Link {
     }
     for (int left = batches; left > 0; left--) {
       Batch received = in.unread.remove();
+      fetch(received);
+      near.core.expect(new Decoder(received.bytes, 0, received.size));
       var message = new Decoder();
       for (var frames = new Decoder(received.bytes, 0, received.size); frames.remaining() > 0; ) {
         near.core.onMessage(this, frames.getSized(message));
@@ -119,5 +126,14 @@ public final class LocalLink implements Link {
       in.read.add(received);
     }
     return batches > 0;
+  }
+
+  /** The bytes are in another core's cache. The loads of this short loop overlap. */
+  private void fetch(Batch received) {
+    int sum = 0;
+    for (int at = 0; at < received.size; at += CACHE_LINE_BYTES) {
+      sum += received.bytes[at];
+    }
+    fetched = sum;
   }
 }
