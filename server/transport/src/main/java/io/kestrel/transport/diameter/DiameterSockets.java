@@ -1,5 +1,8 @@
 package io.kestrel.transport.diameter;
 
+import io.netty.channel.unix.Socket;
+import java.nio.ByteBuffer;
+import java.io.IOException;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.transport.Reactor;
@@ -20,10 +23,12 @@ import org.jspecify.annotations.Nullable;
 /** The Diameter connections of one reactor. It writes what each has gathered once a turn. */
 public final class DiameterSockets {
   private static final int CONNECT_MILLIS = 3000;
+  private static final int WRITE_BYTES = 256 << 10;
 
   private final Reactor reactor;
   private final List<SocketConnection> connections = new ArrayList<>();
   private final byte[] reads = new byte[ReadBudget.READ_BYTES];
+  private final ByteBuffer writes = ByteBuffer.allocateDirect(WRITE_BYTES);
   private final ReadBudget budget = new ReadBudget();
 
   public DiameterSockets(Reactor reactor) {
@@ -76,6 +81,12 @@ public final class DiameterSockets {
     SocketConnection connection = new SocketConnection(this, channel, accepted, sinceNanos);
     connections.add(connection);
     connection.start(tls, opened);
+  }
+
+  /** Offers the first bytes to a socket, and returns how many it took. */
+  int send(Socket socket, byte[] bytes, int length) throws IOException {
+    int offered = Math.min(length, WRITE_BYTES);
+    return socket.send(writes.put(0, bytes, 0, offered), 0, offered);
   }
 
   ReadBudget budget() {

@@ -42,9 +42,14 @@ final class SendQueue {
     return queuedBytes(channel, SIOCOUTQNSD);
   }
 
-  private static long queuedBytes(Channel channel, long request) {
+  /** Those that the kernel has yet to take. */
+  static long channelBytes(Channel channel) {
     ChannelOutboundBuffer pending = channel.unsafe().outboundBuffer();
-    return (pending == null ? 0 : pending.totalPendingWriteBytes())
+    return pending == null ? 0 : pending.totalPendingWriteBytes();
+  }
+
+  private static long queuedBytes(Channel channel, long request) {
+    return channelBytes(channel)
         + kernelBytes(((UnixChannel) channel).fd().intValue(), request);
   }
 

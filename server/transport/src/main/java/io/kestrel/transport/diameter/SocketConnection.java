@@ -1,5 +1,8 @@
 package io.kestrel.transport.diameter;
 
+import io.netty.channel.unix.UnixChannel;
+import io.netty.channel.unix.Socket;
+import java.io.IOException;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.peer.Connection;
@@ -39,6 +42,7 @@ final class SocketConnection implements Connection {
   private final DiameterSockets sockets;
   private final Reactor reactor;
   private final Channel channel;
+  private final Socket socket;
   private final byte[] localAddress;
   private final String remoteAddress;
   private final boolean accepted;
@@ -54,6 +58,7 @@ final class SocketConnection implements Connection {
   private long sentBytes;
   private long askedNanos;
   private long limitNanos = Long.MAX_VALUE;
+  private boolean plain;
   private boolean heard;
   private boolean closing;
   private long closeByNanos;
@@ -63,6 +68,7 @@ final class SocketConnection implements Connection {
     this.sockets = sockets;
     this.reactor = sockets.reactor();
     this.channel = channel;
+    socket = (Socket) ((UnixChannel) channel).fd();
     this.accepted = accepted;
     localAddress = Addresses.local(channel);
     remoteAddress = Addresses.remote(channel);
@@ -75,6 +81,7 @@ final class SocketConnection implements Connection {
     channel.config().setWriteBufferWaterMark(LONG_QUEUE);
     channel.config().setRecvByteBufAllocator(sockets.budget().forConnection(accepted));
     channel.pipeline().addLast(new Meter());
+    plain = tls == null;
     if (tls != null) {
       channel.pipeline().addLast(tls);
     }
@@ -101,7 +108,7 @@ final class SocketConnection implements Connection {
 
   @Override
   public boolean isTls() {
-    return channel.pipeline().get(SslHandler.class) != null;
+    return !plain;
   }
 
   @Override
@@ -198,13 +205,30 @@ final class SocketConnection implements Connection {
     gatheredBytes = 0;
     if (late || channel.bytesBeforeWritable() > MAX_QUEUED_BYTES) {
       fail(late ? "we were too late to write to it" : "it does not read");
-    } else {
-      ByteBuf copy = channel.alloc().ioBuffer(bytes).writeBytes(gathered, 0, bytes);
-      var _ = channel.writeAndFlush(copy, channel.voidPromise());
+    } else if (channel.isOpen()) {
+      write(bytes);
     }
     peakBytes = Math.max(Math.max(bytes, LEAST_GATHER_BYTES), peakBytes - peakBytes / 256);
     if (gathered.length > 8 * peakBytes) {
       gathered = new byte[2 * peakBytes];
+    }
+  }
+
+  /** Netty's pipeline and queue cost a sixth as much as the kernel, so only a remainder uses them. */
+  private void write(int bytes) {
+    int sent = 0;
+    if (plain && SendQueue.channelBytes(channel) == 0) {
+      try {
+        sent = sockets.send(socket, gathered, bytes);
+        writtenBytes += sent;
+      } catch (IOException broken) {
+        channel.pipeline().fireExceptionCaught(broken);
+        return;
+      }
+    }
+    if (sent < bytes) {
+      ByteBuf rest = channel.alloc().ioBuffer(bytes - sent).writeBytes(gathered, sent, bytes - sent);
+      var _ = channel.writeAndFlush(rest, channel.voidPromise());
     }
   }
 
