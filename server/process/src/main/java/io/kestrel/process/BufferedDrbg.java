@@ -1,32 +1,55 @@
 package io.kestrel.process;
 
-import java.nio.ByteBuffer;
-import java.security.NoSuchAlgorithmException;
+import io.kestrel.codec.BigEndian;
+import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.random.RandomGenerator;
+import javax.crypto.Cipher;
+import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 
-/** One thread's DRBG, drawn in blocks, which costs an eighth of drawing each RAND by itself. */
+/**
+ * One thread's unpredictable numbers. The JDK's DRBG hashes once for every two RANDs, so it gives
+ * only keys. Each makes 16 KiB with AES-256 in counter mode, and is used for nothing else.
+ */
 public final class BufferedDrbg implements RandomGenerator {
-  private static final int BLOCK_BYTES = 4096;
+  private static final int BLOCK_BYTES = 16 << 10;
+  private static final int KEY_BYTES = 32;
+  private static final byte[] ZEROS = new byte[BLOCK_BYTES];
+  private static final IvParameterSpec FIRST_COUNTER = new IvParameterSpec(new byte[16]);
 
   private final SecureRandom drbg;
-  private final ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES).position(BLOCK_BYTES);
+  private final Cipher aes;
+  private final byte[] block = new byte[BLOCK_BYTES];
+  private int position = BLOCK_BYTES;
 
   public BufferedDrbg() {
     try {
       drbg = SecureRandom.getInstance("DRBG");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has a DRBG", e);
+      aes = Cipher.getInstance("AES/CTR/NoPadding");
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK has a DRBG and AES", e);
     }
   }
 
-  // The array is this class's own, and is filled whole.
-  @SuppressWarnings("ByteBufferBackingArray")
   @Override
   public long nextLong() {
-    if (!block.hasRemaining()) {
-      drbg.nextBytes(block.clear().array());
+    if (position == BLOCK_BYTES) {
+      refill();
     }
-    return block.getLong();
+    position += Long.BYTES;
+    return BigEndian.getLong(block, position - Long.BYTES);
+  }
+
+  private void refill() {
+    byte[] key = new byte[KEY_BYTES];
+    drbg.nextBytes(key);
+    try {
+      aes.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"), FIRST_COUNTER);
+      aes.doFinal(ZEROS, 0, BLOCK_BYTES, block);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the key and the block have the right sizes", e);
+    }
+    position = 0;
   }
 }
