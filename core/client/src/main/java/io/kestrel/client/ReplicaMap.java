@@ -34,6 +34,9 @@ final class ReplicaMap {
   private final int partitions;
   private final Replica[] replicas;
 
+  /** By partition, the shard of a replica at home that serves and is not cut off. It stays cached. */
+  private final @Nullable ShardLink[] usual;
+
   /** The replicas that have last announced a doubt, whether or not they are still in reach. */
   private int doubting;
 
@@ -41,6 +44,7 @@ final class ReplicaMap {
     this.homeSite = homeSite;
     this.partitions = partitions;
     this.replicas = new Replica[partitions * SITES];
+    this.usual = new ShardLink[partitions];
     Arrays.setAll(replicas, _ -> new Replica());
   }
 
@@ -64,6 +68,10 @@ final class ReplicaMap {
       replica.shard = from;
       doubting += (hosting.doubt() == 0 ? 0 : 1) - (replica.doubt == 0 ? 0 : 1);
       replica.doubt = hosting.doubt();
+      if (from.link.peer().site() == homeSite) {
+        usual[hosting.partition()] =
+            replica.readiness == Readiness.SERVING && !replica.cutOff ? from : null;
+      }
     }
     if (hosting.readiness() == Readiness.RECOVERING) {
       replica.recovering = from;
@@ -80,6 +88,10 @@ final class ReplicaMap {
    * @param excludedSites a bit for each site
    */
   @Nullable ShardLink choose(int partition, boolean needsOwner, int excludedSites) {
+    ShardLink first = usual[partition];
+    if (first != null && excludedSites == 0 && first.isUsable()) {
+      return first;
+    }
     if (!needsOwner && nearest(partition, Readiness.SERVING, excludedSites) == null) {
       ShardLink latest = withLatestKeys(partition, excludedSites);
       return latest != null ? latest : lastResort(partition, excludedSites);
