@@ -223,6 +223,11 @@ public final class Agent implements Core {
   }
 
   @Override
+  public void expect(Decoder messages) {
+    client.expect(messages);
+  }
+
+  @Override
   public void onMessage(Link link, Decoder message) {
     client.onMessage(link, message);
   }

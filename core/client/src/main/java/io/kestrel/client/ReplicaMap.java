@@ -34,7 +34,9 @@ final class ReplicaMap {
   private final int partitions;
   private final Replica[] replicas;
 
-  /** By partition, the shard of a replica at home that serves and is not cut off. It stays cached. */
+  /**
+   * By partition, the shard of a replica at home that serves and is not cut off. It stays cached.
+   */
   private final @Nullable ShardLink[] usual;
 
   /** The replicas that have last announced a doubt, whether or not they are still in reach. */

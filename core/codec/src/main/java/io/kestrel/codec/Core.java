@@ -14,8 +14,8 @@ public interface Core {
   void onOpen(Link link);
 
   /**
-   * Shows the messages that come next, each behind its length, so that what they need can be brought
-   * into the processor's cache together. It changes nothing, and a link need not call it.
+   * Shows the messages that come next, each behind its length, so that what they need can be
+   * brought into the processor's cache together. It changes nothing, and a link need not call it.
    */
   default void expect(Decoder messages) {}
 

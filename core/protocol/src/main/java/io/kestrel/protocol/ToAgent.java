@@ -83,7 +83,6 @@ public sealed interface ToAgent extends Encodable {
       return message.getByte() == TAG ? message.getLong() : 0;
     }
 
-
     @Override
     public void encode(Encoder out) {
       out.putByte(TAG).putLong(id).put(answer);

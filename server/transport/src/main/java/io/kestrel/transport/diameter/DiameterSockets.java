@@ -1,8 +1,5 @@
 package io.kestrel.transport.diameter;
 
-import io.netty.channel.unix.Socket;
-import java.nio.ByteBuffer;
-import java.io.IOException;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.transport.Reactor;
@@ -12,8 +9,11 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -49,8 +49,7 @@ final class SendQueue {
   }
 
   private static long queuedBytes(Channel channel, long request) {
-    return channelBytes(channel)
-        + kernelBytes(((UnixChannel) channel).fd().intValue(), request);
+    return channelBytes(channel) + kernelBytes(((UnixChannel) channel).fd().intValue(), request);
   }
 
   private static long kernelBytes(int descriptor, long request) {

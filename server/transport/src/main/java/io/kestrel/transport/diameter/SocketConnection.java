@@ -1,8 +1,5 @@
 package io.kestrel.transport.diameter;
 
-import io.netty.channel.unix.UnixChannel;
-import io.netty.channel.unix.Socket;
-import java.io.IOException;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.peer.Connection;
@@ -16,9 +13,12 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -214,7 +214,9 @@ final class SocketConnection implements Connection {
     }
   }
 
-  /** Netty's pipeline and queue cost a sixth as much as the kernel, so only a remainder uses them. */
+  /**
+   * Netty's pipeline and queue cost a sixth as much as the kernel, so only a remainder uses them.
+   */
   private void write(int bytes) {
     int sent = 0;
     if (plain && SendQueue.channelBytes(channel) == 0) {
@@ -227,7 +229,8 @@ final class SocketConnection implements Connection {
       }
     }
     if (sent < bytes) {
-      ByteBuf rest = channel.alloc().ioBuffer(bytes - sent).writeBytes(gathered, sent, bytes - sent);
+      ByteBuf rest =
+          channel.alloc().ioBuffer(bytes - sent).writeBytes(gathered, sent, bytes - sent);
       var _ = channel.writeAndFlush(rest, channel.voidPromise());
     }
   }
