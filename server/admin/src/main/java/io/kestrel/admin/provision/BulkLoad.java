@@ -36,16 +36,9 @@ import org.jspecify.annotations.Nullable;
  * that an earlier row gives up without naming it, so a conflict is final only if every earlier
  * update had been stored before the row was sent. For the same reason, a row that frees a number
  * waits for the earlier rows that name it.
- *
- * <p>A slow cluster lets calls expire in its queues, and would do so again each time that they all
- * came back. So rows may run only some way ahead of the oldest, and slow or busy answers narrow
- * that.
  */
 final class BulkLoad {
   private static final int BATCH_ROWS = 128;
-  private static final int MIN_LEAD_ROWS = 256;
-  private static final int FIRST_LEAD_ROWS = 2048;
-  private static final int ROWS_FOR_MORE_LEAD = 4;
   private static final long RETRY_PAUSE_NANOS = 100_000_000;
 
   /** Starts a row's work on the reactor's thread. It ends in one answer or one error. */
@@ -133,7 +126,7 @@ final class BulkLoad {
 
   private final Executor reactor;
 
-  private final int windowRows;
+  private final Lead lead;
   private final long slowNanos;
   private final long patienceNanos;
   private final BooleanSupplier stopped;
@@ -151,8 +144,6 @@ final class BulkLoad {
   private final List<BulkResult.LineError> errors = new ArrayList<>();
   private List<Row> batch = new ArrayList<>();
   private long admitted;
-  private long retired;
-  private int leadRows;
   private long narrowedTurn;
   private long turn;
   private long lastUpdateTurn = -1;
@@ -167,11 +158,10 @@ final class BulkLoad {
    * when it is stopped.
    */
   BulkLoad(
-      Executor reactor, int windowRows, Duration slow, Duration patience, BooleanSupplier stopped) {
+      Executor reactor, Lead lead, Duration slow, Duration patience, BooleanSupplier stopped) {
     this.stopped = stopped;
     this.reactor = reactor;
-    this.windowRows = windowRows;
-    leadRows = Math.min(FIRST_LEAD_ROWS, windowRows);
+    this.lead = lead;
     slowNanos = slow.toNanos();
     this.patienceNanos = patience.toNanos();
   }
@@ -201,8 +191,8 @@ final class BulkLoad {
   }
 
   private Row admit(Row row) {
-    if (window.size() >= windowRows) {
-      shrinkWindowTo(windowRows - 1);
+    if (window.size() >= lead.mostRows) {
+      shrinkWindowTo(lead.mostRows - 1);
     } else if (batch.isEmpty() || stopped.getAsBoolean()) {
       advance();
     }
@@ -240,11 +230,9 @@ final class BulkLoad {
     while (!window.isEmpty() && retire(window.getFirst())) {
       window.removeFirst();
       progressNanos = nowNanos;
-      if (++retired % ROWS_FOR_MORE_LEAD == 0 && leadRows < windowRows) {
-        leadRows++;
-      }
+      lead.onOldestEnded(nowNanos);
     }
-    while (!tooFarAhead.isEmpty() && tooFarAhead.element().place < retired + leadRows) {
+    while (!tooFarAhead.isEmpty() && lead.allows(tooFarAhead.element().place)) {
       send(tooFarAhead.remove());
     }
     if (!window.isEmpty() && stopped.getAsBoolean()) {
@@ -263,7 +251,7 @@ final class BulkLoad {
     if (row.sentTurn >= narrowedTurn
         && (Refusals.isTransient(answer) || row.tookNanos > slowNanos)) {
       narrowedTurn = turn;
-      leadRows = Math.max(MIN_LEAD_ROWS, leadRows / 2);
+      lead.narrow();
     }
     if (Refusals.isTransient(answer)) {
       row.retryNanos = System.nanoTime() + RETRY_PAUSE_NANOS;
@@ -346,7 +334,7 @@ final class BulkLoad {
 
   private void send(Row row) {
     row.conflict = null;
-    if (row.place >= retired + leadRows) {
+    if (!lead.allows(row.place)) {
       tooFarAhead.add(row);
       flush(); // No later row will fill the batch.
       return;

@@ -1,5 +1,7 @@
 package io.kestrel.admin.provision;
 
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElse;
 
 import io.javalin.http.Context;
@@ -35,6 +37,7 @@ public final class BulkRoute {
 
   private final Cluster cluster;
   private final Semaphore loads = new Semaphore(MAX_LOADS);
+  private final AtomicReference<@Nullable Lead> lastLead = new AtomicReference<>();
 
   public BulkRoute(Cluster cluster) {
     this.cluster = cluster;
@@ -85,13 +88,15 @@ public final class BulkRoute {
           body.fill();
           return cluster.isClosed() || !caller.isWaiting();
         };
-    var load = new BulkLoad(cluster.reactor(), WINDOW_ROWS, slow, PATIENCE, stopped);
+    var lead = new Lead(WINDOW_ROWS, lastLead.getAndSet(null), System.nanoTime());
+    var load = new BulkLoad(cluster.reactor(), lead, slow, PATIENCE, stopped);
     try {
       feed(load, body, existing, writes);
       return load.finish();
     } finally {
       // A load that breaks off still has rows under way.
       caller.dismiss();
+      lastLead.set(lead);
     }
   }
 
