@@ -4,6 +4,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import org.jspecify.annotations.Nullable;
 
 /** Reaches a subscriber by MSISDN. The local directory is a hint, which the record confirms. */
 public abstract class NumberedCall extends Call {
@@ -12,8 +13,8 @@ public abstract class NumberedCall extends Call {
   private boolean fresh;
   private boolean finding;
 
-  /** Whether the current directory was read while it may have lacked the number. */
-  private boolean inDoubt;
+  /** The last claim whose subscriber was asked. */
+  private Answer.@Nullable Claim followed;
 
   protected NumberedCall(NodeClient client, long msisdn) {
     this.client = client;
@@ -34,17 +35,24 @@ public abstract class NumberedCall extends Call {
   protected final void onAnswer(Answer answer) {
     if (finding && answer instanceof Answer.Claim claim) {
       finding = false;
-      inDoubt = fresh && client.doubtsNumbers();
-      if (claim.imsi() == Digits.NONE) {
-        onAnswer(Refusal.USER_UNKNOWN.answer());
-      } else {
+      if (claim.imsi() != Digits.NONE && !claim.equals(followed)) {
+        followed = claim;
         client.call(this, requestFor(claim.imsi()), arrivedNanos);
+      } else if (fresh) {
+        // A claim that has not changed stood while its subscriber lacked the number.
+        onResult((client.doubtsNumbers() ? Refusal.BUSY : Refusal.USER_UNKNOWN).answer());
+      } else {
+        findAfresh();
       }
-    } else if (!fresh && Refusal.USER_UNKNOWN.matches(answer)) {
-      fresh = true;
-      start(arrivedNanos);
+    } else if (!finding && Refusal.USER_UNKNOWN.matches(answer)) {
+      findAfresh();
     } else {
-      onResult(inDoubt && Refusal.USER_UNKNOWN.matches(answer) ? Refusal.BUSY.answer() : answer);
+      onResult(answer);
     }
+  }
+
+  private void findAfresh() {
+    fresh = true;
+    start(arrivedNanos);
   }
 }

@@ -5,6 +5,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.WriteDate;
@@ -77,6 +78,16 @@ public final class Provisioning {
   /** A {@link #put} on {@link #ABSENT} that saves a round trip if the IMSI was never seen. */
   public void putLikelyNew(Subscriber subscriber, Consumer<Answer> done) {
     new Put(subscriber, ABSENT, done).writeOn(0);
+  }
+
+  /** A {@link #put} on what was read, of a number whose claim a {@link SimSwap} holds. */
+  void putUnclaimed(Subscriber subscriber, SubscriberState read, Consumer<Answer> done) {
+    new Put(subscriber, asRead(read), done) {
+      @Override
+      void writeOn(int version) {
+        onClaimed(version);
+      }
+    }.begin();
   }
 
   /**
@@ -156,6 +167,10 @@ public final class Provisioning {
 
     abstract void writeOn(int version);
 
+    boolean keepsSwapOf(Subscriber stored) {
+      return false;
+    }
+
     final void begin() {
       read(false);
     }
@@ -221,10 +236,34 @@ public final class Provisioning {
             imsi,
             dated -> {
               date = dated.over(stored == null ? null : stored.subscriber());
-              writeOn(version);
+              if (stored != null && stored.subscriber().status() == SimStatus.SWAPPING) {
+                writeOverSwap(stored.subscriber(), version);
+              } else {
+                writeOn(version);
+              }
             },
             this::giveUp);
       }
+    }
+
+    private void writeOverSwap(Subscriber stored, int version) {
+      storedMsisdn = Digits.NONE; // Its claim may have passed on.
+      if (stored.msisdn() == Digits.NONE || keepsSwapOf(stored)) {
+        writeOn(version);
+        return;
+      }
+      SimSwap.settle(
+          client,
+          stored,
+          answer -> {
+            if (answer instanceof Answer.Done) {
+              writeOn(version);
+            } else if (Refusal.CONFLICT.matches(answer)) {
+              afterRace(() -> read(true));
+            } else {
+              giveUp(answer);
+            }
+          });
     }
   }
 
@@ -245,6 +284,13 @@ public final class Provisioning {
       } else {
         claim(UNCLAIMED, version);
       }
+    }
+
+    @Override
+    boolean keepsSwapOf(Subscriber stored) {
+      return subscriber.status() == SimStatus.SWAPPING
+          && subscriber.successor() == stored.successor()
+          && subscriber.msisdn() == stored.msisdn();
     }
 
     /** Nobody can take a number from a record that has it. Only a waiver can lose its claim. */

@@ -54,6 +54,11 @@ public final class CallBounds {
       }
       case PeerReport.ReportDelivery rdr -> digits(rdr.centre().address());
       case Provision.DateWrite date -> within("an age", date.ageNanos(), 0, Long.MAX_VALUE / 2);
+      case Provision.Search search -> {
+        within("a row", search.fromRow(), 0, Integer.MAX_VALUE);
+        digits(search.filter().imsiPrefix());
+        digits(search.filter().numberPrefix());
+      }
       case Provision.Put put -> subscriber(put.subscriber());
       case Provision.Delete delete ->
           within("a SEQ", delete.usedSeq(), Provision.Delete.NO_SEQ, Sqn.MAX_SEQ);

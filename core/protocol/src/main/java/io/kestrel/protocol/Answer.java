@@ -159,6 +159,18 @@ public sealed interface Answer extends Encodable {
     }
   }
 
+  /**
+   * What a search has found.
+   *
+   * @param nextRow -1 at the partition's end
+   */
+  record Matches(int count, List<SubscriberState> subscribers, int nextRow) implements Answer {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(100).putInt(count).putAll(subscribers, out::putSized).putInt(nextRow);
+    }
+  }
+
   /** No such subscriber. A deleted or disowned one still has a version. */
   record Missing(int version) implements Answer {
 
@@ -358,6 +370,9 @@ public sealed interface Answer extends Encodable {
       case 7 -> new Claim(in.getLong(), in.getInt());
       case 8 -> new Found(SubscriberState.decode(in));
       case 80 -> new Dated(in.getLong());
+      case 100 ->
+          new Matches(
+              in.getInt(), in.getAll(each -> SubscriberState.decode(each.getSized())), in.getInt());
       case 9 -> new Missing(in.getInt());
       case 10 -> new Stored(in.getInt(), in.getBoolean());
       case 11 -> Items.decode(in);

@@ -91,6 +91,10 @@ public enum Attribute {
       Scope.SUBSCRIBER),
   UPLINK(12, "uplinkBitsPerSecond", Syntax.RATE, Wire.NONE, Scope.SUBSCRIBER),
   DOWNLINK(13, "downlinkBitsPerSecond", Syntax.RATE, Wire.NONE, Scope.SUBSCRIBER),
+  ICCID(50, "iccid", Syntax.ICCID, Wire.NONE, Scope.SUBSCRIBER),
+  /** See {@link SimStatus}. */
+  STATUS(51, "status", Syntax.STATUS, Wire.NONE, Scope.SUBSCRIBER),
+  SWAPPED_TO(52, "swappedTo", Syntax.IMSI, Wire.NONE, Scope.SUBSCRIBER),
 
   LOCAL_BREAKOUT(
       20, "localBreakout", Syntax.FLAG, Wire.of(Avp.VPLMN_DYNAMIC_ADDRESS_ALLOWED), Scope.APN),

@@ -62,6 +62,8 @@ public enum Operation {
   GET_ITEMS_LOCALLY(15, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.GetItems::decode),
   SCAN(16, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Scan::decode),
   SCAN_LOCALLY(16, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Scan::decode),
+  SEARCH(100, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Search::decode),
+  SEARCH_LOCALLY(100, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Search::decode),
   CANCEL(40, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Cancel::decode),
 
   // Migration and restores

@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What a subscriber is sold: a profile, and the attributes that the subscriber has of its own. */
 public record Plan(String profile, Attributes own) implements Encodable {
+  /** Many subscribers share a plan, so it leaves out what belongs to the one card. */
+  public static Plan of(String profile, Attributes ofSubscriber) {
+    return new Plan(profile, ofSubscriber.without(Attribute.ICCID).without(Attribute.SWAPPED_TO));
+  }
+
   /** The items that it names itself, the profile first. */
   public List<Item.Ref> references() {
     return Stream.concat(Stream.of(Item.Kind.PROFILE.named(profile)), own.references().stream())
@@ -19,11 +24,15 @@ public record Plan(String profile, Attributes own) implements Encodable {
 
   /**
    * The profile with its extra APNs and the subscriber's own attributes worked in, or null if the
-   * catalogue lacks any of these.
+   * catalogue lacks any of these. A SIM that is not active has no APN, and so no service.
    */
   public @Nullable Profile resolve(Function<Item.Ref, @Nullable Item> catalogue) {
     if (!(catalogue.apply(Item.Kind.PROFILE.named(profile)) instanceof Profile base)) {
       return null;
+    }
+    if (own.has(Attribute.STATUS)) {
+      Profile sold = new Plan(profile, own.without(Attribute.STATUS)).resolve(catalogue);
+      return sold == null ? null : sold.with(List.of(), sold.attributes());
     }
     List<Apn> apns = new ArrayList<>(base.apns());
     for (Attributes source : List.of(base.attributes(), own)) {

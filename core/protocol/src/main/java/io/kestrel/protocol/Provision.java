@@ -348,4 +348,36 @@ public sealed interface Provision extends Request {
           .putBoolean(withKeys);
     }
   }
+
+  /**
+   * Looks through up to {@link #ROWS} rows, and ends at the match that fills its answer, which is
+   * {@link Answer.Matches}. It needs level 7.
+   *
+   * @param most how many matches to describe; with 0, it only counts them
+   */
+  record Search(int partition, int fromRow, int most, boolean fresh, SubscriberFilter filter)
+      implements Provision, Partitioned {
+    public static final int ROWS = 8000;
+
+    @Override
+    public Operation operation() {
+      return fresh ? Operation.SEARCH : Operation.SEARCH_LOCALLY;
+    }
+
+    static Search decode(Decoder in) {
+      return new Search(
+          in.getShort(), in.getInt(), in.getInt(), in.getBoolean(), SubscriberFilter.decode(in));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation()
+          .begin(out)
+          .putShort(partition)
+          .putInt(fromRow)
+          .putInt(most)
+          .putBoolean(fresh)
+          .put(filter);
+    }
+  }
 }

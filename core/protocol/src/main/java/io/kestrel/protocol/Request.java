@@ -42,6 +42,7 @@ public sealed interface Request extends Encodable
           Provision.GetItems,
           Provision.DateWrite,
           Provision.Scan,
+          Provision.Search,
           Maintenance.Drain,
           Maintenance.Forget,
           Maintenance.ShareHsses,

@@ -45,7 +45,45 @@ public record Subscriber(
   }
 
   public Plan plan() {
-    return new Plan(profile, attributes);
+    return Plan.of(profile, attributes);
+  }
+
+  /** The plan that it has while it is active. */
+  public Plan soldPlan() {
+    return new Plan(profile, plan().own().without(Attribute.STATUS));
+  }
+
+  public SimStatus status() {
+    return SimStatus.of(attributes);
+  }
+
+  /** The IMSI to which it was swapped, or {@link Digits#NONE}. */
+  public long successor() {
+    return Digits.pack(attributes.text(Attribute.SWAPPED_TO));
+  }
+
+  /** A write that keeps the keys and the SEQ, and gives the SIM this status. */
+  public Subscriber becoming(SimStatus status, long successor) {
+    Attributes marked =
+        attributes
+            .with(Attribute.STATUS, status.value())
+            .with(Attribute.SWAPPED_TO, Digits.unpack(successor));
+    return new Subscriber(
+        imsi, msisdn, new byte[0], amf, 0, profile, barred, staticAddresses, marked);
+  }
+
+  /** This card, with the number, plan, bar and addresses of another. */
+  public Subscriber withServiceOf(Subscriber other) {
+    return new Subscriber(
+        imsi,
+        other.msisdn,
+        keys,
+        amf,
+        seq,
+        other.profile,
+        other.barred,
+        other.staticAddresses,
+        other.attributes.with(Attribute.ICCID, attributes.text(Attribute.ICCID)));
   }
 
   /** The lowest level that can hold it. */
@@ -66,8 +104,7 @@ public record Subscriber(
   /** Whether an MME would be told the same of both. */
   public boolean hasServiceOf(Subscriber other) {
     return msisdn == other.msisdn
-        && profile.equals(other.profile)
-        && attributes.equals(other.attributes)
+        && plan().equals(other.plan())
         && barred == other.barred
         && staticAddresses.equals(other.staticAddresses);
   }
@@ -78,7 +115,10 @@ public record Subscriber(
 
   /** Whether writing this over a record leaves it as it is, but for its SEQ and its version. */
   public boolean changesNothingIn(Subscriber stored) {
-    return hasServiceOf(stored) && keepsKeysOf(stored) && amf == stored.amf;
+    return hasServiceOf(stored)
+        && keepsKeysOf(stored)
+        && amf == stored.amf
+        && attributes.equals(stored.attributes);
   }
 
   /** A hash of all that a write sets but the SEQ, which moves by itself. */

@@ -88,6 +88,20 @@ public record Syntax(
   static final Syntax APN_OR_WILDCARD =
       text("the name of an APN, or *", "\\*|" + APN_PATTERN, Syntax::lower);
   static final Syntax PLMN = text("an MCC and an MNC, as 5 or 6 digits", "\\d{5,6}", same -> same);
+
+  /** Vendors fill a card's ten octets up with F (TS 102 221 13.2). */
+  static final Syntax ICCID =
+      text(
+          "18 to 20 digits that begin with 89",
+          "(?=.{18,20}$)89\\d{16,18}[fF]*",
+          digits -> lower(digits).replace("f", ""));
+
+  static final Syntax IMSI = text("6 to 15 digits", "\\d{6,15}", same -> same);
+  static final Syntax STATUS =
+      text(
+          "active, stock, swapping or swapped",
+          "(?i)active|stock|swapping|swapped",
+          status -> status.equalsIgnoreCase("active") ? "" : lower(status));
   static final Syntax RATE = number(1, MAX_BITS_PER_SECOND);
   static final Syntax FLAG =
       text("true or false", "true|false", flag -> flag.equals("true") ? flag : "")

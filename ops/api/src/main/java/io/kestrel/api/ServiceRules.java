@@ -7,6 +7,7 @@ import io.kestrel.protocol.CatalogueApn;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,15 +52,28 @@ public final class ServiceRules {
       throw ApiException.invalid(
           "msisdn begins with 0, so it is not in international form: begin with the country code");
     }
+    checkSwap(wanted, stored);
     boolean unchanged =
         stored != null
-            && stored.plan().equals(wanted.plan())
+            && stored.soldPlan().equals(wanted.soldPlan())
             && stored.staticAddresses().equals(wanted.staticAddresses());
     if (!unchanged && !wanted.staticAddresses().isEmpty()) {
       StaticAddresses.check(
           wanted.staticAddresses(),
           stored == null ? List.of() : stored.staticAddresses(),
-          wanted.plan().resolve(catalogue));
+          wanted.soldPlan().resolve(catalogue));
+    }
+  }
+
+  /**
+   * A swap that is under way can be exported and imported, but no write begins or redirects one.
+   */
+  private static void checkSwap(Subscriber wanted, @Nullable Subscriber stored) {
+    if (wanted.status() == SimStatus.SWAPPING
+        && (stored == null
+            ? wanted.successor() == Digits.NONE
+            : stored.status() != SimStatus.SWAPPING || stored.successor() != wanted.successor())) {
+      throw ApiException.invalid("status becomes swapping only by a swap");
     }
   }
 

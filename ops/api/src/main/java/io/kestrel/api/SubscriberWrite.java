@@ -11,6 +11,7 @@ import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import java.nio.ByteBuffer;
@@ -181,14 +182,32 @@ public record SubscriberWrite(
         profile == null ? stored.profile() : Fields.name("profile", profile),
         barred == null ? stored.barred() : barred,
         staticAddresses == null ? stored.staticAddresses() : addresses(staticAddresses),
-        JsonAttributes.over(stored.attributes(), Attribute.Scope.SUBSCRIBER, attributes));
+        ownOver(stored.attributes()));
   }
 
   /** With the default for what is absent. */
   public Plan plan() {
-    return new Plan(
-        requireNonNullElse(profile, Profile.DEFAULT.name()),
-        JsonAttributes.over(Attributes.NONE, Attribute.Scope.SUBSCRIBER, attributes));
+    return Plan.of(requireNonNullElse(profile, Profile.DEFAULT.name()), own());
+  }
+
+  public Attributes own() {
+    return ownOver(Attributes.NONE);
+  }
+
+  /** A SIM that is put back into stock or service has no successor any more. */
+  private Attributes ownOver(Attributes stored) {
+    Attributes own = JsonAttributes.over(stored, Attribute.Scope.SUBSCRIBER, attributes);
+    return switch (SimStatus.of(own)) {
+      case SWAPPING, SWAPPED -> own;
+      case ACTIVE, STOCK -> {
+        if (own.has(Attribute.SWAPPED_TO)
+            && !stored.has(Attribute.SWAPPED_TO)
+            && !attributes.containsKey(Attribute.STATUS.field)) {
+          throw ApiException.invalid("swappedTo is set by a swap");
+        }
+        yield own.without(Attribute.SWAPPED_TO);
+      }
+    };
   }
 
   /** The static addresses, checked, one by one. */

@@ -12,9 +12,9 @@ import io.kestrel.api.Json;
 import io.kestrel.api.JsonAttributes;
 import io.kestrel.api.MmeList;
 import io.kestrel.api.SubscriberAtSites;
-import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.api.SubscriberWrite;
+import io.kestrel.api.Swap;
 import io.kestrel.api.Written;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Digits;
@@ -41,9 +41,11 @@ import picocli.CommandLine.Parameters;
     description = "Shows and changes subscribers.",
     subcommands = {
       SubscriberCommand.Show.class,
-      SubscriberCommand.ListAll.class,
+      SubscriberLists.ListSome.class,
+      SubscriberLists.Count.class,
       SubscriberCommand.Add.class,
       SubscriberCommand.Change.class,
+      SubscriberCommand.SwapSim.class,
       SubscriberCommand.Cancel.class,
       SubscriberCommand.Delete.class,
       SubscriberCommand.MendNumbers.class
@@ -63,7 +65,9 @@ public final class SubscriberCommand {
 
   @Command(name = "show", description = "Shows a subscriber at all three sites.")
   static final class Show extends ApiCommand {
-    @Parameters(paramLabel = "IMSI", description = "An IMSI, or an MSISDN behind a plus sign.")
+    @Parameters(
+        paramLabel = "IMSI",
+        description = "An IMSI, an ICCID, or an MSISDN behind a plus sign.")
     String who = "";
 
     @Option(names = "--json", description = "Print all of it, as JSON.")
@@ -71,7 +75,8 @@ public final class SubscriberCommand {
 
     @Override
     protected void run(AdminClient api) {
-      String path = who.startsWith("+") ? numberPath(who) : AdminClient.subscriberPath(who);
+      String path =
+          who.startsWith("+") ? numberPath(who) : AdminClient.subscriberPath(imsiOf(api, who));
       Optional<AdminClient.Tagged<SubscriberView>> confirmed = confirmed(api, path);
       SubscriberAtSites found =
           api.call(
@@ -150,37 +155,6 @@ public final class SubscriberCommand {
     }
   }
 
-  @Command(
-      name = "list",
-      description = "Lists a page of subscribers. 'hss export' writes them all.")
-  static final class ListAll extends ApiCommand {
-    @Option(names = "--limit", description = "How many (default: ${DEFAULT-VALUE}).")
-    int limit = 50;
-
-    @Option(names = "--cursor", description = "Where the last page ended.")
-    @Nullable String cursor;
-
-    @Override
-    protected void run(AdminClient api) {
-      SubscriberPage page = api.list(cursor, limit);
-      List<List<Object>> rows =
-          new ArrayList<>(List.of(List.of("IMSI", "MSISDN", "PROFILE", "BARRED", "MME")));
-      page.subscribers()
-          .forEach(each ->
-              rows.add(
-                  List.of(
-                      each.imsi(),
-                      requireNonNullElse(each.msisdn(), "-"),
-                      each.profile(),
-                      each.barred(),
-                      requireNonNullElse(each.state().mme(), "-"))));
-      sayTable(rows);
-      if (page.next() != null) {
-        warn("For more, add --cursor " + page.next());
-      }
-    }
-  }
-
   /** The fields of a write. Keys come from a file, since other users can read a command line. */
   abstract static class Write extends ApiCommand {
     @Parameters(paramLabel = "IMSI")
@@ -235,6 +209,18 @@ public final class SubscriberCommand {
     @Option(names = "--downlink", paramLabel = "BIT/S", description = "The same.")
     @Nullable String downlink;
 
+    @Option(
+        names = "--iccid",
+        paramLabel = "ICCID",
+        description = "The card's number, or '' for none.")
+    @Nullable String iccid;
+
+    @Option(
+        names = "--status",
+        paramLabel = "active|stock",
+        description = "A SIM in stock gets no service.")
+    @Nullable String status;
+
     private record Keys(@Nullable String k, @Nullable String op, @Nullable String opc) {}
 
     /** An APN may be named twice, once for each family. */
@@ -264,6 +250,11 @@ public final class SubscriberCommand {
       take.accept(Attribute.ROAMING, roaming);
       take.accept(Attribute.UPLINK, uplink);
       take.accept(Attribute.DOWNLINK, downlink);
+      take.accept(Attribute.ICCID, iccid);
+      if (status != null && status.isBlank()) {
+        throw ApiException.invalid("--status must be active or stock");
+      }
+      take.accept(Attribute.STATUS, status);
       return given;
     }
 
@@ -315,7 +306,7 @@ public final class SubscriberCommand {
 
   @Command(
       name = "set",
-      description = "Changes the given fields: bars, swaps the SIM, changes the number.")
+      description = "Changes the given fields: the bar, the keys, the number or the plan.")
   static final class Change extends Write {
     @Mixin IfMatch condition = new IfMatch();
 
@@ -326,10 +317,35 @@ public final class SubscriberCommand {
   }
 
   @Command(
+      name = "swap",
+      description =
+          "Moves the number, plan, bar and addresses to another SIM, and cancels the old one.")
+  static final class SwapSim extends ApiCommand {
+    @Parameters(index = "0", paramLabel = "OLD", description = "An IMSI or an ICCID.")
+    String from = "";
+
+    @Parameters(
+        index = "1",
+        paramLabel = "NEW",
+        description = "The same, of a SIM that is stored without a number.")
+    String to = "";
+
+    @Override
+    protected void run(AdminClient api) {
+      String old = imsiOf(api, from);
+      var swap = new Swap(imsiOf(api, to));
+      api.call("POST", AdminClient.subscriberPath(old) + ":swap", swap, JsonNode.class);
+      say("Swapped " + old + " to " + swap.to());
+    }
+  }
+
+  @Command(
       name = "cancel",
       description = "Detaches a subscriber's phone. It may attach again, unless it is barred.")
   static final class Cancel extends ApiCommand {
-    @Parameters(paramLabel = "IMSI", description = "An IMSI, or an MSISDN behind a plus sign.")
+    @Parameters(
+        paramLabel = "IMSI",
+        description = "An IMSI, an ICCID, or an MSISDN behind a plus sign.")
     String who = "";
 
     @Override
@@ -364,8 +380,11 @@ public final class SubscriberCommand {
     }
   }
 
-  /** The IMSI itself, or that of the MSISDN behind a plus sign. */
+  /** The IMSI itself, or that of an ICCID, or of the MSISDN behind a plus sign. */
   static String imsiOf(AdminClient api, String who) {
+    if (who.matches("89\\d{16,18}[fF]*")) {
+      return api.call("GET", "/v1/iccids/" + who, null, SubscriberView.class).imsi();
+    }
     return who.startsWith("+")
         ? api.call("GET", numberPath(who), null, SubscriberView.class).imsi()
         : who;

@@ -23,7 +23,9 @@ import io.kestrel.admin.provision.BulkRoute;
 import io.kestrel.admin.provision.CheckRoute;
 import io.kestrel.admin.provision.ListRoute;
 import io.kestrel.admin.provision.ProfileRoutes;
+import io.kestrel.admin.provision.SearchRoutes;
 import io.kestrel.admin.provision.SubscriberRoutes;
+import io.kestrel.admin.provision.SwapRoute;
 import io.kestrel.admin.watch.AgentCounts;
 import io.kestrel.admin.watch.Metrics;
 import io.kestrel.admin.watch.PeerWatch;
@@ -98,7 +100,19 @@ final class Routes {
   void provision() {
     var subscribers = new SubscriberRoutes(cluster);
     var list = new ListRoute(cluster);
-    http.get("/v1/subscribers", list::all);
+    var search = new SearchRoutes(cluster);
+    http.get(
+        "/v1/subscribers",
+        request -> {
+          if (SearchRoutes.isFiltered(request)) {
+            search.list(request);
+          } else {
+            list.all(request);
+          }
+        });
+    http.get("/v1/subscribers:count", search::count);
+    http.get("/v1/iccids/{iccid}", request -> subscribers.get(request, search.imsiOfCard(request)));
+    http.post("/v1/subscribers/{imsi}:swap", new SwapRoute(cluster)::post);
     http.get("/v1/partitions/{partition}/subscribers", list::ofPartition);
     http.get("/v1/subscribers/{imsi}", subscribers::get);
     http.put("/v1/subscribers/{imsi}", subscribers::put);

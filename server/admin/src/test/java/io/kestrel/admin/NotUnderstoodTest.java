@@ -67,7 +67,7 @@ class NotUnderstoodTest {
       quoteCharacter = '`',
       textBlock =
           """
-          GET /v1/subscribers?barred=true                  |    | barred: this call takes local, limit
+          GET /v1/subscribers?banned=true                  |    | banned: this call takes local, limit
           GET /v1/subscribers?Limit=5                      |    | parameter Limit
           GET /v1/subscribers?limit=5&limit=6              |    | limit twice
           GET /v1/subscribers?limit=5;cursor=1-0           |    | limit must be from 1 to 10000

@@ -70,6 +70,12 @@ public final class Procedures {
       case Provision.Scan scan ->
           read(
               scan.fresh(), arrivedNanos, reply, () -> log.state().eps.records.scan(scan, nextSeq));
+      case Provision.Search search ->
+          read(
+              search.fresh(),
+              arrivedNanos,
+              reply,
+              () -> log.state().eps.searches.run(search, nextSeq));
       case Maintenance.GetMmes get ->
           read(get.fresh(), arrivedNanos, reply, () -> log.state().eps.records.mmes());
       case Maintenance.GetCancels get ->

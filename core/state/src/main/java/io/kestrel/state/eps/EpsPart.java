@@ -45,6 +45,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
   public final MessageWaiting messageWaiting;
   public final Items items;
   public final Records records = new Records(this);
+  public final Searches searches = new Searches(this);
   public final Rollbacks rollbacks = new Rollbacks(this);
   public final RecentRegistrations recent = new RecentRegistrations();
   final SubscriberTable subscribers;
@@ -58,6 +59,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
   final SmsRegistrations smsRegistrations = new SmsRegistrations(this);
   final CatalogueChanges catalogueChanges = new CatalogueChanges(this);
   final Plans plans;
+  final Cards cards;
   final Catalogue<ServingNode> mmes;
 
   public EpsPart(
@@ -73,6 +75,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
     messageWaiting = new MessageWaiting(this, tables.memory);
     items = new Items(tables.tariffs);
     plans = new Plans(tables, items);
+    cards = new Cards(tables.memory);
     mmes =
         new Catalogue<>(
             ShardTables.MAX_MMES, ServingNode::fingerprint, tables::share, tables.mmeKeys);
@@ -151,6 +154,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
     chunks.addAll(AWAITED_NUMBERS, messageWaiting.awaitedNumbers.all());
     if (chunks.level().atLeast(V7)) {
       chunks.addRows(FURTHER_CENTRES, messageWaiting.lists.further);
+      cards.save(chunks);
     }
   }
 
@@ -174,7 +178,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
       case AWAITED_NUMBERS ->
           in.getAll(AwaitedNumbers.Awaited::decode).forEach(messageWaiting.awaitedNumbers::add);
       default -> {
-        return false;
+        return cards.load(kind, in);
       }
     }
     return true;
@@ -203,12 +207,13 @@ public final class EpsPart implements Part<Request.EpsChange> {
 
   @Override
   public long bytes() {
-    return messageWaiting.lists.bytes() + plans.wideIds.bytes() + items.bytes();
+    return messageWaiting.lists.bytes() + cards.bytes() + plans.wideIds.bytes() + items.bytes();
   }
 
   @Override
   public void close() {
     messageWaiting.lists.close();
+    cards.close();
     plans.wideIds.close();
   }
 

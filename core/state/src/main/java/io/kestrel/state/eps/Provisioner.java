@@ -12,6 +12,7 @@ import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.WriteDate;
 import io.kestrel.state.entry.Applying;
@@ -364,6 +365,11 @@ final class Provisioner {
       state.plans.give(state.subscribers, row, wanted.plan());
     }
     write(row, wanted);
+    if (before.status() == SimStatus.SWAPPING
+        && before.msisdn() != Digits.NONE
+        && before.msisdn() != wanted.msisdn()) {
+      state.messageWaiting.onNumberTaken(row, entry, before.msisdn());
+    }
     if (!sameService) {
       Withdrawn withdrawn =
           Withdrawn.between(from, state.records.told(row).profile(), entry)
@@ -379,6 +385,7 @@ final class Provisioner {
       table.setKeys(row, wanted.keys());
     }
     table.setAmf(row, wanted.amf());
+    state.cards.write(row, wanted.attributes());
     table.setMsisdn(row, wanted.msisdn());
 
     table.set(row, Flag.BARRED, wanted.barred());

@@ -176,7 +176,7 @@ public final class Records {
         state.profileOf(row).name(),
         table.has(row, Flag.BARRED),
         staticAddresses(row),
-        state.planOf(row).plan.own());
+        state.cards.addTo(state.planOf(row).plan.own(), row));
   }
 
   /** An MME that was merely replaced no longer has the phone, so it is not among them. */
@@ -201,7 +201,7 @@ public final class Records {
         && !state.profileOf(row).apns().isEmpty();
   }
 
-  private SubscriberState describe(
+  SubscriberState describe(
       int row, boolean withKeys, boolean withNotices, IntToLongFunction nextSeq) {
     SubscriberTable table = state.subscribers;
     ServingNode mme = state.registrations.mme(row);

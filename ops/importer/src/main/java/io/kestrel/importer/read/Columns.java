@@ -80,7 +80,7 @@ final class Columns {
           Attribute.Scope.SUBSCRIBER.attributes().stream()
               .filter(each -> plain(each.field).equals(name))
               .findFirst();
-      if (attribute.isPresent()) {
+      if (attribute.isPresent() && column.isEmpty()) {
         if (attributeColumns.put(attribute.get(), i) != null) {
           throw ApiException.invalid("the header has two columns for " + attribute.get().field);
         }

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.kestrel.aka.Sqn;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Fields;
 import io.kestrel.api.ServiceRules;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.importer.TransportKey;
+import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
 import java.util.LinkedHashMap;
@@ -124,6 +126,9 @@ final class Draft {
       // With IND 0, the cluster cannot take it for a bound that it showed, which raises nothing.
       sqn = Sqn.of(Fields.seqOf(requireNonNullElse(sqn, 0L)), 0) + Sqn.of(options.seqJump(), 0);
     }
+    if (iccid != null) {
+      keepIccid(iccid);
+    }
     String name = options.profile().orElse(profile == null ? profileName : profile.name());
     var write =
         new SubscriberWrite(imsi, msisdn, k, op, opc, amf, sqn, name, barred, staticAddresses, line)
@@ -134,6 +139,16 @@ final class Draft {
       ServiceRules.check(defined, null);
     }
     return new Row.Good(line, write, defined, List.copyOf(notes));
+  }
+
+  /** A card works without one, so an odd ICCID does not cost its row. */
+  private void keepIccid(String text) {
+    String digits = Attribute.ICCID.syntax.canonical(NUMBER_MARKS.matcher(text).replaceAll(""));
+    if (digits == null) {
+      note("an iccid is stored only if it is " + Attribute.ICCID.syntax.expected());
+    } else {
+      attributes.put(Attribute.ICCID.field, TextNode.valueOf(digits));
+    }
   }
 
   private void decrypt(TransportKey key, boolean clearOpc) {

@@ -88,7 +88,7 @@ public final class RowWriter {
                   addresses.stream()
                       .map(each -> each.apn() + "=" + each.address())
                       .collect(Collectors.joining(" ")),
-                  ownCells(row.plan().own()));
+                  ownCells(row.own()));
           case VENDOR -> String.join(" ", row.imsi(), k, opc, row.amf(), Long.toString(sqn));
           case SRSRAN -> {
             Apn apn =

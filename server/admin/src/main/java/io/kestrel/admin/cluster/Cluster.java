@@ -3,6 +3,7 @@ package io.kestrel.admin.cluster;
 import io.kestrel.api.ApiException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.Provisioning;
+import io.kestrel.client.SimSwap;
 import io.kestrel.client.Writer;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
@@ -203,9 +204,18 @@ public class Cluster {
 
   /** The same for a bulk load, which calls it as it begins. */
   public Provisioning provisioningOfLoad(Caller caller) {
-    Writer writer = Writer.ofLoad(client, caller::ageNanos, ThreadLocalRandom.current().nextInt());
+    Writer writer = writerOfMany(caller);
     reactor.execute(writer::askEveryPartition);
     return new Provisioning(client, caller::isWaiting, writer);
+  }
+
+  public SimSwap swap(Caller caller, long oldImsi, long newImsi) {
+    var steps = new Provisioning(client, caller::isWaiting, writerOfMany(caller));
+    return new SimSwap(client, steps, oldImsi, newImsi);
+  }
+
+  private Writer writerOfMany(Caller caller) {
+    return Writer.ofLoad(client, caller::ageNanos, ThreadLocalRandom.current().nextInt());
   }
 
   /** The monitor on which this agent's requests queue, so that one at most polls for the lease. */
@@ -299,8 +309,12 @@ public class Cluster {
 
   /** Waits until attaches have left time for a page that has just been read. */
   public void restAfter(int partition, Answer.Page page) {
-    int rows = page.subscribers().size() + page.deleted().size();
-    runAll(List.of(done -> client.readPace().await(partition, rows, () -> done.accept(page))));
+    restAfter(partition, page.subscribers().size() + page.deleted().size());
+  }
+
+  public void restAfter(int partition, int rows) {
+    runAll(
+        List.of(done -> client.readPace().await(partition, rows, () -> done.accept(Answer.DONE))));
   }
 
   /** Asks for a page once attaches leave time for it. Only taking the answer blocks. */

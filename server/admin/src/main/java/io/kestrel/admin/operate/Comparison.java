@@ -53,7 +53,7 @@ final class Comparison {
               "msisdn", subscriber.msisdn(),
               "keys", HexFormat.of().formatHex(subscriber.keys()),
               "amf", subscriber.amf(),
-              "profile", subscriber.plan(),
+              "profile", List.of(subscriber.profile(), subscriber.attributes()),
               "barred", subscriber.barred(),
               "staticAddresses", subscriber.staticAddresses(),
               "mme", state.servingNode(),
@@ -104,7 +104,8 @@ final class Comparison {
               Digits.unpack(subscriber.imsi()),
               fixed.apn(),
               fixed.address(),
-              StaticAddresses.faultOf(fixed, subscriber.plan().resolve(ref -> item(partition, ref)))
+              StaticAddresses.faultOf(
+                      fixed, subscriber.soldPlan().resolve(ref -> item(partition, ref)))
                   .orElse(null)));
     }
   }

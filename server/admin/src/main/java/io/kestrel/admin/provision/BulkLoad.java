@@ -157,8 +157,7 @@ final class BulkLoad {
    * A load gives up when its oldest row has found the cluster busy for longer than its patience, or
    * when it is stopped.
    */
-  BulkLoad(
-      Executor reactor, Lead lead, Duration slow, Duration patience, BooleanSupplier stopped) {
+  BulkLoad(Executor reactor, Lead lead, Duration slow, Duration patience, BooleanSupplier stopped) {
     this.stopped = stopped;
     this.reactor = reactor;
     this.lead = lead;

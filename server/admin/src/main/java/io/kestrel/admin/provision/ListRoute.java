@@ -1,13 +1,10 @@
 package io.kestrel.admin.provision;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.javalin.http.Context;
 import io.kestrel.admin.access.QueryParameters;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.admin.cluster.SqnMark;
-import io.kestrel.api.ApiException;
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.codec.Encoder;
@@ -15,8 +12,6 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Provision;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Lists subscribers by partition and row. Rows never move.
@@ -25,25 +20,11 @@ import java.util.regex.Pattern;
  * nearest replicas say which scans fill the page, and those are then made afresh, all at once.
  */
 public final class ListRoute {
-  private static final Pattern CURSOR = Pattern.compile("([0-9]{1,4})-([0-9]{1,9})");
-
   /** A row names each peer that it owes a notice, so it can be a hundred times its usual size. */
-  private static final int FULL_LIST_BYTES = 4 << 20;
+  static final int FULL_LIST_BYTES = 4 << 20;
 
   /** An export makes 16 plans at once, whose answers share the links with all other traffic. */
   private static final int FULL_PLAN_BYTES = 2 * Provision.Scan.FULL_BYTES;
-
-  private record Place(int partition, int row) {
-    Provision.Scan scan(int rows, boolean fresh) {
-      return new Provision.Scan(partition, row, rows, fresh, false);
-    }
-
-    Place after(Answer.Page page) {
-      return page.nextRow() < 0
-          ? new Place(partition + 1, 0)
-          : new Place(partition, page.nextRow());
-    }
-  }
 
   private final Cluster cluster;
 
@@ -65,12 +46,12 @@ public final class ListRoute {
 
   private void list(Context http, int firstPartition, int endPartition) {
     int limit = QueryParameters.number(http, "limit", 100);
-    Place at = start(http, firstPartition, endPartition);
+    Place at = Place.start(http, firstPartition, endPartition);
     Cluster source = QueryParameters.isTrue(http, "local") ? cluster.ownCopy() : cluster;
     SqnMark mark = source.sqnMark();
     List<SubscriberView> found = new ArrayList<>();
     int bytes = 0;
-    while (at.partition < endPartition && found.size() < limit && bytes < FULL_LIST_BYTES) {
+    while (at.partition() < endPartition && found.size() < limit && bytes < FULL_LIST_BYTES) {
       List<Provision.Scan> scans = plan(source, at, endPartition, limit - found.size());
       List<Answer> answers = source.askAll(scans);
       for (int i = 0; i < scans.size(); i++) {
@@ -79,25 +60,13 @@ public final class ListRoute {
           break; // The rows have changed since the plan was made.
         }
         Answer.Page page = Refusals.expect(answers.get(i), Answer.Page.class);
-        source.restAfter(at.partition, page);
+        source.restAfter(at.partition(), page);
         page.subscribers().forEach(state -> found.add(mark.view(state)));
         bytes += Encoder.bytesOf(page).length;
-        at = at.after(page);
+        at = at.next(page.nextRow());
       }
     }
-    http.json(
-        new SubscriberPage(
-            found, at.partition < endPartition ? at.partition + "-" + at.row : null));
-  }
-
-  private static Place start(Context http, int firstPartition, int endPartition) {
-    Matcher cursor =
-        CURSOR.matcher(requireNonNullElse(http.queryParam("cursor"), firstPartition + "-0"));
-    int partition = cursor.matches() ? Integer.parseInt(cursor.group(1)) : -1;
-    if (partition < firstPartition || partition >= endPartition) {
-      throw ApiException.invalid("cursor must be the 'next' of an earlier page");
-    }
-    return new Place(partition, Integer.parseInt(cursor.group(2)));
+    http.json(new SubscriberPage(found, at.cursor(endPartition)));
   }
 
   private static List<Provision.Scan> plan(
@@ -105,14 +74,15 @@ public final class ListRoute {
     List<Provision.Scan> scans = new ArrayList<>();
     Place at = from;
     int bytes = 0;
-    for (int left = wanted; left > 0 && at.partition < endPartition && bytes < FULL_PLAN_BYTES; ) {
+    for (int left = wanted;
+        left > 0 && at.partition() < endPartition && bytes < FULL_PLAN_BYTES; ) {
       int rows = Math.min(left, Provision.Scan.MAX_ROWS);
       scans.add(at.scan(rows, true));
       Answer.Page page = source.ask(at.scan(rows, false), Answer.Page.class);
-      source.restAfter(at.partition, page);
+      source.restAfter(at.partition(), page);
       left -= page.subscribers().size();
       bytes += Encoder.bytesOf(page).length;
-      at = at.after(page);
+      at = at.next(page.nextRow());
     }
     return scans;
   }

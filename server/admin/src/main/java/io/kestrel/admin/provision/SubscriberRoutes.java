@@ -44,7 +44,11 @@ public final class SubscriberRoutes {
   }
 
   public void get(Context http) {
-    show(http, read(imsi(http)));
+    get(http, imsi(http));
+  }
+
+  public void get(Context http, long imsi) {
+    show(http, read(imsi));
   }
 
   public void getByNumber(Context http) {

@@ -48,8 +48,45 @@ paths:
         - {$ref: "#/components/parameters/local"}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
         - {name: cursor, in: query, schema: {type: string}}
+        - {$ref: "#/components/parameters/ofProfile"}
+        - {$ref: "#/components/parameters/ofBar"}
+        - {$ref: "#/components/parameters/ofStatus"}
+        - {$ref: "#/components/parameters/ofMme"}
+        - {$ref: "#/components/parameters/ofPrefix"}
+        - {$ref: "#/components/parameters/ofNumberPrefix"}
+        - {$ref: "#/components/parameters/ofIccid"}
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/subscribers:count:
+    get:
+      summary: Count the subscribers that pass all the filters
+      parameters:
+        - {$ref: "#/components/parameters/local"}
+        - {$ref: "#/components/parameters/ofProfile"}
+        - {$ref: "#/components/parameters/ofBar"}
+        - {$ref: "#/components/parameters/ofStatus"}
+        - {$ref: "#/components/parameters/ofMme"}
+        - {$ref: "#/components/parameters/ofPrefix"}
+        - {$ref: "#/components/parameters/ofNumberPrefix"}
+        - {$ref: "#/components/parameters/ofIccid"}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object, properties: {count: {type: integer}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/iccids/{iccid}:
+    parameters: [{name: iccid, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: Find the subscriber of a card. If it has several, the answer is 409
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Subscriber"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/subscribers/{imsi}:swap:
+    parameters: [{$ref: "#/components/parameters/imsi"}]
+    post:
+      summary: Move the number, plan, bar and addresses to an IMSI that is stored without a number, and cancel this SIM. It can be repeated
+      requestBody: {required: true, content: {application/json: {schema: {type: object, required: [to], properties: {to: {type: string}}}}}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object, properties: {swapped: {type: string}, to: {type: string}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/partitions/{partition}/subscribers:
     parameters: [{$ref: "#/components/parameters/partition"}]
@@ -369,6 +406,13 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
+    ofProfile: {name: profile, in: query, schema: {type: string}}
+    ofBar: {name: barred, in: query, schema: {type: boolean}}
+    ofStatus: {name: status, in: query, schema: {type: string, enum: [active, stock, swapping, swapped]}}
+    ofMme: {name: mme, in: query, description: The registered MME's host name, schema: {type: string}}
+    ofPrefix: {name: prefix, in: query, description: The IMSI's first digits, schema: {type: string}}
+    ofNumberPrefix: {name: numberPrefix, in: query, description: The number's first digits, schema: {type: string}}
+    ofIccid: {name: iccid, in: query, schema: {type: string}}
     imsi: {name: imsi, in: path, required: true, schema: {type: string, pattern: "^[0-9]{6,15}$"}}
     msisdn: {name: msisdn, in: path, required: true, schema: {type: string}}
     name: {name: name, in: path, required: true, schema: {type: string}}

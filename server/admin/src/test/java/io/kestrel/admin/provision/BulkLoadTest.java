@@ -136,7 +136,11 @@ class BulkLoadTest {
     var calls = new LinkedBlockingQueue<Consumer<Answer>>();
     var load =
         new BulkLoad(
-            Runnable::run, new Lead(4000, null, 0), Duration.ofSeconds(1), Duration.ofSeconds(20), () -> false);
+            Runnable::run,
+            new Lead(4000, null, 0),
+            Duration.ofSeconds(1),
+            Duration.ofSeconds(20),
+            () -> false);
     for (int line = 1; line <= 4000; line++) {
       load.add(line, row(line, 0), (done, _) -> calls.add(done));
     }
@@ -155,7 +159,12 @@ class BulkLoadTest {
   void beginsWithFewRows() {
     var calls = new AtomicInteger();
     var load =
-        new BulkLoad(Runnable::run, new Lead(60_000, null, 0), Duration.ZERO, Duration.ofMillis(50), () -> false);
+        new BulkLoad(
+            Runnable::run,
+            new Lead(60_000, null, 0),
+            Duration.ZERO,
+            Duration.ofMillis(50),
+            () -> false);
     for (int line = 1; line <= 60_000; line++) {
       load.add(line, row(line, 0), (_, _) -> calls.incrementAndGet());
     }
@@ -166,7 +175,12 @@ class BulkLoadTest {
   @Test
   void givesUpOnAClusterThatStaysBusy() {
     var load =
-        new BulkLoad(Runnable::run, new Lead(10, null, 0), Duration.ofSeconds(1), Duration.ofMillis(50), () -> false);
+        new BulkLoad(
+            Runnable::run,
+            new Lead(10, null, 0),
+            Duration.ofSeconds(1),
+            Duration.ofMillis(50),
+            () -> false);
 
     load.add(17, row(1, 2), (done, _) -> done.accept(Refusal.FATE_UNKNOWN.answer()));
     assertThatThrownBy(load::finish).hasMessageContaining("at line 17");

@@ -48,7 +48,7 @@ class LostNumbersTest {
     TWO_EMPTY_DISKS
   }
 
-  private interface Call extends BiConsumer<NodeClient, Consumer<Answer>> {}
+  interface Call extends BiConsumer<NodeClient, Consumer<Answer>> {}
 
   @ParameterizedTest
   @EnumSource
@@ -192,7 +192,7 @@ class LostNumbersTest {
         .allMatch(Answer.Stored.class::isInstance);
   }
 
-  private static Call put(int subscriber, int number) {
+  static Call put(int subscriber, int number) {
     var record =
         new Subscriber(
             packedImsi(subscriber),
@@ -206,13 +206,13 @@ class LostNumbersTest {
     return (client, done) -> new Provisioning(client).put(record, Provisioning.ALWAYS, done);
   }
 
-  private static Call delete(int subscriber) {
+  static Call delete(int subscriber) {
     return (client, done) ->
         new Provisioning(client).delete(packedImsi(subscriber), Provisioning.ALWAYS, done);
   }
 
   /** As an agent serves an SRR. */
-  private static Call find(int number) {
+  static Call find(int number) {
     long msisdn = packedMsisdn(number);
     return (client, done) ->
         new NumberedCall(client, msisdn) {
@@ -228,7 +228,7 @@ class LostNumbersTest {
         }.start(client.nowNanos());
   }
 
-  private static List<Answer> all(Story s, int site, List<Call> calls) {
+  static List<Answer> all(Story s, int site, List<Call> calls) {
     List<Answer> answers = new ArrayList<>();
     calls.forEach(call -> s.agent(site).administer(call, answers::add));
     assertThat(s.world.runUntil(() -> answers.size() == calls.size(), 30 * SECOND)).isTrue();

@@ -1,0 +1,79 @@
+package io.kestrel.state.eps;
+
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Iccid;
+import io.kestrel.protocol.ImsiRange;
+import io.kestrel.protocol.Plan;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.SubscriberFilter;
+import io.kestrel.protocol.SubscriberState;
+import io.kestrel.state.table.SubscriberTable;
+import io.kestrel.state.table.SubscriberTable.Flag;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PrimitiveIterator;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+
+/** Filters rows where they lie, so that only the matches cross a link. It changes nothing. */
+public final class Searches {
+  private final EpsPart state;
+
+  Searches(EpsPart state) {
+    this.state = state;
+  }
+
+  public Answer.Matches run(Provision.Search search, IntToLongFunction nextSeq) {
+    int size = state.subscribers.size();
+    int from = Math.min(search.fromRow(), size);
+    long iccid = search.filter().iccid();
+    int end = iccid == Iccid.NONE ? Math.min(size, from + Provision.Search.ROWS) : size;
+    IntStream candidates =
+        iccid == Iccid.NONE
+            ? IntStream.range(from, end)
+            : state.cards.rowsWith(iccid).filter(row -> row >= from).sorted();
+    List<SubscriberState> found = new ArrayList<>();
+    var measured = new Encoder();
+    int count = 0;
+    for (PrimitiveIterator.OfInt rows = candidates.iterator(); rows.hasNext(); ) {
+      int row = rows.nextInt();
+      if (!matches(row, search.filter())) {
+        continue;
+      }
+      count++;
+      if (search.most() > 0) {
+        found.add(state.records.describe(row, false, true, nextSeq));
+        if (count == search.most()
+            || measured.putSized(found.getLast()).size() >= Provision.Scan.FULL_BYTES) {
+          end = row + 1;
+          break;
+        }
+      }
+    }
+    return new Answer.Matches(count, found, end == size ? -1 : end);
+  }
+
+  private boolean matches(int row, SubscriberFilter filter) {
+    SubscriberTable table = state.subscribers;
+    if (!table.has(row, Flag.PROVISIONED)) {
+      return false;
+    }
+    Plan plan = state.planOf(row).plan;
+    return (filter.profile().isEmpty() || filter.profile().equals(plan.profile()))
+        && (filter.barred().isEmpty() || filter.barred().contains(table.has(row, Flag.BARRED)))
+        && (filter.status().isEmpty() || filter.status().contains(SimStatus.of(plan.own())))
+        && begins(table.imsi(row), filter.imsiPrefix())
+        && begins(table.msisdn(row), filter.numberPrefix())
+        && (filter.mmeKey() == 0
+            || (state.registrations.mme(row) instanceof ServingNode mme
+                && mme.host().key() == filter.mmeKey()));
+  }
+
+  private static boolean begins(long digits, long prefix) {
+    return prefix == Digits.NONE || new ImsiRange(prefix, prefix).has(digits);
+  }
+}

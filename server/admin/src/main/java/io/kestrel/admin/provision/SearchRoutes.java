@@ -1,0 +1,174 @@
+package io.kestrel.admin.provision;
+
+import io.javalin.http.Context;
+import io.kestrel.admin.access.QueryParameters;
+import io.kestrel.admin.cluster.Caller;
+import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Refusals;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.Fields;
+import io.kestrel.api.JsonAttributes;
+import io.kestrel.api.SubscriberPage;
+import io.kestrel.api.SubscriberView;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Iccid;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.SubscriberFilter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Finds and counts the subscribers that pass a filter. */
+public final class SearchRoutes {
+  /** A page of a rare kind ends early, so that no caller takes a long search for a hung one. */
+  private static final long PAGE_NANOS = 3_000_000_000L;
+
+  private final Cluster cluster;
+
+  public SearchRoutes(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  public static boolean isFiltered(Context http) {
+    return !filter(http).equals(SubscriberFilter.ALL);
+  }
+
+  public void list(Context http) {
+    SubscriberFilter filter = filter(http);
+    int limit = QueryParameters.number(http, "limit", 100);
+    int end = cluster.topology().partitions();
+    Place at = Place.start(http, 0, end);
+    Cluster source = source(http, at.partition());
+    List<SubscriberView> found = new ArrayList<>();
+    long beganNanos = System.nanoTime();
+    int bytes = 0;
+    do {
+      Answer.Matches matches = step(source, at, limit - found.size(), filter);
+      matches.subscribers().forEach(state -> found.add(source.sqnMark().view(state)));
+      bytes += Encoder.bytesOf(matches).length;
+      at = at.next(matches.nextRow());
+    } while (at.partition() < end
+        && found.size() < limit
+        && bytes < ListRoute.FULL_LIST_BYTES
+        && System.nanoTime() - beganNanos < PAGE_NANOS);
+    http.json(new SubscriberPage(found, at.cursor(end)));
+  }
+
+  public void count(Context http) {
+    SubscriberFilter filter = filter(http);
+    Cluster source = source(http, 0);
+    var caller = new Caller(http);
+    long count = 0;
+    for (var at = new Place(0, 0); at.partition() < cluster.topology().partitions(); ) {
+      caller.require();
+      Answer.Matches matches = step(source, at, 0, filter);
+      count += matches.count();
+      at = at.next(matches.nextRow());
+    }
+    http.json(Map.of("count", count));
+  }
+
+  /** The one IMSI of the card in the path. Each partition has an index of its own cards. */
+  public long imsiOfCard(Context http) {
+    cluster.require(Level.V7, "A search");
+    List<String> imsis =
+        askOwners(
+                0,
+                0,
+                Provision.Scan.MAX_ROWS,
+                SubscriberFilter.ofIccid(iccid(http.pathParam("iccid"))))
+            .stream()
+            .flatMap(matches -> matches.subscribers().stream())
+            .map(state -> Digits.unpack(state.subscriber().imsi()))
+            .toList();
+    if (imsis.size() != 1) {
+      throw imsis.isEmpty()
+          ? new ApiException(ApiException.NOT_FOUND, "no subscriber has this ICCID")
+          : new ApiException(
+              ApiException.CONFLICT,
+              "%d subscribers have this ICCID, such as %s and %s: list them by it"
+                  .formatted(imsis.size(), imsis.get(0), imsis.get(1)));
+    }
+    return Digits.pack(imsis.getFirst());
+  }
+
+  /** One round trip brings all the near copies up to date, and the steps then need none. */
+  private Cluster source(Context http, int firstPartition) {
+    cluster.require(Level.V7, "A search");
+    if (QueryParameters.isTrue(http, "local")) {
+      return cluster.ownCopy();
+    }
+    askOwners(firstPartition, Integer.MAX_VALUE, 0, SubscriberFilter.ALL);
+    return cluster;
+  }
+
+  private List<Answer.Matches> askOwners(
+      int firstPartition, int row, int most, SubscriberFilter filter) {
+    return cluster
+        .askAll(
+            IntStream.range(firstPartition, cluster.topology().partitions())
+                .mapToObj(partition -> new Provision.Search(partition, row, most, true, filter))
+                .toList())
+        .stream()
+        .map(answer -> Refusals.expect(answer, Answer.Matches.class))
+        .toList();
+  }
+
+  private static Answer.Matches step(Cluster source, Place at, int most, SubscriberFilter filter) {
+    Answer.Matches matches =
+        source.ask(
+            new Provision.Search(at.partition(), at.row(), most, false, filter),
+            Answer.Matches.class);
+    source.restAfter(
+        at.partition(),
+        matches.nextRow() < 0 ? matches.subscribers().size() : Provision.Scan.MAX_ROWS);
+    return matches;
+  }
+
+  private static SubscriberFilter filter(Context http) {
+    return new SubscriberFilter(
+        given(http, "profile").map(name -> Fields.name("profile", name)).orElse(""),
+        given(http, "barred").map(Boolean::valueOf).stream().toList(),
+        given(http, "status").map(word -> SimStatus.valueOf(word.toUpperCase(Locale.ROOT))).stream()
+            .toList(),
+        given(http, "mme").map(Hashes::hostKey).orElse(0L),
+        prefix(http, "prefix"),
+        prefix(http, "numberPrefix"),
+        given(http, "iccid").map(SearchRoutes::iccid).orElse(Iccid.NONE));
+  }
+
+  private static long iccid(String text) {
+    long iccid = Iccid.pack(JsonAttributes.ofText(Attribute.ICCID, text).asText());
+    if (iccid == Iccid.NONE) {
+      throw ApiException.invalid("iccid is empty");
+    }
+    return iccid;
+  }
+
+  private static long prefix(Context http, String name) {
+    Optional<Long> packed =
+        given(http, name).map(text -> Digits.pack(text.replaceFirst("^\\+", "")));
+    if (packed.equals(Optional.of(Digits.NONE))) {
+      throw ApiException.invalid(name + " must be 1 to 15 digits");
+    }
+    return packed.orElse(Digits.NONE);
+  }
+
+  /** An empty value, as from an unset variable, must not stand for everybody. */
+  private static Optional<String> given(Context http, String name) {
+    Optional<String> value = Optional.ofNullable(http.queryParam(name)).map(String::strip);
+    if (value.equals(Optional.of(""))) {
+      throw ApiException.invalid(name + " is empty");
+    }
+    return value;
+  }
+}
