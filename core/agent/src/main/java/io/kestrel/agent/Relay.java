@@ -38,7 +38,7 @@ final class Relay {
   /** The request itself may be what ends each connection. */
   private static final int MAX_RESENDS = 2;
 
-  static final DiameterException UNDELIVERABLE = new DiameterException(Result.UNABLE_TO_DELIVER);
+  final DiameterException undeliverable = new DiameterException(Result.UNABLE_TO_DELIVER);
 
   private final MessageWriter out = new MessageWriter();
   private final Message view = new Message();
@@ -307,7 +307,7 @@ final class Relay {
     } else if (withheld && relayed.sender != null && relayed.resends == MAX_RESENDS) {
       fail(relayed, new DiameterException(Result.base(relayed.sender.rule().busyCode())));
     } else {
-      fail(relayed, UNDELIVERABLE);
+      fail(relayed, undeliverable);
     }
   }
 

@@ -73,7 +73,7 @@ public final class AgentLinks {
     }
   }
 
-  private final Map<ShardLink, Map<Long, Way>> byShard = new IdentityHashMap<>();
+  private final IdentityHashMap<ShardLink, Map<Long, Way>> byShard = new IdentityHashMap<>();
   private final List<Way> ways = new ArrayList<>();
   private final Endpoint self;
   private final Listener listener;
