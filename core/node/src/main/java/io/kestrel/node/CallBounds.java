@@ -80,6 +80,7 @@ public final class CallBounds {
           Provision.GetItems _,
           Provision.Scan _,
           Maintenance.GetStatus _,
+          Maintenance.DrainNode _,
           Maintenance.Forget _,
           Maintenance.Cancel _,
           Maintenance.Suspect _,

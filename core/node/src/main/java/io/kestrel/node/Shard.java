@@ -11,6 +11,7 @@ import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Running;
 import io.kestrel.protocol.Timings;
@@ -306,6 +307,8 @@ public final class Shard implements Core {
           calls.add(link, call, services.settings.topology().partitionOf(keyed.key()));
       case Request.Partitioned partitioned -> calls.add(link, call, partitioned.partition());
       case Maintenance.GetStatus _ -> link.send(new ToAgent.Reply(call.id(), status()));
+      case Maintenance.DrainNode _ ->
+          link.send(new ToAgent.Reply(call.id(), Refusal.NOT_HERE.answer()));
       case Maintenance.Waive waive -> {
         partitions
             .all()

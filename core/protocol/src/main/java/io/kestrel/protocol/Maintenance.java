@@ -24,6 +24,26 @@ public sealed interface Maintenance extends Request {
     }
   }
 
+  /**
+   * Has the shard that receives it give its partitions to the site's other nodes, or take them
+   * back. Answered with {@link Answer.Done} at once. From level 7 on.
+   */
+  record DrainNode(boolean drained) implements Maintenance {
+    @Override
+    public Operation operation() {
+      return Operation.DRAIN_NODE;
+    }
+
+    static DrainNode decode(Decoder in) {
+      return new DrainNode(in.getBoolean());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putBoolean(drained);
+    }
+  }
+
   /** Asks the shard that receives it. Answered with {@link Answer.Status}. */
   record GetStatus() implements Maintenance {
     @Override

@@ -101,7 +101,8 @@ public final class Procedures {
       case Provision.Delete delete -> provision(delete, true, arrivedNanos, reply);
       case Request.RegisteredElsewhere ulr -> depart(ulr, arrivedNanos, reply);
       case Request.Change change -> change(change, arrivedNanos, reply);
-      case Maintenance.GetStatus _, Maintenance.Waive _ -> reply.accept(Refusal.NOT_HERE.answer());
+      case Maintenance.GetStatus _, Maintenance.DrainNode _, Maintenance.Waive _ ->
+          reply.accept(Refusal.NOT_HERE.answer());
     }
   }
 
