@@ -2,8 +2,6 @@ package io.kestrel.api;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.annotation.JsonAnyGetter;
-import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Attribute;
@@ -27,7 +25,7 @@ public record ApnSpec(
     @Nullable Boolean preemptable,
     @Nullable Long uplinkBitsPerSecond,
     @Nullable Long downlinkBitsPerSecond,
-    @JsonAnySetter @JsonAnyGetter Map<String, JsonNode> attributes)
+    @OtherFields Map<String, JsonNode> attributes)
     implements ItemSpec {
   /** In the order of PDN-Type's values (TS 29.272 7.3.62), and then {@link Apn#NON_IP}. */
   public static final List<String> PDN_TYPES =

@@ -12,7 +12,10 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** {@link Attributes} as the fields of a JSON object. An empty text, list or object removes one. */
+/**
+ * {@link Attributes} as the fields of a JSON object. An empty list or object is none, and an empty
+ * text removes a subscriber's.
+ */
 public final class JsonAttributes {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
@@ -51,16 +54,16 @@ public final class JsonAttributes {
     for (Map.Entry<String, JsonNode> field : fields.entrySet()) {
       Attribute attribute = named(scope, field.getKey());
       if (field.getValue() != null && !field.getValue().isNull()) {
-        changed = changed.with(attribute, valueOf(attribute, field.getValue()));
+        boolean removes =
+            scope == Attribute.Scope.SUBSCRIBER && "".equals(field.getValue().textValue());
+        changed = changed.with(attribute, removes ? "" : valueOf(attribute, field.getValue()));
       }
     }
     return changed;
   }
 
   static String valueOf(Attribute attribute, JsonNode node) {
-    if (node.isTextual() && node.asText().isEmpty()) {
-      return "";
-    }
+
     return checked(
         attribute,
         switch (attribute.syntax.shape()) {

@@ -2,8 +2,6 @@ package io.kestrel.api;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.annotation.JsonAnyGetter;
-import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Attribute;
@@ -35,7 +33,7 @@ public record ProfileSpec(
     @Nullable Boolean sms,
     @Nullable Integer periodicUpdateSeconds,
     @Nullable List<ApnSpec> apns,
-    @JsonAnySetter @JsonAnyGetter Map<String, JsonNode> attributes)
+    @OtherFields Map<String, JsonNode> attributes)
     implements ItemSpec {
   private static final int MAX_APNS = 50;
 

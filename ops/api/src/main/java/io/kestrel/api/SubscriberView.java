@@ -1,7 +1,5 @@
 package io.kestrel.api;
 
-import com.fasterxml.jackson.annotation.JsonAnyGetter;
-import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
@@ -27,7 +25,7 @@ public record SubscriberView(
     String profile,
     boolean barred,
     Map<String, String> staticAddresses,
-    @JsonAnySetter @JsonAnyGetter Map<String, JsonNode> attributes,
+    @OtherFields Map<String, JsonNode> attributes,
     int version,
     State state) {
 

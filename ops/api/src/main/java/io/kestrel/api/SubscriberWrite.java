@@ -2,8 +2,6 @@ package io.kestrel.api;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.annotation.JsonAnyGetter;
-import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.aka.Milenage;
 import io.kestrel.protocol.Attribute;
@@ -49,7 +47,7 @@ public record SubscriberWrite(
     @Nullable IfStored ifStored,
     @Nullable Integer version,
     SubscriberView.@Nullable State state,
-    @JsonAnySetter @JsonAnyGetter Map<String, JsonNode> attributes) {
+    @OtherFields Map<String, JsonNode> attributes) {
   private static final int DEFAULT_AMF = 0x8000;
   private static final int MAX_STATIC_ADDRESSES = 16;
 

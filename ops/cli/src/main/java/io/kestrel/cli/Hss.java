@@ -5,11 +5,14 @@ import io.kestrel.lab.trial.BenchCommand;
 import io.kestrel.lab.trial.DemoCommand;
 import io.kestrel.load.CheckCommand;
 import io.kestrel.load.LoadCommand;
+import io.kestrel.operator.ApnCommand;
 import io.kestrel.operator.AuditCommand;
+import io.kestrel.operator.CatalogueCommand;
 import io.kestrel.operator.ForgetCommand;
 import io.kestrel.operator.PeersCommand;
 import io.kestrel.operator.ProfileCommand;
 import io.kestrel.operator.ResetCommand;
+import io.kestrel.operator.RoamingCommand;
 import io.kestrel.operator.SiteCommand;
 import io.kestrel.operator.StatusCommand;
 import io.kestrel.operator.SubscriberCommand;
@@ -49,6 +52,9 @@ public final class Hss {
           PeersCommand.class,
           SubscriberCommand.class,
           ProfileCommand.class,
+          ApnCommand.class,
+          RoamingCommand.class,
+          CatalogueCommand.class,
           ImportCommand.class,
           ExportCommand.class,
           BackupCommand.class,

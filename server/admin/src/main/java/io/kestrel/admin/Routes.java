@@ -20,9 +20,10 @@ import io.kestrel.admin.operate.SiteRoutes;
 import io.kestrel.admin.operate.SurchargeRoutes;
 import io.kestrel.admin.operate.WaiveRoute;
 import io.kestrel.admin.provision.BulkRoute;
+import io.kestrel.admin.provision.CatalogueRoutes;
 import io.kestrel.admin.provision.CheckRoute;
+import io.kestrel.admin.provision.ItemRoutes;
 import io.kestrel.admin.provision.ListRoute;
-import io.kestrel.admin.provision.ProfileRoutes;
 import io.kestrel.admin.provision.SearchRoutes;
 import io.kestrel.admin.provision.SubscriberRoutes;
 import io.kestrel.admin.provision.SwapRoute;
@@ -32,6 +33,9 @@ import io.kestrel.admin.watch.PeerWatch;
 import io.kestrel.admin.watch.Pulse;
 import io.kestrel.admin.watch.Survey;
 import io.kestrel.api.ApiException;
+import io.kestrel.api.CatalogueSpec;
+import io.kestrel.api.ItemSpec;
+import io.kestrel.protocol.Item;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -123,11 +127,18 @@ final class Routes {
     http.post("/v1/subscribers:bulk", new BulkRoute(cluster)::post);
     http.post("/v1/subscribers:check", new CheckRoute(cluster)::post);
 
-    var profiles = new ProfileRoutes(cluster);
-    http.get("/v1/profiles", profiles::list);
-    http.get("/v1/profiles/{name}", profiles::get);
-    http.put("/v1/profiles/{name}", profiles::put);
-    http.delete("/v1/profiles/{name}", profiles::delete);
+    var catalogue = new CatalogueRoutes(cluster);
+    http.get(CatalogueSpec.PATH, catalogue::get);
+    http.put(CatalogueSpec.PATH, catalogue::put);
+    for (Item.Kind kind : Item.Kind.values()) {
+      var items = new ItemRoutes(cluster, kind);
+      String path = "/v1/" + ItemSpec.collectionOf(kind);
+      http.get(path, request -> catalogue.list(request, kind));
+      http.get(path + "/{name}", items::get);
+      http.put(path + "/{name}", items::put);
+      http.delete(path + "/{name}", items::delete);
+    }
+    var profiles = new ItemRoutes(cluster, Item.Kind.PROFILE);
     http.put("/v1/profiles/{name}/apns/{apn}", profiles::putApn);
     http.delete("/v1/profiles/{name}/apns/{apn}", profiles::deleteApn);
   }

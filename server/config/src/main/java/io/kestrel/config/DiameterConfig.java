@@ -42,25 +42,38 @@ public record DiameterConfig(
 
   /** One rule, which admits the matching hosts in the given roles. */
   public static DiameterConfig admitting(String host, Role... roles) {
-    var peer =
-        new PeerEntry(
-            host,
-            List.of(roles),
-            List.of(),
-            PeerRule.DEFAULT_BUSY_CODE,
-            PeerRule.DEFAULT_FATE_UNKNOWN_CODE,
-            false,
-            false,
-            0,
-            List.of(),
-            false,
-            false,
-            List.of(),
-            null,
-            null);
+    return of(List.of(entry(host, List.of(), roles)));
+  }
+
+  /** The same, and first MMEs that may name any network. */
+  public static DiameterConfig admitting(String mmesAnywhere, String host, Role... roles) {
+    return of(
+        List.of(
+            entry(mmesAnywhere, List.of(PeerRule.ANY_PLMN), Role.MME),
+            entry(host, List.of(), roles)));
+  }
+
+  private static PeerEntry entry(String host, List<String> plmns, Role... roles) {
+    return new PeerEntry(
+        host,
+        List.of(roles),
+        List.of(),
+        PeerRule.DEFAULT_BUSY_CODE,
+        PeerRule.DEFAULT_FATE_UNKNOWN_CODE,
+        false,
+        false,
+        0,
+        plmns,
+        false,
+        false,
+        List.of(),
+        null,
+        null);
+  }
+
+  private static DiameterConfig of(List<PeerEntry> peers) {
     var limits = new LimitsEntry(null, null, null, null, null, null);
-    return new DiameterConfig(
-        List.of(peer), List.of(), List.of(), List.of(), List.of(), limits, null);
+    return new DiameterConfig(peers, List.of(), List.of(), List.of(), List.of(), limits, null);
   }
 
   /** See {@link PeerRule}. */

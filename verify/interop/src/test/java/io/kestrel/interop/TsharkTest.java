@@ -47,6 +47,7 @@ class TsharkTest extends LabTest {
   void nothingThatWeSendIsMalformedOrUnknown() throws Exception {
     RawPeer idle = rawPeer("tour-idle", "c");
     provokeProcedures();
+    provokeTariffs();
     provokeOverload();
     provokeDialling();
     assertThat(idle.read().command()).isEqualTo(Command.DEVICE_WATCHDOG);
@@ -60,6 +61,11 @@ class TsharkTest extends LabTest {
         .contains("257", "280", "282", "316", "318", "321", "323", "8388647", "8388649");
     assertThat(messages.stream().map(Dissection::result).distinct())
         .contains("2001", "3003", "3004", "5005", "E5001", "E5550");
+    assertThat(messages.stream().flatMap(message -> message.avps().stream()).distinct())
+        .as("the AVPs of tariffs")
+        .contains(
+            "13 334 348 486 1427 1432 1433 1438 1440 1446 1616 1680 1681 1682 1684 1691 1692 3125"
+                .split(" "));
     assertThat(messages).as("an OC-OLR").anyMatch(message -> message.avps().contains("623"));
     assertThat(messages.stream().filter(message -> !BASE_COMMANDS.contains(message.command())))
         .as("RFC 6733 8.8: Session-Id comes first")
@@ -116,6 +122,12 @@ class TsharkTest extends LabTest {
     peer("tour-next", "b").get(ulr(phone));
     peer.await("CLR");
     peer.get(pur(phone));
+  }
+
+  private void provokeTariffs() throws Exception {
+    lab.admin("a", "PUT", "/v1/profiles/tour", TariffsTest.EVERY_FIELD);
+    peer("tour-tariffs", "a")
+        .get(TariffsTest.withEveryFeature(ulr(lab.provision("profile: tour"))));
   }
 
   private void provokeOverload() throws Exception {

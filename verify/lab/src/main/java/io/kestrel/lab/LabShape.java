@@ -4,6 +4,7 @@ import io.kestrel.agent.settings.Role;
 import io.kestrel.config.Address;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.DiameterConfig;
+import io.kestrel.load.workload.Roamers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,7 +92,13 @@ public record LabShape(
       sites.add(new ClusterConfig.Site(site, nodes, agents));
     }
     int roundTripMillis = (int) wanDelay().multipliedBy(2).toMillis();
-    var peers = DiameterConfig.admitting("*." + REALM, Role.MME, Role.SMS_CENTRE, Role.RELAY);
+    var peers =
+        DiameterConfig.admitting(
+            "*" + Roamers.HOST_SUFFIX + "." + REALM,
+            "*." + REALM,
+            Role.MME,
+            Role.SMS_CENTRE,
+            Role.RELAY);
     return new ClusterConfig(
         REALM,
         "hss." + REALM,

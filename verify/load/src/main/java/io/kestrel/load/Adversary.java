@@ -13,5 +13,7 @@ public enum Adversary {
   /** One MME that goes on sending and has stopped reading. */
   FROZEN_MME,
   /** Well-behaved MMEs whose few attaches take no part in a surge. */
-  LIGHT_MMES
+  LIGHT_MMES,
+  /** Phones abroad, whose roaming agreement keeps changing over HTTP. */
+  ROAMERS
 }

@@ -38,6 +38,7 @@ final class Layout {
             case RACES -> 256;
             case PROVISIONING -> 0;
             case HOT_SUBSCRIBER -> 1;
+            case ROAMERS -> 48;
             case FLOODING_MME, FROZEN_MME, LIGHT_MMES -> 100_000;
           };
       int count = Math.min(wanted, subscribers.count() / 10);

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -58,8 +59,10 @@ public final class Load implements AutoCloseable {
       throws IOException, InterruptedException {
     options.validate();
     LoadOptions.require(
-        !options.adversaries.contains(Adversary.PROVISIONING) || !target.admins().isEmpty(),
-        "the provisioning adversary needs --admin and --token-file");
+        Collections.disjoint(
+                options.adversaries, List.of(Adversary.PROVISIONING, Adversary.ROAMERS))
+            || !target.admins().isEmpty(),
+        "the adversaries provisioning and roamers need --admin and --token-file");
     LoadOptions.require(
         options.home == null || (options.home >= 1 && options.home <= target.sites().size()),
         "--home must be 1 to " + target.sites().size());

@@ -19,6 +19,7 @@ import io.kestrel.load.workload.Flood;
 import io.kestrel.load.workload.Provisioning;
 import io.kestrel.load.workload.Races;
 import io.kestrel.load.workload.Rates;
+import io.kestrel.load.workload.Roamers;
 import io.kestrel.load.workload.Sweep;
 import io.kestrel.load.workload.Traffic;
 import io.kestrel.load.workload.Workload;
@@ -98,6 +99,7 @@ final class Worker implements Turns.Work, History, AutoCloseable {
             client ->
                 client == 0 && share.adversary() == Adversary.FROZEN_MME ? deaf : turns.sockets,
             share.mmes(),
+            share.adversary() == Adversary.ROAMERS ? Roamers.HOST_SUFFIX : "",
             share.subscribers(),
             sims,
             new Meter(
@@ -112,14 +114,8 @@ final class Worker implements Turns.Work, History, AutoCloseable {
           case null -> new Traffic(pool, checker, options.racingPercent / 100, options.phonesRetry);
           case RACES -> new Races(pool, options.adversaryScale);
           case PROVISIONING ->
-              new Provisioning(
-                  pool,
-                  target.admins().stream()
-                      .map(a -> new AdminClient(a, target.adminToken()))
-                      .toList(),
-                  target.seed(),
-                  options.adversaryScale,
-                  turns);
+              new Provisioning(pool, admins(target), target.seed(), options.adversaryScale, turns);
+          case ROAMERS -> new Roamers(pool, admins(target), turns);
           case HOT_SUBSCRIBER -> Flood.ofOneSubscriber(pool, HOT_RATE);
           case FLOODING_MME -> Flood.ofOneMme(pool, options.floodRate);
           case FROZEN_MME -> Flood.ofOneMme(pool, FROZEN_RATE);
@@ -130,6 +126,10 @@ final class Worker implements Turns.Work, History, AutoCloseable {
           }
         };
     turns.start(name, this);
+  }
+
+  private static List<AdminClient> admins(Target target) {
+    return target.admins().stream().map(a -> new AdminClient(a, target.adminToken())).toList();
   }
 
   static long stragglerNanos(Target target) {

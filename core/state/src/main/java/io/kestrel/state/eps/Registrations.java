@@ -399,6 +399,9 @@ public final class Registrations {
   }
 
   private @Nullable Refusal profileRefusal(int row, Request.UpdateLocation request) {
+    if (request.roaming() && Roaming.isInUnknownNetwork(state, row, request.mme())) {
+      return Refusal.BUSY; // Its agent was still at level 6.
+    }
     Profile profile = state.records.offered(row, request).profile();
     if (profile.apns().isEmpty()) {
       return Refusal.NO_EPS_SUBSCRIPTION;

@@ -76,10 +76,7 @@ final class Columns {
     for (int i = 0; i < width; i++) {
       String name = plain(header.get(i));
       Optional<Column> column = columnOf(name);
-      Optional<Attribute> attribute =
-          Attribute.Scope.SUBSCRIBER.attributes().stream()
-              .filter(each -> plain(each.field).equals(name))
-              .findFirst();
+      Optional<Attribute> attribute = attributeOf(name);
       if (attribute.isPresent() && column.isEmpty()) {
         if (attributeColumns.put(attribute.get(), i) != null) {
           throw ApiException.invalid("the header has two columns for " + attribute.get().field);
@@ -172,7 +169,9 @@ final class Columns {
   /** Whether the cells name the IMSI and something else that we know, as a title would not. */
   static boolean isHeader(List<String> cells) {
     Set<Column> named = namedBy(cells);
-    return named.contains(Column.IMSI) && named.size() > 1;
+    return named.contains(Column.IMSI)
+        && (named.size() > 1
+            || cells.stream().anyMatch(cell -> attributeOf(plain(cell)).isPresent()));
   }
 
   /** Whether a header ends the cells. Other text may have run into its first name. */
@@ -222,6 +221,12 @@ final class Columns {
 
   private static Set<Column> namedBy(List<String> cells) {
     return cells.stream().flatMap(cell -> columnOf(plain(cell)).stream()).collect(toSet());
+  }
+
+  private static Optional<Attribute> attributeOf(String name) {
+    return Attribute.Scope.SUBSCRIBER.attributes().stream()
+        .filter(each -> plain(each.field).equals(name))
+        .findFirst();
   }
 
   private static Optional<Column> columnOf(String name) {

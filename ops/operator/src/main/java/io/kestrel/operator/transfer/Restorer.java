@@ -3,8 +3,8 @@ package io.kestrel.operator.transfer;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.BulkResult;
+import io.kestrel.api.CatalogueSpec;
 import io.kestrel.api.Fields;
-import io.kestrel.api.ItemSpec;
 import io.kestrel.api.ServiceRules;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.Tombstone;
@@ -16,6 +16,7 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -44,13 +45,7 @@ final class Restorer {
   /** Whether all went back as it was. */
   boolean run() throws IOException {
     api.call("POST", "/v1/surcharge", backup.surcharge().plus(jump), Surcharge.class);
-    for (Item item : backup.items()) {
-      api.call(
-          "PUT",
-          ItemSpec.pathOf(item.kind(), item.name()) + "?verbatim=true",
-          ItemSpec.of(item),
-          JsonNode.class);
-    }
+    api.putCatalogue(CatalogueSpec.show(List.of(Item.Kind.values()), backup.items()), true);
     if (backup.deleted() > 0) {
       // First, since one that has been added again may hold a number.
       restoreTombstones();

@@ -24,7 +24,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The items of one kind. Each partition has a copy, so a change is complete when all have it. */
-public class ItemRoutes {
+public final class ItemRoutes {
   static final String FEATURE = "Tariffs and roaming agreements";
 
   /** An agreement can have hundreds of partners. */

@@ -1,5 +1,6 @@
 // @ts-check
 import { call, hasStatus, UNAUTHORIZED } from "./api.js";
+import { startCataloguePanel } from "./catalogue.js";
 import { showCluster } from "./cluster.js";
 import { byId } from "./dom.js";
 import { showRoutes } from "./routes.js";
@@ -83,6 +84,7 @@ byId("sign-out").addEventListener("click", () => {
   location.reload();
 });
 startSubscriberPanel();
+startCataloguePanel();
 if (sessionStorage.getItem("token")) {
   poll();
 } else {

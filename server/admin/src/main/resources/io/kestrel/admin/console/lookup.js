@@ -4,7 +4,8 @@ import { call, callTagged, hasStatus, NOT_FOUND, UNAVAILABLE } from "./api.js";
 /**
  * @typedef {{mme?: string, registeredForSms: boolean, purged: boolean, nextSeq: number,
  *   noticesOwed: string[], waitingCentres: string[]}} State
- * @typedef {{imsi: string, msisdn?: string, amf: string, profile: string, barred: boolean, version: number, state: State}} Subscriber
+ * @typedef {{imsi: string, msisdn?: string, amf: string, profile: string, barred: boolean, version: number, state: State,
+ *   extraApns?: string[], roaming?: boolean|string, uplinkBitsPerSecond?: number|"", downlinkBitsPerSecond?: number|""}} Subscriber
  * @typedef {{partition: number, owner?: string, sites: {site: string, subscriber?: Subscriber, error?: string}[]}} Copies
  * @typedef {{subscriber: Subscriber, copies: Copies, confirmed: boolean, etag: string}} Found confirmed, if by its owner
  */

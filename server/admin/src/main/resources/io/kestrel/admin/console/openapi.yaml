@@ -239,6 +239,84 @@ paths:
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Profile"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/apns:
+    get:
+      summary: List the APNs that profiles and subscribers can add by name
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Catalogue"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/apns/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      summary: Read an APN of the catalogue
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Apn"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Create or replace an APN of the catalogue in every partition
+      parameters:
+        - {$ref: "#/components/parameters/ifMatch"}
+        - {name: If-None-Match, in: header, description: Create only, schema: {type: string, enum: ["*"]}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Apn"}}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Apn"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Delete an APN of the catalogue that no profile or subscriber names
+      parameters:
+        - {$ref: "#/components/parameters/ifMatch"}
+      responses:
+        "200": {description: Done}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/roaming:
+    get:
+      summary: List the roaming agreements
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Catalogue"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/roaming/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      summary: Read a roaming agreement
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Agreement"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Create or replace a roaming agreement in every partition
+      parameters:
+        - {$ref: "#/components/parameters/ifMatch"}
+        - {name: If-None-Match, in: header, description: Create only, schema: {type: string, enum: ["*"]}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Agreement"}}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Agreement"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Delete a roaming agreement that no profile or subscriber names
+      parameters:
+        - {$ref: "#/components/parameters/ifMatch"}
+      responses:
+        "200": {description: Done}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/catalogue:
+    get:
+      summary: Read the whole catalogue
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Catalogue"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Check many items, and then create or replace them. Others stay. After a 503, some may be stored
+      parameters:
+        - {$ref: "#/components/parameters/verbatim"}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Catalogue"}}}
+      responses:
+        "200": {description: Done}
+        default: {$ref: "#/components/responses/Error"}
   /v1/sites/{site}/drain:
     parameters: [{$ref: "#/components/parameters/site"}]
     put:
@@ -457,6 +535,10 @@ components:
         profile: {type: string}
         barred: {type: boolean}
         staticAddresses: {$ref: "#/components/schemas/Addresses"}
+        extraApns: {$ref: "#/components/schemas/ExtraApns"}
+        roaming: {$ref: "#/components/schemas/Roaming"}
+        uplinkBitsPerSecond: {$ref: "#/components/schemas/OwnRate"}
+        downlinkBitsPerSecond: {$ref: "#/components/schemas/OwnRate"}
         line: {type: integer, format: int64, description: "In a bulk load, the number that an error reports"}
         version: {type: integer, description: "Read-only. It is passed over in an answer that is sent back, and refused elsewhere"}
         state: {type: object, description: The same}
@@ -477,6 +559,10 @@ components:
         profile: {type: string}
         barred: {type: boolean}
         staticAddresses: {$ref: "#/components/schemas/Addresses"}
+        extraApns: {$ref: "#/components/schemas/ExtraApns"}
+        roaming: {$ref: "#/components/schemas/Roaming"}
+        uplinkBitsPerSecond: {$ref: "#/components/schemas/OwnRate"}
+        downlinkBitsPerSecond: {$ref: "#/components/schemas/OwnRate"}
         version: {type: integer}
         state:
           type: object
@@ -513,27 +599,90 @@ components:
         uplinkBitsPerSecond: {type: integer, format: int64, default: 100000000}
         downlinkBitsPerSecond: {type: integer, format: int64, default: 200000000}
         accessRestrictions: {type: integer, default: 0, description: The bits of Access-Restriction-Data}
-        roaming: {type: boolean, default: true}
+        deniedRats: {$ref: "#/components/schemas/Rats"}
+        roaming: {$ref: "#/components/schemas/Roaming"}
         sms: {type: boolean, default: true}
         periodicUpdateSeconds: {type: integer, default: 3240}
         apns: {type: array, maxItems: 50, description: The first is the default, items: {$ref: "#/components/schemas/Apn"}}
+        extraApns: {$ref: "#/components/schemas/ExtraApns"}
+        chargingCharacteristics: {$ref: "#/components/schemas/FourHexDigits"}
+        apnOiReplacement: {$ref: "#/components/schemas/Domain"}
+        stnSr: {type: string, description: Up to 15 digits from the country code on}
+        mpsPriority: {type: array, items: {type: string, enum: [cs, eps, messaging]}}
+        barring:
+          type: array
+          items:
+            type: string
+            enum: [roamer-home-apns, roamer-visited-apns, outgoing, international, international-except-home, inter-zonal,
+                   inter-zonal-except-home, international-except-home-and-inter-zonal]
+        zoneCodes: {type: array, maxItems: 10, items: {$ref: "#/components/schemas/FourHexDigits"}}
+        rfsp: {type: integer, minimum: 1, maximum: 256}
+        ueUsageType: {type: integer, minimum: 0, maximum: 255}
+        edrx:
+          type: object
+          description: The eDRX value of TS 24.008 10.5.5.32, for wb-eutran, nb-iot or lte-m
+          additionalProperties: {type: integer, minimum: 0, maximum: 15}
+    ExtraApns: {type: array, maxItems: 16, description: Names of APNs in the catalogue, items: {type: string}}
+    Roaming:
+      description: "Everywhere, nowhere, or by the agreement of this name. A profile's default is true. A subscriber's overrides it, unless it is empty"
+      oneOf: [{type: boolean}, {type: string}]
+    OwnRate:
+      description: In place of the profile's. An empty string removes it
+      oneOf: [{type: integer, format: int64, minimum: 1}, {type: string, maxLength: 0}]
+    FourHexDigits: {type: string, pattern: "^[0-9a-fA-F]{4}$"}
+    Domain: {type: string, maxLength: 100}
+    Rats:
+      type: array
+      description: The bits of Access-Restriction-Data by name. A profile that also has accessRestrictions must say the same in both
+      items:
+        type: string
+        enum: [utran, geran, gan, i-hspa, wb-eutran, non-3gpp-handover, nb-iot, enhanced-coverage, nr-secondary, unlicensed-secondary,
+               nr, lte-m, wb-eutran-except-lte-m, wb-eutran-leo, wb-eutran-meo, wb-eutran-geo, wb-eutran-othersat,
+               nb-iot-leo, nb-iot-meo, nb-iot-geo, nb-iot-othersat, lte-m-leo, lte-m-meo, lte-m-geo, lte-m-othersat,
+               nr-leo, nr-meo, nr-geo, nr-othersat, nr-redcap, nr-eredcap]
+    Agreement:
+      type: object
+      required: [default]
+      properties:
+        name: {type: string}
+        default: {type: string, enum: [allow, deny], description: For the networks that no partner has}
+        partners: {type: array, items: {$ref: "#/components/schemas/Partner"}}
+    Partner:
+      type: object
+      required: [plmns]
+      properties:
+        plmns: {type: array, maxItems: 2000, description: No other partner may have one of them, items: {type: string, pattern: "^[0-9]{5,6}$"}}
+        deny: {type: boolean, default: false}
+        apns: {type: array, minItems: 1, maxItems: 100, description: The only ones that are sent there. Absent for all, items: {type: string}}
+        maxUplink: {type: integer, format: int64, minimum: 1, description: "In bit/s, for the subscriber and each APN"}
+        maxDownlink: {type: integer, format: int64, minimum: 1}
+        deniedRats: {$ref: "#/components/schemas/Rats"}
+        localBreakout: {type: array, maxItems: 100, description: The APNs that may use the partner's gateways, items: {type: string}}
     Apn:
       type: object
       properties:
         name: {type: string}
         contextId: {type: integer, description: "Kept by name, or the next free one"}
-        pdnType: {type: string, enum: [ipv4, ipv6, ipv4v6, ipv4-or-ipv6], default: ipv4v6}
+        pdnType: {type: string, enum: [ipv4, ipv6, ipv4v6, ipv4-or-ipv6, non-ip], default: ipv4v6}
         qci: {type: integer, minimum: 1, maximum: 254, default: 9, description: Not a GBR class}
         priorityLevel: {type: integer, minimum: 1, maximum: 15, default: 8}
         mayPreempt: {type: boolean, default: false}
         preemptable: {type: boolean, default: true}
         uplinkBitsPerSecond: {type: integer, format: int64, default: 100000000}
         downlinkBitsPerSecond: {type: integer, format: int64, default: 200000000}
+        chargingCharacteristics: {$ref: "#/components/schemas/FourHexDigits"}
+        apnOiReplacement: {$ref: "#/components/schemas/Domain"}
+        localBreakout: {type: boolean, default: false, description: In every visited network}
+        gateway: {type: string, description: "A static PDN gateway, as an IP address or a host name"}
+        scefId: {$ref: "#/components/schemas/Domain"}
+        scefRealm: {$ref: "#/components/schemas/Domain"}
     Catalogue:
       type: object
       properties:
+        apns: {type: array, items: {$ref: "#/components/schemas/Apn"}}
+        roaming: {type: array, items: {$ref: "#/components/schemas/Agreement"}}
         profiles: {type: array, items: {$ref: "#/components/schemas/Profile"}}
-        incomplete: {type: array, description: Profiles whose last change was interrupted, items: {type: string}}
+        incomplete: {type: array, description: Items whose last change was interrupted, items: {type: string}}
     Status:
       type: object
       properties:

@@ -142,11 +142,27 @@ async function profileNames(found) {
   }
 }
 
+/** What a subscriber has of its own, as the form shows it and a PATCH takes it. @param {Partial<import("./lookup.js").Subscriber>} subscriber */
+function ownFields({ extraApns = [], roaming = "", uplinkBitsPerSecond = "", downlinkBitsPerSecond = "" }) {
+  return { extraApns, roaming, uplinkBitsPerSecond, downlinkBitsPerSecond };
+}
+
+function typedOwnFields() {
+  const roaming = form.roaming.value.trim();
+  return ownFields({
+    extraApns: [...new Set(/** @type {string} */ (form.extraApns.value).toLowerCase().split(/[\s,;]+/))].filter(Boolean).sort(),
+    roaming: /^(true|false)$/i.test(roaming) ? roaming.toLowerCase() === "true" : roaming,
+    uplinkBitsPerSecond: form.uplink.value && form.uplink.valueAsNumber,
+    downlinkBitsPerSecond: form.downlink.value && form.downlink.valueAsNumber,
+  });
+}
+
 function fields() {
   return {
     msisdn: plainNumber(form.msisdn.value),
     profile: form.profile.value,
     barred: form.barred.checked,
+    ...typedOwnFields(),
     k: form.k.value.trim() || undefined,
     opc: form.opc.value.trim() || undefined,
   };
@@ -243,6 +259,7 @@ async function holds(now, wanted) {
     msisdn === wanted.msisdn.replace("+", "") &&
     profile === wanted.profile &&
     barred === wanted.barred &&
+    JSON.stringify(ownFields(now)) === JSON.stringify(ownFields(wanted)) &&
     amf === (wanted.amf?.toLowerCase() ?? amf) &&
     state.nextSeq * 32 >= (wanted.sqn || 0) &&
     !(wanted.k && (await call("subscribers:check", { method: "POST", body })).rows[0].otherKeys)
@@ -268,6 +285,11 @@ function show({ found, profiles }) {
     form.profile.value = found.subscriber.profile;
     form.msisdn.value = found.subscriber.msisdn ?? "";
     form.barred.checked = found.subscriber.barred;
+    const own = ownFields(found.subscriber);
+    form.extraApns.value = own.extraApns.join(", ");
+    form.roaming.value = own.roaming;
+    form.uplink.value = own.uplinkBitsPerSecond;
+    form.downlink.value = own.downlinkBitsPerSecond;
   }
   byId("subscriber").hidden = false;
 }

@@ -57,6 +57,7 @@ public final class ChaosCommand implements Callable<Integer> {
     Rates rates = scale == null ? Trial.gentleRates() : Rates.PEAK.times(scale);
     if (traffic.adversaries.isEmpty()) {
       Trial.addAdversaries(traffic);
+      traffic.adversaries.add(Adversary.ROAMERS);
       if (Runtime.getRuntime().availableProcessors() >= CORES_FOR_HOT_SUBSCRIBER) {
         traffic.adversaries.add(Adversary.HOT_SUBSCRIBER);
       }

@@ -16,8 +16,10 @@ import io.kestrel.load.peer.Dialler;
 import io.kestrel.load.peer.Network;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some MMEs, an SMS centre at each site, and the subscribers that move among those MMEs alone. One
@@ -37,6 +39,7 @@ public final class Pool {
   private final List<Client> clients = new ArrayList<>();
   private final HeldVectors held;
   private final byte[] vectors = new byte[MOST_VECTORS * Vector.BYTES];
+  private @Nullable Consumer<Message> listener;
   private long calls;
   private long airCalls;
 
@@ -45,6 +48,7 @@ public final class Pool {
       Network network,
       IntFunction<Dialler> diallerOfClient,
       Range mmeNumbers,
+      String mmeSuffix,
       Range subscribers,
       Sims sims,
       Meter meter,
@@ -61,7 +65,7 @@ public final class Pool {
           new Client(
               network,
               diallerOfClient.apply(i),
-              Identities.MME_PREFIX + number,
+              Identities.MME_PREFIX + number + mmeSuffix,
               number,
               network.homeOr(i % network.sites()),
               Application.S6A,
@@ -129,6 +133,11 @@ public final class Pool {
     return network.nowNanos();
   }
 
+  /** For a workload that checks the HSS's requests itself. The history then has none. */
+  public void divertRequests(Consumer<Message> to) {
+    listener = to;
+  }
+
   /** Records that a call begins, and returns its id. */
   public long begin(Procedure procedure, int subject, int party, int site) {
     add(new Event.Sent(nowNanos(), ++calls, procedure, subject, party, site));
@@ -163,7 +172,9 @@ public final class Pool {
 
   private void onRequest(int client, Message request) {
     meter.ledger().count(request.command().abbreviation());
-    if (request.command() == Command.CANCEL_LOCATION) {
+    if (listener != null) {
+      listener.accept(request);
+    } else if (request.command() == Command.CANCEL_LOCATION) {
       int subscriber = Identities.subscriberOf(request.avps().require(Avp.USER_NAME));
       // An earlier run may have had other subscribers at this MME.
       if (subscribers.contains(subscriber)) {
