@@ -222,6 +222,11 @@ final class Transactions {
       }
 
       @Override
+      protected long fetch() {
+        return super.fetch() + transaction.fetch();
+      }
+
+      @Override
       protected void onResult(Answer answer) {
         finish(transaction, answer);
       }

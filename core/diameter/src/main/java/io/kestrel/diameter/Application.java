@@ -1,5 +1,6 @@
 package io.kestrel.diameter;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The Diameter applications that we speak. */
@@ -25,6 +26,15 @@ public enum Application {
   /** Whether its specification lists the AVPs of overload control (RFC 7683). */
   public boolean hasDoic() {
     return doic;
+  }
+
+  /** Stands for it in a set that is an int. */
+  public int bit() {
+    return 1 << ordinal();
+  }
+
+  public static int bits(List<Application> applications) {
+    return applications.stream().mapToInt(Application::bit).reduce(0, (one, other) -> one | other);
   }
 
   public static @Nullable Application find(int id) {

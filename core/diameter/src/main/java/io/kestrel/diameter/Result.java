@@ -51,7 +51,7 @@ public record Result(int code, boolean experimental) {
   public static Result of(Message answer) {
     for (AvpReader avps = answer.avps(); avps.next(); ) {
       if (avps.avp() == Avp.RESULT_CODE) {
-        return base(avps.int32());
+        return avps.int32() == SUCCESS.code ? SUCCESS : base(avps.int32());
       }
       if (avps.avp() == Avp.EXPERIMENTAL_RESULT) {
         return tgpp(avps.group().require(Avp.EXPERIMENTAL_RESULT_CODE).int32());

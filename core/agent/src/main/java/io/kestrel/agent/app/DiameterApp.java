@@ -33,7 +33,10 @@ public interface DiameterApp {
   /** The admission class. Throws unless an HSS serves the command. */
   Handler.Work work(Command command);
 
-  /** For one connection. {@code fields} will hold the shared AVPs of each request in turn. */
+  /**
+   * For all the thread's connections. {@code fields} will hold the shared AVPs of each request in
+   * turn.
+   */
   Handler newHandler(RequestFields fields);
 
   void write(Notice notice, long imsi, Outbox out);

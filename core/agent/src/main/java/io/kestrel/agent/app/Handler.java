@@ -10,8 +10,8 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One application's side of one connection. It reads that application's AVPs, and every method is
- * about the request that it has read last.
+ * One application's side of one thread. It reads that application's AVPs, and every method is about
+ * the request that it has read last.
  */
 public interface Handler extends RequestFields.Body {
   /** The admission class. */

@@ -1,10 +1,11 @@
 package io.kestrel.agent.messages;
 
+import io.kestrel.codec.BigEndian;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.protocol.Hashes;
 import org.jspecify.annotations.Nullable;
 
-/** The DiameterIdentities that one connection keeps repeating, each decoded once. */
+/** The DiameterIdentities that peers keep repeating, each decoded once. */
 final class Names {
   /** Stands for one that is missing or not valid. */
   static final Name NONE = new Name(new byte[0], "");
@@ -58,9 +59,14 @@ final class Names {
 
   private static int hash(AvpReader avps) {
     byte[] bytes = avps.array();
-    int hash = 0;
-    for (int i = avps.dataOffset(), end = i + avps.dataLength(); i < end; i++) {
-      hash = 31 * hash + bytes[i];
+    long hash = 0;
+    int at = avps.dataOffset();
+    int end = at + avps.dataLength();
+    for (; at <= end - Long.BYTES; at += Long.BYTES) {
+      hash = Hashes.mix(hash + BigEndian.getLong(bytes, at));
+    }
+    for (; at < end; at++) {
+      hash = 31 * hash + bytes[at];
     }
     return (int) Hashes.mix(hash);
   }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The AVPs that requests of every application have, and by which they are routed. The same pass
- * gives all others to a {@link Body}. Each connection reuses one of these, so the names that a peer
- * repeats are decoded once.
+ * gives all others to a {@link Body}. Each thread reuses one of these, so the names that peers
+ * repeat are decoded once.
  */
 public final class RequestFields {
   /** Reads the AVPs of one application. */
@@ -65,9 +65,10 @@ public final class RequestFields {
         faulty.add(avps.avp());
       }
     }
-    if (originHost.text.isEmpty()
-        || originRealm.text.isEmpty()
-        || destinationRealm.text.isEmpty()) {
+    if (fault != null
+        && (lacks(Avp.ORIGIN_HOST, originHost)
+            || lacks(Avp.ORIGIN_REALM, originRealm)
+            || lacks(Avp.DESTINATION_REALM, destinationRealm))) {
       requireValid();
     }
     require(Avp.ORIGIN_HOST);
@@ -114,6 +115,10 @@ public final class RequestFields {
 
   public String originHost() {
     return originHost.text;
+  }
+
+  public long originKey() {
+    return originHost.key;
   }
 
   public String originRealm() {
@@ -179,6 +184,10 @@ public final class RequestFields {
     if (!has(avp)) {
       throw DiameterException.missing(avp);
     }
+  }
+
+  private boolean lacks(Avp avp, Name name) {
+    return !has(avp) || name.text.isEmpty();
   }
 
   private void readAvp(AvpReader avps, Envelope envelope, Body body) {

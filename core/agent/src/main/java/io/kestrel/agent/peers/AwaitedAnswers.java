@@ -13,7 +13,7 @@ final class AwaitedAnswers {
   static final long SLOW_NANOS = 500_000_000;
   private static final long PATIENCE_NANOS = 10_000_000_000L;
 
-  /** An open request, in a ring by age. It is used again once it has ended. */
+  /** An open request, in a ring by age. */
   static final class Awaited {
     long subscriber;
     long sentNanos;
@@ -30,11 +30,9 @@ final class AwaitedAnswers {
 
   private int open;
 
-  /** Stands between the newest and the oldest, and ends the list of spare ones. */
+  /** Stands between the newest and the oldest. */
   private final Awaited head = new Awaited();
 
-  private Awaited spare = head;
-  private int spares;
   private boolean lastUnanswered;
 
   boolean isEmpty() {
@@ -46,7 +44,7 @@ final class AwaitedAnswers {
   }
 
   void add(Message request, long subscriber, long nowNanos, Consumer<@Nullable Message> done) {
-    Awaited awaited = spares == 0 ? new Awaited() : takeSpare();
+    Awaited awaited = new Awaited();
     awaited.hopByHopId = request.hopByHopId();
     awaited.command = request.command();
     awaited.subscriber = subscriber;
@@ -81,10 +79,9 @@ final class AwaitedAnswers {
     open--;
     awaited.older.newer = awaited.newer;
     awaited.newer.older = awaited.older;
-    awaited.done = null;
-    awaited.newer = spare;
-    spare = awaited;
-    spares++;
+    // A dead record in the old generation would keep its neighbours alive, and they theirs.
+    awaited.older = awaited;
+    awaited.newer = awaited;
     lastUnanswered = answer == null;
     done.accept(answer);
   }
@@ -129,13 +126,6 @@ final class AwaitedAnswers {
       before = Objects.requireNonNull(before.nextInSlot);
     }
     before.nextInSlot = awaited.nextInSlot;
-  }
-
-  private Awaited takeSpare() {
-    Awaited awaited = spare;
-    spare = awaited.newer;
-    spares--;
-    return awaited;
   }
 
   private long longestWaitNanos(long nowNanos) {

@@ -12,6 +12,7 @@ import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.agent.watch.PeerMetrics;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Envelope;
@@ -23,9 +24,7 @@ import io.kestrel.diameter.peer.Peer;
 import io.kestrel.diameter.peer.RemoteNode;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -36,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** One Diameter connection: who is on it, what they may do, and what we await from them. */
 public final class PeerLink implements Peer.Handler {
   private static final long REFUSAL_LINE_NANOS = 60_000_000_000L;
+  private static final String NOT_OPEN = "the capabilities exchange comes first";
 
   private final Peers peers;
   private final long id;
@@ -46,13 +46,26 @@ public final class PeerLink implements Peer.Handler {
   private final String expectedHost;
   private final RelayRecord relayRecord;
   private final Sequence sequence = new Sequence();
-  private final RequestFields fields = new RequestFields();
-  private final Map<Application, Handler> handlers = new EnumMap<>(Application.class);
+  private final RequestInHand inHand;
   private final AwaitedAnswers awaited = new AwaitedAnswers();
   private final Origins origins;
-  private @Nullable Handler handler;
   private @Nullable Opened opened;
+
+  // Each object that a message touches is a cache miss, so what all of them need is kept here.
+  private @Nullable String host;
+  private @Nullable PeerMetrics metrics;
+
+  /** The applications that the peer has offered, and those for which it also has the role. */
+  private int offered;
+
+  private int deliverable;
+
+  // The last request that was authorised.
   private @Nullable Origin lastOrigin;
+  private @Nullable Application lastApplication;
+  private String lastHost = "";
+  private String lastRealm = "";
+
   private long refusalLoggedNanos;
   private int inFlight;
   private boolean wasHeldUp;
@@ -65,11 +78,7 @@ public final class PeerLink implements Peer.Handler {
   private final IntHashSet relayed = new IntHashSet();
 
   private record Opened(
-      RemoteNode remote,
-      Origin origin,
-      PeerMetrics metrics,
-      AgentMetrics.OpenPeer description,
-      Screen screen) {}
+      RemoteNode remote, Origin origin, AgentMetrics.OpenPeer description, Screen screen) {}
 
   /** {@code dialled} is null for a connection that was accepted. */
   PeerLink(
@@ -83,9 +92,7 @@ public final class PeerLink implements Peer.Handler {
     this.connection = connection;
     this.dialled = dialled;
     expectedHost = dialled == null ? "" : dialled.host();
-    for (DiameterApp app : peers.applications().all()) {
-      handlers.put(app.application(), app.newHandler(fields));
-    }
+    inHand = peers.inHand();
     origins = new Origins(peers, this);
     relayRecord = new RelayRecord(peers.client(), id);
     peer = new Peer(connection, peers.localNode(), this, peers::nowNanos, random);
@@ -99,7 +106,7 @@ public final class PeerLink implements Peer.Handler {
 
   /** The peer's own Origin-Host. */
   public String host() {
-    return opened().remote.host();
+    return Objects.requireNonNull(host, NOT_OPEN);
   }
 
   /** The peer itself, in the realm that it last named. */
@@ -125,21 +132,20 @@ public final class PeerLink implements Peer.Handler {
   }
 
   public PeerMetrics metrics() {
-    return opened().metrics;
+    return Objects.requireNonNull(metrics, NOT_OPEN);
   }
 
   /** Makes this the request in hand, which {@link #fields} and {@link #handler} then hold. */
   public void read(Message request, Envelope envelope) {
-    handler = handlers.get(request.command().application());
-    fields.read(request, envelope, handler());
+    inHand.read(request, envelope);
   }
 
   public RequestFields fields() {
-    return fields;
+    return inHand.fields;
   }
 
   public Handler handler() {
-    return Objects.requireNonNull(handler, "a request of an application has been read");
+    return inHand.handler();
   }
 
   /**
@@ -147,17 +153,25 @@ public final class PeerLink implements Peer.Handler {
    * Only then do the nodes learn that this connection leads there.
    */
   public Origin authorise(Application application) {
+    RequestFields fields = fields();
+    if (lastOrigin == null
+        || application != lastApplication
+        || !lastHost.equals(fields.originHost())
+        || !lastRealm.equals(fields.originRealm())) {
+      lastOrigin = approve(fields, application);
+      lastApplication = application;
+      lastHost = fields.originHost();
+      lastRealm = fields.originRealm();
+    }
+    return lastOrigin;
+  }
+
+  private Origin approve(RequestFields fields, Application application) {
     Role role = peers.applications().of(application).role();
     if (!has(role)) {
       throw new DiameterException(Result.AUTHORIZATION_REJECTED);
     }
-    Origin origin = lastOrigin;
-    if (origin == null
-        || !origin.host().name().equals(fields.originHost())
-        || !origin.host().realm().equals(fields.originRealm())) {
-      origin = origins.of(fields, role, opened().origin);
-      lastOrigin = origin;
-    }
+    Origin origin = origins.of(fields, role, opened().origin);
     if (!origin.rule().has(role)) {
       throw new DiameterException(Result.AUTHORIZATION_REJECTED);
     }
@@ -194,11 +208,10 @@ public final class PeerLink implements Peer.Handler {
 
   /** Whether the allow list lets a request for this host leave by this connection. */
   public boolean mayDeliver(String host, Application application) {
-    Role role = peers.applications().of(application).role();
-    return has(role)
-        && opened().remote.applications().contains(application)
-        && (host.equalsIgnoreCase(host()) || origins.mayCarry(host, role))
-        && screen().letsOut(host);
+    return (deliverable & application.bit()) != 0
+        && (host.equalsIgnoreCase(host())
+            || origins.mayCarry(host, peers.applications().of(application).role()))
+        && (!screened || screen().letsOut(host));
   }
 
   /**
@@ -212,7 +225,10 @@ public final class PeerLink implements Peer.Handler {
   /** The key of the host that gave an answer. */
   public long senderOf(Message answer) {
     try {
-      return Hashes.hostKey(answer.avps().require(Avp.ORIGIN_HOST).identity());
+      AvpReader name = answer.avps().require(Avp.ORIGIN_HOST);
+      return name.dataEquals(peerHost().nameOctets())
+          ? peerHost().key()
+          : Hashes.hostKey(name.identity());
     } catch (DiameterException nameless) {
       return peerHost().key();
     }
@@ -296,7 +312,7 @@ public final class PeerLink implements Peer.Handler {
   }
 
   public boolean takes(Application application, boolean evenIfBehind) {
-    return hasRoom(evenIfBehind) && opened().remote.applications().contains(application);
+    return hasRoom(evenIfBehind) && (offered & application.bit()) != 0;
   }
 
   public boolean takesRelayed(int application, boolean evenIfBehind) {
@@ -337,6 +353,7 @@ public final class PeerLink implements Peer.Handler {
   /** Until it asks again. */
   public void forgetMme(long hostKey) {
     origins.forgetMme(hostKey);
+    lastOrigin = null;
   }
 
   @Override
@@ -522,7 +539,10 @@ public final class PeerLink implements Peer.Handler {
     // A proxy offers only what it serves (RFC 6733 2.8.2), and a wildcard may cover MMEs as well.
     boolean relay = rule.has(Role.RELAY) && (remote.relay() || !rule.isWildcard());
     Origin origin = origins.adopt(new Host(remote.host(), remote.realm()), rule, tls, relay);
+    offered = Application.bits(remote.applications());
+    deliverable = 0;
     for (DiameterApp app : peers.applications().all()) {
+      deliverable |= rule.has(app.role()) ? offered & app.application().bit() : 0;
       if (!remote.applications().contains(app.application())) {
         peers.client().reaches(id, app.notices().absenceKey);
       }
@@ -534,8 +554,9 @@ public final class PeerLink implements Peer.Handler {
             remote.host(), remote.realm(), rule.has(Role.RELAY) || remote.relay(), tls, false);
     var screen = new Screen(remote.host(), rule, peers.settings(), this::onBreach);
     screened = screen.isNeeded();
-    opened =
-        new Opened(remote, origin, peers.metrics().forPeer(remote.host()), description, screen);
+    host = remote.host();
+    metrics = peers.metrics().forPeer(host);
+    opened = new Opened(remote, origin, description, screen);
     peer.setStrictWatchdog(rule.strictWatchdog());
     peer.setWatchdogNanos(peers.localNode().watchdogNanos());
     lastOrigin = null;
@@ -548,6 +569,6 @@ public final class PeerLink implements Peer.Handler {
   }
 
   private Opened opened() {
-    return Objects.requireNonNull(opened, "the capabilities exchange comes first");
+    return Objects.requireNonNull(opened, NOT_OPEN);
   }
 }

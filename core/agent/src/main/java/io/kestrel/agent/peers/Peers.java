@@ -13,14 +13,13 @@ import io.kestrel.diameter.peer.Connection;
 import io.kestrel.diameter.peer.LocalNode;
 import io.kestrel.diameter.peer.Peer;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** All the connections of one agent thread. */
@@ -32,7 +31,8 @@ public final class Peers {
 
   private static final int MAX_CALLERS = 1024;
 
-  private final Map<Long, PeerLink> links = new LinkedHashMap<>();
+  private final SequencedSet<PeerLink> links = new LinkedHashSet<>();
+  private final Long2ObjectHashMap<PeerLink> byId = new Long2ObjectHashMap<>();
 
   /** Accepted connections that have yet to be admitted, oldest first. Anyone can open them. */
   private final SequencedSet<PeerLink> callers = new LinkedHashSet<>();
@@ -42,6 +42,7 @@ public final class Peers {
   private final Ways ways = new Ways();
   private final CutOff cutOff = new CutOff();
   private final Applications applications;
+  private final RequestInHand inHand;
   private final NodeClient client;
   private final AgentMetrics metrics;
   private final Traces traces;
@@ -63,6 +64,7 @@ public final class Peers {
       Requests requests) {
     this.settings = settings;
     this.applications = applications;
+    inHand = new RequestInHand(applications);
     this.client = client;
     this.metrics = metrics;
     this.traces = traces;
@@ -76,12 +78,12 @@ public final class Peers {
   }
 
   public @Nullable PeerLink find(long id) {
-    return links.get(id);
+    return byId.get(id);
   }
 
   /** The connections that are past their capabilities exchange, and not closing. */
   public List<PeerLink> open() {
-    return links.values().stream().filter(PeerLink::isOpen).toList();
+    return links.stream().filter(PeerLink::isOpen).toList();
   }
 
   public Ways ways() {
@@ -94,13 +96,13 @@ public final class Peers {
 
   public void poll() {
     cutOff.observe(client.reachesAnOwner(), nowNanos());
-    List.copyOf(links.values()).forEach(PeerLink::poll);
-    drained = stopping && links.values().stream().allMatch(this::isRouteTarget);
+    List.copyOf(links).forEach(PeerLink::poll);
+    drained = stopping && links.stream().allMatch(this::isRouteTarget);
   }
 
   public void reconfigure(AgentSettings settings) {
     this.settings = settings;
-    links.values().forEach(PeerLink::review);
+    links.forEach(PeerLink::review);
   }
 
   /**
@@ -109,9 +111,7 @@ public final class Peers {
    */
   public void stop() {
     stopping = true;
-    links.values().stream()
-        .filter(link -> !isRouteTarget(link))
-        .forEach(link -> link.peer().disconnect());
+    links.stream().filter(link -> !isRouteTarget(link)).forEach(link -> link.peer().disconnect());
   }
 
   /** Whether it is stopping, and only the routes' targets are left. Any thread may ask. */
@@ -120,7 +120,7 @@ public final class Peers {
   }
 
   public void stopRouteTargets() {
-    links.values().forEach(link -> link.peer().disconnect());
+    links.forEach(link -> link.peer().disconnect());
   }
 
   public boolean isEmpty() {
@@ -151,7 +151,8 @@ public final class Peers {
   Peer add(Connection connection, @Nullable DialledPeer dialled) {
     long id = random.nextLong(1, 1L << 60);
     PeerLink link = new PeerLink(this, id, connection, dialled, random);
-    links.put(id, link);
+    links.add(link);
+    byId.put(id, link);
     if (stopping) {
       link.peer().disconnect();
     } else if (dialled != null) {
@@ -188,7 +189,8 @@ public final class Peers {
   }
 
   void remove(PeerLink link) {
-    links.remove(link.id());
+    links.remove(link);
+    byId.remove(link.id());
     callers.remove(link);
     if (admitted.remove(link)) {
       forgetWays(link);
@@ -208,9 +210,7 @@ public final class Peers {
   }
 
   boolean wantsConnectionTo(String host) {
-    return !stopping
-        && !sendsAway(host)
-        && links.values().stream().noneMatch(link -> link.isWith(host));
+    return !stopping && !sendsAway(host) && links.stream().noneMatch(link -> link.isWith(host));
   }
 
   void onRequest(PeerLink link, Message request, long arrivedNanos) {
@@ -223,6 +223,10 @@ public final class Peers {
         settings.realm(),
         applications.all().stream().map(DiameterApp::application).toList(),
         settings.limits().watchdogSeconds() * 1_000_000_000L);
+  }
+
+  RequestInHand inHand() {
+    return inHand;
   }
 
   NodeClient client() {

@@ -17,6 +17,9 @@ public final class PeerMetrics {
   private final Consumer<Series> created;
   private final List<Series> series = new ArrayList<>();
 
+  /** The cells of each command's successes, so that counting one needs no search. */
+  private final long[] successes = new long[Command.values().length * Series.CELLS];
+
   PeerMetrics(String peer, Consumer<Series> created) {
     this.peer = peer;
     this.created = created;
@@ -24,6 +27,12 @@ public final class PeerMetrics {
 
   /** Counts a finished transaction, whichever side began it. */
   public void record(Command command, Result result, long waitNanos) {
+    boolean success = result.code() == Result.SUCCESS.code() && !result.experimental();
+    int sum = command.ordinal() * Series.CELLS;
+    if (success && successes[sum] != 0) {
+      Series.add(successes, sum, waitNanos);
+      return;
+    }
     for (int i = 0; i < series.size(); i++) {
       Series one = series.get(i);
       if (one.counts(command, result)) {
@@ -35,7 +44,10 @@ public final class PeerMetrics {
       record(command, OTHER, waitNanos);
       return;
     }
-    Series first = new Series(peer, command, result);
+    Series first =
+        success
+            ? new Series(peer, command, result, successes, sum)
+            : new Series(peer, command, result, new long[Series.CELLS], 0);
     first.add(waitNanos);
     series.add(first);
     created.accept(first);

@@ -2,7 +2,8 @@ package io.kestrel.agent.watch;
 
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Result;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.stream.IntStream;
 
 /** A histogram of the waits for one peer, command and result. */
@@ -15,14 +16,21 @@ public final class Series {
   /** The last bucket has no upper bound. */
   public static final int BUCKETS = BOUNDS_MICROS.length + 1;
 
+  /** The sum, which every wait adds to, and then the buckets. */
+  static final int CELLS = 1 + BUCKETS;
+
+  private static final VarHandle CELL = MethodHandles.arrayElementVarHandle(long[].class);
+
   private final String peer;
   private final Command command;
   private final Result result;
 
-  // The buckets, then the sum.
-  private final AtomicLongArray cells = new AtomicLongArray(BUCKETS + 1);
+  private final long[] cells;
+  private final int first;
 
-  Series(String peer, Command command, Result result) {
+  Series(String peer, Command command, Result result, long[] cells, int first) {
+    this.cells = cells;
+    this.first = first;
     this.peer = peer;
     this.command = command;
     this.result = result;
@@ -47,15 +55,15 @@ public final class Series {
 
   /** The waits in this bucket alone. */
   public long count(int bucket) {
-    return cells.get(bucket);
+    return (long) CELL.getAcquire(cells, first + 1 + bucket);
   }
 
   public long count() {
-    return IntStream.range(0, BUCKETS).mapToLong(cells::get).sum();
+    return IntStream.range(0, BUCKETS).mapToLong(this::count).sum();
   }
 
   public long sumNanos() {
-    return cells.get(BUCKETS);
+    return (long) CELL.getAcquire(cells, first);
   }
 
   boolean counts(Command command, Result result) {
@@ -65,11 +73,15 @@ public final class Series {
   }
 
   void add(long waitNanos) {
+    add(cells, first, waitNanos);
+  }
+
+  static void add(long[] cells, int first, long waitNanos) {
     int bucket = 0;
     while (waitNanos > boundNanos(bucket)) {
       bucket++;
     }
-    cells.setRelease(bucket, cells.getPlain(bucket) + 1);
-    cells.setRelease(BUCKETS, cells.getPlain(BUCKETS) + waitNanos);
+    CELL.setRelease(cells, first + 1 + bucket, cells[first + 1 + bucket] + 1);
+    CELL.setRelease(cells, first, cells[first] + waitNanos);
   }
 }

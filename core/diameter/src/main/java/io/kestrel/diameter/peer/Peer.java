@@ -92,7 +92,7 @@ public final class Peer implements Connection.Listener {
   private final RandomGenerator random;
   private final Watchdog watchdog;
   private final Echo echo;
-  private List<Application> applications = List.of();
+  private int applications;
   private List<Integer> relayed = List.of();
   private State state = State.WAIT_CER;
   private long deadlineNanos;
@@ -331,7 +331,7 @@ public final class Peer implements Connection.Listener {
         if (application == Application.BASE) {
           throw new DiameterException(Result.COMMAND_UNSUPPORTED);
         }
-        if ((application == null || !applications.contains(application))
+        if ((application == null || (applications & application.bit()) == 0)
             && !handler.relays(request.applicationId())) {
           throw new DiameterException(Result.APPLICATION_UNSUPPORTED);
         }
@@ -379,7 +379,7 @@ public final class Peer implements Connection.Listener {
 
   private void open(RemoteNode remote) {
     state = State.OPEN;
-    applications = remote.applications();
+    applications = Application.bits(remote.applications());
     handler.onOpen(remote);
   }
 

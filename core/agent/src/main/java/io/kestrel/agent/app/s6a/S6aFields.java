@@ -8,20 +8,21 @@ import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Request;
-import java.util.HashSet;
-import java.util.Set;
+import org.agrona.collections.LongHashSet;
 
-/** The S6a AVPs of one connection's request in hand. */
+/** The S6a AVPs of the request in hand. */
 final class S6aFields {
   private static final int ULR_OVER_S6A = 1 << 1;
-  private static final int MAX_MARKING_HOSTS = 4096;
+  private static final int MAX_MARKING_HOSTS = 1 << 16;
   private static final int MAX_APN_BYTES = 100; // TS 23.003 9.1
 
   final RequestFields common;
   final Features features = new Features();
 
-  /** The hosts that have sent a ULR with the Initial-Attach flag. Some MMEs never set it. */
-  private final Set<String> markingAttaches = new HashSet<>();
+  /**
+   * Each host and connection that has had a ULR with the Initial-Attach flag. Some never set it.
+   */
+  private final LongHashSet markingAttaches = new LongHashSet();
 
   private int eutranVectors;
 
@@ -97,11 +98,16 @@ final class S6aFields {
   }
 
   /** Notes a ULR's flag, and returns whether its absence shows that the ULR is for no attach. */
-  boolean rulesOutAttach(boolean initialAttach) {
-    if (initialAttach && markingAttaches.size() < MAX_MARKING_HOSTS) {
-      markingAttaches.add(common.originHost());
+  boolean rulesOutAttach(boolean initialAttach, long connection) {
+    long sender = common.originKey() ^ connection;
+    if (!initialAttach) {
+      return markingAttaches.contains(sender);
     }
-    return !initialAttach && markingAttaches.contains(common.originHost());
+    if (markingAttaches.size() == MAX_MARKING_HOSTS) {
+      markingAttaches.clear(); // Most of those connections have closed.
+    }
+    markingAttaches.add(sender);
+    return false;
   }
 
   /** Fewer vectors than were asked for are allowed (TS 29.272 5.2.3.1.3). */

@@ -12,7 +12,7 @@ import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Result;
 import org.jspecify.annotations.Nullable;
 
-/** Takes one connection's S6a requests. */
+/** Takes one thread's S6a requests. */
 final class S6aHandler implements Handler {
   private final S6a app;
   private final S6aFields fields;
@@ -72,7 +72,7 @@ final class S6aHandler implements Handler {
   public void start(AgentSettings settings, Caller caller) {
     caller.ask(
         switch (S6aCommand.of(command)) {
-          case AIR -> S6aRequests.authenticate(fields, caller.host().key());
+          case AIR -> S6aRequests.authenticate(fields, fields.common.originKey());
           case ULR ->
               S6aRequests.updateLocation(
                   fields,

@@ -50,7 +50,7 @@ final class S6aRequests {
     boolean offered = fields.has(Avp.MME_NUMBER_FOR_MT_SMS);
     boolean wanted = wantsSms(fields);
     boolean roaming = ServingNetworks.isRoaming(fields, settings);
-    boolean noAttach = fields.rulesOutAttach((fields.flags & ULR_INITIAL_ATTACH) != 0);
+    boolean noAttach = fields.rulesOutAttach((fields.flags & ULR_INITIAL_ATTACH) != 0, connection);
     boolean tariffs = level.atLeast(Level.V7);
     return new Request.UpdateLocation(
         fields.imsi(),

@@ -9,7 +9,7 @@ import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.PeerReport;
 
-/** The S6c AVPs of one connection's request in hand. */
+/** The S6c AVPs of the request in hand. */
 final class S6cFields {
   final RequestFields common;
 

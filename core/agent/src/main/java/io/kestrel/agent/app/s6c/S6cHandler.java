@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Takes one connection's S6c requests. */
+/** Takes one thread's S6c requests. */
 final class S6cHandler implements Handler {
   private static final int SRR_PRIORITY = 1 << 1;
   private static final int SRR_SINGLE_ATTEMPT = 1 << 2;
