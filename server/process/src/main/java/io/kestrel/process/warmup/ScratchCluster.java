@@ -34,6 +34,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,6 +43,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -96,6 +98,7 @@ final class ScratchCluster implements Closeable {
   private final Map<Endpoint, InetSocketAddress> addresses = new HashMap<>();
   private final Map<Endpoint, Links> callers = new HashMap<>();
   private final List<LocalLink.End> shards = new ArrayList<>();
+  private final List<LocalLink.End> agents = new ArrayList<>();
   private volatile int suspendedPartitions;
   private int disks;
 
@@ -127,7 +130,8 @@ final class ScratchCluster implements Closeable {
             System::currentTimeMillis,
             _ -> {});
     Reactor reactor = shards.getFirst().reactor();
-    LocalLink.connect(new LocalLink.End(reactor, agent, self), shards.getFirst());
+    agents.add(new LocalLink.End(reactor, agent, self));
+    LocalLink.connect(agents.getFirst(), shards.getFirst());
     var listener =
         new DiameterListener(
             ANY_PORT,
@@ -142,6 +146,33 @@ final class ScratchCluster implements Closeable {
     callers.put(self, link(reactor, operator, self));
     callers.forEach(this::dialShards);
     return reactor;
+  }
+
+  /** Has the other sites tell our agent that they are full, by agents that do nothing else. */
+  void fillOtherSites() {
+    for (LocalLink.End shard : List.of(shards.get(1), shards.getLast())) {
+      int site = shard.endpoint().site();
+      var agent = new NodeClient(site, TOPOLOGY, Timings.DEFAULT);
+      agent.setOverloaded(true);
+      var self = new Endpoint(Endpoint.Role.AGENT, site, 1, 0);
+      agents.add(new LocalLink.End(shard.reactor(), agent, self));
+      LocalLink.connect(agents.getLast(), shard);
+      LocalLink.connect(agents.getFirst(), shard);
+    }
+  }
+
+  /** Stops the thread of the agent and its shard for a while, as a lack of processors would. */
+  void stallOwnSite(Duration time) {
+    stall(shards.getFirst(), time);
+  }
+
+  void stallOtherSites(Duration time) {
+    stall(shards.get(1), time);
+    stall(shards.getLast(), time);
+  }
+
+  private static void stall(LocalLink.End shard, Duration time) {
+    shard.reactor().execute(() -> LockSupport.parkNanos(time.toNanos()));
   }
 
   void loseSite() {

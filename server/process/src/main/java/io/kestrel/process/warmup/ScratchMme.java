@@ -19,6 +19,10 @@ import java.util.random.RandomGenerator;
 final class ScratchMme implements Peer.Handler {
   private static final int ATTACHES_AT_ONCE = 8;
   private static final int FLOOD_AIRS = 600;
+
+  /** Added to the number of a subscriber, it marks a request that leads to no other. */
+  private static final int ALONE = WarmUp.SUBSCRIBERS;
+
   private static final int HOME_PLMN = 0x00f110;
   private static final int EUTRAN = 1004;
   private static final int OVER_S6A = 1 << 1;
@@ -32,9 +36,6 @@ final class ScratchMme implements Peer.Handler {
   private final RandomGenerator random;
   private final Runnable attached;
   private int requests;
-
-  /** How many of the AIAs to come begin no attach. */
-  private int flood;
 
   ScratchMme(Connection connection, String host, RandomGenerator random, Runnable attached) {
     this.connection = connection;
@@ -55,10 +56,21 @@ final class ScratchMme implements Peer.Handler {
   @Override
   public void onOpen(RemoteNode remote) {
     for (int i = 0; i < ATTACHES_AT_ONCE; i++) {
-      authenticate();
+      authenticate(anybody());
     }
-    for (; flood < FLOOD_AIRS; flood++) {
-      authenticate();
+    for (int i = 0; i < FLOOD_AIRS; i++) {
+      authenticate(ALONE + anybody());
+    }
+  }
+
+  /** Sends so many AIRs, with some ULRs and SRRs, whether or not earlier ones were answered. */
+  void flood(int airs) {
+    for (int i = 0; i < airs && peer.isOpen() && connection.isWritable(); i++) {
+      authenticate(ALONE + anybody());
+      if (i % 8 == 0) {
+        register(ALONE + anybody());
+        route(ALONE + anybody());
+      }
     }
   }
 
@@ -67,28 +79,34 @@ final class ScratchMme implements Peer.Handler {
   public void onMessage(Message message, long arrivedNanos) {
     if (message.isRequest()) {
       send(Envelope.of(message).beginAnswer(out, Result.SUCCESS).putEncoded(origin));
-    } else if (message.command() == Command.AUTHENTICATION_INFORMATION) {
-      if (flood > 0) {
-        flood--;
-      } else {
-        register(message.hopByHopId());
-      }
-    } else if (message.command() == Command.UPDATE_LOCATION) {
-      route(random.nextInt(8) == 0 ? random.nextInt(WarmUp.SUBSCRIBERS) : message.hopByHopId());
-    } else {
-      if (Result.of(message).isSuccess()) {
-        attached.run();
-      }
-      authenticate();
+    } else if (message.hopByHopId() < ALONE) {
+      goOn(message);
     }
   }
 
   @Override
   public void onClose() {}
 
-  private void authenticate() {
+  private void goOn(Message message) {
+    if (message.command() == Command.AUTHENTICATION_INFORMATION) {
+      register(message.hopByHopId());
+    } else if (message.command() == Command.UPDATE_LOCATION) {
+      route(random.nextInt(8) == 0 ? anybody() : message.hopByHopId());
+    } else {
+      if (Result.of(message).isSuccess()) {
+        attached.run();
+      }
+      authenticate(anybody());
+    }
+  }
+
+  private int anybody() {
+    return random.nextInt(WarmUp.SUBSCRIBERS);
+  }
+
+  private void authenticate(int subscriber) {
     send(
-        beginS6a(Command.AUTHENTICATION_INFORMATION, random.nextInt(WarmUp.SUBSCRIBERS))
+        beginS6a(Command.AUTHENTICATION_INFORMATION, subscriber)
             .beginGroup(Avp.REQUESTED_EUTRAN_AUTHENTICATION_INFO)
             .putInt32(Avp.NUMBER_OF_REQUESTED_VECTORS, random.nextInt(1, 6))
             .putInt32(Avp.IMMEDIATE_RESPONSE_PREFERRED, 1)
@@ -107,19 +125,22 @@ final class ScratchMme implements Peer.Handler {
   private void route(int subscriber) {
     send(
         begin(Command.SEND_ROUTING_INFO_FOR_SM, subscriber)
-            .putTbcd(Avp.MSISDN, Digits.unpack(WarmUp.FIRST_MSISDN + subscriber))
+            .putTbcd(Avp.MSISDN, Digits.unpack(WarmUp.FIRST_MSISDN + subscriber % ALONE))
             .putTbcd(Avp.SC_ADDRESS, "2"));
   }
 
   private MessageWriter beginS6a(Command command, int subscriber) {
     return begin(command, subscriber)
-        .putText(Avp.USER_NAME, Digits.unpack(WarmUp.FIRST_IMSI + subscriber))
+        .putText(Avp.USER_NAME, Digits.unpack(WarmUp.FIRST_IMSI + subscriber % ALONE))
         .putInt24(Avp.VISITED_PLMN_ID, HOME_PLMN);
   }
 
   private MessageWriter begin(Command command, int subscriber) {
-    return out.beginRequest(command, subscriber, ++requests)
-        .putText(Avp.SESSION_ID, host + ";" + requests)
+    out.beginRequest(command, subscriber, ++requests);
+    if (subscriber >= ALONE && random.nextInt(64) == 0) {
+      out.markRetransmitted();
+    }
+    return out.putText(Avp.SESSION_ID, host + ";" + requests)
         .putApplication(command.application())
         .putNoStateMaintained()
         .putEncoded(origin)

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,12 +49,21 @@ public final class WarmUp {
   private static final Duration LIMIT_FOR_A_SUBSCRIBER = Duration.ofNanos(100_000);
 
   private static final int ATTACHES = 60_000;
+  private static final int FLOOD_AIRS_EACH_POLL = 32;
+
+  /** Longer than an answer counts as prompt, than a call lasts, and than an AIR may wait. */
+  private static final Duration SHORT_STALL = Duration.ofMillis(600);
+
+  private static final Duration STALL = Duration.ofMillis(1600);
+  private static final Duration LONG_STALL = Duration.ofMillis(2600);
+  private static final Duration AFTER_A_STALL = Duration.ofMillis(700);
   private static final long POLL_NANOS = 10_000_000;
 
   private final ScratchCluster cluster;
   private final RandomGenerator random;
   private final long startNanos;
   private final Supplier<Duration> limit;
+  private final List<ScratchMme> mmes = new ArrayList<>();
   private final BitSet unstored = new BitSet();
   private final AtomicInteger provisioned = new AtomicInteger();
   private final AtomicInteger attaches = new AtomicInteger();
@@ -109,7 +119,11 @@ public final class WarmUp {
   }
 
   private int play() throws IOException, GeneralSecurityException {
-    begin();
+    Reactor mmeThread = begin();
+    // The classes for requests that were held up must be loaded before the compiler meets them.
+    if (limit.get().compareTo(LIMIT) >= 0 && awaitAttaches(1)) {
+      cluster.stallOwnSite(SHORT_STALL);
+    }
     for (int loss = 0; loss < LOSSES && awaitAttaches(ATTACHES_BEFORE_LOSS); loss++) {
       cluster.loseSite();
       if (awaitAttaches(ScratchCluster.ULRS_TO_TRIM) && await(cluster::isSuspendedEverywhere)) {
@@ -117,11 +131,34 @@ public final class WarmUp {
         await(cluster::isSuspendedNowhere);
       }
     }
+    // A start has no time for this, and gets its profiles from the training run.
+    if (limit.get().compareTo(TRAINING_LIMIT) >= 0) {
+      starve(mmeThread);
+    }
     awaitAttaches(ATTACHES);
     if (cluster.failure.isDone()) {
       throw new IOException(cluster.failure.join());
     }
     return attaches.get();
+  }
+
+  /** An overload of every site, in which requests are held up, expire and come again. */
+  private void starve(Reactor mmeThread) {
+    cluster.stallOwnSite(SHORT_STALL);
+    flood(mmeThread, SHORT_STALL);
+    cluster.fillOtherSites();
+    cluster.stallOtherSites(STALL);
+    flood(mmeThread, STALL);
+    cluster.stallOwnSite(LONG_STALL);
+    flood(mmeThread, LONG_STALL.plus(AFTER_A_STALL));
+  }
+
+  private void flood(Reactor mmeThread, Duration stall) {
+    long endNanos = System.nanoTime() + stall.plus(AFTER_A_STALL).toNanos();
+    await(() -> {
+      mmeThread.execute(() -> mmes.forEach(mme -> mme.flood(FLOOD_AIRS_EACH_POLL)));
+      return System.nanoTime() - endNanos > 0;
+    });
   }
 
   /** Starts the cluster, stores the subscribers, and sets the MMEs going. Returns their thread. */
@@ -135,7 +172,10 @@ public final class WarmUp {
         String host = "mme" + i + "." + ScratchCluster.REALM;
         sockets.dial(
             agent,
-            connection -> new ScratchMme(connection, host, random, attaches::incrementAndGet).peer,
+            connection -> {
+              mmes.add(new ScratchMme(connection, host, random, attaches::incrementAndGet));
+              return mmes.getLast().peer;
+            },
             cluster.failure::complete);
       }
     }
