@@ -96,7 +96,7 @@ public final class Admission {
     Verdict verdict =
         sender.isWithin(maxPerSecond, arrival)
             ? gate.offer(
-                sender.backlog(gate.kind().ordinal()),
+                sender, gate.kind().ordinal(),
                 request,
                 arrival,
                 glance.priorityOr(limits.defaultPriority()),
@@ -131,7 +131,7 @@ public final class Admission {
     int lead = work == Work.UPDATE ? UPDATE_LEAD : 0;
     int priority = drmp - lead;
     return routeGate(route)
-        .offer(sender.backlog(FIRST_ROUTE + route), request, arrival, priority, null);
+        .offer(sender, FIRST_ROUTE + route, request, arrival, priority, null);
   }
 
   public Gate gate(Work work) {

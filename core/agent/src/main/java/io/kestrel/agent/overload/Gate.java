@@ -118,11 +118,13 @@ public final class Gate {
   /**
    * Starts a request that has just been read, keeps a copy of it, or refuses it.
    *
+   * @param index this gate's, by which the sender keeps its backlog
    * @param priority 0 has half as large a share again as 10
    * @param glance names the subscriber, if a flood for one is to make nobody else late
    */
   Verdict offer(
-      WaitingRequests backlog,
+      Sender sender,
+      int index,
       Message request,
       Arrival arrival,
       int priority,
@@ -136,6 +138,7 @@ public final class Gate {
       room.take();
       return Verdict.SERVE;
     }
+    WaitingRequests backlog = sender.backlog(index);
     if (memory.usedBytes() > mostBytes) {
       beginOverload(arrival.readNanos);
     }
@@ -214,7 +217,7 @@ public final class Gate {
       }
     }
     room.take();
-    pass(backlog, backlog.waitNanos(nowNanos) > patienceNanos ? Verdict.REFUSE : Verdict.SERVE);
+    pass(backlog, isGivenUp(backlog, nowNanos) ? Verdict.REFUSE : Verdict.SERVE);
     return true;
   }
 
@@ -227,7 +230,12 @@ public final class Gate {
 
   private boolean hasExpired(WaitingRequests backlog, long nowNanos) {
     boolean sentOn = overloaded && !lastResort && backlog.size() > LEAST_SHARE;
-    return backlog.waitNanos(nowNanos) > (sentOn ? delayNanos : patienceNanos);
+    return (sentOn && backlog.waitNanos(nowNanos) > delayNanos) || isGivenUp(backlog, nowNanos);
+  }
+
+  /** An overload has no time for a request whose sender may have stopped waiting. */
+  private boolean isGivenUp(WaitingRequests backlog, long nowNanos) {
+    return (overloaded ? backlog.ageNanos(nowNanos) : backlog.waitNanos(nowNanos)) > patienceNanos;
   }
 
   private void pass(WaitingRequests backlog, Verdict verdict) {

@@ -59,6 +59,11 @@ final class WaitingRequests {
     return size == 0 ? 0 : nowNanos - blocks.getFirst().getLong(head);
   }
 
+  /** The same, with the time that it may have lain in our socket. */
+  long ageNanos(long nowNanos) {
+    return size == 0 ? 0 : nowNanos - blocks.getFirst().getLong(head + Long.BYTES);
+  }
+
   void add(Message request, Arrival arrival, Blocks memory) {
     int bytes = PREFIX_BYTES + request.length();
     if (size++ == 0 || blocks.getLast().remaining() < bytes) {
