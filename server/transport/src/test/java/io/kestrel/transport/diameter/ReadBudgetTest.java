@@ -2,26 +2,30 @@ package io.kestrel.transport.diameter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
-import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadBudgetTest {
-  private static final int ENDLESS = Integer.MAX_VALUE;
+  private static final long ENDLESS = 1L << 50;
 
   private final ReadBudget budget = new ReadBudget();
+  private final List<Socket> mmes = Stream.generate(() -> new Socket(true)).limit(200).toList();
   private int nanosPerByte = 1;
 
   @Test
   void oneBusyConnectionAmongManyGetsMegabytesInEachTurn() {
-    for (int turn = 0; turn < 3; turn++) {
-      for (int quiet = 0; quiet < 200; quiet++) {
-        assertThat(read(true, 500)).isEqualTo(500);
-      }
-      assertThat(read(true, ENDLESS)).isGreaterThanOrEqualTo(2 << 20);
+    var relay = new Socket(true);
+    for (int turn = 0; turn < 100; turn++) {
+      assertThat(mmes).allMatch(mme -> mme.read(500) == 500);
+      assertThat(relay.read(ENDLESS)).isGreaterThanOrEqualTo(2 << 20);
       budget.endTurn();
     }
   }
@@ -31,46 +35,74 @@ class ReadBudgetTest {
   void backlogsEverywhereKeepEachTurnShortAtAnySpeed(int nanosPerByte) {
     this.nanosPerByte = nanosPerByte;
     for (int turn = 0; turn < 50; turn++) {
-      assertThat(readBacklogs().getSum() * nanosPerByte).isLessThan(2 * ReadBudget.READING_NANOS);
-      budget.endTurn();
+      assertThat(turn(_ -> ENDLESS) * nanosPerByte).isLessThan(2 * ReadShares.READING_NANOS);
     }
   }
 
   @Test
-  void theyStarveNoConnectionAndNoAnswers() {
-    long last = 0;
-    long first = 0;
+  void theySilenceNoConnectionAndHoldUpNoAnswers() {
+    var light = new Socket(true);
+    var dialled = new Socket(false);
     for (int turn = 0; turn < 500; turn++) {
-      IntSummaryStatistics turnsReads = readBacklogs();
-      first += turnsReads.getMax();
-      last += turnsReads.getMin();
-      assertThat(read(true, 500)).isEqualTo(500);
-      assertThat(read(false, ENDLESS)).isGreaterThanOrEqualTo(2 << 20);
+      assertThat(mmes).allMatch(mme -> mme.read(ENDLESS) > 0);
+      assertThat(light.read(500)).isEqualTo(500);
+      assertThat(dialled.read(ENDLESS)).isGreaterThanOrEqualTo(2 << 20);
       budget.endTurn();
     }
-    assertThat(last).isGreaterThan(first / 2);
   }
 
-  private IntSummaryStatistics readBacklogs() {
-    var bytes = new IntSummaryStatistics();
-    for (int connection = 0; connection < 200; connection++) {
-      bytes.accept(read(true, ENDLESS));
+  /** Even the lightest sends more than an equal share of what can be read. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 15, 30})
+  void inAFloodMostOfWhatIsReadIsFresh(int nanosPerByte) {
+    this.nanosPerByte = nanosPerByte;
+    IntToLongFunction sent = mme -> 60_000 - 200 * mme;
+    for (int turn = 0; turn < 500; turn++) {
+      turn(sent);
     }
-    return bytes;
+    long read = turn(sent);
+    long fresh = IntStream.range(0, 200).filter(i -> mmes.get(i).held == 0).mapToLong(sent).sum();
+    assertThat(fresh).isGreaterThan(read * 2 / 3);
   }
 
-  /** Reads a socket that holds so many bytes, as Netty does. */
-  private int read(boolean accepted, int held) {
-    var handle = (RecvByteBufAllocator.ExtendedHandle) budget.forConnection(accepted).newHandle();
-    handle.reset(new EmbeddedChannel().config());
-    int left = held;
-    do {
-      handle.attemptedBytesRead(handle.guess());
-      handle.lastBytesRead(Math.min(left, handle.guess()));
-      handle.incMessagesRead(1);
-      left -= handle.lastBytesRead();
-      budget.spend((long) nanosPerByte * handle.lastBytesRead());
-    } while (handle.continueReading());
-    return held - left;
+  @Test
+  void whatAStallHasLeftIsReadInAFewTurns() {
+    turn(_ -> 200_000);
+    for (int turn = 0; turn < 5; turn++) {
+      turn(_ -> 4000);
+    }
+    assertThat(mmes).allMatch(mme -> mme.held == 0);
+  }
+
+  /** Each MME sends so many bytes. Returns how many were read. */
+  private long turn(IntToLongFunction sent) {
+    long read = IntStream.range(0, 200).mapToLong(i -> mmes.get(i).read(sent.applyAsLong(i))).sum();
+    budget.endTurn();
+    return read;
+  }
+
+  private final class Socket {
+    private final ChannelConfig config = new EmbeddedChannel().config();
+    private final RecvByteBufAllocator.ExtendedHandle handle;
+    private long held;
+
+    Socket(boolean accepted) {
+      handle = (RecvByteBufAllocator.ExtendedHandle) budget.forConnection(accepted).newHandle();
+    }
+
+    /** Receives so many bytes, and is then read as Netty does it. */
+    long read(long received) {
+      held += received;
+      long before = held;
+      handle.reset(config);
+      do {
+        handle.attemptedBytesRead(handle.guess());
+        handle.lastBytesRead((int) Math.min(held, handle.guess()));
+        handle.incMessagesRead(1);
+        held -= handle.lastBytesRead();
+        budget.spend((long) nanosPerByte * handle.lastBytesRead());
+      } while (handle.continueReading());
+      return before - held;
+    }
   }
 }
