@@ -5,11 +5,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 
 /**
- * One sender's waiting requests of one class, oldest first. They wait as bytes, in blocks that are
- * used again, so a long backlog gives the collector nothing to trace.
+ * One sender's waiting requests of one class, oldest first. They wait as bytes, in blocks off the
+ * heap that are used again, so a backlog that grows gives the collector nothing to copy.
  */
 final class WaitingRequests {
   private static final int BLOCK_BYTES = 8 << 10;
+  private static final int BLOCKS_AT_ONCE = 32;
 
   /** A request follows its three times, and whether it was held up. */
   private static final int PREFIX_BYTES = 3 * Long.BYTES + 1;
@@ -17,6 +18,7 @@ final class WaitingRequests {
   /** The memory that a gate's backlogs share. */
   static final class Blocks {
     private final ArrayDeque<ByteBuffer> spare = new ArrayDeque<>();
+    private final byte[] inHand = new byte[Message.MAX_BYTES];
     private long usedBytes;
 
     long usedBytes() {
@@ -24,10 +26,13 @@ final class WaitingRequests {
     }
 
     private ByteBuffer take(int bytes) {
-      ByteBuffer block =
-          bytes > BLOCK_BYTES || spare.isEmpty()
-              ? ByteBuffer.allocate(Math.max(bytes, BLOCK_BYTES))
-              : spare.pop().clear();
+      if (spare.isEmpty()) {
+        ByteBuffer all = ByteBuffer.allocateDirect(BLOCKS_AT_ONCE * BLOCK_BYTES);
+        for (int at = 0; at < all.capacity(); at += BLOCK_BYTES) {
+          spare.push(all.slice(at, BLOCK_BYTES));
+        }
+      }
+      ByteBuffer block = bytes > BLOCK_BYTES ? ByteBuffer.allocate(bytes) : spare.pop().clear();
       usedBytes += block.capacity();
       return block;
     }
@@ -78,7 +83,7 @@ final class WaitingRequests {
         .put(request.bytes(), request.offset(), request.length());
   }
 
-  /** Takes the oldest out. Its bytes last until a request is added to the same memory. */
+  /** Takes the oldest out. Its bytes last until the next is taken from the same memory. */
   void remove(Message request, Arrival arrival, Blocks memory) {
     ByteBuffer block = blocks.getFirst();
     arrival.of(
@@ -86,9 +91,10 @@ final class WaitingRequests {
         block.getLong(head),
         block.getLong(head + 2 * Long.BYTES),
         block.get(head + 3 * Long.BYTES) != 0);
-    head +=
-        PREFIX_BYTES
-            + request.wrap(block.array(), block.arrayOffset() + head + PREFIX_BYTES).length();
+    int length = block.getInt(head + PREFIX_BYTES) & 0xffffff;
+    block.get(head + PREFIX_BYTES, memory.inHand, 0, length);
+    request.wrap(memory.inHand, 0);
+    head += PREFIX_BYTES + length;
     size--;
     if (head == block.position()) {
       head = 0;
