@@ -130,6 +130,15 @@ public abstract class Call {
     return true;
   }
 
+  /**
+   * Whether this answer holds even if it comes from an attempt that was given up. A write on a
+   * version takes effect once, so a node that was only slow can still tell that it did.
+   */
+  boolean isSettledBy(Answer answer) {
+    return (operation == Operation.PUT || operation == Operation.DELETE)
+        && !(answer instanceof Answer.Refused);
+  }
+
   /** Names the attempt under way. */
   long attemptId() {
     return number << Short.SIZE | attempts & 0xffff;

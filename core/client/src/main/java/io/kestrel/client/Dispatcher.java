@@ -72,6 +72,10 @@ final class Dispatcher {
       return;
     }
     Call call = calls.get(Call.numberOf(reply.id()));
+    if (call != null && call.abandoned && call.isSettledBy(reply.answer())) {
+      settle(call, reply.answer());
+      return;
+    }
     if (call == null || call.shard != from || call.attemptId() != reply.id()) {
       // The attempt was abandoned. A late ULA from it might follow its own CLR.
       return;
@@ -88,6 +92,15 @@ final class Dispatcher {
     } else {
       conclude(call, reply.answer(), nowNanos);
     }
+  }
+
+  /** Ends a call whatever its other attempts have said or will say. */
+  private void settle(Call call, Answer answer) {
+    if (call.shard != null) {
+      endAttempt(call, call.shard);
+    }
+    held.removeIf(one -> one.call == call);
+    finish(call, answer);
   }
 
   /** The site that took a registration may know its order with a PUR, though no other does. */

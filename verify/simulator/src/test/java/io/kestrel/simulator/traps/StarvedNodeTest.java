@@ -8,20 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.check.Outcome;
 import io.kestrel.simulator.traffic.Reply;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that is short of processors takes turns of over 0.2 s. */
 class StarvedNodeTest {
-  private static final String BUG = "journal/bugs/starved-processes-fail-requests.md";
-
   @Test
   void aShortTurnCostsNoWrite() {
     deleteBesideATurnOf(100);
   }
 
   @Test
-  @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the write].*but was: IN_DOUBT")
   void norDoesALongOne() {
     deleteBesideATurnOf(330);
   }
