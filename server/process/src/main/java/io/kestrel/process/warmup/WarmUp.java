@@ -120,10 +120,6 @@ public final class WarmUp {
 
   private int play() throws IOException, GeneralSecurityException {
     Reactor mmeThread = begin();
-    // The classes for requests that were held up must be loaded before the compiler meets them.
-    if (limit.get().compareTo(LIMIT) >= 0 && awaitAttaches(1)) {
-      cluster.stallOwnSite(SHORT_STALL);
-    }
     for (int loss = 0; loss < LOSSES && awaitAttaches(ATTACHES_BEFORE_LOSS); loss++) {
       cluster.loseSite();
       if (awaitAttaches(ScratchCluster.ULRS_TO_TRIM) && await(cluster::isSuspendedEverywhere)) {
