@@ -72,7 +72,7 @@ final class Router {
           new DiameterException(Result.COMMAND_UNSUPPORTED));
       return;
     }
-    if (transactions.setsAside(link, request, arrival)) {
+    if (transactions.doorway().setsAside(link, request, arrival)) {
       return;
     }
     RequestFields fields = link.fields();

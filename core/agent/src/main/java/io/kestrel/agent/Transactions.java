@@ -4,7 +4,6 @@ import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.AnswerEncoder;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.overload.Admission;
-import io.kestrel.agent.overload.Admission.Verdict;
 import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
@@ -17,7 +16,6 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Envelope;
-import io.kestrel.diameter.Glance;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
@@ -39,12 +37,11 @@ final class Transactions {
   private static final int MAX_RETRIES = 3;
 
   private final MessageWriter out = new MessageWriter();
-  private final Glance glance = new Glance();
   private final Long2ObjectHashMap<Transaction> updates = new Long2ObjectHashMap<>();
   private final SpareTransactions spare = new SpareTransactions(this);
   private final Peers peers;
   private final NodeClient client;
-
+  private final Doorway doorway;
   private final Admission admission;
   private final AnswerEncoder answers;
   private final Timings timings;
@@ -53,7 +50,7 @@ final class Transactions {
       Peers peers, NodeClient client, Admission admission, AnswerEncoder answers, Timings timings) {
     this.peers = peers;
     this.client = client;
-
+    doorway = new Doorway(peers, client, admission, answers);
     this.admission = admission;
     this.answers = answers;
     this.timings = timings;
@@ -71,26 +68,8 @@ final class Transactions {
     return spare.next();
   }
 
-  /**
-   * While there is no room, has a request wait or refuses it with next to no reading. Returns false
-   * if it must be read: it may start, is at fault, may be another HSS's, or is traced.
-   */
-  boolean setsAside(PeerLink link, Message request, Arrival arrival) {
-    Command command = request.command();
-    if (command.isFromHss() || !peers.settings().routes().isEmpty() || peers.traces().areOn()) {
-      return false;
-    }
-    try {
-      Handler.Work work = workOf(command);
-      if (!admission.isInDoubt(work, arrival) || !glance.at(request)) {
-        return false;
-      }
-      Origin origin = link.knownSender(request);
-      glance.fill(next().envelope, request);
-      return origin != null && !admits(link, origin, work, request, arrival);
-    } catch (DiameterException _) {
-      return false;
-    }
+  Doorway doorway() {
+    return doorway;
   }
 
   /** Serves the request whose fields the link holds, in the {@link #next} record. */
@@ -104,11 +83,7 @@ final class Transactions {
     if (next().envelope.heldBytes() > MAX_HELD_BYTES) {
       throw new DiameterException(Result.UNABLE_TO_COMPLY);
     }
-    Handler.Work work = workOf(command);
-    if (admission.isInDoubt(work, arrival)) {
-      glance.at(request);
-    }
-    if (!admits(link, origin, work, request, arrival)) {
+    if (!doorway.admits(link, origin, workOf(command), request, next().envelope, arrival)) {
       return;
     }
     if (!request.isRetransmitted() && origin.sampler().takes(arrival.readNanos())) {
@@ -126,44 +101,6 @@ final class Transactions {
 
   Handler.Work workOf(Command command) {
     return peers.applications().of(command.application()).work(command);
-  }
-
-  /** Returns whether the request may start now. If not, it waits or has been refused. */
-  private boolean admits(
-      PeerLink link, Origin origin, Handler.Work work, Message request, Arrival arrival) {
-    int maxPerSecond = origin.rule().maxRequestsPerSecond();
-    Envelope envelope = next().envelope;
-    Verdict verdict =
-        admission.admit(
-            origin.sender(), maxPerSecond, work, request, glance, envelope.offersDoic(), arrival);
-    if (verdict == Verdict.WAIT) {
-      link.begin();
-    } else if (verdict == Verdict.REFUSE) {
-      Result busy = Transaction.busy(origin.rule(), work, Transaction.mayBeACopy(request, arrival));
-      boolean nowhere = client.isOverloadedEverywhere() && busy.equals(Result.TOO_BUSY);
-      Result result = nowhere ? request.command().overloadResult() : busy;
-      refuse(link, origin, request, envelope, result, arrival);
-    }
-    return verdict == Verdict.SERVE;
-  }
-
-  private void refuse(
-      PeerLink link,
-      Origin origin,
-      Message request,
-      Envelope envelope,
-      Result result,
-      Arrival arrival) {
-    long nowNanos = client.nowNanos();
-    answers.begin(out, envelope, result);
-    if (envelope.offersDoic()) {
-      glance.at(request);
-      admission.putReport(out, origin.sender(), glance.isHostRouted(), nowNanos);
-    }
-    link.connection().send(envelope.endAnswer(out));
-    link.metrics().record(request.command(), result, nowNanos - arrival.readNanos());
-    peers.metrics().count(AgentMetrics.Event.SHED);
-    peers.traces().offer(link.fields().subscriber(), link.host(), false, out.array(), 0);
   }
 
   /** The sender of the request whose fields the link holds. Throws unless it may ask that. */

@@ -38,7 +38,7 @@ public final class Envelope {
     return new Envelope().open(request).keepAll(request);
   }
 
-  Envelope keepAll(Message request) {
+  public Envelope keepAll(Message request) {
     try {
       for (AvpReader avps = request.avps(); avps.next(); ) {
         keep(avps);
@@ -50,7 +50,7 @@ public final class Envelope {
   }
 
   /** Keeps the whole AVP, which is given without its padding. */
-  void keepSession(byte[] bytes, int offset, int length) {
+  private void keepSession(byte[] bytes, int offset, int length) {
     sessionBytes = length + 3 & ~3;
     if (sessionBytes > sessionId.length) {
       sessionId = new byte[sessionBytes];

@@ -86,14 +86,28 @@ public final class Glance {
     return hash;
   }
 
-  /** Gives the envelope all that it would have kept of the request, whose AVPs were all seen. */
-  public void fill(Envelope envelope, Message request) {
-    envelope.open(request);
-    if (echoesMore) {
-      envelope.keepAll(request);
-    } else if (session > 0) {
-      envelope.keepSession(bytes, session, lengthAt(session));
+  /** Whether its answer repeats nothing but the header and the Session-Id. */
+  public boolean isPlain() {
+    return !echoesMore;
+  }
+
+  /** Writes the whole answer to a plain request. {@code ending} has the result and what follows. */
+  public void putAnswer(MessageWriter out, Message request, Result result, byte[] ending) {
+    out.begin(
+        request.flags() & Message.PROXIABLE | (result.isProtocolError() ? Message.ERROR : 0),
+        request.commandCode(),
+        request.applicationId(),
+        request.hopByHopId(),
+        request.endToEndId());
+    if (session > 0) {
+      int length = lengthAt(session);
+      out.append(bytes, session, length + 3 & ~3);
+      // RFC 6733 section 4: our padding is zero, whatever the sender's was.
+      int last = out.length() - Integer.BYTES;
+      int mask = -1 << Byte.SIZE * (-length & 3);
+      BigEndian.putInt(out.array(), last, BigEndian.getInt(out.array(), last) & mask);
     }
+    out.putEncoded(ending).end();
   }
 
   private int lengthAt(int avp) {

@@ -96,7 +96,8 @@ public final class Admission {
     Verdict verdict =
         sender.isWithin(maxPerSecond, arrival)
             ? gate.offer(
-                sender, gate.kind().ordinal(),
+                sender,
+                gate.kind().ordinal(),
                 request,
                 arrival,
                 glance.priorityOr(limits.defaultPriority()),
@@ -130,8 +131,7 @@ public final class Admission {
     // All classes share this gate, and an attach that is under way comes before a new one.
     int lead = work == Work.UPDATE ? UPDATE_LEAD : 0;
     int priority = drmp - lead;
-    return routeGate(route)
-        .offer(sender, FIRST_ROUTE + route, request, arrival, priority, null);
+    return routeGate(route).offer(sender, FIRST_ROUTE + route, request, arrival, priority, null);
   }
 
   public Gate gate(Work work) {

@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * How much of each peer's socket a thread reads in one turn. It empties them if it can, since ULRs
- * and answers lie behind the AIRs. But reading may not make a turn long enough to look like a death.
+ * and answers lie behind the AIRs. But reading may not make a turn long enough to look like a
+ * death.
  *
  * <p>What has lain in a socket for long can only be refused. So equal shares would leave nothing to
  * serve, and the lightest connections are kept empty at the cost of the heaviest.

@@ -1,0 +1,133 @@
+package io.kestrel.agent;
+
+import io.kestrel.agent.app.Handler;
+import io.kestrel.agent.messages.AnswerEncoder;
+import io.kestrel.agent.overload.Admission;
+import io.kestrel.agent.overload.Admission.Verdict;
+import io.kestrel.agent.overload.Arrival;
+import io.kestrel.agent.peers.Origin;
+import io.kestrel.agent.peers.PeerLink;
+import io.kestrel.agent.peers.Peers;
+import io.kestrel.agent.watch.AgentMetrics;
+import io.kestrel.client.NodeClient;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.DiameterException;
+import io.kestrel.diameter.Envelope;
+import io.kestrel.diameter.Glance;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Asks {@link Admission} about each request that we would serve, and writes the refusals. */
+final class Doorway {
+  /** The AVPs that follow the Session-Id in every plain refusal with this result. */
+  private record Ending(Result result, byte[] avps) {}
+
+  private final MessageWriter out = new MessageWriter();
+  private final Glance glance = new Glance();
+  private final Envelope envelope = new Envelope();
+  private final @Nullable Ending[] lastEndings = new Ending[Command.values().length];
+  private final Peers peers;
+  private final NodeClient client;
+  private final Admission admission;
+  private final AnswerEncoder answers;
+
+  Doorway(Peers peers, NodeClient client, Admission admission, AnswerEncoder answers) {
+    this.peers = peers;
+    this.client = client;
+    this.admission = admission;
+    this.answers = answers;
+  }
+
+  /**
+   * While there is no room, has a request wait or refuses it with next to no reading. Returns false
+   * if it must be read: it may start, is at fault, may be another HSS's, or is traced.
+   */
+  boolean setsAside(PeerLink link, Message request, Arrival arrival) {
+    Command command = request.command();
+    if (command.isFromHss() || !peers.settings().routes().isEmpty() || peers.traces().areOn()) {
+      return false;
+    }
+    try {
+      Handler.Work work = peers.applications().of(command.application()).work(command);
+      if (!admission.isInDoubt(work, arrival) || !glance.at(request)) {
+        return false;
+      }
+      Origin origin = link.knownSender(request);
+      Envelope echoed = glance.isPlain() ? null : envelope.open(request).keepAll(request);
+      return origin != null && !judge(link, origin, work, request, echoed, arrival);
+    } catch (DiameterException _) {
+      return false;
+    }
+  }
+
+  /** Whether a request that has been read may start now. If not, it waits or has been refused. */
+  boolean admits(
+      PeerLink link,
+      Origin origin,
+      Handler.Work work,
+      Message request,
+      Envelope echoed,
+      Arrival arrival) {
+    if (admission.isInDoubt(work, arrival)) {
+      glance.at(request);
+    }
+    return judge(link, origin, work, request, echoed, arrival);
+  }
+
+  /** {@code echoed} is null for a plain request that has had only a glance. */
+  private boolean judge(
+      PeerLink link,
+      Origin origin,
+      Handler.Work work,
+      Message request,
+      @Nullable Envelope echoed,
+      Arrival arrival) {
+    int maxPerSecond = origin.rule().maxRequestsPerSecond();
+    boolean offersDoic = echoed != null && echoed.offersDoic();
+    Verdict verdict =
+        admission.admit(origin.sender(), maxPerSecond, work, request, glance, offersDoic, arrival);
+    if (verdict == Verdict.WAIT) {
+      link.begin();
+    } else if (verdict == Verdict.REFUSE) {
+      Result busy = Transaction.busy(origin.rule(), work, Transaction.mayBeACopy(request, arrival));
+      boolean nowhere = client.isOverloadedEverywhere() && busy.code() == Result.TOO_BUSY.code();
+      Result result = nowhere ? request.command().overloadResult() : busy;
+      if (echoed == null) {
+        glance.putAnswer(out, request, result, endingOf(request, result));
+      } else {
+        putRefusal(link, origin, request, echoed, result);
+      }
+      link.connection().send(out);
+      link.metrics().record(request.command(), result, client.nowNanos() - arrival.readNanos());
+      peers.metrics().count(AgentMetrics.Event.SHED);
+    }
+    return verdict == Verdict.SERVE;
+  }
+
+  private void putRefusal(
+      PeerLink link, Origin origin, Message request, Envelope echoed, Result result) {
+    answers.begin(out, echoed, result);
+    if (echoed.offersDoic()) {
+      glance.at(request);
+      admission.putReport(out, origin.sender(), glance.isHostRouted(), client.nowNanos());
+    }
+    echoed.endAnswer(out);
+    peers.traces().offer(link.fields().subscriber(), link.host(), false, out.array(), 0);
+  }
+
+  private byte[] endingOf(Message request, Result result) {
+    Ending ending = lastEndings[request.command().ordinal()];
+    if (ending == null
+        || ending.result.code() != result.code()
+        || ending.result.experimental() != result.experimental()) {
+      answers.begin(out, envelope.open(request), result);
+      ending =
+          new Ending(result, Arrays.copyOfRange(out.array(), Message.HEADER_BYTES, out.length()));
+      lastEndings[request.command().ordinal()] = ending;
+    }
+    return ending.avps;
+  }
+}
