@@ -5,14 +5,17 @@ import static io.kestrel.simulator.world.World.SECOND;
 
 import io.kestrel.aka.Sqn;
 import io.kestrel.check.Verdict;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.Release;
 import io.kestrel.node.link.Patience;
+import io.kestrel.simulator.cluster.AgentHost;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.Shape;
 import io.kestrel.simulator.faults.Forfeit;
 import io.kestrel.simulator.faults.Nemesis;
 import io.kestrel.simulator.traffic.Clients;
+import io.kestrel.simulator.traffic.CreditControl;
 import io.kestrel.simulator.traffic.CustomerWorkload;
 import io.kestrel.simulator.traffic.History;
 import io.kestrel.simulator.traffic.MistakenOperator;
@@ -41,6 +44,9 @@ public record RandomRun(
   /** One seed in so many begins with the last release, and upgrades during its faults. */
   private static final int UPGRADE_EVERY = 4;
 
+  /** One in so many also relays another application between its sites. */
+  private static final int RELAY_EVERY = 3;
+
   /** One in so many has several nodes at each site, and loses some for long. */
   private static final int HEALING_EVERY = 5;
 
@@ -57,7 +63,7 @@ public record RandomRun(
     world.trace(() -> cluster.shape() + ", " + subscribers + " subscribers");
     Optional<RuntimeException> failure = Optional.empty();
     try {
-      play(new Simulation(world, cluster, history, clients));
+      play(new Simulation(world, cluster, history, clients), seed % RELAY_EVERY == 0);
     } catch (RuntimeException e) {
       failure = Optional.of(e);
     }
@@ -68,7 +74,7 @@ public record RandomRun(
         seed, world.nowNanos(), world.fingerprint(), cluster.tally().counts(), failure);
   }
 
-  private static void play(Simulation simulation) {
+  private static void play(Simulation simulation, boolean relays) {
     World world = simulation.world();
     Clients clients = simulation.clients();
     long farAhead = world.chance(0.2) ? world.roughly(Sqn.DELTA, 3 * Sqn.DELTA) : 0;
@@ -86,8 +92,14 @@ public record RandomRun(
         new MistakenOperator(world, simulation.cluster(), clients, simulation.customers());
     traffic.add(mistaken);
     var nemesis = new Nemesis(world, simulation.cluster(), clients, simulation.history());
+    Optional<CreditControl> relayed =
+        relays
+            ? Optional.of(new CreditControl(world, simulation.cluster(), world.between(0, 2)))
+            : Optional.empty();
+    relayed.ifPresent(CreditControl::play);
     try {
       endure(simulation, nemesis, traffic);
+      relayed.ifPresent(gx -> finish(simulation, gx));
       simulation.require("every command ends", mistaken::isIdle);
       simulation.finish();
     } catch (Forfeit forfeit) {
@@ -116,6 +128,23 @@ public record RandomRun(
     traffic.forEach(Mix::stop);
     world.poll(() -> !simulation.cluster().hasProbation(), 600 * SECOND);
     simulation.require("every site has its data back", nemesis::isOver);
+  }
+
+  /** Every request ends. Where the agents are linked, they then reach each other again. */
+  private static void finish(Simulation simulation, CreditControl gx) {
+    gx.stop();
+    simulation.awaitServing();
+    simulation.require("every relayed request ends", () -> gx.isIdle() && gx.isConnected());
+    if (simulation.cluster().agents().stream().allMatch(agent -> agent.level().atLeast(Level.V7))) {
+      simulation.world().run(3 * SECOND);
+      for (String server : AgentHost.GX_SERVERS) {
+        var calls =
+            List.of(gx.send(CreditControl.GATEWAY, server), gx.send(server, CreditControl.GATEWAY));
+        simulation.require(
+            "the gateway and " + server + " reach each other",
+            () -> calls.stream().allMatch(call -> call.result().isSuccess()));
+      }
+    }
   }
 
   private static Shape shape(World world, boolean healing) {

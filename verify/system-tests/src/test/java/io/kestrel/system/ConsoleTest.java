@@ -2,7 +2,9 @@ package io.kestrel.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.PeerList;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.Written;
@@ -72,6 +74,16 @@ class ConsoleTest {
                     "return performance.getEntriesByType('resource').map(each => each.name).join(' ')")
                 .split(" ", -1))
         .allSatisfy(url -> assertThat(url).startsWith(lab.admin().toString()));
+
+    browser.await("#alarms", "PEER_DOWN");
+    for (PeerList.Peer peer : api.call("GET", "/v1/peers", null, PeerList.class).peers()) {
+      api.call(
+          "DELETE",
+          "/v1/peers/%1$s/notices?confirm=%1$s".formatted(peer.host()),
+          null,
+          JsonNode.class);
+    }
+    OperatedLab.await("nobody is missed", () -> browser.text("#alarms").isEmpty());
   }
 
   @Test
@@ -107,6 +119,8 @@ class ConsoleTest {
         .containsExactly("447700900099", true);
     find(imsi(98), imsi(98));
     find("+44 (7700) 900-099", imsi(99));
+    find("00999000000003", imsi(3));
+    find("0044 7700 900099", imsi(99));
   }
 
   @Test

@@ -159,7 +159,7 @@ function typedOwnFields() {
 
 function fields() {
   return {
-    msisdn: plainNumber(form.msisdn.value),
+    msisdn: plainNumber(form.msisdn.value).replace(/^00/, shown?.subscriber.msisdn?.startsWith("00") ? "00" : "+"),
     profile: form.profile.value,
     barred: form.barred.checked,
     ...typedOwnFields(),

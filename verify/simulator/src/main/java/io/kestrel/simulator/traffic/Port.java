@@ -94,7 +94,7 @@ public final class Port {
   }
 
   /** Sends a request that the checker does not follow. */
-  Reply send(int site, MessageWriter request) {
+  public Reply send(int site, MessageWriter request) {
     Leg leg = legTo(site);
     if (leg == null) {
       return Reply.unsent();

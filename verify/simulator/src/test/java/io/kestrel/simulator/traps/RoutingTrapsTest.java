@@ -11,16 +11,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
+import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Host;
 import io.kestrel.simulator.cluster.AgentHost;
 import io.kestrel.simulator.traffic.CreditControl;
 import io.kestrel.simulator.traffic.CreditControl.Call;
 import io.kestrel.simulator.traffic.Port;
+import io.kestrel.simulator.traffic.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests between peers at different sites: a gateway at a, and servers at b and c. */
 class RoutingTrapsTest {
@@ -122,6 +127,61 @@ class RoutingTrapsTest {
       }
       assertThat(results).containsExactly(Result.SUCCESS, Result.NONE);
     });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anotherHssesCancelAndUlaReachAnotherSiteInTheirOrder(boolean cancelFirst) {
+    tell(
+        2,
+        Tuning.DEFAULT,
+        s -> {
+          s.cluster.agents().forEach(agent -> agent.routeAway("001019", "001019"));
+          String name = "far." + AgentHost.REALM;
+          Port mme = new Port(s.world, name, Application.S6A.id(), List.of(s.agent(C)));
+          Port old =
+              new Port(s.world, AgentHost.OLD_HSS, Application.S6A.id(), List.of(s.agent(A)));
+          List<String> heard = new ArrayList<>();
+          Runnable cancel =
+              () -> old.send(A, request(Command.CANCEL_LOCATION, AgentHost.OLD_HSS, name));
+          mme.serve(
+              name,
+              _ -> {
+                heard.add("CLR");
+                return Result.SUCCESS;
+              });
+          old.serve(
+              AgentHost.OLD_HSS,
+              _ -> {
+                if (cancelFirst) {
+                  cancel.run();
+                } else {
+                  s.world.after(0, cancel);
+                }
+                return Result.SUCCESS;
+              });
+          s.run(500);
+          Reply update =
+              mme.send(
+                  C,
+                  request(Command.UPDATE_LOCATION, name, AgentHost.OLD_HSS)
+                      .putInt24(Avp.VISITED_PLMN_ID, 0x00f110));
+          update.then(_ -> heard.add("ULA"));
+          s.succeed(update);
+          s.run(100);
+          assertThat(heard).isEqualTo(cancelFirst ? List.of("CLR", "ULA") : List.of("ULA", "CLR"));
+        });
+  }
+
+  private static MessageWriter request(Command command, String from, String to) {
+    return new MessageWriter()
+        .beginRequest(command, 0, 1)
+        .putText(Avp.SESSION_ID, from)
+        .putText(Avp.ORIGIN_HOST, from)
+        .putText(Avp.ORIGIN_REALM, AgentHost.REALM)
+        .putText(Avp.DESTINATION_HOST, to)
+        .putText(Avp.DESTINATION_REALM, AgentHost.REALM)
+        .putText(Avp.USER_NAME, "001019000000001");
   }
 
   private static CreditControl connect(Story s) {
