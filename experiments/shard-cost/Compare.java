@@ -29,6 +29,7 @@ public final class Compare {
     }
     var loader = new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
     Class<?> rig = Class.forName("ShardCost", true, loader);
+    Class.forName("io.kestrel.node.Shard", true, loader); // A trial may read its switches there.
     System.setProperties(before);
     return rig;
   }
@@ -57,6 +58,9 @@ public final class Compare {
         ratios[i][round] = figures[0] / firstNanos;
         long[] sum = sums[i];
         Arrays.setAll(sum, at -> sum[at] + figures[at]);
+        if (Boolean.getBoolean("verbose")) {
+          System.out.print(figures[0] / figures[1] + (i == rigs.size() - 1 ? " | " : " "));
+        }
       }
     }
     for (int i = 0; i < rigs.size(); i++) {
