@@ -1,13 +1,10 @@
 package io.kestrel.store;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
+import java.util.Objects;
+import org.agrona.UnsafeApi;
 import static java.lang.ref.Reference.reachabilityFence;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,10 +14,11 @@ import java.util.Map;
  * once this object is unreachable. {@code MaxDirectMemorySize} does not limit them.
  *
  * <p>Pages are plain addresses, which saves a cache miss on each access. This package checks the
- * bounds, and the fences keep the memory alive during an access.
+ * bounds, and the fences keep the memory alive during an access. A {@code MemorySegment} would check
+ * nothing more, and its layers of calls use up what the compiler will inline into a ULR.
  */
 public final class Memory {
-  private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+  private static final long FIRST_BYTE = UnsafeApi.arrayBaseOffset(byte[].class);
   private static final long FIRST_CHUNK_BYTES = 64 << 10;
   private static final long MAX_CHUNK_BYTES = 32 << 20;
   private static final int CACHE_LINE_BYTES = 64;
@@ -46,7 +44,7 @@ public final class Memory {
     int sum = 0;
     try {
       for (int i = 0; i < expectedCount; i++) {
-        sum += ALL.get(JAVA_BYTE, expected[i]);
+        sum += UnsafeApi.getByte(expected[i]);
       }
     } finally {
       reachabilityFence(this);
@@ -91,7 +89,7 @@ public final class Memory {
 
   long getLong(long address) {
     try {
-      return ALL.get(JAVA_LONG_UNALIGNED, address);
+      return UnsafeApi.getLong(address);
     } finally {
       reachabilityFence(this);
     }
@@ -99,7 +97,7 @@ public final class Memory {
 
   int getInt(long address) {
     try {
-      return ALL.get(JAVA_INT_UNALIGNED, address);
+      return UnsafeApi.getInt(address);
     } finally {
       reachabilityFence(this);
     }
@@ -107,7 +105,7 @@ public final class Memory {
 
   short getShort(long address) {
     try {
-      return ALL.get(JAVA_SHORT_UNALIGNED, address);
+      return UnsafeApi.getShort(address);
     } finally {
       reachabilityFence(this);
     }
@@ -115,7 +113,7 @@ public final class Memory {
 
   void getBytes(long address, byte[] into, int offset, int length) {
     try {
-      MemorySegment.copy(ALL, JAVA_BYTE, address, into, offset, length);
+      UnsafeApi.copyMemory(null, address, into, placeOf(into, offset, length), length);
     } finally {
       reachabilityFence(this);
     }
@@ -123,7 +121,7 @@ public final class Memory {
 
   void putLong(long address, long value) {
     try {
-      ALL.set(JAVA_LONG_UNALIGNED, address, value);
+      UnsafeApi.putLong(address, value);
     } finally {
       reachabilityFence(this);
     }
@@ -131,7 +129,7 @@ public final class Memory {
 
   void putInt(long address, int value) {
     try {
-      ALL.set(JAVA_INT_UNALIGNED, address, value);
+      UnsafeApi.putInt(address, value);
     } finally {
       reachabilityFence(this);
     }
@@ -139,7 +137,7 @@ public final class Memory {
 
   void putShort(long address, short value) {
     try {
-      ALL.set(JAVA_SHORT_UNALIGNED, address, value);
+      UnsafeApi.putShort(address, value);
     } finally {
       reachabilityFence(this);
     }
@@ -147,7 +145,7 @@ public final class Memory {
 
   void putBytes(long address, byte[] from, int offset, int length) {
     try {
-      MemorySegment.copy(from, offset, ALL, JAVA_BYTE, address, length);
+      UnsafeApi.copyMemory(from, placeOf(from, offset, length), null, address, length);
     } finally {
       reachabilityFence(this);
     }
@@ -155,7 +153,7 @@ public final class Memory {
 
   void copy(long from, long to, int length) {
     try {
-      MemorySegment.copy(ALL, from, ALL, to, length);
+      UnsafeApi.copyMemory(from, to, length);
     } finally {
       reachabilityFence(this);
     }
@@ -163,10 +161,14 @@ public final class Memory {
 
   void zero(long address, int length) {
     try {
-      ALL.asSlice(address, length).fill((byte) 0);
+      UnsafeApi.setMemory(address, length, (byte) 0);
     } finally {
       reachabilityFence(this);
     }
+  }
+
+  private static long placeOf(byte[] array, int offset, int length) {
+    return FIRST_BYTE + Objects.checkFromIndexSize(offset, length, array.length);
   }
 
   private ArrayDeque<Long> free(int bytes) {
