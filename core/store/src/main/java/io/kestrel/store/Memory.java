@@ -21,7 +21,7 @@ public final class Memory {
   private static final long FIRST_BYTE = UnsafeApi.arrayBaseOffset(byte[].class);
   private static final long FIRST_CHUNK_BYTES = 64 << 10;
   private static final long MAX_CHUNK_BYTES = 32 << 20;
-  private static final int CACHE_LINE_BYTES = 64;
+  static final int CACHE_LINE_BYTES = 64;
   private static final int MAX_EXPECTED = 256;
 
   private final Arena lifetime = Arena.ofAuto();

@@ -1,5 +1,7 @@
 package io.kestrel.state.notice;
 
+import org.agrona.collections.IntArrayList;
+import io.kestrel.store.Lookahead;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
@@ -45,7 +47,10 @@ public final class NoticeTable {
   private static final int LEAST_BUCKETS = 64;
 
   /** A table that has grown past this gives its memory back when it is empty. */
-  private static final int USUAL_BUCKETS = 4096;
+  private static final int USUAL_ROWS = 4096;
+
+  /** Up to here most buckets stay empty, since each row of a chain misses the cache. */
+  private static final int SPARSE_BUCKETS = 4096;
 
   private static final Owed.Kind[] KINDS = Owed.Kind.values();
 
@@ -57,7 +62,12 @@ public final class NoticeTable {
   /** Null in a free row. */
   private @Nullable Host[] targets = new Host[LEAST_BUCKETS + 1];
 
-  private int firstFree = NONE;
+  /** A stack apart from the rows, so that the next few can be fetched ahead. */
+  private IntArrayList free = new IntArrayList();
+
+  /** How many of those have been, for entries that are yet to be applied. */
+  private int expectedRows;
+
   private int size;
 
   NoticeTable(Memory memory) {
@@ -148,6 +158,22 @@ public final class NoticeTable {
     return rows.getLong(row, TOPIC);
   }
 
+  /** Adds what a new notice for this subscriber will touch. */
+  public void expectNew(long imsi, Lookahead lookahead) {
+    expectBucket(imsi, lookahead);
+    if (expectedRows < free.size()) {
+      expect(free.getInt(free.size() - ++expectedRows), lookahead);
+    }
+  }
+
+  void expect(int row, Lookahead lookahead) {
+    lookahead.add(rows, row);
+  }
+
+  void expectBucket(long imsi, Lookahead lookahead) {
+    lookahead.add(buckets, bucketOf(imsi));
+  }
+
   /** A subscriber's first row, or {@link #NONE}. */
   int first(long imsi) {
     return seek(buckets[bucketOf(imsi)], imsi);
@@ -190,16 +216,11 @@ public final class NoticeTable {
 
   /** A row with no debt and no id. */
   int add(long imsi, Host target, long topic) {
-    if (++size > buckets.length) {
+    if (++size > (buckets.length < SPARSE_BUCKETS ? buckets.length / 4 : buckets.length)) {
       grow();
     }
-    int row = firstFree;
-    if (row == NONE) {
-      rows.growTo(1);
-      row = rows.append();
-    } else {
-      firstFree = next(row);
-    }
+    expectedRows = 0;
+    int row = free.isEmpty() ? append() : free.removeAt(free.size() - 1);
     targets[row] = target;
     rows.putLong(row, 0, imsi);
     rows.putLong(row, TOPIC, topic);
@@ -293,9 +314,8 @@ public final class NoticeTable {
       rows.putInt(before, NEXT, next(row));
     }
     targets[row] = null;
-    rows.putInt(row, NEXT, firstFree);
-    firstFree = row;
-    if (--size == 0 && buckets.length > USUAL_BUCKETS) {
+    free.addInt(row);
+    if (--size == 0 && rows.size() > USUAL_ROWS) {
       close();
     }
   }
@@ -308,7 +328,15 @@ public final class NoticeTable {
     rows.close();
     buckets = new int[LEAST_BUCKETS];
     targets = new Host[LEAST_BUCKETS + 1];
-    firstFree = NONE;
+    free = new IntArrayList();
+  }
+
+  private int append() {
+    rows.growTo(1);
+    if (rows.size() == targets.length) {
+      targets = Arrays.copyOf(targets, 2 * targets.length);
+    }
+    return rows.append();
   }
 
   private int seek(int from, long imsi) {
@@ -322,7 +350,7 @@ public final class NoticeTable {
   /** The table grows only when no row is free. */
   private void grow() {
     buckets = new int[2 * buckets.length];
-    targets = Arrays.copyOf(targets, buckets.length + 1);
+    
     for (int row = 1; row < rows.size(); row++) {
       link(row);
     }
