@@ -5,12 +5,12 @@ import java.util.concurrent.*;
 import java.util.spi.ToolProvider;
 
 /**
- * Runs {@code ShardCost} for several builds on one thread, a quarter of a second each in turn. The
+ * Runs {@code ShardCost} for several builds on one thread, a tenth of a second each in turn. The
  * cost of a cache miss changes severalfold with the host's other tenants, so runs in processes of
  * their own cannot be compared.
  */
 public final class Compare {
-  static final int ROUNDS = Integer.getInteger("rounds", 24);
+  static final int ROUNDS = Integer.getInteger("rounds", 60);
 
   static Class<?> load(String source, String variant) throws Exception {
     String[] words = variant.split(",");
@@ -75,7 +75,7 @@ public final class Compare {
           ratios[i][ROUNDS / 4],
           ratios[i][ROUNDS * 3 / 4],
           sum[0] / requests,
-          sum[0] / (ROUNDS * 5e6),
+          sum[0] / (ROUNDS * 2e6),
           sum[2] / requests,
           sum[3] / requests,
           sum[4] / requests,

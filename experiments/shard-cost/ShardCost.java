@@ -317,10 +317,10 @@ public final class ShardCost {
     }
   }
 
-  /** Plays a quarter of a second, and returns the requests. */
+  /** Plays a tenth of a second, and returns the requests. */
   static long play() {
     long requests = 0;
-    for (long end = now + SECOND / 4; now < end; now += TURN_NANOS) {
+    for (long end = now + SECOND / 10; now < end; now += TURN_NANOS) {
       for (Site site : sites) {
         for (int i = 0; i < sweep.length; i += 8) {
           sweep[i]++;
@@ -335,7 +335,7 @@ public final class ShardCost {
   public static void prepare() {
     found();
     provision();
-    for (int i = 0; i < 4 * 6; i++) {
+    for (int i = 0; i < 40; i++) {
       play();
     }
   }

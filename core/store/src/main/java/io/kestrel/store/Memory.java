@@ -1,21 +1,21 @@
 package io.kestrel.store;
 
-import java.util.Objects;
-import org.agrona.UnsafeApi;
 import static java.lang.ref.Reference.reachabilityFence;
 
 import java.lang.foreign.Arena;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.agrona.UnsafeApi;
 
 /**
  * One thread's pages off the Java heap. Freed pages are pooled, and all are returned to the system
  * once this object is unreachable. {@code MaxDirectMemorySize} does not limit them.
  *
  * <p>Pages are plain addresses, which saves a cache miss on each access. This package checks the
- * bounds, and the fences keep the memory alive during an access. A {@code MemorySegment} would check
- * nothing more, and its layers of calls use up what the compiler will inline into a ULR.
+ * bounds, and the fences keep the memory alive during an access. A {@code MemorySegment} would
+ * check nothing more, and its layers of calls use up what the compiler will inline into a ULR.
  */
 public final class Memory {
   private static final long FIRST_BYTE = UnsafeApi.arrayBaseOffset(byte[].class);

@@ -1,7 +1,5 @@
 package io.kestrel.state.notice;
 
-import org.agrona.collections.IntArrayList;
-import io.kestrel.store.Lookahead;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
@@ -9,12 +7,14 @@ import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ToNode;
+import io.kestrel.store.Lookahead;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
 import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -350,7 +350,7 @@ public final class NoticeTable {
   /** The table grows only when no row is free. */
   private void grow() {
     buckets = new int[2 * buckets.length];
-    
+
     for (int row = 1; row < rows.size(); row++) {
       link(row);
     }

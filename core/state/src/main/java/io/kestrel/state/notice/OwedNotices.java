@@ -1,6 +1,5 @@
 package io.kestrel.state.notice;
 
-import io.kestrel.store.Lookahead;
 import static io.kestrel.codec.Endpoint.SITES;
 import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
@@ -14,6 +13,7 @@ import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Settlement;
 import io.kestrel.state.table.ShardTables;
+import io.kestrel.store.Lookahead;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
