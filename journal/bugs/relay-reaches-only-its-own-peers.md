@@ -1,12 +1,13 @@
-# Another HSS's requests reach only the peers of the same agent process (open)
+# Another HSS's requests reached only the peers of the same agent process
+
+**Fixed,** from level 7 on.
 
 **Found by.** A reader of the manual.
 
-**How it shows.** In a migration, the old HSS's CLR gets 3002 if its MME is connected only to another agent. So does a routed request with no target up, or with no answer in 10 s, which is what RFC 6733 asks.
+**How it showed.** In a migration, the old HSS's CLR got 3002 if its MME was connected only to another agent.
 
-**Cause.** Agents have no links with each other.
+**Cause.** Agents had no links with each other.
 
-**Test.** `OpenPeerBugsTest.theOldHssesCancelIsNotRefusedForAnMmeAtAnotherAgent`, expected to fail.
+**Fix.** They now [reach each other through the shards](../routing-agent.md). Both ends choose the same shard, which keeps a CLR and a ULA in their order.
 
-**Still open.** No fix was tried. One is possible, and left to try: carry the request and its answer between agents through a node. That is a new path, not a repair. It would have to keep each CLR behind the ULA that the other agent relays,
-and carry foreign bytes on the nodes' links, under their limits. Until then the old HSS gets a true refusal, and connecting each MME to each of its agents avoids it.
+**Tests.** `RoutingTrapsTest.anotherHssesCancelAndUlaReachAnotherSiteInTheirOrder`, with the planted bug `agents-disagree-on-the-way`. The earlier test had one agent and no MME, so it could never pass.
