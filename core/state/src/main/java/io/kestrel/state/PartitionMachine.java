@@ -54,7 +54,6 @@ public final class PartitionMachine implements StateMachine<Answer> {
     long imsi = Entries.registeringImsi(command);
     if (imsi != Digits.NONE) {
       state.subscribers.expectUlr(imsi, tables.lookahead);
-      state.notices.table.expectNew(imsi, tables.lookahead);
     }
   }
 

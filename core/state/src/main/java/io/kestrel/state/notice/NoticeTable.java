@@ -7,14 +7,12 @@ import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ToNode;
-import io.kestrel.store.Lookahead;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
 import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,10 +45,7 @@ public final class NoticeTable {
   private static final int LEAST_BUCKETS = 64;
 
   /** A table that has grown past this gives its memory back when it is empty. */
-  private static final int USUAL_ROWS = 4096;
-
-  /** Up to here most buckets stay empty, since each row of a chain misses the cache. */
-  private static final int SPARSE_BUCKETS = 4096;
+  private static final int USUAL_BUCKETS = 4096;
 
   private static final Owed.Kind[] KINDS = Owed.Kind.values();
 
@@ -62,12 +57,7 @@ public final class NoticeTable {
   /** Null in a free row. */
   private @Nullable Host[] targets = new Host[LEAST_BUCKETS + 1];
 
-  /** A stack apart from the rows, so that the next few can be fetched ahead. */
-  private IntArrayList free = new IntArrayList();
-
-  /** How many of those have been, for entries that are yet to be applied. */
-  private int expectedRows;
-
+  private int firstFree = NONE;
   private int size;
 
   NoticeTable(Memory memory) {
@@ -158,22 +148,6 @@ public final class NoticeTable {
     return rows.getLong(row, TOPIC);
   }
 
-  /** Adds what a new notice for this subscriber will touch. */
-  public void expectNew(long imsi, Lookahead lookahead) {
-    expectBucket(imsi, lookahead);
-    if (expectedRows < free.size()) {
-      expect(free.getInt(free.size() - ++expectedRows), lookahead);
-    }
-  }
-
-  void expect(int row, Lookahead lookahead) {
-    lookahead.add(rows, row);
-  }
-
-  void expectBucket(long imsi, Lookahead lookahead) {
-    lookahead.add(buckets, bucketOf(imsi));
-  }
-
   /** A subscriber's first row, or {@link #NONE}. */
   int first(long imsi) {
     return seek(buckets[bucketOf(imsi)], imsi);
@@ -216,11 +190,16 @@ public final class NoticeTable {
 
   /** A row with no debt and no id. */
   int add(long imsi, Host target, long topic) {
-    if (++size > (buckets.length < SPARSE_BUCKETS ? buckets.length / 4 : buckets.length)) {
+    if (++size > buckets.length) {
       grow();
     }
-    expectedRows = 0;
-    int row = free.isEmpty() ? append() : free.removeAt(free.size() - 1);
+    int row = firstFree;
+    if (row == NONE) {
+      rows.growTo(1);
+      row = rows.append();
+    } else {
+      firstFree = next(row);
+    }
     targets[row] = target;
     rows.putLong(row, 0, imsi);
     rows.putLong(row, TOPIC, topic);
@@ -314,8 +293,9 @@ public final class NoticeTable {
       rows.putInt(before, NEXT, next(row));
     }
     targets[row] = null;
-    free.addInt(row);
-    if (--size == 0 && rows.size() > USUAL_ROWS) {
+    rows.putInt(row, NEXT, firstFree);
+    firstFree = row;
+    if (--size == 0 && buckets.length > USUAL_BUCKETS) {
       close();
     }
   }
@@ -328,15 +308,7 @@ public final class NoticeTable {
     rows.close();
     buckets = new int[LEAST_BUCKETS];
     targets = new Host[LEAST_BUCKETS + 1];
-    free = new IntArrayList();
-  }
-
-  private int append() {
-    rows.growTo(1);
-    if (rows.size() == targets.length) {
-      targets = Arrays.copyOf(targets, 2 * targets.length);
-    }
-    return rows.append();
+    firstFree = NONE;
   }
 
   private int seek(int from, long imsi) {
@@ -350,7 +322,7 @@ public final class NoticeTable {
   /** The table grows only when no row is free. */
   private void grow() {
     buckets = new int[2 * buckets.length];
-
+    targets = Arrays.copyOf(targets, buckets.length + 1);
     for (int row = 1; row < rows.size(); row++) {
       link(row);
     }

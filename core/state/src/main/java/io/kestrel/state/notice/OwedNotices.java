@@ -13,7 +13,6 @@ import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Settlement;
 import io.kestrel.state.table.ShardTables;
-import io.kestrel.store.Lookahead;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -83,7 +82,6 @@ public final class OwedNotices {
   private final IntArrayList due = new IntArrayList();
 
   private final Listener listener;
-  private final Lookahead lookahead;
   public long lastId;
 
   /** The last ULA of any notice that was forgotten. Its MME may be alive after all. */
@@ -91,7 +89,6 @@ public final class OwedNotices {
 
   public OwedNotices(ShardTables tables, Listener listener) {
     this.listener = listener;
-    lookahead = tables.lookahead;
     table = new NoticeTable(tables.memory);
     saved = new SavedNotices(table, copies, tables);
   }
@@ -323,7 +320,6 @@ public final class OwedNotices {
   }
 
   public void settle(Applying entry, Settlement batch) {
-    fetchEnded(batch);
     for (int i = 0; i < batch.ends(); i++) {
       end(batch.copyId(i, lastId), batch.outcome(i), entry);
     }
@@ -363,20 +359,6 @@ public final class OwedNotices {
 
   public void close() {
     table.close();
-  }
-
-  private void fetchEnded(Settlement batch) {
-    for (int i = 0; i < batch.ends(); i++) {
-      table.expect(copies.row(batch.copyId(i, lastId)), lookahead);
-    }
-    lookahead.fetch();
-    for (int i = 0; i < batch.ends(); i++) {
-      int row = copies.row(batch.copyId(i, lastId));
-      if (row != NONE) {
-        table.expectBucket(table.imsi(row), lookahead);
-      }
-    }
-    lookahead.fetch();
   }
 
   private void leaveToClaim(int row, CopyOutcome asAfter) {
