@@ -38,4 +38,4 @@ The patch moves the loss from a rare fault to the commonest one, and withdraws a
 | Copy each slot's record to a ring in the witness, and change halves only in a recovery | The former holder, since it cannot recover without learning of its successor. The other two only for a disk that has never been through a reboot. | A new witness format, one more write for a new slot, and a change of halves when the ring overflows. |
 | Stream the table to a standby | The first two, but for the slots that are on their way | The standby itself |
 
-None of these was built. For a site that rebuilds a lost node by itself, the third is the smallest that keeps a cut-off holder's vectors fresh.
+None of these was built. A site that [rebuilds a lost node by itself](self-healing.md) has the cut-off holder stop instead.

@@ -29,5 +29,6 @@ The successor must authenticate too, above the ceiling, since the first node may
 Keeping them apart would take 20 INDs for a site, or 15 with a flush before each new slot, and it has 10. No SQN repeats, and the node stops as soon as it reaches another site.
 That proof assumes that every restart changes halves. [Without that rule](../halves-of-the-inds.md), `itGivesNoStaleVectorIfItsFileIsOld` passes.
 
-The same holds for a node that runs on, and loses every other node but keeps its MMEs. It sees what it sees in any split while its target is down.
-Refusing there would stop those partitions in every such split of over a minute, so it authenticates. This case is known only from the code.
+**Third fix.** Once sites [rebuilt lost nodes by themselves](../self-healing.md), one network fault could cause this. Every replica at a site of several nodes now has a tenure, whatever its file says of moves.
+That covers a node that returns with its old file, and one that runs on, cut off with its MMEs. `LostNodeTest.noCardRefusesAVectorOfANodeThatIsCutOffWithItsMmes` and `norOfOneThatReturnsInASplitToAllButItsSuccessor` show both.
+The proof above still holds where the node's file lacks the successor's node, as when a site of one grows in its absence.

@@ -96,9 +96,6 @@ final class Move {
     if (!sibling.endpoint().equals(shard.placement.shardOf(partition))) {
       return; // One of us has yet to read the new cluster file.
     }
-    if (shard.absentees.isOnProbation(sibling.endpoint())) {
-      return;
-    }
     everWanted = true;
     wantedNanos = shard.context.nowNanos();
     if (!leaving || !othersServe()) {

@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import static io.kestrel.codec.Invariant.check;
 
+import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
@@ -50,6 +51,14 @@ final class Partition implements Checkpoints.Subject {
   final Deliveries deliveries;
 
   boolean appliesSoon;
+  @Nullable HandOver handOver;
+
+  /** Whether it is one of the {@link Arrivals}. */
+  boolean dormant;
+
+  /** Runs once, when the next checkpoint is on disk. */
+  @Nullable Runnable onStored;
+
   private final int id;
   private final Services shard;
   private final Context context;
@@ -103,9 +112,35 @@ final class Partition implements Checkpoints.Subject {
     announced = new ToShard.Hosting(id, 0, Readiness.RECOVERING, 0, 0, 0);
   }
 
+  /** Reads one of its records. Returns false if that ends the replica, or does not join on. */
+  boolean replay(RecordKind kind, Decoder record) {
+    switch (kind) {
+      case CREATE, DROP -> {
+        return false;
+      }
+      case REPLICA -> {
+        return replica.replay(record);
+      }
+      case LANE -> lane.replay(record);
+      case WAKE -> dormant = false;
+      case FILLER -> {}
+    }
+    return true;
+  }
+
   void start(boolean vouched) {
-    startNanos = context.nowNanos();
     replica.start(vouched);
+    run();
+  }
+
+  /** Goes on where the sender of a {@link HandOver} has stopped. */
+  void resume() {
+    replica.resume();
+    run();
+  }
+
+  private void run() {
+    startNanos = context.nowNanos();
     deliveries.start(log);
     move.start();
     if (!replica.isRecovering()) {
@@ -150,6 +185,9 @@ final class Partition implements Checkpoints.Subject {
   }
 
   void tick() {
+    if (handOver != null && !proceed(handOver)) {
+      return;
+    }
     replica.tick();
     timeline.tick(replica.appliedIndex(), servingSites());
     watchOwner();
@@ -162,10 +200,7 @@ final class Partition implements Checkpoints.Subject {
 
     tenure.tick();
     move.tick(phase != Phase.RUNNING);
-    // Its own generation may be above any that a peer reports, if it once asked in vain.
-    if (isRecovering()
-        && !shard.placement.isHere(id)
-        && shard.neighbours.servesAt(context.site(), id)) {
+    if (hasAServingSuccessor()) {
       enter(Phase.SUPERSEDED);
     }
     ToShard.Hosting hosting = hosting();
@@ -236,6 +271,7 @@ final class Partition implements Checkpoints.Subject {
     return phase == Phase.RUNNING
         && !shard.stopping
         && !move.isLeaving()
+        && handOver == null
         && !shard.log.isStalled()
         && !shard.neighbours.isOutlying(id)
         && !isDrained();
@@ -279,6 +315,9 @@ final class Partition implements Checkpoints.Subject {
 
   void close() {
     enter(Phase.CLOSED);
+    if (handOver != null) {
+      handOver.close();
+    }
     deliveries.close();
     log.setRefusing(true);
     replica.close();
@@ -305,6 +344,10 @@ final class Partition implements Checkpoints.Subject {
   public void onCheckpointed(Checkpoints.Mark newMark) {
     mark = newMark;
     replica.onSaved();
+    if (onStored != null) {
+      onStored.run();
+      onStored = null;
+    }
   }
 
   @Override
@@ -319,7 +362,37 @@ final class Partition implements Checkpoints.Subject {
 
   @Override
   public StateMachine.Source checkpoint() {
-    return new PartitionImage(this);
+    return new PartitionImage(this, dormant);
+  }
+
+  /** Whether it may read a peer's message. */
+  boolean listens() {
+    return !isSuperseded() && !isApart() && (handOver == null || !handOver.isStill());
+  }
+
+  /**
+   * No peer tells a replica that knows itself to be suspended, since it sends nothing. Nor one that
+   * once asked in vain, and so has a generation above any that a peer reports.
+   */
+  private boolean hasAServingSuccessor() {
+    Neighbour sibling = shard.placement.siblingWith(id);
+    return sibling != null
+        && shard.neighbours.servesAt(context.site(), id)
+        && (sibling.generation(id) > replica.storedGeneration()
+            || (isRecovering() && !shard.placement.isHere(id)));
+  }
+
+  /** Returns whether the replica goes on working. */
+  private boolean proceed(HandOver current) {
+    if (!current.tick()) {
+      current.close();
+      handOver = null;
+      return true;
+    }
+    if (current.isLeaving()) {
+      replica.sayRecovered();
+    }
+    return !current.isStill();
   }
 
   /** A bit for each site that can be expected to send the notices of the next entry. */
@@ -434,7 +507,7 @@ final class Partition implements Checkpoints.Subject {
   }
 
   private Readiness readiness() {
-    if (shard.stopping || move.isLeaving()) {
+    if (shard.stopping || move.isLeaving() || (handOver != null && handOver.isLeaving())) {
       return Readiness.GONE;
     }
     if (phase != Phase.RUNNING) {

@@ -274,6 +274,9 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   private void append(RecordKind kind, Encodable record) {
     if (!partition.isClosed()) {
       kind.write(partition.id(), record, shard.log);
+      if (partition.handOver != null) {
+        partition.handOver.onRecord(kind, record);
+      }
     }
   }
 }

@@ -4,34 +4,57 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.raft.StateMachine;
 import io.kestrel.store.Image;
-import java.util.Iterator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A checkpoint of one partition: the replica's ledger and the lane, then the replicated state. */
 final class PartitionImage implements StateMachine.Source {
+  private static final int DORMANT = 1;
+
   private final Image laneRows;
   private final StateMachine.Source state;
   private byte @Nullable [] head;
 
-  PartitionImage(Partition partition) {
+  PartitionImage(Partition partition, boolean dormant) {
     Encoder out = new Encoder();
     state = partition.replica.save(out);
     laneRows = partition.lane.save(out);
-    head = out.putInt(laneRows.chunks()).toBytes();
+    head = out.putInt(laneRows.chunks()).putAdded(DORMANT, dormant ? 1 : 0, 0).toBytes();
   }
 
   /** Fills a new partition from the chunks of a checkpoint. */
-  static void load(Partition partition, Iterator<Decoder> chunks) {
-    Decoder in = chunks.next();
-    partition.replica.load(in);
-    Consumer<Decoder> laneRows = partition.lane.load(in);
-    for (int left = in.getInt(); left > 0; left--) {
-      laneRows.accept(chunks.next());
+  static final class Loader {
+    private final Partition partition;
+    private final StateMachine.Sink state;
+    private @Nullable Consumer<Decoder> laneRows;
+    private int laneChunks;
+
+    Loader(Partition partition) {
+      this.partition = partition;
+      state = partition.machine.restore();
     }
-    StateMachine.Sink sink = partition.machine.restore();
-    chunks.forEachRemaining(sink::accept);
-    sink.install();
+
+    void accept(Decoder chunk) {
+      if (laneRows == null) {
+        partition.replica.load(chunk);
+        laneRows = partition.lane.load(chunk);
+        laneChunks = chunk.getInt();
+        partition.dormant = chunk.getAdded(DORMANT, 0) != 0;
+      } else if (laneChunks > 0) {
+        laneChunks--;
+        laneRows.accept(chunk);
+      } else {
+        state.accept(chunk);
+      }
+    }
+
+    void install() {
+      state.install();
+    }
+
+    void abort() {
+      state.abort();
+    }
   }
 
   @Override

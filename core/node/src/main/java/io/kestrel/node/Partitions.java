@@ -37,6 +37,7 @@ final class Partitions implements Replay {
   private final @Nullable Partition[] byId;
   private final List<Partition> hosted;
   private final LastOffers lastOffers;
+  private final Arrivals arrivals;
 
   /** Partitions that the replay found to be dropped, whose checkpoints may still be there. */
   private final BitSet leftovers = new BitSet();
@@ -57,6 +58,7 @@ final class Partitions implements Replay {
     checkpoints = shard.checkpoints;
     hosted = shard.hosted;
     lastOffers = new LastOffers(shard);
+    arrivals = new Arrivals(shard, this::add);
   }
 
   @Nullable Partition get(int id) {
@@ -70,7 +72,9 @@ final class Partitions implements Replay {
   @Override
   public void snapshot(int id, long position, Iterator<Decoder> chunks) {
     Partition partition = new Partition(id, shard, new Checkpoints.Mark(position, 0));
-    PartitionImage.load(partition, chunks);
+    var loader = new PartitionImage.Loader(partition);
+    chunks.forEachRemaining(loader::accept);
+    loader.install();
     checkpointedAt.computeIfAbsent(position, _ -> new ArrayList<>()).add(partition);
     add(partition);
   }
@@ -102,6 +106,10 @@ final class Partitions implements Replay {
     if (damaged && !vouched) {
       hosted.forEach(partition -> partition.lane.setDamaged(true));
     }
+    for (Partition copy : hosted.stream().filter(partition -> partition.dormant).toList()) {
+      forget(copy);
+      arrivals.keep(copy);
+    }
     hosted.forEach(partition -> partition.start(vouched));
     leftovers.stream().forEach(store::deleteSnapshot);
   }
@@ -115,6 +123,9 @@ final class Partitions implements Replay {
         lastOffers.add(partition.move.unsentOffer());
         drop(partition);
         shard.log.afterFlush(partition.move::bequeath);
+      } else if (partition.handOver != null && partition.handOver.isDone()) {
+        drop(partition);
+        shard.log.afterFlush(partition.handOver::onDropped);
       } else if (partition.move.isStranded()) {
         var release = new ToShard.Release(partition.id(), partition.lane.handOver(), false);
         drop(partition);
@@ -124,6 +135,7 @@ final class Partitions implements Replay {
       }
     }
     lastOffers.tick();
+    arrivals.tick();
     // Only checkpoints can free what the log holds, and only they make up for the records that a
     // full disk has dropped.
     if (full != shard.log.isFull()) {
@@ -153,7 +165,7 @@ final class Partitions implements Replay {
         Neighbour holder = shard.placement.siblingWith(id);
         if (shard.placement.isVacant(id)) {
           fill(id);
-        } else if (holder != null && moves++ < MAX_MOVES && probeDisk()) {
+        } else if (holder != null && hasRoomFor(id) && moves++ < MAX_MOVES && probeDisk()) {
           holder.send(new ToShard.Want(id));
         }
       }
@@ -166,6 +178,7 @@ final class Partitions implements Replay {
         new Counter("replicas_standing_in", hosted.stream().filter(Partition::standsIn).count()),
         new Counter("replicas_withheld", hosted.stream().filter(this::isWithheld).count()),
         new Counter("replicas_fenced", hosted.stream().filter(Partition::isFenced).count()),
+        new Counter("drained", shard.placement.drained ? 1 : 0),
         new Counter("replicas_without_room", withoutRoom));
   }
 
@@ -180,6 +193,29 @@ final class Partitions implements Replay {
     store.endSegment();
     RecordKind.FILLER.write(0, NOTHING, shard.log);
     shard.log.afterFlush(checkpoints::rewriteAll);
+  }
+
+  void onWant(Neighbour sibling, int id) {
+    Partition partition = get(id);
+    if (partition == null || shard.absentees.isOnProbation(sibling.endpoint())) {
+      return;
+    }
+    if (partition.handOver != null) {
+      partition.handOver.onWant(sibling);
+    } else if (!HandOver.isPossible(partition, shard, sibling)) {
+      partition.move.onWant(sibling);
+    } else if (hosted.stream().filter(one -> one.handOver != null).count() < MAX_MOVES) {
+      partition.handOver = new HandOver(partition, shard, sibling);
+    }
+  }
+
+  void onHanded(Neighbour sibling, ToShard.Handed message) {
+    Partition partition = get(message.partition());
+    if (partition == null && message.partition() < byId.length) {
+      arrivals.receive(sibling, message);
+    } else if (partition != null && partition.handOver != null) {
+      partition.handOver.onAnswer(message);
+    }
   }
 
   void onRelease(ToShard.Release release, long generation) {
@@ -200,43 +236,38 @@ final class Partitions implements Replay {
 
   private void fill(int id) {
     Endpoint home = shard.placement.homeOf(id);
-    if (!home.equals(shard.context.self)) {
-      if (!hasRoomForAnother()) {
-        withoutRoom++;
-        return;
-      }
-      shard.context.count(Stat.REPLICAS_REBUILT);
+    if (arrivals.isDue(id) || !hasRoomFor(id)) {
+      return;
+    }
+    boolean away = !home.equals(shard.context.self);
+    if (away) {
       shard.absentees.onRebuild(home);
-      shard.sayOnce("node " + home.process() + " is given up: rebuilding its partitions here");
+    }
+    if (away || !shard.placement.isOnNoSibling(id)) {
+      shard.context.count(Stat.REPLICAS_REBUILT);
+      shard.say.accept("rebuilding partition " + id + " of node " + home.process());
     }
     create(id).start(false);
   }
 
   /** Partitions are of much the same size, and those that are being filled will grow to it. */
-  private boolean hasRoomForAnother() {
+  private boolean hasRoomFor(int id) {
+    if (shard.placement.homeOf(id).equals(shard.context.self)) {
+      return true;
+    }
     long bytes = hosted.stream().mapToLong(Partition::bytes).max().orElse(0);
     long filling = hosted.stream().filter(Partition::isRecovering).count();
-    return shard.log.canWrite() && (filling + 1) * bytes < shard.roomBytes.getAsLong();
+    boolean room = shard.log.canWrite() && (filling + 1) * bytes < shard.roomBytes.getAsLong();
+    withoutRoom += room ? 0 : 1;
+    return room;
   }
 
   private void replay(int id, @Nullable Partition partition, Checkpoints.Mark before) {
     RecordKind kind = RecordKind.decode(record);
-    if (partition != null) {
-      boolean stays =
-          switch (kind) {
-            case CREATE, DROP -> false;
-            case FILLER -> true;
-            case REPLICA -> partition.replica.replay(record);
-            case LANE -> {
-              partition.lane.replay(record);
-              yield true;
-            }
-          };
-      if (!stays) {
-        discarded |= kind == RecordKind.REPLICA;
-        remove(partition);
-        leftovers.set(id);
-      }
+    if (partition != null && !partition.replay(kind, record)) {
+      discarded |= kind == RecordKind.REPLICA;
+      remove(partition);
+      leftovers.set(id);
     }
     if (kind == RecordKind.CREATE) {
       add(new Partition(id, shard, before));
@@ -296,6 +327,7 @@ final class Partitions implements Replay {
 
   private Partition create(int id) {
     shard.context.count(Stat.REPLICAS_CREATED);
+    arrivals.discard(id);
     RecordKind.CREATE.write(id, NOTHING, shard.log);
     Partition partition = new Partition(id, shard, checkpoints.here());
     add(partition);
@@ -310,8 +342,7 @@ final class Partitions implements Replay {
       store.setAside(); // It was not released in this run, so nothing shows who else has its log.
     }
     remove(partition);
-    RecordKind.DROP.write(partition.id(), NOTHING, shard.log);
-    shard.log.afterFlush(() -> store.deleteSnapshot(partition.id()));
+    shard.erase(partition.id());
     shard.neighbours.broadcast(new ToShard.Dropped(partition.id()));
     shard.agents.broadcast(
         new ToAgent.Hosting(partition.id(), partition.announced().generation(), Readiness.GONE));
@@ -320,10 +351,16 @@ final class Partitions implements Replay {
   private void add(Partition partition) {
     byId[partition.id()] = partition;
     hosted.add(partition);
+    shard.stored.add(partition);
   }
 
   private void remove(Partition partition) {
     partition.close();
+    forget(partition);
+  }
+
+  private void forget(Partition partition) {
+    shard.stored.remove(partition);
     byId[partition.id()] = null;
     hosted.remove(partition);
   }

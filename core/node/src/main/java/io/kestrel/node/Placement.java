@@ -16,9 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which partitions belong on this shard, and which the rest of its site has. The cluster file gives
- * each a home. While the home's node is given up, a stand-in keeps the partition.
+ * each a home. While the home's node is given up or drained, a stand-in keeps the partition.
  */
 final class Placement {
+  /** The operator has told this node to give its partitions away. A restart ends that. */
+  boolean drained;
+
   private final Context context;
   private final Endpoint self;
   private final Neighbours neighbours;
@@ -100,12 +103,12 @@ final class Placement {
   /** The shard that should have the partition now. */
   Endpoint shardOf(int partition) {
     Endpoint home = homeOf(partition);
-    if (home.equals(self) || neighbours.hasListed(home)) {
+    if (isPresent(home) && !isDrained(home)) {
       return home;
-    } else if (staying.contains(self) && standsIn(partition)) {
+    } else if (isWilling(self) && standsIn(partition)) {
       return self;
     }
-    return isGivenUp(home, partition) ? standInFor(partition) : home;
+    return isDrained(home) || isGivenUp(home, partition) ? standInFor(partition) : home;
   }
 
   boolean hasOtherNodes() {
@@ -182,12 +185,14 @@ final class Placement {
   /**
    * Whether every silent sibling is given up, and one site has all that those had. The silent node
    * may be alive, and a sibling of our source may be about to rebuild from it, which would split
-   * the partition's history. So each of those must have seen our replica, and have begun none.
+   * the partition's history. So each of those must have seen our replica, and have begun none. Only
+   * a shard that remembers the lost replica can vouch for the source.
    */
   private boolean mayCopyFromOneSite(int partition, long announcedNanos) {
     Neighbour source = absentees.isAnyGivenUp() ? neighbours.soleSource(partition) : null;
     return source != null
         && source.canWrite()
+        && neighbours.latestHosts.generation(self.site(), partition) > 0
         && others.get(self.site()).stream()
             .allMatch(shard -> neighbours.hasListed(shard) || isGivenUp(shard, partition))
         && knowsEveryNode()
@@ -199,6 +204,18 @@ final class Placement {
     Presence presence = absentees.of(sibling);
     return presence == Presence.LONG_LOST
         || (presence == Presence.LOST && neighbours.soleSource(partition) != null);
+  }
+
+  private boolean isPresent(Endpoint shard) {
+    return shard.equals(self) || neighbours.hasListed(shard);
+  }
+
+  private boolean isDrained(Endpoint shard) {
+    return shard.equals(self) ? drained : neighbours.isDrained(shard);
+  }
+
+  private boolean isWilling(Endpoint shard) {
+    return staying.contains(shard) && !isDrained(shard);
   }
 
   private boolean standsIn(int partition) {
@@ -213,11 +230,12 @@ final class Placement {
   /** A replica stays where it is. The others of one home are dealt out in turn. */
   private Endpoint standInFor(int partition) {
     Neighbour holder = siblingWith(partition);
-    if (holder != null && staying.contains(holder.endpoint())) {
+    if (holder != null && isWilling(holder.endpoint())) {
       return holder.endpoint();
     }
     Endpoint home = homeOf(partition);
-    List<Endpoint> able = staying.stream().filter(one -> !isGivenUp(one, partition)).toList();
+    List<Endpoint> able =
+        staying.stream().filter(one -> isWilling(one) && !isGivenUp(one, partition)).toList();
     long turn =
         homes.stream().limit(partition).filter(one -> one.process() == home.process()).count();
     return able.isEmpty() ? home : able.get((int) (turn % able.size()));

@@ -13,7 +13,9 @@ enum RecordKind {
   REPLICA,
   LANE,
   /** Has no effect. */
-  FILLER;
+  FILLER,
+  /** A copy that was handed over is now the site's replica. From level 7 on. */
+  WAKE;
 
   private static final RecordKind[] ALL = values();
 
@@ -22,7 +24,10 @@ enum RecordKind {
   }
 
   void write(int partition, Encodable body, GroupCommit log) {
-    Encoder out = log.records();
+    write(partition, body, log.records());
+  }
+
+  void write(int partition, Encodable body, Encoder out) {
     int start = out.beginSized();
     body.encode(out.putShort(partition).putEnum(this));
     out.endSized(start);

@@ -47,12 +47,16 @@ final class Services {
   final Absentees absentees;
   final Placement placement;
   final List<Partition> hosted = new ArrayList<>();
+
+  /** Those, and the {@link Arrivals} that the disk must keep. */
+  final List<Partition> stored = new ArrayList<>();
+
   boolean stopping;
 
   /** The bytes of tables for which this shard has memory and disk left. */
   LongSupplier roomBytes = () -> Long.MAX_VALUE;
 
-  private final Consumer<String> say;
+  final Consumer<String> say;
   private final Set<String> said = new HashSet<>();
 
   Services(ShardSettings settings, Store store, RandomGenerator random, Consumer<String> say) {
@@ -80,7 +84,7 @@ final class Services {
     detours = new Detours(context, neighbours);
     log = new GroupCommit(context, store, neighbours::otherSitesFlushQuickly);
     checkpoints =
-        new Checkpoints(context, store, log, tuning.minLogBytes(), tuning.maxLogBytes(), hosted);
+        new Checkpoints(context, store, log, tuning.minLogBytes(), tuning.maxLogBytes(), stored);
     transfers = new Transfers(pace);
     backlog = new Backlog(context, agents);
     absentees =
@@ -96,6 +100,12 @@ final class Services {
       RecordKind.FILLER.write(0, _ -> {}, log); // So that an idle disk has it too.
       say.accept("the cluster's feature level is now " + higher.number());
     }
+  }
+
+  /** Takes a partition off the disk. */
+  void erase(int partition) {
+    RecordKind.DROP.write(partition, _ -> {}, log);
+    log.afterFlush(() -> store.deleteSnapshot(partition));
   }
 
   /** Logs what would otherwise be repeated for each partition and each try. */

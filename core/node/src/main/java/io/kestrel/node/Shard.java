@@ -3,6 +3,7 @@ package io.kestrel.node;
 import io.kestrel.codec.Core;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.Link;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
@@ -11,7 +12,6 @@ import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Maintenance;
-import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Running;
 import io.kestrel.protocol.Timings;
@@ -78,6 +78,11 @@ public final class Shard implements Core {
   /** The cluster file has changed. Partitions move by themselves. */
   public void reconfigure(Topology topology) {
     services.placement.reconfigure(topology);
+  }
+
+  /** A drained shard gives its partitions to the other nodes of its site. */
+  public void setDrained(boolean drained) {
+    services.placement.drained = drained && context.level().atLeast(Level.V7);
   }
 
   /** Adds what the core cannot see, such as its disk's free space, to each {@link #status}. */
@@ -243,7 +248,7 @@ public final class Shard implements Core {
     if (context.nanosSince(heartbeatNanos) >= context.timings.heartbeatNanos()) {
       heartbeatNanos = context.nowNanos();
       services.agents.sendHeartbeats();
-      services.absentees.tick(services.stopping);
+      services.absentees.tick(services.stopping, services.placement.drained);
       partitions.fetchMissing();
       askForMending();
     }
@@ -307,8 +312,10 @@ public final class Shard implements Core {
           calls.add(link, call, services.settings.topology().partitionOf(keyed.key()));
       case Request.Partitioned partitioned -> calls.add(link, call, partitioned.partition());
       case Maintenance.GetStatus _ -> link.send(new ToAgent.Reply(call.id(), status()));
-      case Maintenance.DrainNode _ ->
-          link.send(new ToAgent.Reply(call.id(), Refusal.NOT_HERE.answer()));
+      case Maintenance.DrainNode(boolean drained) -> {
+        setDrained(drained);
+        link.send(new ToAgent.Reply(call.id(), Answer.DONE));
+      }
       case Maintenance.Waive waive -> {
         partitions
             .all()
@@ -337,12 +344,8 @@ public final class Shard implements Core {
           partition.lane.offer(records, restarts);
         }
       }
-      case ToShard.Want want -> {
-        Partition partition = partitions.get(want.partition());
-        if (partition != null) {
-          partition.move.onWant(sender);
-        }
-      }
+      case ToShard.Want want -> partitions.onWant(sender, want.partition());
+      case ToShard.Handed handed -> partitions.onHanded(sender, handed);
       case ToShard.Detour detour -> calls.serve(sender, detour);
       case ToShard.Return back -> services.detours.onReturn(sender, back);
       case ToShard.CheckKeys question -> {
@@ -366,7 +369,7 @@ public final class Shard implements Core {
     Partition partition = partitions.get(message.partition());
     if (message.envelope().to() != context.site()) {
       services.neighbours.relay(message);
-    } else if (partition != null && !partition.isSuperseded() && !partition.isApart()) {
+    } else if (partition != null && partition.listens()) {
       partition.replica.receive(
           message.envelope(),
           answer -> sender.send(new ToShard.Replication(message.partition(), answer)));

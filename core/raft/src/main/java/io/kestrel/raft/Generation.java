@@ -26,7 +26,7 @@ public final class Generation {
     return ((generation >>> 32) + 1) << 32 | lower;
   }
 
-  /** Whether it was taken away from the partition's home. All three disks thus record that. */
+  /** Whether it has been away from the partition's home. All three disks thus record that. */
   public static boolean isOfAStandIn(long generation) {
     return Integer.toUnsignedLong((int) generation) >= FIRST_OF_STAND_INS;
   }
@@ -34,6 +34,11 @@ public final class Generation {
   /** Another name for the same life. It stays below any that a successor can have taken. */
   static long renamed(long generation) {
     return isWaiver(generation + 1) ? generation : generation + 1;
+  }
+
+  /** The same for a life that goes on at another node, which may be a stand-in. */
+  static long handedOver(long generation) {
+    return Math.max(renamed(generation), (generation >>> 32) << 32 | FIRST_OF_STAND_INS);
   }
 
   static long pastUnseenTries(long generation) {

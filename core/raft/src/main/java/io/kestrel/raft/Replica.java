@@ -147,6 +147,13 @@ public final class Replica<R> {
     }
   }
 
+  /** Starts from every record of a replica that has ended for good on another shard. */
+  public void resume() {
+    start(true);
+    hardState.setGeneration(peers.self, Generation.handedOver(hardState.generation(peers.self)));
+    peers.sendToBoth(new Message.Outdated()); // Its envelope tells the owner of the new name.
+  }
+
   public void propose(Proposal<R> proposal) {
     proposals.add(proposal);
     dispatch();
@@ -304,6 +311,11 @@ public final class Replica<R> {
    */
   public void tellFarPeer() {
     farPeer.tell();
+  }
+
+  /** Says the same to both peers, for a replica that no longer announces that it runs. */
+  public void sayRecovered() {
+    peers.sendToBoth(new Message.Recovered());
   }
 
   /** Whether there is an owner, and a {@link FarPeer} has lately said that in its term. */

@@ -81,6 +81,12 @@ public record ClusterStatus(
     public boolean answers() {
       return state != State.UNREACHABLE;
     }
+
+    /** Whether it serves everything, and this node is not seen to host anything. */
+    public boolean servesWithout(int node) {
+      return state == State.SERVING
+          && shards.stream().allMatch(shard -> shard.node() != node || shard.replicas() == 0);
+    }
   }
 
   public record Shard(

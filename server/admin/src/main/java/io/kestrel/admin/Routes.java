@@ -16,6 +16,7 @@ import io.kestrel.admin.operate.ClaimsRoute;
 import io.kestrel.admin.operate.CopiesRoutes;
 import io.kestrel.admin.operate.FinalizeRoute;
 import io.kestrel.admin.operate.ForgetRoute;
+import io.kestrel.admin.operate.NodeRoutes;
 import io.kestrel.admin.operate.SiteRoutes;
 import io.kestrel.admin.operate.SurchargeRoutes;
 import io.kestrel.admin.operate.WaiveRoute;
@@ -151,6 +152,9 @@ final class Routes {
     var sites = new SiteRoutes(cluster);
     http.put("/v1/sites/{site}/drain", sites::drain);
     http.delete("/v1/sites/{site}/drain", sites::undrain);
+    var nodes = new NodeRoutes(cluster);
+    http.put("/v1/nodes/{node}/drain", nodes::drain);
+    http.delete("/v1/nodes/{node}/drain", nodes::undrain);
     http.post("/v1/sites/{site}/waive", new WaiveRoute(cluster)::post);
     http.post("/v1/cluster/finalize", new FinalizeRoute(cluster)::post);
     http.post("/v1/partitions/{partition}/claims", new ClaimsRoute(cluster)::post);

@@ -1,5 +1,6 @@
 package io.kestrel.lab;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.Finalized;
@@ -100,6 +101,15 @@ public final class Maintenance {
     lab.processes().stop(List.of(member));
     lab.processes().start(List.of(member));
     lab.awaitServing();
+  }
+
+  /** The node's partitions then move by themselves. */
+  public void drain(Member node) {
+    Member agent =
+        lab.agents().stream().filter(one -> one.site() == node.site()).findFirst().orElseThrow();
+    try (AdminClient admin = lab.admin(agent)) {
+      admin.call("PUT", "/v1/nodes/" + node.name() + "/drain", null, JsonNode.class);
+    }
   }
 
   /** Has processes start from another release's {@code bin/hss} from now on, or null for this. */

@@ -75,11 +75,11 @@ public final class Absentees {
     }
   }
 
-  public void tick(boolean stopping) {
+  public void tick(boolean stopping, boolean drained) {
     listen();
     if (context.level().atLeast(Level.V7)) {
       for (int site = 0; site < Endpoint.SITES; site++) {
-        tell(site, stopping);
+        tell(site, stopping, drained);
       }
       anyGivenUp = false;
       nodes
@@ -168,7 +168,7 @@ public final class Absentees {
         : Presence.AWAY;
   }
 
-  private void tell(int site, boolean stopping) {
+  private void tell(int site, boolean stopping, boolean drained) {
     List<ToShard.Missed.Node> silent = new ArrayList<>();
     nodes
         .get(site)
@@ -177,7 +177,7 @@ public final class Absentees {
             silent.add(new ToShard.Missed.Node(id, node.own));
           }
         });
-    var missed = new ToShard.Missed(stopping, silent);
+    var missed = new ToShard.Missed(stopping, drained, silent);
     for (Neighbour one : neighbours.all()) {
       if (one.endpoint().site() == site && !missed.equals(one.toldMissed)) {
         one.toldMissed = missed;

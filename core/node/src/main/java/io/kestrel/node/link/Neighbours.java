@@ -117,6 +117,7 @@ public final class Neighbours {
       case ToShard.Replication _,
           ToShard.CheckKeys _,
           ToShard.Want _,
+          ToShard.Handed _,
           ToShard.Release _,
           ToShard.Bequeathed _,
           ToShard.Offer _,
@@ -327,6 +328,11 @@ public final class Neighbours {
   /** The shard that hosts a partition at a site, which for our own site is never this one. */
   public @Nullable Neighbour host(int site, int partition) {
     return hosts[site * partitions + partition];
+  }
+
+  public boolean isDrained(Endpoint shard) {
+    Neighbour one = byEndpoint.get(shard);
+    return one != null && one.missed != null && one.missed.drained();
   }
 
   /** Whether this shard has told us what it hosts. */

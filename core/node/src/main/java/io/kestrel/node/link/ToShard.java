@@ -235,8 +235,9 @@ public sealed interface ToShard extends Encodable {
    * follows each change. See {@link Absentees}.
    *
    * @param stopping whether the sender is about to stop in good order
+   * @param drained whether the operator has told it to give its partitions away
    */
-  record Missed(boolean stopping, List<Node> nodes) implements ToShard {
+  record Missed(boolean stopping, boolean drained, List<Node> nodes) implements ToShard {
     /** One silent node. */
     public record Node(int id, Presence presence) {
       private static Node decode(Decoder in) {
@@ -255,8 +256,32 @@ public sealed interface ToShard extends Encodable {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(30).putBoolean(stopping);
+      out.putByte(30).putBoolean(stopping).putBoolean(drained);
       out.putAll(nodes, node -> out.putInt(node.id).putEnum(node.presence));
+    }
+  }
+
+  /** One step in carrying a running replica to a sibling. From level 7 on. */
+  record Handed(int partition, long id, Step step, byte[] bytes) implements ToShard {
+    /** They come in this order, but records go on until the end. */
+    public enum Step {
+      BEGIN,
+      CHUNK,
+      LAST_CHUNK,
+      RECORDS,
+      /** The receiver's disk has the checkpoint. */
+      STORED,
+      END,
+      /** The receiver's disk has every record. */
+      FLUSHED,
+      DROPPED,
+      /** The receiver has given this hand-over up. */
+      DISCARDED
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(31).putShort(partition).putLong(id).putEnum(step).putBytes(bytes);
     }
   }
 
@@ -294,7 +319,9 @@ public sealed interface ToShard extends Encodable {
       case 15 -> new KeysChecked(in.getBoolean());
       case 16 -> Age.decode(in);
       case 17 -> new Remembered(Age.decode(in));
-      case 30 -> new Missed(in.getBoolean(), in.getAll(Missed.Node::decode));
+      case 30 -> new Missed(in.getBoolean(), in.getBoolean(), in.getAll(Missed.Node::decode));
+      case 31 ->
+          new Handed(in.getShort(), in.getLong(), in.getEnum(Handed.Step.values()), in.getBytes());
       default -> throw MalformedException.unknown("ToShard", tag);
     };
   }

@@ -27,6 +27,12 @@ final class Alarms {
     SITE_UNREACHABLE(
         "Check its power, network and processes, and reboot no node elsewhere until it is SUSPENDED."),
     SHARD_UNREACHABLE("Read the end of each one's log, and start it."),
+    STANDING_IN(
+        "Start or undrain the node that they belong to. If it is lost, replace or remove it."),
+    REBUILD_WAITING("The runbook says when a site rebuilds a lost node by itself."),
+    NO_ROOM("Start or replace the missing node, or give these more memory and disk."),
+    NODE_FENCED("Restore their links, or start the other nodes of their site."),
+    NODE_DRAINED("Restart them, or run `hss cluster undrain-node`."),
     SUSPENDED("Bring it back. Until then, registration needs both other sites."),
     NO_AGENT("Read the end of its agents' logs, and start them."),
     LINK_DOWN("Repair the network, or look for a refused certificate in the nodes' logs."),
@@ -89,6 +95,10 @@ final class Alarms {
       } else if (sites.get(site).state() != State.UNREACHABLE) {
         alarms.checkSite(sites.get(site), survey.replicas(site));
       }
+      String name = sites.get(site).name();
+      new Vacancies(survey, sites)
+          .explain(site)
+          .ifPresent(detail -> alarms.raiseIf(true, Kind.REBUILD_WAITING, name, detail));
       long suspended = survey.suspended(site).count();
       alarms.raiseIf(
           suspended > 0,
@@ -200,6 +210,7 @@ final class Alarms {
         Kind.NO_AGENT,
         name,
         "its nodes hear none of its agents, so it serves no peer");
+    checkPlacement(site);
     List<Integer> filling = nodesWhere(site, Alarms::isFilling);
     raiseIf(
         !filling.isEmpty(),
@@ -246,6 +257,37 @@ final class Alarms {
         name,
         low + " cut-off partitions have at most " + RESTART_EPOCHS + " epochs left");
     raiseIf(site.drained(), Kind.SITE_DRAINED, name, "it is given nothing to own");
+  }
+
+  private void checkPlacement(Site site) {
+    raiseFor(
+        site,
+        Kind.STANDING_IN,
+        "replicas_standing_in",
+        "keep partitions for another node"
+            + (nodesWith(site, "replicas_withheld").isEmpty()
+                ? ""
+                : ", which was given up and gets them back after a probation"));
+    raiseFor(
+        site,
+        Kind.NO_ROOM,
+        "replicas_without_room",
+        "lack the memory or disk for another node's partitions");
+    raiseFor(
+        site,
+        Kind.NODE_FENCED,
+        "replicas_fenced",
+        "give no vectors for partitions that a node out of their reach may have rebuilt");
+    raiseFor(site, Kind.NODE_DRAINED, "drained", "give their partitions away");
+  }
+
+  private void raiseFor(Site site, Kind kind, String counter, String what) {
+    List<Integer> nodes = nodesWith(site, counter);
+    raiseIf(!nodes.isEmpty(), kind, site.name(), "nodes " + nodes + " " + what);
+  }
+
+  private static List<Integer> nodesWith(Site site, String counter) {
+    return nodesWhere(site, shard -> shard.counter(counter) > 0);
   }
 
   private static boolean hasNoAgent(Site site) {

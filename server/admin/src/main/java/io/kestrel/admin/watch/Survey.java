@@ -118,7 +118,7 @@ public final class Survey {
     for (int site = 0; site < Endpoint.SITES; site++) {
       List<Endpoint> placement = topology.placement(site);
       for (int partition = 0; partition < present.length; partition++) {
-        Endpoint shard = placement.get(partition);
+        Endpoint shard = keeperFor(placement.get(partition));
         if ((awaited[partition] & ~present[partition] & 1 << site) != 0 && !heard.contains(shard)) {
           boolean waivable = Integer.bitCount(present[partition]) == Endpoint.SITES - 1;
           blockages.add(new Blockage(partition, shard, waivable));
@@ -186,6 +186,16 @@ public final class Survey {
         .flatMap(report -> report.replicas().stream())
         .filter(replica -> replica.readiness() != Readiness.GONE)
         .toList();
+  }
+
+  /** A home that answers and lacks its partition may have left it with a node that is silent. */
+  private Endpoint keeperFor(Endpoint home) {
+    return Stream.concat(
+            Stream.of(home),
+            topology.nodesAt(home.site()).stream().flatMap(node -> node.endpoints().stream()))
+        .filter(shard -> !reports.containsKey(shard))
+        .findFirst()
+        .orElse(home);
   }
 
   /** For each partition, the union of the sets of sites that its replicas give. */

@@ -329,6 +329,20 @@ paths:
       responses:
         "200": {description: Done}
         default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{node}/drain:
+    parameters:
+      - {name: node, in: path, required: true, description: "A node, such as a-node2", schema: {type: string}}
+    put:
+      summary: Have a node give its partitions to the other nodes of its site, until its next start
+      description: It answers at once, with the node's `site` and its number as `node`. The status shows when its shards have no replicas left.
+      responses:
+        "200": {description: Done}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Let the partitions return
+      responses:
+        "200": {description: Done}
+        default: {$ref: "#/components/responses/Error"}
   /v1/sites/{site}/waive:
     parameters: [{$ref: "#/components/parameters/site"}]
     post:

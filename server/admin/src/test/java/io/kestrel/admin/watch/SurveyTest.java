@@ -19,11 +19,14 @@ import io.kestrel.protocol.Running;
 import io.kestrel.protocol.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SurveyTest {
   private static final Endpoint A = new Endpoint(NODE, 0, 1, 0);
@@ -183,9 +186,58 @@ class SurveyTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "replicas_standing_in, STANDING_IN",
+    "replicas_without_room, NO_ROOM",
+    "replicas_fenced, NODE_FENCED",
+    "drained, NODE_DRAINED"
+  })
+  void aNodeThatIsOutOfTheUsualPlacementIsNamed(String counter, String alarm) {
+    var report = new Answer.Status(List.of(), List.of(new Counter(counter, 3)), List.of());
+
+    assertThat(details(seenFromA(Map.of(A, report)), alarm))
+        .singleElement()
+        .asString()
+        .startsWith("nodes [1]");
+    assertThat(details(seenFromA(List.of(A)), alarm)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 1, then waive site c",
+    "4, 2, its nodes [2] are silent too",
+    "4, 1, over a minute"
+  })
+  void aNodeThatIsLostBesideADeadSiteHasAnAlarmThatSaysWhatToDo(
+      int suspended, int nodesAtB, String advice) {
+    List<Topology.Node> nodes = new ArrayList<>();
+    for (int site = 0; site < 3; site++) {
+      for (int id = 1; id <= (site == 1 ? nodesAtB : 2); id++) {
+        nodes.add(new Topology.Node(site, id, 1, false));
+      }
+    }
+    var alone =
+        new ReplicaStatus(
+            0, Readiness.ISOLATED, -1, 1, 1, 0, 0, 0, 0, 16, 0, 0, suspended, 0, Level.LATEST);
+    var reports =
+        Map.of(A, hearing(List.of(B)), B, new Answer.Status(List.of(alone), List.of(), List.of(A)));
+    var survey =
+        new Survey(List.of("a", "b", "c"), List.of(), 0, new Topology(1, nodes), reports, false);
+
+    assertThat(details(survey, "REBUILD_WAITING"))
+        .singleElement()
+        .asString()
+        .contains("1 partitions of nodes [2]", advice);
+  }
+
   private static List<String> blocked(Survey survey) {
+    return details(survey, "RECOVERY_BLOCKED");
+  }
+
+  private static List<String> details(Survey survey, String name) {
     return survey.status().alarms().stream()
-        .filter(alarm -> alarm.name().equals("RECOVERY_BLOCKED"))
+        .filter(alarm -> alarm.name().equals(name))
         .map(Alarm::detail)
         .toList();
   }

@@ -77,11 +77,7 @@ public final class ClusterEditor {
 
   /** Whether the node is seen to host nothing, while its site serves everything. */
   public static boolean hasLeft(Member node, ClusterStatus status) {
-    ClusterStatus.Site site = status.sites().get(node.site());
-    return site.state() == ClusterStatus.State.SERVING
-        && site.shards().stream()
-            .filter(shard -> shard.node() == node.id())
-            .allMatch(shard -> shard.replicas() == 0);
+    return status.sites().get(node.site()).servesWithout(node.id());
   }
 
   private void set(Member node, String name, Object value) throws IOException {

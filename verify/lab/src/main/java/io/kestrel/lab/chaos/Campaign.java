@@ -104,6 +104,9 @@ public final class Campaign {
       case INTERRUPTED_RESIZE -> resize(node, true);
       case DEAD_SITE -> outlast(members, sites);
       case DEAD_NODE -> outlast(List.of(node), sites);
+      case LOST_HOST ->
+          new LostHosts(lab, faults, node, log).lose(sites.getLast(), random.nextBoolean());
+      case DRAINED_RESTART -> new LostHosts(lab, faults, node, log).restart(sites.getLast());
     }
   }
 

@@ -40,7 +40,7 @@ public final class ChaosCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "KIND",
       description =
-          "Only these, of: ${COMPLETION-CANDIDATES}. Default: all, but the last two only from 10m on.")
+          "Only these, of: ${COMPLETION-CANDIDATES}. Default: all, but the last four only from 10m on, and the last two only with several nodes a site.")
   List<Episode> kinds = List.of();
 
   @Option(
@@ -81,14 +81,18 @@ public final class ChaosCommand implements Callable<Integer> {
             trial.faults(),
             options.seed(),
             line -> Trial.OUT.printf("%-36s %s%n", line, trial.progress()));
-    int episodes = campaign.run(kinds.isEmpty() ? usualKinds() : kinds, duration);
+    int episodes =
+        campaign.run(
+            kinds.isEmpty() ? usualKinds(trial.lab().folder().shape().nodesPerSite()) : kinds,
+            duration);
     trial.phase("healed after " + episodes + " faults");
     trial.watch(CALM);
   }
 
-  private List<Episode> usualKinds() {
+  private List<Episode> usualKinds(int nodesPerSite) {
     return Stream.of(Episode.values())
         .filter(kind -> !kind.isLong() || duration.compareTo(ROOM_FOR_LONG_EPISODES) >= 0)
+        .filter(kind -> !kind.needsSiblings() || nodesPerSite > 1)
         .toList();
   }
 }

@@ -27,11 +27,21 @@ public enum Episode {
   /** Reboots and lost disks at the other sites, once a dead one has been suspended. */
   DEAD_SITE,
   /** The same beside one dead node. */
-  DEAD_NODE;
+  DEAD_NODE,
+  /**
+   * Beside a suspended site, a node falls silent until its siblings have rebuilt its partitions.
+   */
+  LOST_HOST,
+  /** Beside a suspended site, a node is drained and restarted. */
+  DRAINED_RESTART;
 
   /** Whether it takes over a minute. */
   boolean isLong() {
-    return this == DEAD_SITE || this == DEAD_NODE;
+    return this == DEAD_SITE || this == DEAD_NODE || needsSiblings();
+  }
+
+  boolean needsSiblings() {
+    return this == LOST_HOST || this == DRAINED_RESTART;
   }
 
   String label() {

@@ -164,9 +164,9 @@ public final class Cluster {
 
   /** Whether a replica of the site waits for the operator to waive its lost disk. */
   public boolean awaitsItsLostDisk(int site) {
-    return IntStream.range(0, topology.partitions())
-        .mapToObj(partition -> replica(site, partition))
-        .flatMap(Optional::stream)
+    return nodes(site).stream()
+        .flatMap(node -> node.status().stream())
+        .flatMap(shard -> shard.replicas().stream())
         .anyMatch(replica -> replica.awaitedSites() == 1 << site);
   }
 

@@ -138,6 +138,11 @@ public final class NodeHost extends Host {
     hasRoom = room;
   }
 
+  public void setDrained(boolean drained) {
+    trace(drained ? "is drained" : "is undrained");
+    shards.forEach(running -> running.loop.execute(() -> running.shard.setDrained(drained)));
+  }
+
   public void setSlow(long nanos) {
     trace("has a disk delay of " + nanos + " ns");
     disks.forEach(disk -> disk.setSlow(nanos));
@@ -192,8 +197,8 @@ public final class NodeHost extends Host {
       var settings =
           new ShardSettings(
               self, topology(), Timings.DEFAULT, founding, mesh.shape().tuning(), release());
-      Shard shard = new Shard(settings, store, world.random().split(), this::trace);
-      shard.limitRebuilds(this::grantRoom);
+      Shard shard = new Shard(settings, store, world.random().split(), this::log);
+      shard.limitRebuilds(() -> hasRoom ? Long.MAX_VALUE : 0);
       Invariant.check(release().level().atLeast(store.level()), "LEVEL a release reads its disk");
       Station station = new Station(mesh, self, release(), loop, shard);
       Running running = new Running(self, shard, loop, station, new FlushWatch(world, loop, log));
@@ -244,13 +249,12 @@ public final class NodeHost extends Host {
     return shards.stream().map(running -> running.shard.status()).toList();
   }
 
-  /** A shard asks just before it begins a rebuild. */
-  private long grantRoom() {
-    if (!hasRoom) {
-      return 0;
+  /** With the usual patience no run lasts until a node is given up, so a fault has that rebuild. */
+  private void log(String line) {
+    trace(line);
+    if (line.startsWith("rebuilding partition") && mesh.shape().losesNodes()) {
+      onRebuild.accept(this);
     }
-    onRebuild.accept(this);
-    return Long.MAX_VALUE;
   }
 
   private static void dial(Running running, Topology topology) {

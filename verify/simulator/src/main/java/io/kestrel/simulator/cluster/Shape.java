@@ -1,6 +1,7 @@
 package io.kestrel.simulator.cluster;
 
 import io.kestrel.node.Tuning;
+import io.kestrel.node.link.Patience;
 
 /**
  * How a cluster is built.
@@ -17,4 +18,9 @@ public record Shape(
     long jitterNanos,
     Tuning tuning,
     long segmentBytes,
-    long linkBytes) {}
+    long linkBytes) {
+  /** Whether its sites give a node up within a run's length. */
+  public boolean losesNodes() {
+    return !tuning.patience().equals(Patience.DEFAULT);
+  }
+}

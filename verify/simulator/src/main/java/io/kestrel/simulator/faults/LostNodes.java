@@ -5,13 +5,17 @@ import static io.kestrel.simulator.world.World.MS;
 import static io.kestrel.simulator.world.World.SECOND;
 
 import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.world.World;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** Nodes that are silent for about as long as their site waits for them, alive or not. */
+/**
+ * Nodes that are silent for about as long as their site waits for them, alive or not, and drains.
+ */
 final class LostNodes {
   private final World world;
   private final Cluster cluster;
@@ -56,14 +60,17 @@ final class LostNodes {
   }
 
   private void silence(NodeHost node, long nanos) {
-    switch (world.between(0, 6)) {
+    switch (world.between(0, 9)) {
       case 0 -> hosts.takeDown(node, nanos, Host::kill);
       case 1 -> hosts.takeDown(node, nanos, Host::losePower);
       case 2 -> data.loseMachine(node, nanos);
       case 3 -> {
         outages.disturb(node.site(), nanos, node::resume);
+        // After a long pause, a node that finds no owner refuses AIRs for so long.
+        outages.disturb(node.site(), nanos + Timings.DEFAULT.relinkNanos(), () -> {});
         node.pause();
       }
+      case 7, 8, 9 -> drain(node, nanos);
       case 4 -> separate(cluster.hosts().stream().filter(_ -> world.chance(0.5)).toList(), nanos);
       default -> {
         separate(List.of(node, cluster.firstAgent(node.site())), nanos);
@@ -72,6 +79,24 @@ final class LostNodes {
             world.random().nextLong(nanos),
             () -> hosts.takeDown(world.pick(cluster.nodes(node.site())), MS, Host::kill));
       }
+    }
+  }
+
+  private void drain(NodeHost node, long nanos) {
+    if (!outages.mayRiskData()) {
+      return;
+    }
+    node.setDrained(true);
+    long drainedNanos = world.random().nextLong(nanos);
+    long endNanos = world.nowNanos() + drainedNanos;
+    outages.repairAfter(drainedNanos, () -> node.setDrained(false));
+    // With three sites it is a move. A hand-over beside a lost disk is scripted.
+    outages.moveData(node.site(), () -> world.nowNanos() > endNanos + SECOND);
+    for (int left = world.between(0, 2); left > 0; left--) {
+      Consumer<Host> how = world.chance(0.5) ? Host::kill : Host::losePower;
+      outages.injectAfter(
+          world.random().nextLong(SECOND),
+          () -> hosts.takeDown(world.pick(cluster.nodes(node.site())), outages.drawNanos(), how));
     }
   }
 

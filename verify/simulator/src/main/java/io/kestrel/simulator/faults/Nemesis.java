@@ -3,7 +3,6 @@ package io.kestrel.simulator.faults;
 import static io.kestrel.simulator.world.World.MS;
 
 import io.kestrel.codec.Release;
-import io.kestrel.node.link.Patience;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.traffic.Clients;
 import io.kestrel.simulator.traffic.History;
@@ -43,7 +42,7 @@ public final class Nemesis {
     var overloads = new Overloads(world, cluster, clients, outages);
     boolean old = cluster.nodes().getFirst().release().equals(Release.PREVIOUS);
     upgrade = old ? new Upgrade(world, cluster, outages, hosts) : null;
-    boolean losesNodes = !cluster.shape().tuning().patience().equals(Patience.DEFAULT);
+    boolean losesNodes = cluster.shape().losesNodes();
     share = world.pick(List.of(0.15, 0.3, 0.7));
     meanGapNanos = world.roughly(150 * MS, 1500 * MS) * (losesNodes ? 3 : 1);
     while (mix.isEmpty()) {

@@ -95,6 +95,15 @@ final class Outages {
         });
   }
 
+  /** The same for partitions that move away and back. */
+  void moveData(int site, BooleanSupplier safe) {
+    dropData(
+        site,
+        false,
+        () -> safe.getAsBoolean() && isAtHome(site),
+        history.slots().beginRebuild(site, false));
+  }
+
   /** Injects a fault later, unless everything has been healed by then. */
   void injectAfter(long nanos, Runnable fault) {
     world.after(

@@ -118,6 +118,22 @@ class LostNodeTest {
   }
 
   @Test
+  void norIfNoRunningNodeRemembersTheLostOne() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          s.cluster.nodes(A).forEach(Host::losePower);
+          sibling(s, A).start();
+          s.run(12_000);
+          s.node(A).start();
+          s.run(3000);
+          s.succeed(s.first.register(ALICE, A));
+        });
+  }
+
+  @Test
   void aSiteThatIsCutOffGivesNobodyUpNotEvenAsItsLinksReturn() {
     tell(
         2,

@@ -91,9 +91,18 @@ final class Story {
     return new Shape(partitions, nodesPerSite, 1, 1, 28 * MS, MS, tuning, 1 << 16, 1 << 20);
   }
 
+  /** For a story that is too long to tell often. */
+  static void tellOnce(int nodesPerSite, Tuning tuning, Consumer<Story> plot) {
+    tell(shape(1, nodesPerSite, tuning), ALICE + 1, 1, plot);
+  }
+
   private static void tell(Shape shape, int subscribers, Consumer<Story> plot) {
+    tell(shape, subscribers, TELLINGS, plot);
+  }
+
+  private static void tell(Shape shape, int subscribers, int tellings, Consumer<Story> plot) {
     List<Throwable> failures = new ArrayList<>();
-    for (int seed = 1; seed <= TELLINGS; seed++) {
+    for (int seed = 1; seed <= tellings; seed++) {
       Story story = new Story(seed, shape, subscribers);
       try {
         story.simulation.start(_ -> 0);

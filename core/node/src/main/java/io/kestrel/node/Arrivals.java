@@ -1,0 +1,170 @@
+package io.kestrel.node;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.node.context.Stat;
+import io.kestrel.node.link.Neighbour;
+import io.kestrel.node.link.ToShard;
+import io.kestrel.node.link.ToShard.Handed.Step;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The copies that a {@link HandOver} is bringing to this shard. Each is on disk, but no other shard
+ * or agent hears of it, and it neither votes nor issues, until it wakes.
+ */
+final class Arrivals {
+  private static final class Arrival {
+    final Partition partition;
+    final long id;
+
+    /** Null once the hand-over has broken off. The copy may then lack the last records. */
+    @Nullable Neighbour sender;
+
+    /** Null once the checkpoint is complete in memory. */
+    PartitionImage.@Nullable Loader loader;
+
+    long heardNanos;
+
+    Arrival(Partition partition, long id) {
+      this.partition = partition;
+      this.id = id;
+    }
+  }
+
+  private final Services shard;
+  private final Consumer<Partition> host;
+  private final Map<Integer, Arrival> arrivals = new TreeMap<>();
+
+  Arrivals(Services shard, Consumer<Partition> host) {
+    this.shard = shard;
+    this.host = host;
+  }
+
+  /** Keeps a copy that an earlier run left on disk. Its sender may have dropped the original. */
+  void keep(Partition partition) {
+    arrivals.put(partition.id(), new Arrival(partition, 0));
+    shard.stored.add(partition);
+  }
+
+  /** Whether a copy is about to wake, so that no empty replica should take its place. */
+  boolean isDue(int partition) {
+    Arrival arrival = arrivals.get(partition);
+    return arrival != null && (arrival.sender != null || shard.placement.isOnNoSibling(partition));
+  }
+
+  void receive(Neighbour sender, ToShard.Handed message) {
+    int id = message.partition();
+    if (message.step() == Step.BEGIN) {
+      begin(id, message.id(), sender);
+    }
+    Arrival arrival = arrivals.get(id);
+    if (arrival == null || arrival.id != message.id() || arrival.sender == null) {
+      if (message.step() == Step.RECORDS) {
+        sender.send(new ToShard.Handed(id, message.id(), Step.DISCARDED, new byte[0]));
+      }
+      return;
+    }
+    arrival.heardNanos = shard.context.listenedNanos();
+    switch (message.step()) {
+      case CHUNK, LAST_CHUNK -> load(arrival, message);
+      case RECORDS -> replay(arrival.partition, message.bytes());
+      case END -> shard.log.afterFlush(() -> answer(arrival, Step.FLUSHED));
+      case DROPPED -> {
+        shard.context.count(Stat.REPLICAS_HANDED_OVER);
+        wake(arrival.partition).resume();
+      }
+      case BEGIN, STORED, FLUSHED, DISCARDED -> {}
+    }
+  }
+
+  void tick() {
+    if (!arrivals.isEmpty()) {
+      List.copyOf(arrivals.values()).forEach(this::watch);
+    }
+  }
+
+  void discard(int id) {
+    Arrival arrival = arrivals.remove(id);
+    if (arrival != null) {
+      arrival.sender = null;
+      if (arrival.loader != null) {
+        arrival.loader.abort();
+      }
+      arrival.partition.close();
+      shard.stored.remove(arrival.partition);
+      shard.erase(id);
+    }
+  }
+
+  private void begin(int id, long handOverId, Neighbour sender) {
+    discard(id);
+    var arrival = new Arrival(new Partition(id, shard, shard.checkpoints.here()), handOverId);
+    arrival.sender = sender;
+    arrival.loader = new PartitionImage.Loader(arrival.partition);
+    arrivals.put(id, arrival);
+  }
+
+  private void load(Arrival arrival, ToShard.Handed chunk) {
+    PartitionImage.Loader loader = arrival.loader;
+    if (loader == null) {
+      return;
+    }
+    loader.accept(new Decoder(chunk.bytes()));
+    if (chunk.step() == Step.LAST_CHUNK) {
+      loader.install();
+      arrival.loader = null;
+      arrival.partition.setMark(shard.checkpoints.here());
+      arrival.partition.onStored = () -> answer(arrival, Step.STORED);
+      shard.stored.add(arrival.partition);
+      shard.checkpoints.request(arrival.partition);
+    }
+  }
+
+  /** The records have the layout of the write-ahead log, which takes them as they are. */
+  private void replay(Partition partition, byte[] records) {
+    shard.log.records().putRaw(records, 0, records.length);
+    var record = new Decoder();
+    for (var in = new Decoder(records); in.remaining() > 0; ) {
+      in.getSized(record).skip(Short.BYTES);
+      if (!partition.replay(RecordKind.decode(record), record)) {
+        discard(partition.id());
+        return;
+      }
+    }
+  }
+
+  private void watch(Arrival arrival) {
+    int id = arrival.partition.id();
+    long silentNanos = shard.context.listenedNanos() - arrival.heardNanos;
+    if (arrival.sender != null
+        && silentNanos < shard.context.timings.callNanos()
+        && shard.neighbours.all().contains(arrival.sender)) {
+      return;
+    }
+    arrival.sender = null;
+    if (arrival.loader != null || shard.neighbours.servesAt(shard.context.site(), id)) {
+      discard(id);
+    } else if (shard.placement.isOnNoSibling(id) && arrival.partition.onStored == null) {
+      wake(arrival.partition).start(false); // It recovers, as an old disk does.
+    }
+  }
+
+  private Partition wake(Partition partition) {
+    arrivals.remove(partition.id());
+    shard.stored.remove(partition);
+    partition.dormant = false;
+    RecordKind.WAKE.write(partition.id(), _ -> {}, shard.log);
+    host.accept(partition);
+    return partition;
+  }
+
+  private static void answer(Arrival arrival, Step step) {
+    if (arrival.sender != null) {
+      arrival.sender.send(
+          new ToShard.Handed(arrival.partition.id(), arrival.id, step, new byte[0]));
+    }
+  }
+}
