@@ -137,13 +137,15 @@ class RoutingTrapsTest {
         Tuning.DEFAULT,
         s -> {
           s.cluster.agents().forEach(agent -> agent.routeAway("001019", "001019"));
-          String name = "far." + AgentHost.REALM;
-          Port mme = new Port(s.world, name, Application.S6A.id(), List.of(s.agent(C)));
+          int home = s.world.between(A, C);
+ int far = (home + s.world.between(1, 2)) % 3;
+String name = "far." + AgentHost.REALM;
+          Port mme = new Port(s.world, name, Application.S6A.id(), List.of(s.agent(far)));
           Port old =
-              new Port(s.world, AgentHost.OLD_HSS, Application.S6A.id(), List.of(s.agent(A)));
+              new Port(s.world, AgentHost.OLD_HSS, Application.S6A.id(), List.of(s.agent(home)));
           List<String> heard = new ArrayList<>();
           Runnable cancel =
-              () -> old.send(A, request(Command.CANCEL_LOCATION, AgentHost.OLD_HSS, name));
+              () -> old.send(home, request(Command.CANCEL_LOCATION, AgentHost.OLD_HSS, name));
           mme.serve(
               name,
               _ -> {
@@ -163,7 +165,7 @@ class RoutingTrapsTest {
           s.run(500);
           Reply update =
               mme.send(
-                  C,
+                  far,
                   request(Command.UPDATE_LOCATION, name, AgentHost.OLD_HSS)
                       .putInt24(Avp.VISITED_PLMN_ID, 0x00f110));
           update.then(_ -> heard.add("ULA"));
