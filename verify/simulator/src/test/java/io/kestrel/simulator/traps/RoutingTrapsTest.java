@@ -138,8 +138,8 @@ class RoutingTrapsTest {
         s -> {
           s.cluster.agents().forEach(agent -> agent.routeAway("001019", "001019"));
           int home = s.world.between(A, C);
- int far = (home + s.world.between(1, 2)) % 3;
-String name = "far." + AgentHost.REALM;
+          int far = (home + s.world.between(1, 2)) % 3;
+          String name = "far." + AgentHost.REALM;
           Port mme = new Port(s.world, name, Application.S6A.id(), List.of(s.agent(far)));
           Port old =
               new Port(s.world, AgentHost.OLD_HSS, Application.S6A.id(), List.of(s.agent(home)));
