@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ClusterStatus;
+import io.kestrel.lab.Lab;
 import io.kestrel.lab.LabFolder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +65,41 @@ class LostNodesTest {
   }
 
   @Test
+  void besideASuspendedSiteANodeIsDrainedAndThenLostAndRebuilt() throws Exception {
+    Path dir = work.resolve("lab");
+    Lab laidOut = OperatedLab.layOut(dir, "--nodes-per-site 2");
+    LabFolder folder = laidOut.folder();
+    for (Path file : List.of(folder.clusterFile(), dir.resolve(HOST + "cluster.yaml"))) {
+      Files.writeString(
+          file, Files.readString(file).replaceAll("AfterSeconds: \\d+", "AfterSeconds: 8"));
+    }
+    laidOut.found();
+    try (var lab = OperatedLab.ofTwoNodesASite(dir, 0);
+        AdminClient api = lab.api()) {
+      lab.ok("lab kill c");
+      awaitAlarm(api, "its replicas of 8 partitions are suspended");
+      lab.ok("cluster drain-node a-node2");
+      assertThat(lab.run("cluster drain-node a-node1").output()).contains("none could take over");
+      assertThat(lab.run("cluster drain-node a-node3").output()).contains("no such node");
+      lab.ok("cluster undrain-node a-node2");
+      awaitNoStandIn(api);
+
+      // This change is stored in every partition, so it needs an owner for each.
+      lab.ok("site drain c");
+      lab.ok("lab wipe a-node2");
+      awaitAlarm(api, "4 partitions of nodes [2] take no changes");
+      awaitAlarm(api, "nodes [1] keep partitions for another node");
+      awaitServing(api, 0);
+      awaitServing(api, 1);
+      lab.ok("site undrain c");
+
+      lab.ok("lab start a-node2");
+      awaitNoStandIn(api);
+      assertThat(api.status().sites().getFirst().shards()).allMatch(shard -> shard.replicas() == 4);
+    }
+  }
+
+  @Test
   void aFounderThatRestartsBeforeTheOthersRunStillFounds() throws Exception {
     LabFolder folder = OperatedLab.layOut(work.resolve("lab")).folder();
     folder.prepare();
@@ -79,9 +116,17 @@ class LostNodesTest {
     }
   }
 
+  private static void awaitNoStandIn(AdminClient api) throws Exception {
+    OperatedLab.await(
+        "the partitions are home",
+        () ->
+            api.status().alarms().stream().noneMatch(alarm -> alarm.name().equals("STANDING_IN")));
+    awaitServing(api, 0);
+  }
+
   private static void awaitAlarm(AdminClient api, String detail) throws Exception {
     OperatedLab.await(
-        "the recovery is blocked",
+        "an alarm says that " + detail,
         () -> api.status().alarms().stream().anyMatch(alarm -> alarm.detail().startsWith(detail)));
   }
 

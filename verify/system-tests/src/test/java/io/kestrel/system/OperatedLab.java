@@ -53,8 +53,12 @@ final class OperatedLab implements AutoCloseable {
 
   /** Writes a lab's configuration, so that a test can give it data before it first starts. */
   static Lab layOut(Path dir) throws Exception {
+    return layOut(dir, "--nodes-per-site 1");
+  }
+
+  static Lab layOut(Path dir, String options) throws Exception {
     var lab = new Lab(dir);
-    String[] shape = (SHAPE + " --wan-delay PT0.002S").split(" ", -1);
+    String[] shape = (SHAPE + " --wan-delay PT0.002S " + options).split(" ", -1);
     lab.layOut(CommandLine.populateCommand(new ShapeOptions(0), shape).shape());
     return lab;
   }
