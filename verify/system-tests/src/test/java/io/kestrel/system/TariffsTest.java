@@ -95,7 +95,7 @@ class TariffsTest {
     try (var other = OperatedLab.ofNodes(work.resolve("other"), 0);
         AdminClient restored = other.api()) {
       other.closeForRestore();
-      other.ok("restore", backup, "--key", lab.dir.resolve("deployment/backup.key"));
+      other.ok("restore", backup, "--key", lab.dir.resolve("deployment/authority/backup.key"));
       assertThat(restored.catalogue()).isEqualTo(api.catalogue());
       assertThat(restored.get(imsi(2)).attributes()).isEqualTo(own);
     }
