@@ -5,10 +5,11 @@ import static io.kestrel.simulator.world.World.MS;
 
 import io.kestrel.check.Outcome;
 import io.kestrel.check.TestSubscribers;
-import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.model.Attachment;
+import io.kestrel.simulator.model.Entitlement;
 import io.kestrel.simulator.model.Line;
 import io.kestrel.simulator.model.Step;
 import io.kestrel.simulator.model.Visit;
@@ -66,7 +67,7 @@ final class Ending {
     List<Reply> probes = new ArrayList<>();
     for (int each : customers.followed()) {
       customers.requireStored(
-          each, stored.record(each), stored.attachment(each), stored.profiles(each));
+          each, stored.record(each), stored.attachment(each), stored.catalogue(each));
       checkBeliefs(stored, each);
       probes.add(customers.requireAuthentication(each, each % SITES, stored.profile(each)));
     }
@@ -105,17 +106,25 @@ final class Ending {
   private void checkBeliefs(Stored stored, int subscriber) {
     Attachment truth = stored.attachment(subscriber);
     SubscriberState state = stored.record(subscriber);
-    Profile profile = stored.profile(subscriber);
+
     for (Mme mme : clients.mmes()) {
       Belief belief = mme.belief(subscriber);
       String who = " of subscriber %d: MME %d ".formatted(subscriber, mme.number());
       require("BELIEF" + who, belief.fault(mme.number(), truth));
-      if (state != null && profile != null && truth.isServedBy(mme.number())) {
+      if (state != null && truth.isServedBy(mme.number())) {
         Line line = Line.of(state.subscriber());
+        boolean abroad = state.servingNode().getFirst().visitedPlmn() != ServingNode.NO_PLMN;
+        var entitlement = new Entitlement(stored.catalogue(subscriber), line);
         require(
             "SUBSCRIPTION" + who,
             belief
-                .fault(line, profile, truth.sms())
+                .fault(line, entitlement.at(mme.number(), abroad), truth.sms())
+                // A ULR in doubt may have come from the other place.
+                .filter(_ ->
+                    !belief.mayBeOvertaken()
+                        || belief
+                            .fault(line, entitlement.at(mme.number(), !abroad), truth.sms())
+                            .isPresent())
                 .filter(_ -> !clients.forgotten().excusesUpdate(mme, subscriber)));
       }
     }

@@ -5,11 +5,13 @@ import static io.kestrel.codec.Endpoint.SITES;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.simulator.model.Attachment;
+import io.kestrel.simulator.model.Entitlement;
 import io.kestrel.simulator.model.Line;
 import io.kestrel.simulator.traffic.Mme;
 import io.kestrel.simulator.traffic.Violation;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class Stored {
   private final Simulation simulation;
   private final Map<Integer, SubscriberState> records = new HashMap<>();
-  private final List<List<Profile>> profiles = new ArrayList<>();
+  private final List<List<Item>> catalogues = new ArrayList<>();
 
   Stored(Simulation simulation) {
     this.simulation = simulation;
@@ -40,11 +42,7 @@ final class Stored {
       throw new Violation("AGREEMENT the sites differ: " + sites);
     }
     for (int partition = 0; partition < partitions(); partition++) {
-      profiles.add(
-          ask(0, new Provision.GetItems(partition), Answer.Items.class).items().stream()
-              .filter(Profile.class::isInstance)
-              .map(Profile.class::cast)
-              .toList());
+      catalogues.add(ask(0, new Provision.GetItems(partition), Answer.Items.class).items());
     }
   }
 
@@ -62,18 +60,17 @@ final class Stored {
         Mme.numberOf(node.host().name()), node.smsNumber() != Digits.NONE, state.purged(), false);
   }
 
-  /** Those of the subscriber's partition. */
-  List<Profile> profiles(int subscriber) {
-    return profiles.get(
+  /** That of the subscriber's partition. */
+  List<Item> catalogue(int subscriber) {
+    return catalogues.get(
         simulation.cluster().topology().partitionOf(TestSubscribers.packedImsi(subscriber)));
   }
 
   @Nullable Profile profile(int subscriber) {
     SubscriberState state = record(subscriber);
-    return profiles(subscriber).stream()
-        .filter(each -> state != null && each.name().equals(state.subscriber().profile()))
-        .findFirst()
-        .orElse(null);
+    return state == null
+        ? null
+        : new Entitlement(catalogue(subscriber), Line.of(state.subscriber())).atHome();
   }
 
   private List<String> read(int site) {

@@ -14,12 +14,11 @@ import io.kestrel.state.tariff.Items;
 import io.kestrel.state.tariff.SharedItem;
 import io.kestrel.state.tariff.Tariff;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's changes to the catalogue, and what they do to the plans that rest on it. */
@@ -64,7 +63,7 @@ final class CatalogueChanges {
     if (state.items.find(item) == null) {
       return Answer.DONE;
     }
-    if (inUse().contains(item) || item.equals(Profile.DEFAULT.ref())) {
+    if (inUse(item) || item.equals(Profile.DEFAULT.ref())) {
       return Refusal.CONFLICT.answer();
     }
     if (onlyCloses) {
@@ -78,11 +77,9 @@ final class CatalogueChanges {
     return Answer.DONE;
   }
 
-  Set<Item.Ref> inUse() {
-    return Stream.concat(
-            state.items.references(),
-            state.plans.inUse().flatMap(plan -> plan.references().stream()))
-        .collect(Collectors.toSet());
+  boolean inUse(Item.Ref item) {
+    return state.plans.anyNames(item)
+        || (item.kind() != Item.Kind.PROFILE && !state.items.naming(item::equals).isEmpty());
   }
 
   private Answer admit(Applying entry, Item item, @Nullable SharedItem old) {
@@ -97,21 +94,23 @@ final class CatalogueChanges {
   private void revisePlans(Applying entry, Map<Item.Ref, SharedItem> replaced) {
     Items items = state.items;
     // A changed agreement is looked up at each use, so only profiles and APNs change a tariff.
-    Predicate<Item.Ref> changesTariff =
-        ref -> ref.kind() != Item.Kind.AGREEMENT && replaced.containsKey(ref);
-    Set<String> profiles =
-        items.all().stream()
-            .filter(each ->
-                changesTariff.test(each.ref())
-                    || each.references().stream().anyMatch(changesTariff))
-            .map(each -> each.ref().name())
-            .collect(Collectors.toSet());
+    Predicate<Item.Ref> isChangedApn =
+        ref -> ref.kind() == Item.Kind.APN && replaced.containsKey(ref);
+    Set<String> profiles = new HashSet<>();
+    for (Item.Ref ref : replaced.keySet()) {
+      if (ref.kind() == Item.Kind.PROFILE) {
+        profiles.add(ref.name());
+      }
+    }
+    if (replaced.keySet().stream().anyMatch(isChangedApn)) {
+      items.naming(isChangedApn).forEach(each -> profiles.add(each.name()));
+    }
     Map<Agreements, AgreementChange> changes = new HashMap<>();
     for (Plans.Slot slot : state.plans.all()) {
       Tariff before = slot.tariff;
       Attributes own = slot.plan.own();
       if (profiles.contains(slot.plan.profile())
-          || (own.has(Attribute.EXTRA_APNS) && own.references().stream().anyMatch(changesTariff))) {
+          || (own.has(Attribute.EXTRA_APNS) && own.references().stream().anyMatch(isChangedApn))) {
         slot.tariff = items.resolve(slot.plan);
       } else if (!replaced.containsKey(before.agreement())) {
         continue;

@@ -7,6 +7,7 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Attributes;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Profile;
 import io.kestrel.state.entry.Applying;
@@ -24,7 +25,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Object2IntHashMap;
 import org.jspecify.annotations.Nullable;
@@ -101,11 +101,18 @@ final class Plans {
     return slots.values();
   }
 
-  Stream<Plan> inUse() {
-    return taken.stream()
-        .mapToObj(slots::get)
-        .filter(slot -> slot.subscribers > 0)
-        .map(slot -> slot.plan);
+  /** Whether a subscriber names the item itself. */
+  boolean anyNames(Item.Ref item) {
+    for (Slot slot : slots.values()) {
+      boolean names =
+          item.kind() == Item.Kind.PROFILE
+              ? slot.plan.profile().equals(item.name())
+              : slot.plan.own().references().contains(item);
+      if (names && slot.subscribers > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean hasRoomFor(Plan plan) {

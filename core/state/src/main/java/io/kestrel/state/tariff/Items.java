@@ -14,8 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's copy of the catalogue. Each item costs it one reference. */
@@ -48,9 +47,17 @@ public final class Items {
     return refs.stream().allMatch(ref -> placeOf(ref) >= 0 && !closed.contains(ref));
   }
 
-  /** What the catalogue's items name. */
-  public Stream<Item.Ref> references() {
-    return sorted.stream().flatMap(each -> each.references().stream());
+  /** The profiles that name such an item. */
+  public List<Item.Ref> naming(Predicate<Item.Ref> such) {
+    List<Item.Ref> found = new ArrayList<>();
+    for (SharedItem each : sorted) {
+      for (Item.Ref named : each.references()) {
+        if (such.test(named)) {
+          found.add(each.ref());
+        }
+      }
+    }
+    return found;
   }
 
   /** What a snapshot holds of it. */
@@ -86,7 +93,7 @@ public final class Items {
     count(sorted.remove(placeOf(ref)), -1);
   }
 
-  public Answer.Items read(Selection selection, Supplier<Set<Item.Ref>> inUse, Level level) {
+  public Answer.Items read(Selection selection, Predicate<Item.Ref> inUse, Level level) {
     List<SharedItem> page = new ArrayList<>();
     int first = placeOf(selection.first());
     int at = Math.max(first, ~first);
@@ -97,7 +104,7 @@ public final class Items {
     List<Item.Ref> refs = page.stream().map(SharedItem::ref).toList();
     return new Answer.Items(
         page.stream().map(SharedItem::item).toList(),
-        selection.showsUse() ? refs.stream().filter(inUse.get()::contains).toList() : List.of(),
+        selection.showsUse() ? refs.stream().filter(inUse).toList() : List.of(),
         refs.stream().filter(closed::contains).toList(),
         isSelected(at, selection),
         digest | 1,

@@ -1,12 +1,18 @@
 package io.kestrel.state.eps;
 
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Absence;
+import io.kestrel.protocol.Agreement;
 import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Attributes;
+import io.kestrel.protocol.CatalogueApn;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
@@ -17,6 +23,7 @@ import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
+import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.protocol.WriteDate;
 import io.kestrel.raft.Overlap;
 import io.kestrel.state.PartitionState;
@@ -25,6 +32,7 @@ import io.kestrel.state.entry.Settlement;
 import io.kestrel.state.notice.Owed;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -97,7 +105,10 @@ final class RandomCommands {
               imsi,
               state.eps.records.version(imsi),
               rarely() ? random.nextInt(1 << 20) : Provision.Delete.NO_SEQ);
-      case 13 -> new Provision.Disown(imsi, oneOf(NUMBERS));
+      case 13 ->
+          hasTariffs() && random.nextBoolean()
+              ? ofTheCatalogue()
+              : new Provision.Disown(imsi, oneOf(NUMBERS));
       default -> rareChange(imsi);
     };
   }
@@ -123,9 +134,45 @@ final class RandomCommands {
     };
   }
 
+  private Request.Change ofTheCatalogue() {
+    Item item =
+        oneOf(
+            List.of(
+                new CatalogueApn(
+                    new Apn(
+                        random.nextInt(1, 5), "corp", random.nextInt(5), 9, 8, false, true, 1, 1)),
+                new Agreement(
+                    "eu",
+                    random.nextBoolean(),
+                    List.of(
+                        some(Map.of(Attribute.PLMNS, "20801", Attribute.ALLOWED_APNS, "apn1"))))));
+    return rarely()
+        ? new Provision.DeleteProfile(0, item.ref(), random.nextBoolean())
+        : new Provision.PutProfile(0, List.of(item, profile()));
+  }
+
+  private boolean hasTariffs() {
+    return state.level().atLeast(Level.V7);
+  }
+
+  private Attributes some(Map<Attribute, String> values) {
+    Attributes some = new Attributes(values);
+    for (Attribute each : some.values().keySet()) {
+      some = hasTariffs() && rarely() ? some : some.without(each);
+    }
+    return some;
+  }
+
   private Request.UpdateLocation ulr() {
     var mme = new ServingNode(oneOf(MMES), rarely() ? Digits.NONE : NUMBERS.getFirst());
     int flags = rarely() ? random.nextInt(1 << 9) : 0;
+    if (hasTariffs() && rarely()) {
+      mme =
+          mme.host()
+              .asMme(
+                  mme.smsNumber(), random.nextInt(TariffFeatures.ALL), (int) Digits.pack("20801"));
+      flags |= Request.UpdateLocation.ROAMING;
+    }
     return new Request.UpdateLocation(
         imsi(),
         mme,
@@ -178,7 +225,8 @@ final class RandomCommands {
         rarely() ? random.nextLong(1L << 30) : 0,
         oneOf(PROFILES),
         rarely(),
-        rarely() ? List.of(new StaticAddress("apn1", "10.0.0.1")) : List.of());
+        rarely() ? List.of(new StaticAddress("apn1", "10.0.0.1")) : List.of(),
+        some(Map.of(Attribute.ROAMING, "eu", Attribute.EXTRA_APNS, "corp", Attribute.UPLINK, "5")));
   }
 
   private Profile profile() {
@@ -187,7 +235,22 @@ final class RandomCommands {
             .map(id -> new Apn(id, "apn" + id, 2, 9, 8, false, true, 1000, 1000))
             .toList();
     return new Profile(
-        oneOf(PROFILES), 1000, 1000, rarely() ? 1 : 0, !rarely(), !rarely(), 0, apns);
+        oneOf(PROFILES),
+        1000,
+        1000,
+        rarely() ? 1 : 0,
+        !rarely(),
+        !rarely(),
+        0,
+        apns,
+        some(
+            Map.of(
+                Attribute.ROAMING,
+                "eu",
+                Attribute.EXTRA_APNS,
+                "corp",
+                Attribute.EDRX,
+                "nb-iot=1")));
   }
 
   private List<ImsiRange> ranges() {

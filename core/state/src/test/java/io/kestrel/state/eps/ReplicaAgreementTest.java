@@ -71,7 +71,8 @@ class ReplicaAgreementTest {
     // Once a partition has the level, a proposer may still lag.
     boolean lags = index <= ENTRIES / 3 || random.nextInt(8) == 0;
     boolean isNew =
-        command instanceof Command.CoverWaiver
+        (command instanceof Command.Call(_, Request.Change change) && change.level() == Level.V7)
+            || command instanceof Command.CoverWaiver
             || command instanceof Command.Call(int _, Maintenance.EndDoubt _);
     Level level = lags && !isNew ? Level.V6 : Level.V7;
     byte[] entry = Logged.proposal(command, level);

@@ -61,15 +61,16 @@ public final class Foresight implements Lookout {
   public void fetch() {
     long sum = 0;
     for (int i = 0; i < endingCount; i++) {
-      sum += ((Exchange) ending[i]).prefetch();
+      sum += ending[i] instanceof Exchange exchange ? exchange.prefetch() : 0;
     }
     int callCount = 0;
     int askingCount = 0;
     int authenticatedCount = 0;
     for (int i = 0; i < endingCount; i++) {
-      var exchange = (Exchange) ending[i];
+
       // The subject of a query for a number is no subscriber.
-      if (exchange.procedure == Procedure.QUERY_NUMBER) {
+      if (!(ending[i] instanceof Exchange exchange)
+          || exchange.procedure == Procedure.QUERY_NUMBER) {
         continue;
       }
       if (exchange.procedure != Procedure.QUERY) {

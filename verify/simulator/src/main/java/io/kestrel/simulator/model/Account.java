@@ -1,5 +1,6 @@
 package io.kestrel.simulator.model;
 
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import java.util.List;
 import java.util.Objects;
@@ -8,14 +9,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that the HSS knows of one subscriber.
  *
- * @param profiles those that it may be given
+ * @param catalogue the items that it may be given
  * @param line null while it is not provisioned
  */
 public record Account(
-    List<Profile> profiles, @Nullable Line line, Attachment attachment, Waiting waiting) {
+    List<Item> catalogue, @Nullable Line line, Attachment attachment, Waiting waiting) {
 
-  public static Account unprovisioned(List<Profile> profiles) {
-    return new Account(profiles, null, Attachment.NONE, Waiting.NONE);
+  public static Account unprovisioned(List<Item> catalogue) {
+    return new Account(catalogue, null, Attachment.NONE, Waiting.NONE);
   }
 
   /** Whether an MME serves it where, or although, its profile allows no service. */
@@ -36,20 +37,23 @@ public record Account(
   }
 
   Profile profile() {
-    String name = provisioned().profile();
-    return profiles.stream().filter(each -> each.name().equals(name)).findFirst().orElseThrow();
+    return entitlement().at(attachment.mme(), attachment.abroad());
   }
 
-  List<Profile> profilesBut(String name) {
-    return profiles.stream().filter(each -> !each.name().equals(name)).toList();
+  Entitlement entitlement() {
+    return new Entitlement(catalogue, provisioned());
+  }
+
+  List<Item> itemsBut(String name) {
+    return catalogue.stream().filter(each -> !each.name().equals(name)).toList();
   }
 
   Account with(Attachment next) {
-    return new Account(profiles, line, next, waiting);
+    return new Account(catalogue, line, next, waiting);
   }
 
   Account with(Waiting next) {
-    return new Account(profiles, line, attachment, next);
+    return new Account(catalogue, line, attachment, next);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.kestrel.simulator.model;
 
+import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import java.util.Arrays;
@@ -11,9 +12,14 @@ import java.util.List;
  * @param spareSim whether it has the {@link #spareKeys} in place of its own
  */
 public record Line(
-    long msisdn, String profile, boolean barred, List<StaticAddress> addresses, boolean spareSim) {
+    long msisdn,
+    String profile,
+    boolean barred,
+    List<StaticAddress> addresses,
+    boolean spareSim,
+    Attributes own) {
   public Line(long msisdn, String profile, boolean barred, List<StaticAddress> addresses) {
-    this(msisdn, profile, barred, addresses, false);
+    this(msisdn, profile, barred, addresses, false, Attributes.NONE);
   }
 
   public static Line of(Subscriber stored) {
@@ -22,7 +28,8 @@ public record Line(
         stored.profile(),
         stored.barred(),
         stored.staticAddresses(),
-        Arrays.equals(stored.keys(), spareKeys()));
+        Arrays.equals(stored.keys(), spareKeys()),
+        stored.attributes());
   }
 
   public static byte[] spareKeys() {
@@ -32,6 +39,10 @@ public record Line(
   }
 
   public Line withSpareSim(boolean spare) {
-    return new Line(msisdn, profile, barred, addresses, spare);
+    return new Line(msisdn, profile, barred, addresses, spare, own);
+  }
+
+  public Line with(Attributes others) {
+    return new Line(msisdn, profile, barred, addresses, spareSim, others);
   }
 }

@@ -1,6 +1,8 @@
 package io.kestrel.simulator.model;
 
+import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.protocol.Profile;
 import io.kestrel.simulator.model.Waiting.Arrival;
@@ -47,14 +49,15 @@ public sealed interface Step {
 
     @Override
     public Effect applyToKnown(Account old) {
-      if (old.profilesBut(line.profile()).size() == old.profiles().size()) {
+      if (old.itemsBut(line.profile()).size() == old.catalogue().size()
+          || !Entitlement.hasAll(old.catalogue(), line.own())) {
         return new Effect(old, NO_PROFILE);
       }
       boolean sameSim = old.line() == null || old.line().spareSim() == line.spareSim();
       Attachment attachment = sameSim ? old.attachment() : Attachment.NONE;
       Waiting waiting = old.waiting();
       waiting = waiting.withFlags(waiting.notReachable(), waiting.memoryFull() && sameSim);
-      return done(new Account(old.profiles(), line, attachment, waiting));
+      return done(new Account(old.catalogue(), line, attachment, waiting));
     }
   }
 
@@ -73,12 +76,12 @@ public sealed interface Step {
   record Delete() implements Step {
     @Override
     public Effect applyToKnown(Account old) {
-      return done(new Account(old.profiles(), null, Attachment.NONE, old.waiting().deleted()));
+      return done(new Account(old.catalogue(), null, Attachment.NONE, old.waiting().deleted()));
     }
   }
 
-  /** A change to a shared profile. */
-  record PutProfile(Profile profile) implements Step {
+  /** A change to the catalogue. No two of its items share a name here. */
+  record PutProfile(Item item) implements Step {
     @Override
     public Effect apply(Account account) {
       return applyToKnown(account);
@@ -86,11 +89,15 @@ public sealed interface Step {
 
     @Override
     public Effect applyToKnown(Account old) {
-      List<Profile> profiles =
-          Stream.concat(old.profilesBut(profile.name()).stream(), Stream.of(profile))
-              .sorted(Comparator.comparing(Profile::name))
+      if (item instanceof Profile profile
+          && !Entitlement.hasAll(old.catalogue(), profile.attributes())) {
+        return new Effect(old, NO_PROFILE);
+      }
+      List<Item> items =
+          Stream.concat(old.itemsBut(item.name()).stream(), Stream.of(item))
+              .sorted(Comparator.comparing(Item::ref))
               .toList();
-      return done(new Account(profiles, old.line(), old.attachment(), old.waiting()));
+      return done(new Account(items, old.line(), old.attachment(), old.waiting()));
     }
   }
 
@@ -105,7 +112,7 @@ public sealed interface Step {
     public Effect applyToKnown(Account old) {
       return old.line() != null && old.line().profile().equals(name)
           ? new Effect(old, "in use")
-          : done(new Account(old.profilesBut(name), old.line(), old.attachment(), old.waiting()));
+          : done(new Account(old.itemsBut(name), old.line(), old.attachment(), old.waiting()));
     }
   }
 
@@ -178,16 +185,23 @@ public sealed interface Step {
       Attachment at = account.attachment();
       return done(
           at.mme() == mme
-              ? account.with(new Attachment(mme, at.sms(), at.purged(), at.abroad(), true))
+              ? account.with(
+                  new Attachment(mme, at.sms(), at.purged(), at.abroad(), true, at.unplaced()))
               : account);
     }
   }
 
-  /** In its own time, the HSS has the phone of such an MME attach again. */
+  /**
+   * In its own time, the HSS has the phone of such an MME attach again, and one in an unknown
+   * network that an agreement covers.
+   */
   record Detach() implements Step {
     @Override
     public Effect applyToKnown(Account account) {
-      return done(account.attachment().rejected() ? account.with(Attachment.NONE) : account);
+      Attachment at = account.attachment();
+      boolean unplaced =
+          at.unplaced() && account.entitlement().atHome().attributes().has(Attribute.ROAMING);
+      return done(at.rejected() || unplaced ? account.with(Attachment.NONE) : account);
     }
   }
 
@@ -195,7 +209,7 @@ public sealed interface Step {
   record Register(int mme, Visit visit) implements Step {
     @Override
     public Effect applyToKnown(Account account) {
-      Profile profile = account.profile();
+      Profile profile = account.entitlement().at(mme, visit.abroad());
       int radio = visit.narrowband() ? Visit.NARROWBAND_BARRED : Visit.WIDEBAND_BARRED;
       if (profile.apns().isEmpty()) {
         return new Effect(account, "e5420");
@@ -213,7 +227,9 @@ public sealed interface Step {
       Arrival how = old.mme() == mme ? Arrival.SAME_MME : Arrival.MAY_BE_A_RETURN;
       waiting = sms ? waiting.heard(News.RETURNED, how).reachable(false) : waiting;
       return done(
-          account.with(new Attachment(mme, sms, false, visit.abroad(), false)).with(waiting));
+          account
+              .with(new Attachment(mme, sms, false, visit.abroad(), false, visit.unplaced()))
+              .with(waiting));
     }
   }
 
@@ -223,7 +239,10 @@ public sealed interface Step {
     public Effect applyToKnown(Account account) {
       Attachment old = account.attachment();
       return old.mme() == mme
-          ? done(account.with(new Attachment(mme, old.sms(), true, old.abroad(), old.rejected())))
+          ? done(
+              account.with(
+                  new Attachment(
+                      mme, old.sms(), true, old.abroad(), old.rejected(), old.unplaced())))
           : new Effect(account, DONE + " unfrozen");
     }
   }

@@ -71,6 +71,10 @@ public final class Belief {
     return anyOrder;
   }
 
+  public boolean mayBeOvertaken() {
+    return mayBeOvertaken;
+  }
+
   public boolean serves() {
     return view != null;
   }

@@ -3,15 +3,22 @@ package io.kestrel.simulator.traffic;
 import static io.kestrel.simulator.world.World.MS;
 
 import io.kestrel.check.Outcome;
+import io.kestrel.protocol.Agreement;
 import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Attributes;
+import io.kestrel.protocol.CatalogueApn;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.StaticAddress;
+import io.kestrel.simulator.model.Entitlement;
 import io.kestrel.simulator.model.Line;
 import io.kestrel.simulator.model.Step;
 import io.kestrel.simulator.model.Visit;
 import io.kestrel.simulator.world.World;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +30,9 @@ public final class CustomerWorkload extends Mix {
 
   private static final Apn INTERNET = Profile.DEFAULT.apns().getFirst();
   private static final Apn IMS = new Apn(2, "ims", 1, 5, 2, true, false, 1000, 1000);
+
+  private static final String AGREEMENT = "partners";
+  private static final String EXTRA_APN = "corp";
 
   private final Customers customers;
   private final long driftNanos;
@@ -47,6 +57,8 @@ public final class CustomerWorkload extends Mix {
     include(1, this::giveUpAWrite);
     include(2, this::cancel);
     include(1, this::deleteProfile);
+    include(3, this::changeAgreement);
+    include(1, this::changeExtraApn);
   }
 
   private void attach() {
@@ -57,12 +69,15 @@ public final class CustomerWorkload extends Mix {
     Mme mme = mme();
     Visit.Texts texts =
         world.chance(0.5) ? Visit.Texts.REQUIRED : world.pick(List.of(Visit.Texts.values()));
+    boolean abroad = world.chance(0.4);
+    List<Integer> sites = sites(mme);
     var visit =
         new Visit(
+            abroad,
             world.chance(0.2),
-            world.chance(0.2),
-            mme.number() % 4 == 3 ? Visit.Texts.UNSAID : texts);
-    change(customer, new Step.Register(mme.number(), visit), sites(mme));
+            mme.number() % 4 == 3 ? Visit.Texts.UNSAID : texts,
+            abroad && !sites.stream().allMatch(clients.operator()::datesWrites));
+    change(customer, new Step.Register(mme.number(), visit), sites);
   }
 
   private void query(int customer) {
@@ -114,13 +129,71 @@ public final class CustomerWorkload extends Mix {
             : List.of(new StaticAddress(world.pick(List.of(INTERNET, IMS)).name(), address));
     Line old = line(customer);
     Line line =
-        switch (world.between(1, 4)) {
+        switch (world.between(1, 6)) {
           case 1 -> new Line(msisdn, old.profile(), false, old.addresses());
           case 2 -> new Line(old.msisdn(), world.pick(Customers.PROFILES), false, old.addresses());
           case 3 -> new Line(old.msisdn(), old.profile(), !old.barred(), old.addresses());
+          case 5, 6 -> old;
           default -> new Line(old.msisdn(), old.profile(), old.barred(), addresses);
         };
-    put(customer, line.withSpareSim(old.spareSim()));
+    Attributes own =
+        line.equals(old) && hasTariffs()
+            ? someOf(
+                Map.of(
+                    Attribute.ROAMING,
+                    world.pick(List.of(AGREEMENT, AGREEMENT, "true", "false")),
+                    Attribute.EXTRA_APNS,
+                    EXTRA_APN,
+                    Attribute.UPLINK,
+                    "777"))
+            : old.own();
+    put(customer, line.withSpareSim(old.spareSim()).with(own));
+  }
+
+  private void changeAgreement() {
+    List<Attributes> partners = new ArrayList<>();
+    for (String plmn : Entitlement.NETWORKS) {
+      if (world.chance(0.7)) {
+        partners.add(
+            someOf(
+                    Map.of(
+                        Attribute.ALLOWED_APNS,
+                        world.pick(List.of("internet", "corp,internet", "ims")),
+                        Attribute.MAX_UPLINK,
+                        String.valueOf(world.between(1, 700)),
+                        Attribute.DENIED_RATS,
+                        "nb-iot"))
+                .with(Attribute.PLMNS, plmn)
+                .with(Attribute.DENY, world.chance(0.2) ? "true" : ""));
+      }
+    }
+    putTariffItem(new Agreement(AGREEMENT, world.chance(0.6), partners));
+  }
+
+  private void changeExtraApn() {
+    putTariffItem(
+        new CatalogueApn(
+            new Apn(world.between(7, 9), EXTRA_APN, 2, 9, 8, false, true, 1000, 1000)));
+  }
+
+  private void putTariffItem(Item item) {
+    int partition = customers.partitionOf(customer());
+    if (hasTariffs() && customers.haveRoomIn(partition)) {
+      customers.putProfile(partition, item, site());
+    }
+  }
+
+  /** Once any agent is at level 7, no host runs 0.7.0. */
+  private boolean hasTariffs() {
+    return clients.operator().datesWrites(site());
+  }
+
+  private Attributes someOf(Map<Attribute, String> values) {
+    Attributes some = new Attributes(values);
+    for (Attribute each : some.values().keySet()) {
+      some = world.chance(0.6) ? some : some.without(each);
+    }
+    return some;
   }
 
   /** The operator gives up a write that an agent still holds, and makes another. */
@@ -134,7 +207,8 @@ public final class CustomerWorkload extends Mix {
     var late = new Step.LatePut(old, world.nowNanos());
     Line other =
         new Line(old.msisdn(), old.profile(), !old.barred(), old.addresses())
-            .withSpareSim(old.spareSim());
+            .withSpareSim(old.spareSim())
+            .with(old.own());
     change(customer, world.chance(0.7) ? new Step.Put(other) : new Step.Delete(), List.of(site))
         .then(second -> {
           if (second.outcome() == Outcome.SUCCESS) {
@@ -185,6 +259,16 @@ public final class CustomerWorkload extends Mix {
             world.chance(0.8),
             world.pick(List.of(0, 600, 3240)),
             world.chance(0.15) ? List.of() : apns);
+    if (hasTariffs()) {
+      profile =
+          profile
+              .with(
+                  profile.apns(),
+                  someOf(
+                      Map.of(
+                          Attribute.CHARGING_CHARACTERISTICS, "0800", Attribute.EDRX, "nb-iot=5")))
+              .withRoaming(world.chance(0.5) ? AGREEMENT : profile.roamingRule());
+    }
     if (customers.haveRoomIn(partition)) {
       customers.putProfile(partition, profile, site());
     }

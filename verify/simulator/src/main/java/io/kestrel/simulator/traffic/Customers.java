@@ -3,6 +3,7 @@ package io.kestrel.simulator.traffic;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
@@ -84,7 +85,7 @@ public final class Customers {
 
   /** Begins to follow them. Their profiles must be stored before anything else is sent. */
   public List<Reply> open() {
-    List<Profile> profiles = PROFILES.stream().map(Customers::plainProfile).toList();
+    List<Item> profiles = PROFILES.stream().<Item>map(Customers::plainProfile).toList();
     ALL.forEach(each -> explanations.put(each, new Explanations(Account.unprovisioned(profiles))));
     return restoreProfiles();
   }
@@ -174,10 +175,7 @@ public final class Customers {
 
   /** Once all is quiet, the stored record is one that the calls explain, and no alert is due. */
   public void requireStored(
-      int customer,
-      @Nullable SubscriberState stored,
-      Attachment attachment,
-      List<Profile> profiles) {
+      int customer, @Nullable SubscriberState stored, Attachment attachment, List<Item> catalogue) {
     Line line = stored == null ? null : Line.of(stored.subscriber());
     int centres =
         stored == null
@@ -185,14 +183,15 @@ public final class Customers {
             : stored.waitingCentres().stream()
                 .mapToInt(centre -> 1 << SmsCentre.numberOf(Digits.unpack(centre.address())))
                 .sum();
-    List<Profile> shared = profiles.stream().filter(p -> PROFILES.contains(p.name())).toList();
+    List<Item> shared =
+        catalogue.stream().filter(item -> !item.ref().equals(Profile.DEFAULT.ref())).toList();
     Predicate<Account> fits =
         a ->
             Objects.equals(a.line(), line)
                 && a.attachment().shown().equals(attachment)
                 && !a.isDueWithdrawal()
                 && !a.isDueSmsRemoval()
-                && a.profiles().equals(shared)
+                && a.catalogue().equals(shared)
                 && (line == null || a.waiting().centres() == centres);
     if (!of(customer).mayBe(fits, world.nowNanos())) {
       throw violation(
@@ -205,9 +204,9 @@ public final class Customers {
     }
   }
 
-  Reply putProfile(int partition, Profile profile, int site) {
-    Reply reply = clients.operator().call(site, new Provision.PutProfile(partition, profile));
-    followAll(partition, new Step.PutProfile(profile), reply);
+  Reply putProfile(int partition, Item item, int site) {
+    Reply reply = clients.operator().call(site, new Provision.PutProfile(partition, item));
+    followAll(partition, new Step.PutProfile(item), reply);
     return reply;
   }
 

@@ -26,7 +26,10 @@ public final class Mme {
 
   private static final int EUTRAN = 1004;
   private static final int NB_IOT = 1005;
-  private static final int FOREIGN_PLMN = 0x130014;
+
+  /** Those of {@link io.kestrel.simulator.model.Entitlement#NETWORKS}. */
+  private static final int[] FOREIGN_PLMNS = {0x130014, 0x02f810};
+
   private static final int S6A_INITIAL_ATTACH = 0x22;
   private static final int SMS_REGISTRATION_REQUIRED = 0;
   private static final int NO_PREFERENCE = 2;
@@ -259,7 +262,9 @@ public final class Mme {
           Messages.putFeatures(begin(Command.UPDATE_LOCATION, subscriber))
               .putInt32(Avp.RAT_TYPE, visit.narrowband() ? NB_IOT : EUTRAN)
               .putInt32(Avp.ULR_FLAGS, S6A_INITIAL_ATTACH)
-              .putInt24(Avp.VISITED_PLMN_ID, visit.abroad() ? FOREIGN_PLMN : TestSubscribers.PLMN);
+              .putInt24(
+                  Avp.VISITED_PLMN_ID,
+                  visit.abroad() ? FOREIGN_PLMNS[number % 2] : TestSubscribers.PLMN);
       if (removesMsisdn()) {
         Messages.putFeatures(request, 2, SMS_IN_MME_AND_REMOVAL_OF_MSISDN);
       }

@@ -204,7 +204,8 @@ public final class Operator {
         seq,
         line.profile(),
         line.barred(),
-        line.addresses());
+        line.addresses(),
+        line.own());
   }
 
   private static BiConsumer<NodeClient, Consumer<Answer>> remove(int subscriber) {

@@ -4,6 +4,7 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Message;
 import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
 import io.kestrel.simulator.model.Line;
@@ -24,7 +25,8 @@ final class View {
   private static final String APN = "apn ";
 
   /** By the bits of DSR-Flags (TS 29.272 7.3.25). */
-  private static final Map<Integer, String> WITHDRAWN = Map.of(13, TEXTS, 14, "timer", 23, MSISDN);
+  private static final Map<Integer, String> WITHDRAWN =
+      Map.of(2, "charging", 30, "edrx", 13, TEXTS, 14, "timer", 23, MSISDN);
 
   private static final int CONTEXTS_WITHDRAWN = 1 << 3;
   private static final int ULA_REGISTERED_FOR_SMS = 1 << 1;
@@ -47,6 +49,12 @@ final class View {
     if (sms) {
       items.put(SMS_REGISTRATION, true);
       items.put(TEXTS, true);
+    }
+    if (profile.attributes().has(Attribute.CHARGING_CHARACTERISTICS)) {
+      items.put("charging", profile.attributes().text(Attribute.CHARGING_CHARACTERISTICS));
+    }
+    if (profile.attributes().has(Attribute.EDRX)) {
+      items.put("edrx", true);
     }
     if (profile.periodicUpdateSeconds() > 0) {
       items.put("timer", profile.periodicUpdateSeconds());
@@ -79,6 +87,8 @@ final class View {
         case AMBR ->
             items.put("uplink", data.group().require(Avp.MAX_REQUESTED_BANDWIDTH_UL).int32());
         case MSISDN -> items.put(MSISDN, data.tbcd());
+        case CHARGING_CHARACTERISTICS -> items.put("charging", data.text());
+        case EDRX_CYCLE_LENGTH -> items.put("edrx", true);
         case TELESERVICE_LIST -> items.put(TEXTS, true);
         case SUBSCRIBED_PERIODIC_RAU_TAU_TIMER -> items.put("timer", data.int32());
         case APN_CONFIGURATION_PROFILE -> insertApns(data.group());

@@ -21,6 +21,10 @@ final class S6aRequests {
   private static final int ULR_SMS_ONLY = 1 << 7;
   private static final int SMS_REQUIRED = 0;
   private static final int SMS_NO_PREFERENCE = 2;
+
+  /** For a Visited-PLMN-Id that is not decimal. It packs no digits. */
+  private static final int NO_PARTNER = 1;
+
   private static final int EMERGENCY = 1;
   private static final int NOR_READY_FOR_SM_AT_SGSN = 1 << 2;
   private static final int NOR_READY_FOR_SM = 1 << 6;
@@ -57,7 +61,9 @@ final class S6aRequests {
         mme.asMme(
             wanted && offered ? fields.smsNumber : Digits.NONE,
             tariffs ? fields.features.ofTariffs() : TariffFeatures.NONE,
-            tariffs && roaming ? (int) Plmn.digits(fields.visitedPlmn) : ServingNode.NO_PLMN),
+            tariffs && roaming
+                ? (int) Math.max(NO_PARTNER, Plmn.digits(fields.visitedPlmn))
+                : ServingNode.NO_PLMN),
         requestKey,
         connection,
         retransmitted,
