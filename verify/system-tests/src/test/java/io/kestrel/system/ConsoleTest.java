@@ -107,6 +107,31 @@ class ConsoleTest {
   }
 
   @Test
+  void aSimInStockIsListedFoundByItsCardAndSwappedIn() throws Exception {
+    String iccid = "8900101000000000090";
+    api.put(imsi(901), SubscriberWrite.of(imsi(901), "", KEY, KEY, "8000", 0));
+    lab.ok("subscriber set --status stock --iccid", iccid, imsi(901));
+    assertThat(lab.ok("subscriber count --status stock")).isEqualTo("1");
+    browser.enter("[name=ofPrefix]", imsi(901));
+    browser.await("#matches", "1 found");
+    browser.await("#listed", "stock");
+    find(iccid, imsi(901));
+    browser.await("#care", "in stock");
+
+    api.put(imsi(900), SubscriberWrite.of(imsi(900), "4477009", KEY, KEY, "8000", 0));
+    find(imsi(900), imsi(900));
+    browser.press("#swap");
+    browser.dialog().sendKeys(iccid);
+    browser.dialog().accept();
+    awaitChange("Swapped " + imsi(900), imsi(901));
+    browser.photograph("console-swap");
+    assertThat(lab.ok("subscriber swap", imsi(900), iccid)).contains("Swapped");
+    assertThat(lab.ok("subscriber list --prefix +4477009 --iccid", iccid)).contains(imsi(901));
+    api.delete(imsi(900));
+    api.delete(imsi(901));
+  }
+
+  @Test
   void findAndTheFormReadANumberAlike() throws Exception {
     browser.enter("#query", "<b>bold</b>");
     browser.await("#outcome", "<b>bold</b> is neither");

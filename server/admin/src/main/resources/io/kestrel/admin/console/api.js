@@ -22,7 +22,7 @@ export function hasStatus(error, ...statuses) {
   return error instanceof ApiError && statuses.includes(error.status);
 }
 
-/** @typedef {{method?: string, body?: string, headers?: Record<string, string>}} Request */
+/** @typedef {{method?: string, body?: string, signal?: AbortSignal, headers?: Record<string, string>}} Request */
 
 /** Calls the API with the token of this tab. @param {string} path @param {Request} [request] @returns {Promise<any>} */
 export async function call(path, request) {
@@ -34,9 +34,9 @@ export async function callTagged(path, request = {}) {
   let response, body;
   try {
     response = await fetch(`v1/${path}`, {
+      signal: AbortSignal.timeout(10_000),
       ...request,
       headers: { ...request.headers, Authorization: `Bearer ${sessionStorage.getItem("token")}` },
-      signal: AbortSignal.timeout(10_000),
     });
     body = await response.json();
   } catch {

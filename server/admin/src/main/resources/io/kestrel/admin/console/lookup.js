@@ -3,8 +3,10 @@ import { call, callTagged, hasStatus, NOT_FOUND, UNAVAILABLE } from "./api.js";
 
 /**
  * @typedef {{mme?: string, registeredForSms: boolean, purged: boolean, nextSeq: number,
- *   noticesOwed: string[], waitingCentres: string[]}} State
- * @typedef {{imsi: string, msisdn?: string, amf: string, profile: string, barred: boolean, version: number, state: State,
+ *   noticesOwed: string[], waitingCentres: string[], imeisv?: string, visitedPlmn?: string, rat?: string, registeredAt?: string,
+ *   lastRefusal?: {time: string, result: number, reason: string, mme?: string, visitedPlmn?: string}}} State
+ * @typedef {{imsi: string, msisdn?: string, amf: string, profile: string, barred: boolean,
+ *   iccid?: string, status?: string, swappedTo?: string, version: number, state: State,
  *   extraApns?: string[], roaming?: boolean|string, uplinkBitsPerSecond?: number|"", downlinkBitsPerSecond?: number|""}} Subscriber
  * @typedef {{partition: number, owner?: string, sites: {site: string, subscriber?: Subscriber, error?: string}[]}} Copies
  * @typedef {{subscriber: Subscriber, copies: Copies, confirmed: boolean, etag: string}} Found confirmed, if by its owner
@@ -18,8 +20,11 @@ export function plainNumber(typed) {
 /** Tries digits as an IMSI, then as an MSISDN, which a plus sign asks for. 00 may begin either. @param {string} typed @returns {Promise<Found>} */
 export async function lookUp(typed) {
   const number = plainNumber(typed);
+  if (/^89\d{16,18}f*$/i.test(number)) {
+    return read(`iccids/${number}`);
+  }
   if (!/^(\+|00)?\d{1,15}$/.test(number)) {
-    throw new Error(`${typed} is neither an IMSI nor an MSISDN.`);
+    throw new Error(`${typed} is neither an IMSI, an MSISDN nor an ICCID.`);
   }
   const asNumber = `numbers/${number.replace(/^(\+|00)(?=\d)/, "")}`;
   const paths = /^\d{6,15}$/.test(number) ? [`subscribers/${number}`, asNumber] : [asNumber];

@@ -553,6 +553,9 @@ components:
         roaming: {$ref: "#/components/schemas/Roaming"}
         uplinkBitsPerSecond: {$ref: "#/components/schemas/OwnRate"}
         downlinkBitsPerSecond: {$ref: "#/components/schemas/OwnRate"}
+        iccid: {type: string, description: 18 to 20 digits that begin with 89}
+        status: {$ref: "#/components/schemas/SimStatus"}
+        swappedTo: {type: string, description: "The new SIM's IMSI, which a swap sets"}
         line: {type: integer, format: int64, description: "In a bulk load, the number that an error reports"}
         version: {type: integer, description: "Read-only. It is passed over in an answer that is sent back, and refused elsewhere"}
         state: {type: object, description: The same}
@@ -577,6 +580,9 @@ components:
         roaming: {$ref: "#/components/schemas/Roaming"}
         uplinkBitsPerSecond: {$ref: "#/components/schemas/OwnRate"}
         downlinkBitsPerSecond: {$ref: "#/components/schemas/OwnRate"}
+        iccid: {type: string, description: 18 to 20 digits that begin with 89}
+        status: {$ref: "#/components/schemas/SimStatus"}
+        swappedTo: {type: string, description: "The new SIM's IMSI, which a swap sets"}
         version: {type: integer}
         state:
           type: object
@@ -640,6 +646,7 @@ components:
     Roaming:
       description: "Everywhere, nowhere, or by the agreement of this name. A profile's default is true. A subscriber's overrides it, unless it is empty"
       oneOf: [{type: boolean}, {type: string}]
+    SimStatus: {type: string, enum: [active, stock, swapping, swapped], default: active}
     OwnRate:
       description: In place of the profile's. An empty string removes it
       oneOf: [{type: integer, format: int64, minimum: 1}, {type: string, maxLength: 0}]

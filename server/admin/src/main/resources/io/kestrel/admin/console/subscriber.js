@@ -1,5 +1,6 @@
 // @ts-check
 import { call, hasStatus, NO_ANSWER, NOT_FOUND, PRECONDITION_FAILED, UNAVAILABLE } from "./api.js";
+import { listMatches, showCare } from "./care.js";
 import { byId, count, fillTable } from "./dom.js";
 import { lookUp, plainNumber, read } from "./lookup.js";
 
@@ -85,6 +86,9 @@ export function startSubscriberPanel() {
   on("new", "click", () => open(async () => undefined));
   on("reload", "click", () => reopen(doubted));
   on("edit", "submit", () => (shown ? save(shown) : add()));
+  on("filter", "submit", listMatches);
+  on("stock", "click", () => shown && toggleStock(shown));
+  on("swap", "click", () => shown && swap(shown));
   on("delete", "click", () => shown && remove(shown));
 }
 
@@ -198,6 +202,42 @@ async function remove({ subscriber: { imsi, msisdn }, etag }) {
   }
 }
 
+/** @param {Found} found */
+async function toggleStock({ subscriber: { imsi, status }, etag }) {
+  if (status || confirm(`Put ${imsi} into stock? Its phone is cut off.`)) {
+    const body = JSON.stringify({ status: status ? "active" : "stock" });
+    await act(imsi, async () => {
+      await call(`subscribers/${imsi}`, { method: "PATCH", headers: { "If-Match": etag }, body });
+      await reopen(imsi, `Saved ${imsi} at two sites.`);
+    });
+  }
+}
+
+/** @param {Found} found */
+async function swap({ subscriber: { imsi, swappedTo = "" } }) {
+  const typed = plainNumber(prompt(`${imsi} is cut off, and its number and plan move. Give the new SIM's IMSI or ICCID.`, swappedTo) ?? "");
+  if (typed) {
+    await act(imsi, async () => {
+      const to = typed.length > 15 ? (await call(`iccids/${encodeURIComponent(typed)}`)).imsi : typed;
+      await call(`subscribers/${imsi}:swap`, { method: "POST", body: JSON.stringify({ to }) });
+      await reopen(to, `Swapped ${imsi} to ${to}.`);
+    });
+  }
+}
+
+/** Makes a change whose outcome a reload shows. @param {string} imsi @param {() => Promise<void>} action */
+async function act(imsi, action) {
+  panel.disabled = true;
+  say(`Changing ${imsi}…`, "muted");
+  try {
+    await action();
+  } catch (error) {
+    say(`${imsi}: ${/** @type {Error} */ (error).message}. Reload it to see where it stands.`, "bad", imsi);
+  } finally {
+    panel.disabled = false;
+  }
+}
+
 /**
  * Gives what to say of a change that is known to be stored, or else explains why not. Nothing else can be asked
  * meanwhile, so its outcome is always seen.
@@ -274,6 +314,10 @@ function show({ found, profiles }) {
   markUnconfirmed(found?.confirmed === false);
   /** @type {HTMLFieldSetElement} */ (byId("card")).disabled = byId("card").hidden = !!found;
   byId("copies").hidden = byId("delete").hidden = !found;
+  showCare(found?.subscriber);
+  byId("stock").hidden = !found;
+  byId("stock").textContent = found?.subscriber.status ? "Activate" : "Put into stock";
+  byId("swap").hidden = !found || ["stock", "swapped"].includes(found.subscriber.status ?? "");
   byId("save").textContent = found ? "Save" : "Add";
   for (const key of [form.k, form.opc]) {
     key.required = !found;

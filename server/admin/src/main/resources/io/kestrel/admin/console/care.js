@@ -1,0 +1,73 @@
+// @ts-check
+import { call } from "./api.js";
+import { byId, count, fillTable } from "./dom.js";
+import { plainNumber } from "./lookup.js";
+
+/** @typedef {import("./lookup.js").Subscriber} Subscriber */
+
+const MOST_ROWS = 50;
+const COUNT_MILLIS = 600_000;
+const filter = /** @type {HTMLFormElement} */ (byId("filter"));
+
+/** Only the latest search may fill the table. */
+let asked = 0;
+
+/** @param {Subscriber} [subscriber] */
+export function showCare(subscriber) {
+  byId("care").innerText = subscriber ? linesAbout(subscriber).filter(Boolean).join("\n") : "";
+}
+
+/** @param {Subscriber} subscriber */
+function linesAbout({ iccid, status, swappedTo, state }) {
+  const refusal = state.lastRefusal;
+  return [
+    iccid && `ICCID ${iccid}`,
+    status === "stock" && "This SIM is in stock, and gets no service.",
+    status === "swapping" && `Its swap to ${swappedTo} has not ended. Swap it again.`,
+    status === "swapped" && `This SIM was swapped to ${swappedTo}.`,
+    state.registeredAt &&
+      `Last registered at ${state.registeredAt}, in network ${state.visitedPlmn}, by ${state.rat}, with device ${state.imeisv ?? "unknown"}`,
+    refusal &&
+      `Last refused at ${refusal.time}, in network ${refusal.visitedPlmn}, through ${refusal.mme ?? "an MME"}: ${refusal.reason} (${refusal.result})`,
+  ];
+}
+
+export async function listMatches() {
+  const turn = ++asked;
+  const prefix = plainNumber(filter.ofPrefix.value);
+  const query = new URLSearchParams(
+    [
+      ["profile", filter.ofProfile.value.trim()],
+      ["barred", filter.ofBar.value],
+      ["status", filter.ofStatus.value],
+      ["mme", filter.ofMme.value.trim()],
+      [prefix.startsWith("+") ? "numberPrefix" : "prefix", prefix],
+    ].filter(([, value]) => value),
+  );
+  /** @param {string} text */
+  const say = (text) => turn === asked && (byId("matches").textContent = text);
+  byId("listed").replaceChildren();
+  say("Looking…");
+  try {
+    /** @type {Subscriber[]} */
+    const found = [];
+    let next = "0-0";
+    while (next && found.length < MOST_ROWS) {
+      const page = await call(`subscribers?limit=${MOST_ROWS - found.length}&cursor=${next}&${query}`);
+      if (turn !== asked) {
+        return;
+      }
+      found.push(...page.subscribers);
+      next = page.next;
+      fillTable("listed", ["IMSI", "MSISDN", "Profile", "Barred", "Status", "MME"], found.map(cellsOf));
+    }
+    say(`${count(next ? (await call(`subscribers:count?${query}`, { signal: AbortSignal.timeout(COUNT_MILLIS) })).count : found.length)} found, ${found.length} shown.`);
+  } catch (error) {
+    say(/** @type {Error} */ (error).message);
+  }
+}
+
+/** @param {Subscriber} subscriber */
+function cellsOf({ imsi, msisdn = "none", profile, barred, status = "active", state }) {
+  return [imsi, msisdn, profile, barred ? "yes" : "no", status, state.mme ?? "none"];
+}
