@@ -200,8 +200,8 @@ final class Plans {
   /** What format 6 added. Without it, each change ends at the last row. */
   void saveEnds(Encoder out) {
     out.putAll(
-        byName(taken.stream().filter(id -> slots.get(id).change != null)),
-        id -> out.putShort(id).putInt(slots.get(id).endRow).putBoolean(slots.get(id).wraps));
+        byName(taken.stream().filter(id -> slot(id).change != null)),
+        id -> out.putShort(id).putInt(slot(id).endRow).putBoolean(slot(id).wraps));
   }
 
   void loadEnds(Decoder in) {
@@ -217,7 +217,7 @@ final class Plans {
     out.putInt(sweepRow)
         .putAll(
             level.atLeast(Level.V7) ? List.of() : byName(taken.stream()),
-            id -> out.putShort(id).put(slots.get(id).tariff.profile()).put(useOf(slots.get(id))));
+            id -> out.putShort(id).put(slot(id).tariff.profile()).put(useOf(slot(id))));
   }
 
   void loadHead(Decoder in) {
@@ -270,9 +270,11 @@ final class Plans {
   }
 
   private List<Integer> byName(IntStream some) {
-    return some.boxed()
-        .sorted(Comparator.comparing(id -> slots.get(id.intValue()).plan.profile()))
-        .toList();
+    return some.boxed().sorted(Comparator.comparing(id -> slot(id).plan.profile())).toList();
+  }
+
+  private Slot slot(int id) {
+    return slots.get(id);
   }
 
   private boolean isDue(Slot slot) {
