@@ -24,6 +24,9 @@ public interface Core {
 
   void onClose(Link link);
 
+  /** Starts a write to disk that the events so far need, so that it runs beside the turn's rest. */
+  default void startWrites() {}
+
   /**
    * Ends a batch of events: run timers and send what was gathered. It is called at least every 5 ms
    * while the process runs.

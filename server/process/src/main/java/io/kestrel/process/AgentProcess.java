@@ -20,7 +20,7 @@ final class AgentProcess implements Service {
     WarmUp.run(configuration.process().dataDir().resolve("warm-up"), BufferedDrbg::new, () -> 0);
     reactors =
         IntStream.range(0, configuration.agent().threads())
-            .mapToObj(thread -> new Reactor("agent-" + thread))
+            .mapToObj(thread -> new Reactor("agent-" + thread).paced())
             .toList();
     agent = new AgentCores(configuration, links, reactors);
   }

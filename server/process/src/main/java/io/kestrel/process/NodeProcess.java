@@ -96,7 +96,7 @@ final class NodeProcess implements Service {
     List<Reactor> reactors = new ArrayList<>();
     List<CompletableFuture<Shard>> replays = new ArrayList<>();
     for (int index = 0; index < node.shards(); index++) {
-      reactors.add(new Reactor("shard-" + index, this::onShardFailure));
+      reactors.add(new Reactor("shard-" + index, this::onShardFailure).paced());
       replays.add(replay(index, reactors.get(index), founding));
     }
     // Meanwhile the shards read their disks.

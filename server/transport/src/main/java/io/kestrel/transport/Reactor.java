@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
@@ -20,20 +21,31 @@ import org.slf4j.LoggerFactory;
  * and queued tasks; for each core its local links and then {@link Core#endTurn}; and last the flush
  * hooks.
  *
- * <p>It never sleeps with work in hand. Batches form by themselves, since a long turn leaves more
- * for the next.
+ * <p>A ULR waits for two disks and two trunks, so those are served between a turn's steps too. See
+ * journal/order-of-a-turn.md.
  */
 public final class Reactor implements Executor, AutoCloseable {
 
   private static final long CLOSE_SECONDS = 3;
   private static final long IDLE_WAIT_NANOS = 5_000_000;
 
+  private static final long TASKS_NANOS = 1_000_000;
+
   /** A turn that did something may have left a batch to close a moment later. */
   private static final long BUSY_WAIT_NANOS = 1_000_000;
+
+  /** Most of a short turn is system calls, so without naps any steady load would fill the core. */
+  private static final long PACE_NANOS = 500_000;
+
+  private static final int UNPACED_TURNS = 8;
 
   private record Seat(Core core, List<LocalLink> links, List<Runnable> flushHooks) {
     void endTurn() {
       core.endTurn();
+      flush();
+    }
+
+    void flush() {
       for (int i = 0; i < flushHooks.size(); i++) {
         flushHooks.get(i).run();
       }
@@ -49,9 +61,16 @@ public final class Reactor implements Executor, AutoCloseable {
 
   private final Consumer<Throwable> onFailure;
   private final List<Runnable> flushHooks = new ArrayList<>();
+  private final List<Runnable> stepHooks = new ArrayList<>();
   private final List<Seat> seats = new ArrayList<>();
   private final List<LocalLink> localLinks = new ArrayList<>();
   private boolean busy;
+
+  /** Whether tasks have run since the cores last ended a turn. */
+  private boolean unfinished;
+
+  private volatile boolean paced;
+  private long paidUntilNanos = System.nanoTime();
 
   private volatile boolean closing;
 
@@ -71,7 +90,7 @@ public final class Reactor implements Executor, AutoCloseable {
         new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
           @Override
           protected boolean canBlock() {
-            return !hasUnread();
+            return !unfinished && !hasUnread();
           }
         };
     thread.start();
@@ -125,6 +144,17 @@ public final class Reactor implements Executor, AutoCloseable {
   /** Adds a hook that runs at the end of every turn. Any thread may call this. */
   public void beforeSleep(Runnable flush) {
     onThread(() -> flushHooks.add(flush));
+  }
+
+  /** Adds one that also runs between the steps of a turn. */
+  public void betweenSteps(Runnable flush) {
+    onThread(() -> stepHooks.add(flush));
+  }
+
+  /** Has short turns followed by a nap, once many have come in a row. Any thread may call this. */
+  public Reactor paced() {
+    paced = true;
+    return this;
   }
 
   /** Reads the clock and tells the core. Call it after each socket read, before its messages. */
@@ -193,6 +223,9 @@ public final class Reactor implements Executor, AutoCloseable {
       last = closing;
       try {
         turn();
+        if (paced) {
+          nap();
+        }
       } catch (RuntimeException | Error failure) {
         fail(failure);
       }
@@ -208,6 +241,7 @@ public final class Reactor implements Executor, AutoCloseable {
     lastPollNanos = thisPollNanos;
     thisPollNanos = System.nanoTime();
     busy = loop.run(busy ? BUSY_WAIT_NANOS : IDLE_WAIT_NANOS) > 0;
+    endStep();
     // A shard comes before its thread's agent, so that a call to it is answered in the same turn.
     for (int i = 0; i < seats.size(); i++) {
       Seat seat = seats.get(i);
@@ -215,6 +249,9 @@ public final class Reactor implements Executor, AutoCloseable {
       for (int j = 0; j < seat.links.size(); j++) {
         busy |= seat.links.get(j).deliver();
         post();
+      }
+      if (i < seats.size() - 1) {
+        endStep();
       }
       tick();
       seat.endTurn();
@@ -225,7 +262,32 @@ public final class Reactor implements Executor, AutoCloseable {
     for (int i = 0; i < flushHooks.size(); i++) {
       flushHooks.get(i).run();
     }
+    unfinished = endStep();
+  }
+
+  /**
+   * Takes what the disk has finished, and gives it and the trunks more. Returns whether a task ran.
+   */
+  private boolean endStep() {
+    boolean ran = loop.runNonBlockingTasks(TASKS_NANOS) > 0;
+    busy |= ran;
+    tick();
+    for (int i = 0; i < seats.size(); i++) {
+      seats.get(i).core.startWrites();
+      seats.get(i).flush();
+    }
     post();
+    for (int i = 0; i < stepHooks.size(); i++) {
+      stepHooks.get(i).run();
+    }
+    return ran;
+  }
+
+  private void nap() {
+    long endNanos = System.nanoTime();
+    long aheadNanos = Math.max(paidUntilNanos - endNanos, -UNPACED_TURNS * PACE_NANOS) + PACE_NANOS;
+    paidUntilNanos = endNanos + aheadNanos;
+    LockSupport.parkNanos(aheadNanos);
   }
 
   private void post() {

@@ -67,7 +67,7 @@ final class Trunks {
     this.cores = cores;
     near = new Pacer(reactor, 0, NEAR_GAP_EACH_NANOS);
     far = new Pacer(reactor, FAR_GAP_NANOS, 0);
-    reactor.beforeSleep(this::endTurn);
+    reactor.betweenSteps(this::endTurn);
   }
 
   /** Keeps just these dialled from now on. */
