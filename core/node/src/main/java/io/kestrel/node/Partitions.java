@@ -46,6 +46,7 @@ final class Partitions implements Replay {
   private final Map<Long, List<Partition>> checkpointedAt = new HashMap<>();
 
   private final Decoder record = new Decoder();
+  private final Rota rota = new Rota();
   private boolean full;
   private boolean discarded;
   private boolean keyChanged;
@@ -116,6 +117,9 @@ final class Partitions implements Replay {
 
   void tick() {
     shard.placement.tick();
+    rota.beginTick(
+        shard.context.total(Stat.CALLS),
+        shard.stopping || shard.log.isStalled() || shard.neighbours.haveStirred());
     for (int i = hosted.size() - 1; i >= 0; i--) {
       Partition partition = hosted.get(i);
       if (partition.isSuperseded() || isReplacedWhileApart(partition)) {
@@ -130,7 +134,7 @@ final class Partitions implements Replay {
         var release = new ToShard.Release(partition.id(), partition.lane.handOver(), false);
         drop(partition);
         onRelease(release, partition.replica.generation());
-      } else {
+      } else if (rota.isDue(partition.id())) {
         partition.tick();
       }
     }
@@ -149,7 +153,9 @@ final class Partitions implements Replay {
     if (shard.log.needsProbe()) {
       RecordKind.FILLER.write(0, NOTHING, shard.log);
     }
-    checkpoints.tick();
+    if (rota.isDue(0)) {
+      checkpoints.tick();
+    }
   }
 
   /** Starts the replicas that are placed here and that no sibling has, and asks for the others. */

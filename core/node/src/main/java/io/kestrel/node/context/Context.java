@@ -69,6 +69,10 @@ public final class Context {
     return self.site();
   }
 
+  public long total(Stat stat) {
+    return stats[stat.ordinal()];
+  }
+
   public void count(Stat stat) {
     count(stat, 1);
   }

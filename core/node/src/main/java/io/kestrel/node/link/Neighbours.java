@@ -36,6 +36,9 @@ public final class Neighbours {
   /** By site, then partition: the shard that has the highest generation. */
   private final @Nullable Neighbour[] hosts;
 
+  /** In listening time. */
+  private long calmNanos;
+
   private Set<Integer> namedNodes = Set.of();
   private Set<Integer> namedHosts = Set.of();
 
@@ -160,6 +163,17 @@ public final class Neighbours {
                 neighbour.stampNanos));
       }
     }
+  }
+
+  /** Whether a replica has lately changed its state, or a link has begun to fall silent. */
+  public boolean haveStirred() {
+    for (Neighbour neighbour : neighbours.values()) {
+      if (neighbour.contact.isHeard()
+          && neighbour.contact.unexplainedNanos() >= context.timings.fadingNanos()) {
+        stir();
+      }
+    }
+    return context.listenedNanos() < calmNanos;
   }
 
   public void broadcast(ToShard message) {
@@ -473,7 +487,12 @@ public final class Neighbours {
     return neighbour != null && (neighbour.nearSites & 1 << site) != 0;
   }
 
+  private void stir() {
+    calmNanos = context.listenedNanos() + context.timings.callNanos();
+  }
+
   private void chooseHost(int site, int partition) {
+    stir();
     Neighbour best = null;
     for (Neighbour one : neighbours.values()) {
       if (one.endpoint().site() == site
