@@ -2,6 +2,7 @@ package io.kestrel.raft;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.MalformedException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -359,7 +360,11 @@ public final class Replica<R> {
 
   /** Rises with each waiver, by which committed entries may have been lost. It is 0 for none. */
   public long waiver() {
-    return hardState.generations().stream().mapToLong(Generation::waivedPart).sum();
+    long sum = 0;
+    for (int site = 0; site < Endpoint.SITES; site++) {
+      sum += Generation.waivedPart(hardState.generation(site));
+    }
+    return sum;
   }
 
   /** The recoveries that this one has met, by which committed entries may also have been lost. */

@@ -80,12 +80,16 @@ public final class Neighbour {
 
   public void send(ToShard message) {
     if (message instanceof ToShard.Replication(int partition, Envelope envelope)) {
-      outgoing.partition = partition;
-      outgoing.envelope = envelope;
-      link.send(outgoing);
+      send(partition, envelope);
     } else {
       link.send(message);
     }
+  }
+
+  void send(int partition, Envelope envelope) {
+    outgoing.partition = partition;
+    outgoing.envelope = envelope;
+    link.send(outgoing);
   }
 
   public KeyCheck ask(ToShard.CheckKeys question) {

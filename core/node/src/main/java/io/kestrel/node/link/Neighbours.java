@@ -181,16 +181,17 @@ public final class Neighbours {
   }
 
   public void send(int partition, Envelope envelope) {
-    var message = new ToShard.Replication(partition, envelope);
+
     Neighbour way =
         envelope.message() instanceof Message.Chunk
             ? wayForChunks(envelope.to(), partition)
             : wayTo(envelope.to(), partition);
     if (envelope.isAsk()) {
+      var message = new ToShard.Replication(partition, envelope);
       targetsOf(message).forEach(target -> target.send(message));
     }
     if (way != null && !(envelope.isAsk() && way.endpoint().site() == envelope.to())) {
-      way.send(message);
+      way.send(partition, envelope);
     }
   }
 

@@ -50,7 +50,7 @@ public final class Registrations {
 
   /** Whether a fingerprint can stand for this MME in a command. */
   public boolean holds(ServingNode mme) {
-    return state.mmes.held(mme.fingerprint()) != null;
+    return state.mmes.holds(mme.fingerprint());
   }
 
   public boolean hasMme(long imsi) {

@@ -48,10 +48,14 @@ public final class Catalogue<T extends Encodable> {
     return values.get(id - 1);
   }
 
+  public boolean holds(long wanted) {
+    int id = ids.get(wanted);
+    return id != NONE && !unheld.get(id);
+  }
+
   /** The value with this fingerprint, if any row holds it. */
   public @Nullable T held(long wanted) {
-    int id = ids.get(wanted);
-    return id == NONE || unheld.get(id) ? null : get(id);
+    return holds(wanted) ? known(wanted) : null;
   }
 
   public Stream<T> held() {
