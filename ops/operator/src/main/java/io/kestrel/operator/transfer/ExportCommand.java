@@ -46,7 +46,9 @@ import picocli.CommandLine.Parameters;
         "Writes every subscriber to a file: without keys from the cluster, or with keys from a backup.")
 public final class ExportCommand extends ApiCommand {
   private static final int PAGES_AT_ONCE = 16;
-  private static final int PAGE_ROWS = 2000;
+
+  /** The agent renders a page in one piece, during which attaches compete for its processor. */
+  private static final int PAGE_ROWS = 1000;
 
   @Parameters(paramLabel = "FILE", description = "A new file.")
   Path file = Path.of("");
