@@ -33,8 +33,7 @@ public final class Traffic implements Workload {
   private final RacingPhones racing;
   private final double racingShare;
   private final Arrivals races;
-  private final Arrivals attaches;
-  private final Arrivals authentications;
+  private final Arrivals airs;
   private final Arrivals updates;
   private final Arrivals queries;
   private final Arrivals reattaches;
@@ -65,8 +64,7 @@ public final class Traffic implements Workload {
     onAuthenticated = (_, last) -> phones.end(phoneOf(last));
     racing = new RacingPhones(pool, phones, this::otherMme);
     races = new Arrivals(pool, this::race);
-    attaches = new Arrivals(pool, dueNanos -> register(dueNanos, true));
-    authentications = new Arrivals(pool, this::authenticate);
+    airs = new Arrivals(pool, this::attachOrAuthenticate);
     updates = new Arrivals(pool, dueNanos -> register(dueNanos, false));
     queries = new Arrivals(pool, this::query);
     reattaches = new Arrivals(pool, this::reattachOne);
@@ -117,8 +115,7 @@ public final class Traffic implements Workload {
     rates = elapsedNanos >= rampNanos ? to : from.towards(to, (double) elapsedNanos / rampNanos);
     Rates now = active ? rates : Rates.NONE;
     double both = Math.min(now.air(), now.ulr());
-    attaches.run(both);
-    authentications.run(now.air() - both);
+    airs.run(now.air());
     updates.run(now.ulr() - both);
     races.run(now.ulr() * racingShare / RacingPhones.ULRS_EACH);
     racing.turn();
@@ -135,6 +132,15 @@ public final class Traffic implements Workload {
   @Override
   public int touched() {
     return phones.attached();
+  }
+
+  /** They are mixed, since an HSS that takes the first of each write would favour one kind. */
+  private void attachOrAuthenticate(long dueNanos) {
+    if (pool.random().nextDouble() * rates.air() < rates.ulr()) {
+      register(dueNanos, true);
+    } else {
+      authenticate(dueNanos);
+    }
   }
 
   private void reattachOne(long dueNanos) {
