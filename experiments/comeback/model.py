@@ -71,15 +71,15 @@ class Silence(Policy):
 class PatientThenDump(Policy):
     """Holds all until the backlog is 0.5 s old and 1.5 s long. Then refuses it, and keeps a short queue until 0.6 s are calm."""
 
-    room, short, calm_at = 10**9, SHORT, 0
+    room, calm_at = 10**9, 0
 
     def shed(self, phone: Phone, now: int) -> None:
         self.calm_at = now + 30
         self.refuse(phone)
 
     def review(self, now: int) -> None:
-        if self.room > self.short and len(self.queue) > BACKLOG and now - self.queue[0].sent > 25:
-            self.room, self.calm_at = self.short, now + 30
+        if self.room > SHORT and len(self.queue) > BACKLOG and now - self.queue[0].sent > 25:
+            self.room, self.calm_at = SHORT, now + 30
             self.begin(now)
         elif now > self.calm_at:
             self.room = 10**9
@@ -96,10 +96,24 @@ class PatientThenDrain(PatientThenDump):
         pass
 
 
-class Chosen(PatientThenDrain):
-    """The same, and the queue of an overload has room for 0.6 s of work."""
+class Chosen(Policy):
+    """The product's rules, for attaches alone, which are half of its calls. Its memory holds 4 s of them."""
 
-    short = 30 * EACH_TICK
+    room, began, calm_at = 4 * RATE, 0, -1
+
+    def shed(self, phone: Phone, now: int) -> None:
+        self.overload(now)
+        self.refuse(phone)
+
+    def overload(self, now: int) -> None:
+        self.began = now if now > self.calm_at else self.began
+        self.calm_at = now + 45
+
+    def review(self, now: int) -> None:
+        if self.queue and now - self.queue[0].sent > (25 if len(self.queue) > 3 * RATE else PATIENCE - 1):
+            self.overload(now)
+        self.room = 4 * RATE if now > self.calm_at else 2 * RATE if now - self.began < 12 * SECOND else SHORT
+        super().review(now)
 
 
 class LongQueue(Policy):

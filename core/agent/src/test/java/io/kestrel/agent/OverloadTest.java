@@ -23,6 +23,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -311,6 +312,34 @@ class OverloadTest {
       }
     }
     assertThat(total("AIR 2001")).isEqualTo(phones);
+  }
+
+  @Test
+  void aLastingOverloadOfEverySiteKeepsTheQueueShort() {
+    Map<Link, Boolean> full = Map.of(rig.linkToSite(1), true, rig.linkToSite(2), true);
+    storm(15_000, full);
+    run(100, () -> {});
+    run(100, () -> {});
+    assertThat(tally).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"s", "se", "ses", "sess"})
+  void aRefusalRepeatsItsRequestsSessionWithZerosForPadding(String session) {
+    run(2000, () -> repeat(30, () -> mme(0).write(mme(0).air(imsi()))));
+    repeat(100, () -> mme(0).write(mme(0).air(imsi())));
+    mme(0).inbox.clear();
+    var out = new MessageWriter();
+    out.beginRequest(Command.AUTHENTICATION_INFORMATION, 7, 8).putText(Avp.SESSION_ID, session);
+    byte[] clean = out.end().toBytes();
+    byte[] dirty = clean.clone();
+    Arrays.fill(dirty, dirty.length - 4 + session.length(), dirty.length, (byte) -1);
+    mme(0).write(dirty, rig.nowNanos);
+    Message answer = mme(0).read();
+    assertThat(Result.of(answer)).isEqualTo(Result.TOO_BUSY);
+    assertThat(List.of(answer.isError(), answer.isProxiable())).containsOnly(true);
+    assertThat(Arrays.copyOfRange(answer.copy(), 5, clean.length))
+        .isEqualTo(Arrays.copyOfRange(clean, 5, clean.length));
   }
 
   /** Other sites' shards say whether theirs is overloaded too. Returns the refusals' codes. */

@@ -35,6 +35,12 @@ public final class Gate {
   /** In an overload, the waiting senders share this many windows. */
   private static final int WAITING_WINDOWS = 2;
 
+  /** Refused phones return after 10 s, so an overload that outlasts this has no gaps. */
+  private static final long LONGEST_WAVE_NANOS = 12_000_000_000L;
+
+  /** So much of a wave's work is kept for the gap behind it. */
+  private static final long WAVE_BACKLOG_NANOS = 1_000_000_000;
+
   /** So many of a sender's requests may always wait, since they come in bunches. */
   private static final int LEAST_SHARE = 8;
 
@@ -61,10 +67,11 @@ public final class Gate {
   private boolean overloaded;
   private boolean late;
   private boolean lastResort;
+  private long wavePlaces;
+  private long overloadStartNanos;
   private long promptNanos;
   private long periodStartNanos;
   private long started;
-  private long startedBefore;
   private long refused;
 
   Gate(RequestClass kind, Room room, Timings timings, Limits limits, Admission.Waiters waiters) {
@@ -178,9 +185,10 @@ public final class Gate {
   void review(long nowNanos) {
     if (overloaded && nowNanos - periodStartNanos >= PERIOD_NANOS) {
       overloaded = refused * STARTED_PER_REFUSAL > started;
-      startedBefore = overloaded ? started : 0;
       beginPeriod(nowNanos);
     }
+    boolean mayBeAWave = !overloaded || nowNanos - overloadStartNanos < LONGEST_WAVE_NANOS;
+    wavePlaces = lastResort && mayBeAWave ? room.callsIn(WAVE_BACKLOG_NANOS) : 0;
     long longestNanos = 0;
     int refusals = REFUSED_WINDOWS * room.window();
     for (int left = backlogs.size(); left > 0; left--) {
@@ -222,8 +230,7 @@ public final class Gate {
   }
 
   private boolean isBeyondShare(WaitingRequests backlog, int priority) {
-    // A period's work bridges the gaps between the waves of phones.
-    long places = Math.max((long) WAITING_WINDOWS * room.window(), lastResort ? startedBefore : 0);
+    long places = Math.max((long) WAITING_WINDOWS * room.window(), wavePlaces);
     long allShares = Math.max((long) LEAST_SHARE * backlogs.size(), places);
     return 20L * backlog.size() * backlogs.size() > allShares * (30 - priority);
   }
@@ -253,6 +260,7 @@ public final class Gate {
   private void beginOverload(long nowNanos) {
     if (!overloaded) {
       overloaded = true;
+      overloadStartNanos = nowNanos;
       beginPeriod(nowNanos);
     }
   }
