@@ -127,6 +127,11 @@ final class Transaction extends Call implements Handler.Caller {
   }
 
   @Override
+  public void refuse(Refusal reason) {
+    transactions.finish(this, reason.answer());
+  }
+
+  @Override
   public void askForHolder(long msisdn, LongFunction<Request> request) {
     transactions.callForHolder(this, msisdn, request);
   }

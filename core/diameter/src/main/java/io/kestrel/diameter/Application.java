@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 public enum Application {
   BASE(0, false),
   S6A(16777251, true),
-  S6C(16777312, false);
+  S6C(16777312, false),
+  CX(16777216, true);
 
   private static final Application[] ALL = values();
 

@@ -25,7 +25,7 @@ public final class ApplicationIds {
           new Named(ACCOUNTING, "rf", "gz"),
           new Named(4, "gy", "ro", "credit-control"),
           new Named(5, "eap"),
-          new Named(16777216, "cx"),
+          new Named(Application.CX.id(), "cx"),
           new Named(16777217, "sh"),
           new Named(16777221, "zh"),
           new Named(16777236, "rx"),

@@ -1,6 +1,9 @@
 package io.kestrel.diameter;
 
-/** A request and its answer: RFC 6733 section 5, TS 29.272 7.2.2 and TS 29.338 5.3.2.2. */
+/**
+ * A request and its answer: RFC 6733 section 5, TS 29.272 7.2.2, TS 29.338 5.3.2.2 and TS 29.229
+ * 6.1.
+ */
 public enum Command {
   CAPABILITIES_EXCHANGE(257, Application.BASE, "CER"),
   DEVICE_WATCHDOG(280, Application.BASE, "DWR"),
@@ -16,6 +19,12 @@ public enum Command {
   SEND_ROUTING_INFO_FOR_SM(8388647, Application.S6C, "SRR"),
   ALERT_SERVICE_CENTRE(8388648, Application.S6C, "ALR"),
   REPORT_SM_DELIVERY_STATUS(8388649, Application.S6C, "RDR"),
+  USER_AUTHORIZATION(300, Application.CX, "UAR"),
+  SERVER_ASSIGNMENT(301, Application.CX, "SAR"),
+  LOCATION_INFO(302, Application.CX, "LIR"),
+  MULTIMEDIA_AUTH(303, Application.CX, "MAR"),
+  REGISTRATION_TERMINATION(304, Application.CX, "RTR"),
+  PUSH_PROFILE(305, Application.CX, "PPR"),
   /** Any other. */
   UNKNOWN(0, Application.BASE, "other");
 
@@ -61,7 +70,9 @@ public enum Command {
           INSERT_SUBSCRIBER_DATA,
           DELETE_SUBSCRIBER_DATA,
           RESET,
-          ALERT_SERVICE_CENTRE ->
+          ALERT_SERVICE_CENTRE,
+          REGISTRATION_TERMINATION,
+          PUSH_PROFILE ->
           true;
       case UPDATE_LOCATION,
           AUTHENTICATION_INFORMATION,
@@ -69,6 +80,10 @@ public enum Command {
           NOTIFY,
           SEND_ROUTING_INFO_FOR_SM,
           REPORT_SM_DELIVERY_STATUS,
+          USER_AUTHORIZATION,
+          SERVER_ASSIGNMENT,
+          LOCATION_INFO,
+          MULTIMEDIA_AUTH,
           CAPABILITIES_EXCHANGE,
           DEVICE_WATCHDOG,
           DISCONNECT_PEER,

@@ -80,6 +80,10 @@ public final class Envelope {
     return offersDoic;
   }
 
+  public boolean isOf(Application application) {
+    return applicationId == application.id();
+  }
+
   public int hopByHopId() {
     return hopByHopId;
   }

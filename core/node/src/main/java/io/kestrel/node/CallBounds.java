@@ -7,6 +7,7 @@ import io.kestrel.aka.Vector;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Provision;
@@ -59,6 +60,14 @@ public final class CallBounds {
         digits(search.filter().imsiPrefix());
         digits(search.filter().numberPrefix());
       }
+      case ImsRequest.Challenge mar -> {
+        int length = mar.resynchronisation().length;
+        require("an AUTS", length == 0 || length == Vector.RESYNCHRONISATION_BYTES);
+        require("a SEQ", mar.leastSeq() == 0);
+        within("a name", mar.scscf().name().length(), 1, ImsRequest.MAX_TEXT);
+      }
+      case ImsRequest.Assign sar ->
+          within("a name", sar.scscf().name().length(), 1, ImsRequest.MAX_TEXT);
       case Provision.Put put -> subscriber(put.subscriber());
       case Provision.Delete delete ->
           within("a SEQ", delete.usedSeq(), Provision.Delete.NO_SEQ, Sqn.MAX_SEQ);
@@ -71,6 +80,9 @@ public final class CallBounds {
       case Request.EnforceBar _,
           Request.RegisteredElsewhere _,
           Request.FindNumber _,
+          ImsRequest.Authorize _,
+          ImsRequest.Locate _,
+          ImsRequest.Unassign _,
           PeerReport.Notify _,
           Provision.ClaimNumber _,
           Provision.Disown _,

@@ -547,7 +547,7 @@ final class Partition implements Checkpoints.Subject {
       laneChore.submit(report);
     }
     // Any entry raises the partition's level, and one that finds nothing to sweep does no more.
-    if ((state.eps.isSweeping() || state.level() != context.level()) && log.isOwner()) {
+    if ((state.isSweeping() || state.level() != context.level()) && log.isOwner()) {
       sweepChore.submit(new Command.Sweep());
     }
   }

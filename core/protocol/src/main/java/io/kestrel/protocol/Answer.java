@@ -21,6 +21,9 @@ public sealed interface Answer extends Encodable {
     }
   }
 
+  /** The answers of the IMS's applications. */
+  sealed interface Ims extends Answer permits ImsAnswer {}
+
   record Done() implements Answer {
 
     @Override
@@ -393,6 +396,7 @@ public sealed interface Answer extends Encodable {
       case 30 -> new Mmes(in.getAll(Host::decode));
       case 55 -> new Cancels(in.getAll(Uncancelled::decode), in.getInt());
       case 31 -> Reported.decode(in);
+      case ImsAnswer.TAG -> ImsAnswer.decodeFields(in);
       case 60 -> new Surcharged(Surcharge.decode(in), in.getAdded(Surcharged.STALENESS, 0));
       default -> throw MalformedException.unknown("Answer", tag);
     };

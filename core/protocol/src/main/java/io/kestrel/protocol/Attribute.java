@@ -91,6 +91,7 @@ public enum Attribute {
       Scope.SUBSCRIBER),
   UPLINK(12, "uplinkBitsPerSecond", Syntax.RATE, Wire.NONE, Scope.SUBSCRIBER),
   DOWNLINK(13, "downlinkBitsPerSecond", Syntax.RATE, Wire.NONE, Scope.SUBSCRIBER),
+  IMS(40, "ims", Syntax.NAME.naming(Item.Kind.IMS), Wire.NONE, Scope.PROFILE),
   ICCID(50, "iccid", Syntax.ICCID, Wire.NONE, Scope.SUBSCRIBER),
   /** See {@link SimStatus}. */
   STATUS(51, "status", Syntax.STATUS, Wire.NONE, Scope.SUBSCRIBER),

@@ -15,13 +15,15 @@ import java.util.function.Function;
  * <p>Its bytes begin with minus the ordinal of its kind, less one. A profile that level 6 can hold
  * lacks that mark, and begins with the length of its name.
  */
-public sealed interface Item extends Encodable permits Profile, CatalogueApn, Agreement {
+public sealed interface Item extends Encodable
+    permits Profile, CatalogueApn, Agreement, ImsService {
   /** New kinds go last. */
   @SuppressWarnings("ImmutableEnumChecker") // The decoders have no state.
   enum Kind {
     PROFILE("profile", Profile::decodeWithAttributes),
     APN("APN", CatalogueApn::decode),
-    AGREEMENT("roaming agreement", Agreement::decode);
+    AGREEMENT("roaming agreement", Agreement::decode),
+    IMS("IMS service", ImsService::decode);
 
     /** For messages. */
     public final String noun;

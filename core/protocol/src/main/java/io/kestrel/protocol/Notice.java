@@ -68,10 +68,34 @@ public sealed interface Notice extends Encodable {
     }
   }
 
+  /** RTR, with the identities as the S-CSCF knows them. */
+  record Termination(ImsIdentities identities, Reason reason) implements Notice {
+    /** Reason-Code (TS 29.229 6.3.17), in the order of its values. */
+    public enum Reason {
+      PERMANENT_TERMINATION,
+      NEW_SERVER_ASSIGNED,
+      SERVER_CHANGE
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(10).put(identities).putEnum(reason);
+    }
+  }
+
+  /** PPR. */
+  record Push(ImsProfile profile) implements Notice {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(11).put(profile);
+    }
+  }
+
   default NoticeApplication application() {
     return switch (this) {
       case Cancel _, Update _ -> NoticeApplication.S6A;
       case Alert _ -> NoticeApplication.S6C;
+      case Termination _, Push _ -> NoticeApplication.CX;
     };
   }
 
@@ -83,6 +107,8 @@ public sealed interface Notice extends Encodable {
       case 3 ->
           new Alert(
               in.getLong(), in.getLong(), (int) in.getAdded(Alert.AVAILABLE_UNTIL, Alert.NO_TIME));
+      case 10 -> new Termination(ImsIdentities.decode(in), in.getEnum(Termination.Reason.values()));
+      case 11 -> new Push(ImsProfile.decode(in));
       default -> throw MalformedException.unknown("Notice", tag);
     };
   }

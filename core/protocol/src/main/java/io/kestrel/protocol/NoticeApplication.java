@@ -1,25 +1,39 @@
 package io.kestrel.protocol;
 
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The Diameter application of a {@link Notice}. Only a connection that offers it carries one. */
 public enum NoticeApplication {
-  S6A(ToNode.Reaches.NO_S6A),
-  S6C(ToNode.Reaches.NO_S6C);
+  S6A(ToNode.Reaches.NO_S6A, true),
+  S6C(ToNode.Reaches.NO_S6C, true),
+  CX(ToNode.Reaches.CX, false);
 
   private static final NoticeApplication[] ALL = values();
 
-  /** The key by which {@link ToNode.Reaches} says that a connection does not offer it. */
-  public final long absenceKey;
+  /** The key by which {@link ToNode.Reaches} says that a connection is not as assumed. */
+  public final long exceptionKey;
 
-  NoticeApplication(long absenceKey) {
-    this.absenceKey = absenceKey;
+  /** Whether a shard takes a connection to offer it, until it hears otherwise. */
+  public final boolean assumed;
+
+  NoticeApplication(long exceptionKey, boolean assumed) {
+    this.exceptionKey = exceptionKey;
+    this.assumed = assumed;
+  }
+
+  /** A new set of those that are {@link #assumed}. */
+  public static Set<NoticeApplication> allAssumed() {
+    Set<NoticeApplication> all = EnumSet.allOf(NoticeApplication.class);
+    all.removeIf(each -> !each.assumed);
+    return all;
   }
 
   /** Null for the key of a host. */
-  public static @Nullable NoticeApplication absentBy(long key) {
+  public static @Nullable NoticeApplication exceptedBy(long key) {
     for (NoticeApplication application : ALL) {
-      if (application.absenceKey == key) {
+      if (application.exceptionKey == key) {
         return application;
       }
     }

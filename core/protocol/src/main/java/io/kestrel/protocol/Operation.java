@@ -42,6 +42,13 @@ public enum Operation {
   STORING_SRR(5, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, EAGER_AND_PATIENT, Request.RouteSms::decode),
   RDR(6, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, PeerReport.ReportDelivery::decode),
 
+  // Cx
+  UAR(110, READ, HARMLESS, TOLD_AT_ONCE, EAGER_AND_PATIENT, ImsRequest.Authorize::decode),
+  LIR(111, READ, HARMLESS, TOLD_AT_ONCE, EAGER_AND_PATIENT, ImsRequest.Locate::decode),
+  MAR(112, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_YIELDS, PLAIN, ImsRequest.Challenge::decode),
+  SAR(113, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_YIELDS, PLAIN, ImsRequest.Assign::decode),
+  UNASSIGN(114, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, ImsRequest.Unassign::decode),
+
   // Numbers. A late claim or disowning only makes a rival write start again.
   FIND_NUMBER(7, READ, HARMLESS, TOLD_AT_ONCE, PATIENT, Request.FindNumber::decode),
   GUESS_NUMBER(7, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Request.FindNumber::decode),

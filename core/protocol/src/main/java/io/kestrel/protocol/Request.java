@@ -18,6 +18,7 @@ public sealed interface Request extends Encodable
   /** A request for the partition of an IMSI or MSISDN. */
   sealed interface Keyed extends Request
       permits Authenticate,
+          ImsRequest,
           UpdateLocation,
           HeldUp,
           EnforceBar,
@@ -59,7 +60,7 @@ public sealed interface Request extends Encodable
   }
 
   /** A request that a replica can apply. No other may enter the log. */
-  sealed interface Change extends Request permits CommonChange, EpsChange {
+  sealed interface Change extends Request permits CommonChange, EpsChange, ImsRequest.ImsChange {
     /** The lowest level whose log can hold it. */
     default Level level() {
       return Level.OLDEST;

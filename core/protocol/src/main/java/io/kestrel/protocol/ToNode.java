@@ -79,6 +79,9 @@ public sealed interface ToNode extends Encodable {
     /** That of one which does not offer S6c, and so carries none. */
     public static final long NO_S6C = 3;
 
+    /** That of one which carries Cx. No other does. */
+    public static final long CX = 4;
+
     @Override
     public void encode(Encoder out) {
       out.putByte(3).putLong(connection).putLong(hostKey);

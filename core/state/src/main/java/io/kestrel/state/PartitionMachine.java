@@ -98,7 +98,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
         coverLoss(() -> state.epochs.recover(lane));
         endMove(lane.site());
       }
-      case Command.Sweep _ -> state.eps.sweep(entry);
+      case Command.Sweep _ -> state.sweep(entry);
       case Command.BeginMove move ->
           state.movingSite =
               state.movingSite == PartitionState.NO_SITE ? move.site() : state.movingSite;

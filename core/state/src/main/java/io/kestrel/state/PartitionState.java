@@ -1,9 +1,12 @@
 package io.kestrel.state;
 
 import io.kestrel.codec.Level;
+import io.kestrel.protocol.Notice;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.eps.EpsPart;
+import io.kestrel.state.ims.ImsPart;
+import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.part.Changes;
 import io.kestrel.state.part.Part;
@@ -21,6 +24,7 @@ public final class PartitionState {
   public final Epochs epochs;
   public final OwedNotices notices;
   public final EpsPart eps;
+  public final ImsPart ims;
   Level level = Level.OLDEST;
   int drainedSites;
   int movingSite = NO_SITE;
@@ -32,6 +36,22 @@ public final class PartitionState {
     epochs = new Epochs(tables.rules);
     notices = new OwedNotices(tables, listener);
     eps = new EpsPart(tables, subscribers, epochs, notices, this::onSubscriber);
+    ims = new ImsPart(tables, subscribers, epochs, notices, eps.items, eps::profileOf);
+  }
+
+  /** Whether a change to the catalogue has yet to reach some subscribers' peers. */
+  public boolean isSweeping() {
+    return eps.isSweeping() || ims.scscfNotices.isSweeping();
+  }
+
+  void sweep(Applying entry) {
+    eps.sweep(entry);
+    ims.scscfNotices.sweep(entry);
+  }
+
+  /** What to send for a notice that is still owed. */
+  public Notice notice(Owed owed) {
+    return owed.kind().isForScscf() ? ims.scscfNotices.notice(owed) : eps.records.notice(owed);
   }
 
   /** The highest level of any entry so far. Later entries are applied by its rules. */
@@ -72,6 +92,7 @@ public final class PartitionState {
 
   /** Whatever else must follow a subscriber's life, such as another part, is told from here. */
   private void onSubscriber(Applying entry, int row, Changes.Event event) {
+    ims.scscfNotices.review(entry, row);
     if (entry.since(Level.V6)
         && (event == Changes.Event.KEYS_WRITTEN || event == Changes.Event.DELETED)) {
       keysIndex = entry.index();

@@ -5,27 +5,38 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.ImsRequest;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.eps.EpsChanges;
+import io.kestrel.state.ims.ImsPart;
 import io.kestrel.state.part.Part;
 import java.util.List;
 
 /** The registry of the applications' parts: whose a change is, in the state and in the log. */
 final class Parts {
   private static final List<Part.Reader> READERS =
-      List.of(EpsChanges::read, (tag, in, _) -> CommonChanges.read(tag, in));
+      List.of(
+          EpsChanges::read,
+          (tag, in, _) -> CommonChanges.read(tag, in),
+          (tag, in, _) -> ImsPart.read(tag, in));
 
   private Parts() {}
 
   static List<Part<?>> of(PartitionState state) {
-    return List.of(state.eps);
+    return List.of(state.eps, state.ims);
   }
 
   static Answer apply(PartitionState state, Applying entry, Request.Change change) {
     return switch (change) {
       case Request.CommonChange common -> CommonChanges.apply(state, common);
+      case Provision.PutProfile items -> {
+        state.ims.scscfNotices.beginSweep();
+        yield state.eps.apply(entry, items);
+      }
       case Request.EpsChange eps -> state.eps.apply(entry, eps);
+      case ImsRequest.ImsChange ims -> state.ims.apply(entry, ims);
     };
   }
 
@@ -33,6 +44,7 @@ final class Parts {
     return switch (change) {
       case Request.CommonChange common -> CommonChanges.write(common, level, out);
       case Request.EpsChange eps -> EpsChanges.write(eps, level, out);
+      case ImsRequest.ImsChange ims -> ImsPart.write(ims, level, out);
     };
   }
 

@@ -3,6 +3,7 @@ package io.kestrel.api;
 import io.kestrel.protocol.Agreement;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.CatalogueApn;
+import io.kestrel.protocol.ImsService;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Syntax;
@@ -24,6 +25,7 @@ public interface ItemSpec {
       case Profile profile -> ProfileSpec.of(profile);
       case CatalogueApn(Apn apn) -> ApnSpec.of(apn);
       case Agreement agreement -> AgreementSpec.of(agreement);
+      case ImsService service -> ImsServiceSpec.of(service);
     };
   }
 
@@ -32,6 +34,7 @@ public interface ItemSpec {
       case PROFILE -> ProfileSpec.class;
       case APN -> ApnSpec.class;
       case AGREEMENT -> AgreementSpec.class;
+      case IMS -> ImsServiceSpec.class;
     };
   }
 
@@ -41,6 +44,7 @@ public interface ItemSpec {
       case PROFILE -> "profiles";
       case APN -> "apns";
       case AGREEMENT -> "roaming";
+      case IMS -> "ims";
     };
   }
 

@@ -9,6 +9,7 @@ import io.kestrel.operator.ApnCommand;
 import io.kestrel.operator.AuditCommand;
 import io.kestrel.operator.CatalogueCommand;
 import io.kestrel.operator.ForgetCommand;
+import io.kestrel.operator.ImsCommand;
 import io.kestrel.operator.PeersCommand;
 import io.kestrel.operator.ProfileCommand;
 import io.kestrel.operator.ResetCommand;
@@ -54,6 +55,7 @@ public final class Hss {
           ProfileCommand.class,
           ApnCommand.class,
           RoamingCommand.class,
+          ImsCommand.class,
           CatalogueCommand.class,
           ImportCommand.class,
           ExportCommand.class,

@@ -14,6 +14,7 @@ import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
 import io.kestrel.agent.settings.Screening;
 import io.kestrel.diameter.ApplicationIds;
+import io.kestrel.diameter.Result;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,13 +55,26 @@ public record DiameterConfig(
             entry(host, List.of(), roles)));
   }
 
+  /** Also serves the realm of an IMS, and admits its hosts as CSCFs. */
+  public DiameterConfig withIms(String realm) {
+    return new DiameterConfig(
+        Stream.concat(peers.stream(), Stream.of(entry("*." + realm, List.of(), Role.CSCF)))
+            .toList(),
+        dial,
+        routes,
+        Stream.concat(otherRealms.stream(), Stream.of(realm)).toList(),
+        homePlmns,
+        limits,
+        screening);
+  }
+
   private static PeerEntry entry(String host, List<String> plmns, Role... roles) {
     return new PeerEntry(
         host,
         List.of(roles),
         List.of(),
-        PeerRule.DEFAULT_BUSY_CODE,
-        PeerRule.DEFAULT_FATE_UNKNOWN_CODE,
+        null,
+        null,
         false,
         false,
         0,
@@ -81,8 +96,8 @@ public record DiameterConfig(
       String host,
       @Default("[]") List<Role> roles,
       @OneOrMore @Default("[]") List<String> addresses,
-      @Default("" + PeerRule.DEFAULT_BUSY_CODE) int busyCode,
-      @Default("" + PeerRule.DEFAULT_FATE_UNKNOWN_CODE) int fateUnknownCode,
+      @Nullable Integer busyCode,
+      @Nullable Integer fateUnknownCode,
       @Default("false") boolean requireTls,
       @Default("false") boolean strictWatchdog,
       @Default("0") int maxRequestsPerSecond,
@@ -103,8 +118,8 @@ public record DiameterConfig(
       return new PeerRule(
           host,
           Set.copyOf(roles),
-          busyCode,
-          fateUnknownCode,
+          codeOr(busyCode, PeerRule.DEFAULT_BUSY_CODE),
+          codeOr(fateUnknownCode, PeerRule.DEFAULT_FATE_UNKNOWN_CODE),
           requireTls,
           strictWatchdog,
           maxRequestsPerSecond,
@@ -116,6 +131,15 @@ public record DiameterConfig(
               "applications",
               () -> applications.stream().map(ApplicationIds::parse).distinct().toList()),
           screened ? requireNonNullElse(screening, usual) : null);
+    }
+
+    /** Kamailio turns 3002 and 3004 into a 403, after which a phone does not try again. */
+    private int codeOr(@Nullable Integer given, int usual) {
+      boolean onlyCscf =
+          roles.contains(Role.CSCF)
+              && !roles.contains(Role.MME)
+              && !roles.contains(Role.SMS_CENTRE);
+      return requireNonNullElse(given, onlyCscf ? Result.UNABLE_TO_COMPLY.code() : usual);
     }
 
     private List<AddressRange> ranges() {

@@ -1,6 +1,7 @@
 package io.kestrel.agent.app;
 
 import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Command;
@@ -26,6 +27,11 @@ public interface DiameterApp {
 
   /** The role that a peer needs to send its requests, and to get its notices. */
   Role role();
+
+  /** Whether our CER and CEA name it. */
+  default boolean isOffered(AgentSettings settings) {
+    return true;
+  }
 
   /** The shards' name for it. It writes the notices that have this one. */
   NoticeApplication notices();

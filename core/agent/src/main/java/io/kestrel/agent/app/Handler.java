@@ -5,6 +5,7 @@ import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ public interface Handler extends RequestFields.Body {
     Level level();
 
     void ask(Request request);
+
+    /** Answers without asking the nodes. */
+    void refuse(Refusal reason);
 
     /** Asks about the subscriber who turns out to have the number. */
     void askForHolder(long msisdn, LongFunction<Request> request);

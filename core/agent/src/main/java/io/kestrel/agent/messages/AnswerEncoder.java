@@ -1,5 +1,6 @@
 package io.kestrel.agent.messages;
 
+import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
@@ -17,6 +18,9 @@ public final class AnswerEncoder {
   public void begin(MessageWriter out, Envelope envelope, Result result) {
     envelope.beginAnswer(out, result);
     if (!result.isProtocolError()) {
+      if (envelope.isOf(Application.CX)) {
+        out.putApplication(Application.CX); // S6a and S6c only allow what Cx demands.
+      }
       out.putNoStateMaintained();
     }
     out.putEncoded(origin);

@@ -25,6 +25,11 @@ public final class RequestFields {
     /** Forgets the last request. */
     void open(Command command);
 
+    /** Reads the User-Name, and returns its IMSI or {@link Digits#NONE}. */
+    default long imsiIn(AvpReader userName) {
+      return DigitAvps.text(userName);
+    }
+
     /** Reads the AVP at which the reader stands, or has the reader ignore it. */
     void read(AvpReader avps);
   }
@@ -146,6 +151,11 @@ public final class RequestFields {
     return msisdn;
   }
 
+  /** For a number that an application has found in an AVP of its own. */
+  public void noteNumber(long number) {
+    msisdn = number;
+  }
+
   /** The IMSI, or else the MSISDN. */
   public long subscriber() {
     return imsi == Digits.NONE ? msisdn : imsi;
@@ -169,14 +179,19 @@ public final class RequestFields {
 
   /** Checks the AVPs that every request about a subscriber needs, and those given. */
   public void requireForSubscriber(Avp[] required) {
+    requireWithSession(required);
+    if (subscriber() == Digits.NONE) {
+      throw DiameterException.missing(Avp.MSISDN);
+    }
+  }
+
+  /** The same, where the application names the subscriber in its own way. */
+  public void requireWithSession(Avp[] required) {
     requireValid();
     require(Avp.SESSION_ID);
     require(Avp.AUTH_SESSION_STATE);
     for (Avp avp : required) {
       require(avp);
-    }
-    if (subscriber() == Digits.NONE) {
-      throw DiameterException.missing(Avp.MSISDN);
     }
   }
 
@@ -200,7 +215,7 @@ public final class RequestFields {
       case DESTINATION_REALM -> destinationRealm = name(once(avps), destinationRealm);
       case DESTINATION_HOST -> destinationHost = name(once(avps), destinationHost);
       case ROUTE_RECORD -> routeRecords.add(names.read(avps, originHost).text);
-      case USER_NAME -> readImsi(once(avps));
+      case USER_NAME -> noteImsi(avps, body.imsiIn(once(avps)));
       case MSISDN -> msisdn = DigitAvps.tbcd(once(avps));
       case USER_IDENTIFIER -> readUserIdentifier(once(avps).group());
       case DRMP -> priority = once(avps).int32();
@@ -213,8 +228,7 @@ public final class RequestFields {
   }
 
   /** With two IMSIs, we might check one while the next hop acts on the other. */
-  private void readImsi(AvpReader userName) {
-    long named = DigitAvps.text(userName);
+  private void noteImsi(AvpReader userName, long named) {
     if (imsi != Digits.NONE && imsi != named) {
       throw userName.failure(Result.INVALID_AVP_VALUE);
     }
@@ -224,7 +238,7 @@ public final class RequestFields {
   private void readUserIdentifier(AvpReader members) {
     while (members.next()) {
       switch (members.avp()) {
-        case USER_NAME -> readImsi(members);
+        case USER_NAME -> noteImsi(members, DigitAvps.text(members));
         case MSISDN -> msisdn = DigitAvps.tbcd(members);
         default -> members.ignore();
       }

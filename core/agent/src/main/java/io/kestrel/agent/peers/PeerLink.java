@@ -543,8 +543,9 @@ public final class PeerLink implements Peer.Handler {
     deliverable = 0;
     for (DiameterApp app : peers.applications().all()) {
       deliverable |= rule.has(app.role()) ? offered & app.application().bit() : 0;
-      if (!remote.applications().contains(app.application())) {
-        peers.client().reaches(id, app.notices().absenceKey);
+      int bit = app.application().bit();
+      if (app.notices().assumed ? (offered & bit) == 0 : (deliverable & bit) != 0) {
+        peers.client().reaches(id, app.notices().exceptionKey);
       }
     }
     relayed.clear();

@@ -221,7 +221,10 @@ public final class Peers {
     return new LocalNode(
         settings.peerHost(),
         settings.realm(),
-        applications.all().stream().map(DiameterApp::application).toList(),
+        applications.all().stream()
+            .filter(app -> app.isOffered(settings))
+            .map(DiameterApp::application)
+            .toList(),
         settings.limits().watchdogSeconds() * 1_000_000_000L);
   }
 

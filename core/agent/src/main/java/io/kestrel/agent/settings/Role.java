@@ -6,6 +6,8 @@ public enum Role {
   MME,
   /** Send S6c requests. */
   SMS_CENTRE,
+  /** Send Cx requests as an I-CSCF or an S-CSCF, and so get vectors. */
+  CSCF,
   /** Carry other hosts' requests, of the kinds that its other roles allow. */
   RELAY,
   /** Take the requests that a route sends away, and send its own to our MMEs through us. */

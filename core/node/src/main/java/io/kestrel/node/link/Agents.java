@@ -13,7 +13,6 @@ import io.kestrel.protocol.ToNode;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,7 +77,7 @@ public final class Agents {
     private final Long2ObjectHashMap<LongHashSet> strays = new Long2ObjectHashMap<>();
 
     private boolean mayRelay;
-    private final Set<NoticeApplication> offered = EnumSet.allOf(NoticeApplication.class);
+    private final Set<NoticeApplication> offered = NoticeApplication.allAssumed();
 
     /** Random, so that no later route has it, at this shard or any other. */
     private final long id;
@@ -208,9 +207,11 @@ public final class Agents {
       byConnection.put(route.connection, route);
       agent.routes.add(route);
     }
-    NoticeApplication absent = NoticeApplication.absentBy(reaches.hostKey());
-    if (absent != null) {
-      route.offered.remove(absent);
+    NoticeApplication excepted = NoticeApplication.exceptedBy(reaches.hostKey());
+    if (excepted != null && excepted.assumed) {
+      route.offered.remove(excepted);
+    } else if (excepted != null) {
+      route.offered.add(excepted);
     } else if (reaches.hostKey() == ToNode.Reaches.MAY_RELAY) {
       route.mayRelay = true;
       if (relays.contains(route.peerKey)) {

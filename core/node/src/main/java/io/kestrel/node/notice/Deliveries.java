@@ -154,9 +154,7 @@ public final class Deliveries implements OwedNotices.Listener {
         context.nowNanos() + leftNanos,
         table.imsi(row),
         table.target(row),
-        table.kind(row) == Owed.Kind.CANCEL
-            ? CANCEL
-            : log.state().eps.records.notice(table.read(row)));
+        table.kind(row) == Owed.Kind.CANCEL ? CANCEL : log.state().notice(table.read(row)));
   }
 
   @Override

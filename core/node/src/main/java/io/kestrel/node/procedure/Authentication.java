@@ -77,6 +77,18 @@ public final class Authentication {
     attempt(new Call(request, arrivedNanos, reply, 1));
   }
 
+  VectorMaker maker() {
+    return maker;
+  }
+
+  /**
+   * Whether the log's SEQs have passed any that it has forgotten. It hears of a waiver by an entry,
+   * and of two lost disks from the first recovery to end.
+   */
+  boolean logCoversLosses() {
+    return anotherSiteRuns.getAsBoolean() && !log.state().epochs.isNew(waiver.getAsLong());
+  }
+
   /** Leaves an AIR to another site. The lane opens all the same, since a split may follow. */
   void sendOn(Consumer<Answer> reply) {
     if (!lane.isOpen()) {
@@ -213,12 +225,12 @@ public final class Authentication {
    * the card has not seen. The lead passes those. It is random, since an earlier life may have
    * answered this same card from the same SEQ.
    */
-  private long leadAbove(long seq) {
+  long leadAbove(long seq) {
     return Math.min(context.random.nextLong(LEAD_SEQS, 2 * LEAD_SEQS), (Sqn.MAX_SEQ - seq) / 2);
   }
 
   /** Passes the spare vectors that a lost life of this cluster gave out just above the card. */
-  private long shortLead(Epochs epochs) {
+  long shortLead(Epochs epochs) {
     return epochs.surcharge().totalSeqs() == 0
         ? 0
         : context.random.nextLong(MIN_SHORT_LEAD_SEQS, MAX_SHORT_LEAD_SEQS);

@@ -5,6 +5,7 @@ import io.kestrel.node.lane.Lane;
 import io.kestrel.node.link.KeyCheck;
 import io.kestrel.protocol.Age;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Provision;
@@ -34,6 +35,7 @@ public final class Procedures {
 
   private final LocationUpdates updates;
   private final SmsRouting routing;
+  private final ImsAuthentication imsAuthentication;
   private final IntToLongFunction nextSeq;
   private final List<Held> held = new ArrayList<>();
 
@@ -51,6 +53,7 @@ public final class Procedures {
     this.routes = routes;
     updates = new LocationUpdates(context, log);
     routing = new SmsRouting(context, log);
+    imsAuthentication = new ImsAuthentication(context, log, authentication);
     nextSeq = row -> lane.shownSeq(row, log.state().subscribers.offset(row), log.state().epochs);
   }
 
@@ -99,6 +102,11 @@ public final class Procedures {
       case Provision.Put put ->
           provision(put, put.subscriber().keys().length > 0, arrivedNanos, reply);
       case Provision.Delete delete -> provision(delete, true, arrivedNanos, reply);
+      case ImsRequest.Authorize uar ->
+          read(true, arrivedNanos, reply, () -> log.state().ims.queries.authorize(uar));
+      case ImsRequest.Locate lir ->
+          read(true, arrivedNanos, reply, () -> log.state().ims.queries.locate(lir));
+      case ImsRequest.Challenge mar -> imsAuthentication.serve(mar, arrivedNanos, reply);
       case Request.RegisteredElsewhere ulr -> depart(ulr, arrivedNanos, reply);
       case Request.Change change -> change(change, arrivedNanos, reply);
       case Maintenance.GetStatus _, Maintenance.DrainNode _, Maintenance.Waive _ ->

@@ -4,6 +4,7 @@ import io.kestrel.aka.AuthenticationCentre;
 import io.kestrel.aka.Sqn;
 import io.kestrel.aka.Vector;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.state.table.SubscriberTable;
@@ -29,6 +30,13 @@ public final class VectorMaker {
   /** SQN_MS, or -1 if MAC-S is wrong. */
   long sqnOf(byte[] randThenAuts) {
     return centre.sqnOf(randThenAuts);
+  }
+
+  /** IMS AKA uses CK and IK as UTRAN does (TS 33.203 6.1.1). */
+  byte[] makeForIms(long seq) {
+    byte[] vector = new byte[Vector.BYTES];
+    centre.utranVector(Sqn.of(seq, ImsRequest.Challenge.IND), amf, vector, 0);
+    return vector;
   }
 
   /** The answer is valid until the next call. */

@@ -1,5 +1,6 @@
 package io.kestrel.state.entry;
 
+import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
@@ -29,6 +30,7 @@ public sealed interface Command {
           || request instanceof Provision.Delete
           || request instanceof Provision.PutProfile
           || request instanceof Provision.DeleteProfile
+          || request instanceof ImsRequest.Challenge // It may raise an offset.
           || request instanceof Maintenance.RaiseSurcharge;
     }
   }

@@ -76,6 +76,8 @@ public final class Records {
   /** What to send for a notice that is still owed, from the subscription as it is now. */
   public Notice notice(Owed owed) {
     return switch (owed.kind()) {
+      case TERMINATION, REPLACEMENT, SERVER_CHANGE, PUSH ->
+          throw new IllegalArgumentException("Cx builds its own notices");
       case CANCEL -> new Notice.Cancel(false);
       case WITHDRAWAL -> new Notice.Cancel(true, mayAttach(owed.imsi()));
       case ALERT ->

@@ -177,7 +177,7 @@ public final class NoticeTable {
     return find(imsi, hostKey, NoticeApplication.S6A, NO_TOPIC);
   }
 
-  private int find(long imsi, long hostKey, NoticeApplication application, long topic) {
+  int find(long imsi, long hostKey, NoticeApplication application, long topic) {
     int row = first(imsi);
     while (row != NONE
         && (kind(row).application != application
@@ -237,7 +237,7 @@ public final class NoticeTable {
     rows.putLong(row, ANSWER_INDEX, answerIndex);
     rows.putShort(row, KIND, kind.ordinal() | OWED | (insistent ? INSISTENT : 0));
     rows.putShort(row, FAILURES, 0);
-    if (kind == Owed.Kind.UPDATE) {
+    if (kind.countsSilences()) {
       withdrawn.put(row, gone);
     }
   }
@@ -272,7 +272,7 @@ public final class NoticeTable {
   }
 
   void clearDebt(int row) {
-    if (kind(row) == Owed.Kind.UPDATE) {
+    if (kind(row).countsSilences()) {
       withdrawn.remove(row);
     } else if (kind(row) == Owed.Kind.ALERT) {
       availableUntil.remove(row);

@@ -36,7 +36,12 @@ public record Owed(
     CANCEL(NoticeApplication.S6A, true),
     WITHDRAWAL(NoticeApplication.S6A, true),
     UPDATE(NoticeApplication.S6A, true),
-    ALERT(NoticeApplication.S6C, false);
+    ALERT(NoticeApplication.S6C, false),
+    // An RTR for each reason, and the PPR. Their topic stands for the identities.
+    TERMINATION(NoticeApplication.CX, true),
+    REPLACEMENT(NoticeApplication.CX, true),
+    SERVER_CHANGE(NoticeApplication.CX, true),
+    PUSH(NoticeApplication.CX, true);
 
     public final NoticeApplication application;
 
@@ -50,6 +55,15 @@ public record Owed(
     Kind(NoticeApplication application, boolean keepsOrder) {
       this.application = application;
       this.keepsOrder = keepsOrder;
+    }
+
+    public boolean isForScscf() {
+      return application == NoticeApplication.CX;
+    }
+
+    /** Whether it counts the copies that have failed, and so has a {@link Withdrawn}. */
+    boolean countsSilences() {
+      return this == UPDATE || isForScscf();
     }
 
     public boolean isForMme() {

@@ -8,6 +8,7 @@ import static io.kestrel.state.notice.NoticeTable.NONE;
 
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.state.entry.Applying;
@@ -239,6 +240,34 @@ public final class OwedNotices {
     onDebt(row);
   }
 
+  /** Replaces what the S-CSCF was owed for these identities. */
+  public void oweScscf(
+      long imsi, Owed.Kind kind, Host scscf, long topic, int site, long answerIndex) {
+    int row = table.find(imsi, scscf.key(), NoticeApplication.CX, topic);
+    row = row == NONE ? table.add(imsi, scscf, topic) : row;
+    table.setDebt(
+        row, kind, scscf, Carrier.of(Carrier.ANY_ROUTE, site), answerIndex, Withdrawn.NOTHING);
+    onDebt(row);
+  }
+
+  /**
+   * Whether the S-CSCF must not take the subscriber yet: an RTR may be on its way to it, or it
+   * still has to drop a registration that the operator has ended.
+   */
+  public boolean holdsBackScscf(long imsi, long hostKey) {
+    for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
+      Owed.Kind kind = table.kind(row);
+      if (kind.isForScscf()
+          && kind != Owed.Kind.PUSH
+          && table.target(row).key() == hostKey
+          && (isLive(row)
+              || (kind != Owed.Kind.REPLACEMENT && table.silences(row) < MAX_SILENCES))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public int availableUntil(Owed alert) {
     return table.availableUntil(find(alert.imsi(), alert.id()));
   }
@@ -441,6 +470,9 @@ public final class OwedNotices {
     if (!outdated) {
       countAnswer(row, outcome, entry);
     }
+    if (!outdated && table.kind(row).isForScscf() && table.isOwed(row)) {
+      judgeScscf(row, outcome);
+    }
     if (!table.isOwed(row) || (outcome.endsDebt() && (flags & LiveCopies.FINAL) != 0)) {
       table.remove(row);
     } else if (outdated && !awaited) {
@@ -456,6 +488,20 @@ public final class OwedNotices {
   private void countAnswer(int row, CopyOutcome outcome, Applying entry) {
     if (outcome.endsDebt() && !table.kind(row).keepsOrder && entry.since(V7)) {
       table.setAcceptedOnce(row);
+    }
+  }
+
+  /**
+   * Kamailio answers no PPR, and no RTR for a user that it does not have. So silence ends a debt in
+   * time, and at once if an earlier copy was answered.
+   */
+  private void judgeScscf(int row, CopyOutcome outcome) {
+    if (outcome.endsDebt()) {
+      table.setSilences(row, MAX_SILENCES);
+    } else if (outcome == CopyOutcome.UNANSWERED && table.silences(row) + 1 >= MAX_SILENCES) {
+      table.clearDebt(row);
+    } else if (outcome == CopyOutcome.UNANSWERED) {
+      table.setSilences(row, table.silences(row) + 1);
     }
   }
 

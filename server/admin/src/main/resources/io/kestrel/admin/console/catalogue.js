@@ -10,6 +10,7 @@ const KINDS = {
   profiles: { title: "Profiles", example: { downlinkBitsPerSecond: 200000000, roaming: true, apns: [{ name: "internet" }] } },
   apns: { title: "APNs", example: { pdnType: "ipv4v6", qci: 9 } },
   roaming: { title: "Roaming agreements", example: { default: "deny", partners: [{ plmns: ["20801"], apns: ["internet"] }] } },
+  ims: { title: "IMS services", example: { domain: "ims.mnc001.mcc001.3gppnetwork.org", filterCriteria: [] } },
 };
 
 const panel = /** @type {HTMLFieldSetElement} */ (byId("catalogue"));

@@ -270,6 +270,37 @@ paths:
       responses:
         "200": {description: Done}
         default: {$ref: "#/components/responses/Error"}
+  /v1/ims:
+    get:
+      summary: List the IMS services
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Catalogue"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/ims/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      summary: Read an IMS service
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/ImsService"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Create or replace an IMS service in every partition
+      parameters:
+        - {$ref: "#/components/parameters/ifMatch"}
+        - {name: If-None-Match, in: header, description: Create only, schema: {type: string, enum: ["*"]}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ImsService"}}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/ImsService"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Delete an IMS service that no profile names
+      parameters:
+        - {$ref: "#/components/parameters/ifMatch"}
+      responses:
+        "200": {description: Done}
+        default: {$ref: "#/components/responses/Error"}
   /v1/roaming:
     get:
       summary: List the roaming agreements
@@ -622,6 +653,7 @@ components:
         deniedRats: {$ref: "#/components/schemas/Rats"}
         roaming: {$ref: "#/components/schemas/Roaming"}
         sms: {type: boolean, default: true}
+        ims: {type: string, description: "The name of an IMS service. Without one, Cx does not know the subscribers"}
         periodicUpdateSeconds: {type: integer, default: 3240}
         apns: {type: array, maxItems: 50, description: The first is the default, items: {$ref: "#/components/schemas/Apn"}}
         extraApns: {$ref: "#/components/schemas/ExtraApns"}
@@ -697,11 +729,26 @@ components:
         gateway: {type: string, description: "A static PDN gateway, as an IP address or a host name"}
         scefId: {$ref: "#/components/schemas/Domain"}
         scefRealm: {$ref: "#/components/schemas/Domain"}
+    ImsService:
+      type: object
+      required: [domain]
+      properties:
+        name: {type: string}
+        domain: {type: string, description: "The home domain, of the identities that come from the IMSI"}
+        numberDomain: {type: string, description: "The domain of the number's SIP URI; by default, the home domain"}
+        mandatoryCapabilities: {type: array, maxItems: 32, items: {type: integer}}
+        optionalCapabilities: {type: array, maxItems: 32, items: {type: integer}}
+        servers: {type: array, maxItems: 32, items: {type: string}, description: The SIP URIs of S-CSCFs that the I-CSCF is to prefer}
+        visitedNetworks: {type: array, maxItems: 1000, items: {type: string}, description: "Where a phone may register, beside the home domain; with none, anywhere"}
+        onlineCharging: {type: array, maxItems: 2, items: {type: string}, description: Diameter URIs}
+        offlineCharging: {type: array, maxItems: 2, items: {type: string}, description: Diameter URIs}
+        filterCriteria: {type: array, items: {type: string}, description: "InitialFilterCriteria elements (TS 29.228 annex E), of 48,000 bytes in all"}
     Catalogue:
       type: object
       properties:
         apns: {type: array, items: {$ref: "#/components/schemas/Apn"}}
         roaming: {type: array, items: {$ref: "#/components/schemas/Agreement"}}
+        ims: {type: array, items: {$ref: "#/components/schemas/ImsService"}}
         profiles: {type: array, items: {$ref: "#/components/schemas/Profile"}}
         incomplete: {type: array, description: Items whose last change was interrupted, items: {type: string}}
     Status:

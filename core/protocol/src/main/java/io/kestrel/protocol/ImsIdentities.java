@@ -1,0 +1,41 @@
+package io.kestrel.protocol;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import java.util.List;
+
+/**
+ * A subscriber's one private identity and one implicit registration set (TS 23.003 13.3 to 13.4B).
+ * They follow from the IMSI and the number, so no row stores any text.
+ */
+public record ImsIdentities(long imsi, long msisdn, ImsService.Domains domains)
+    implements Encodable {
+
+  public String privateIdentity() {
+    return Digits.unpack(imsi) + "@" + domains.home();
+  }
+
+  /** A phone registers by it. It is barred from calls (TS 23.228 E.3.1). */
+  public String temporaryIdentity() {
+    return "sip:" + privateIdentity();
+  }
+
+  /** The default identity is the first. */
+  public List<String> publicIdentities() {
+    if (msisdn == Digits.NONE) {
+      return List.of(temporaryIdentity());
+    }
+    String number = "+" + Digits.unpack(msisdn);
+    return List.of("sip:" + number + "@" + domains.numbers(), "tel:" + number, temporaryIdentity());
+  }
+
+  static ImsIdentities decode(Decoder in) {
+    return new ImsIdentities(in.getLong(), in.getLong(), ImsService.Domains.decode(in));
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.putLong(imsi).putLong(msisdn).put(domains);
+  }
+}

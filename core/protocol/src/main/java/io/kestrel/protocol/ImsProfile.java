@@ -1,0 +1,28 @@
+package io.kestrel.protocol;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.MalformedException;
+
+/** What an S-CSCF is told of a subscriber. */
+public record ImsProfile(long imsi, long msisdn, ImsService service) implements Encodable {
+
+  public ImsIdentities identities() {
+    return new ImsIdentities(imsi, msisdn, service.domains());
+  }
+
+  static ImsProfile decode(Decoder in) {
+    long imsi = in.getLong();
+    long msisdn = in.getLong();
+    if (Item.decode(in) instanceof ImsService service) {
+      return new ImsProfile(imsi, msisdn, service);
+    }
+    throw new MalformedException("an IMS profile has another kind of item");
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.putLong(imsi).putLong(msisdn).put(service);
+  }
+}

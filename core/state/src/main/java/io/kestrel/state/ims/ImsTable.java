@@ -1,0 +1,193 @@
+package io.kestrel.state.ims;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsIdentities;
+import io.kestrel.protocol.ImsProfile;
+import io.kestrel.protocol.ImsRegistration;
+import io.kestrel.protocol.ImsService;
+import io.kestrel.protocol.Scscf;
+import io.kestrel.state.entry.Applying;
+import io.kestrel.state.part.Chunks;
+import io.kestrel.state.table.Catalogue;
+import io.kestrel.state.table.PeerKeys;
+import io.kestrel.store.Column;
+import io.kestrel.store.Memory;
+import io.kestrel.store.Rows;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The IMS state of a partition's subscribers, by their rows. It takes no memory until used. */
+final class ImsTable {
+  // The kinds of its chunks.
+  private static final int NAMES = 60;
+  private static final int ROWS = 61;
+  private static final int KNOWN_DOMAINS = 62;
+
+  /** With names of the greatest length, they still fit one chunk. */
+  private static final int MAX_SCSCFS = 512;
+
+  private static final Column SCSCF = Column.at(0, Catalogue.ID_BITS);
+  private static final Column STATE = SCSCF.next(2);
+  private static final Column SEQ = STATE.next(43);
+
+  // The last MAR or SAR: the site that took it, and its entry.
+  private static final Column SITE = SEQ.next(2);
+  private static final Column INDEX = SITE.next(44);
+
+  // What the S-CSCF knows. The last two are parts of fingerprints.
+  private static final Column MSISDN = INDEX.next(Digits.BITS);
+  private static final Column DOMAINS = MSISDN.next(12);
+  private static final Column HAS_PROFILE = DOMAINS.next(1);
+  private static final Column SERVICE = HAS_PROFILE.next(43);
+  private static final Column KEYS = SERVICE.next(44);
+
+  private static final ImsRegistration.State[] STATES = ImsRegistration.State.values();
+
+  private final Rows rows;
+  private final Catalogue<Scscf> scscfs =
+      new Catalogue<>(MAX_SCSCFS, Scscf::fingerprint, same -> same, new PeerKeys());
+
+  /** None is ever removed, since an RTR must name identities that the catalogue has forgotten. */
+  private final List<ImsService.Domains> domains = new ArrayList<>();
+
+  ImsTable(Memory memory) {
+    rows = new Rows(KEYS.end(), memory);
+  }
+
+  int size() {
+    return rows.size();
+  }
+
+  @Nullable Scscf scscf(int row) {
+    int id = (int) get(row, SCSCF);
+    return id == Catalogue.NONE ? null : scscfs.get(id);
+  }
+
+  /** AUTHENTICATING also for a row without an S-CSCF. */
+  ImsRegistration.State state(int row) {
+    return STATES[(int) get(row, STATE)];
+  }
+
+  /** Whether the S-CSCF may hold a profile, also one from before it was last replaced. */
+  boolean mayHaveProfile(int row) {
+    return get(row, HAS_PROFILE) != 0;
+  }
+
+  long lastSeq(int row) {
+    return get(row, SEQ);
+  }
+
+  int site(int row) {
+    return (int) get(row, SITE);
+  }
+
+  long changedIndex(int row) {
+    return get(row, INDEX);
+  }
+
+  boolean hasRoomFor(Scscf scscf, ImsService service) {
+    return scscfs.hasRoomFor(scscf)
+        && (domains.size() <= DOMAINS.max() || domains.contains(service.domains()));
+  }
+
+  void assign(
+      int row, Applying entry, Scscf scscf, ImsRegistration.State state, ImsProfile profile) {
+    int id = scscfs.acquire(scscf);
+    clear(row, entry);
+    if (!domains.contains(profile.service().domains())) {
+      domains.add(profile.service().domains());
+    }
+    rows.put(row, SCSCF, id);
+    rows.put(row, STATE, state.ordinal());
+    rows.put(row, SITE, entry.site());
+    rows.put(row, MSISDN, profile.msisdn());
+    rows.put(row, DOMAINS, domains.indexOf(profile.service().domains()));
+  }
+
+  /** The SEQ and the note of the keys stay. */
+  void clear(int row, Applying entry) {
+    rows.growTo(row + 1);
+    scscfs.release((int) rows.get(row, SCSCF));
+    rows.put(row, SCSCF, Catalogue.NONE);
+    rows.put(row, STATE, 0);
+    rows.put(row, INDEX, entry.index());
+  }
+
+  void noteVector(int row, long seq, long keysFingerprint) {
+    rows.put(row, SEQ, seq);
+    noteKeys(row, keysFingerprint);
+  }
+
+  void noteKeys(int row, long fingerprint) {
+    rows.put(row, KEYS, markOfKeys(fingerprint));
+  }
+
+  /** False if no keys were ever noted, as after a restore. */
+  boolean knowsOtherKeys(int row, long fingerprint) {
+    return get(row, KEYS) != 0 && get(row, KEYS) != markOfKeys(fingerprint);
+  }
+
+  void noteProfile(int row, boolean mayHaveOne) {
+    rows.put(row, HAS_PROFILE, mayHaveOne ? 1 : 0);
+  }
+
+  void noteService(int row, long fingerprint) {
+    rows.put(row, SERVICE, fingerprint & SERVICE.max());
+  }
+
+  boolean knowsService(int row, long fingerprint) {
+    return get(row, SERVICE) == (fingerprint & SERVICE.max());
+  }
+
+  /** Stands for the identities that the S-CSCF knows. It is the topic of a notice. */
+  long topic(int row) {
+    return get(row, DOMAINS) << Digits.BITS | get(row, MSISDN);
+  }
+
+  ImsIdentities identities(long imsi, long topic) {
+    return new ImsIdentities(
+        imsi, topic & MSISDN.max(), domains.get((int) (topic >>> Digits.BITS)));
+  }
+
+  void save(Chunks chunks) {
+    chunks.add(NAMES, scscfs::save);
+    chunks.addAll(KNOWN_DOMAINS, List.copyOf(domains));
+    chunks.addRows(ROWS, rows);
+  }
+
+  boolean load(int kind, Decoder in) {
+    switch (kind) {
+      case NAMES -> scscfs.load(in, Scscf::decode);
+      case KNOWN_DOMAINS -> domains.addAll(in.getAll(ImsService.Domains::decode));
+      case ROWS -> {
+        int first = rows.size();
+        rows.load(in);
+        for (int row = first; row < rows.size(); row++) {
+          scscfs.hold((int) rows.get(row, SCSCF));
+        }
+      }
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  long bytes() {
+    return (long) rows.size() * KEYS.end();
+  }
+
+  void close() {
+    rows.close();
+  }
+
+  private static long markOfKeys(long fingerprint) {
+    return (fingerprint & KEYS.max()) | 1;
+  }
+
+  private long get(int row, Column column) {
+    return row < rows.size() ? rows.get(row, column) : 0;
+  }
+}
