@@ -11,6 +11,8 @@ import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsRequest;
+import io.kestrel.protocol.ImsService;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Maintenance;
@@ -18,6 +20,7 @@ import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Scscf;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.StaticAddress;
@@ -87,8 +90,47 @@ final class RandomCommands {
     return new Overlap(random.longs(3, 0, 4).boxed().toList(), random.nextBoolean());
   }
 
+  private Request.Change ofIms(long imsi) {
+    var user = new ImsRequest.User(imsi, "", "");
+    Host host = oneOf(hosts("scscf1", "scscf2"));
+    var scscf = new Scscf("sip:" + host.name(), host);
+    return switch (random.nextInt(8)) {
+      case 0 -> {
+        var domains = new ImsService.Domains("ims", rarely() ? "numbers" : "ims");
+        var service =
+            new ImsService(
+                "volte",
+                domains,
+                ImsService.Capabilities.ANY,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                random.nextBoolean());
+        Profile profile = profile();
+        yield new Provision.PutProfile(
+            0,
+            List.of(
+                service,
+                profile.with(profile.apns(), profile.attributes().with(Attribute.IMS, "volte"))));
+      }
+      case 1 -> new ImsRequest.Unassign(imsi, host.key());
+      case 2, 3 ->
+          new ImsRequest.Challenge(
+              user, scscf, rarely(), new byte[0], rarely() ? random.nextLong(1L << 30) : 0);
+      case 4, 5 ->
+          new ImsRequest.Assign(user, scscf, rarely(), ImsRequest.AssignmentType.REGISTRATION);
+      default ->
+          new ImsRequest.Assign(
+              user, scscf, rarely(), oneOf(List.of(ImsRequest.AssignmentType.values())));
+    };
+  }
+
   private Request.Change change() {
     long imsi = imsi();
+    if (hasTariffs() && rarely()) {
+      return ofIms(imsi);
+    }
     return switch (random.nextInt(16)) {
       case 0, 1, 2 -> ulr();
       case 3, 4, 5, 6 -> report();

@@ -90,7 +90,7 @@ class ReplicaAgreementTest {
 
   /** Returns the answer, and all that can be seen of the state after it. */
   private static List<Object> apply(PartitionMachine machine, long index, byte[] entry) {
-    Object answer = machine.apply(index, new Decoder(entry));
+    Object answer = hex(machine.apply(index, new Decoder(entry)));
     PartitionState state = machine.state();
     var scan = new Provision.Scan(0, 0, Provision.Scan.MAX_ROWS, false, true);
     var listing = new Provision.Scan(0, 0, Provision.Scan.MAX_ROWS, false, false);
@@ -111,18 +111,26 @@ class ReplicaAgreementTest {
         fieldsOf(state.epochs),
         state.notices.lastId,
         state.numbers.doubt(),
+        IntStream.range(0, state.subscribers.size())
+            .mapToObj(row ->
+                state.ims.queries.registration(row) + " " + state.ims.assignments.lastSeq(row))
+            .toList(),
         state.level(),
         IntStream.range(0, state.subscribers.size())
             .mapToObj(state.subscribers.lastWrites::index)
             .toList(),
         List.of(
-            state.provisioned(), state.drainedSites(), state.movingSite(), state.eps.isSweeping()));
+            state.provisioned(),
+            state.drainedSites(),
+            state.movingSite(),
+            state.eps.isSweeping(),
+            state.ims.scscfNotices.isSweeping()));
   }
 
   /** A debt whose message cannot be made would stop each node that tried to send it. */
   private static Stream<String> messageFor(PartitionState state, Owed notice) {
     return state.notices.table.isOwed(state.notices.find(notice.imsi(), notice.id()))
-        ? Stream.of(hex(state.eps.records.notice(notice)))
+        ? Stream.of(hex(state.notice(notice)))
         : Stream.empty();
   }
 
