@@ -191,7 +191,7 @@ public final class Checker implements Consumer<Event> {
     switch (sent.procedure()) {
       case AUTHENTICATE, RESYNCHRONISE -> beginAir(sent);
       case REGISTER, PURGE, QUERY, CREATE, DELETE -> registrations.onSent(sent);
-      case GIVE_NUMBER, RELEASE_NUMBER, QUERY_NUMBER -> numbers.onSent(sent);
+      case GIVE_NUMBER, RELEASE_NUMBER, QUERY_NUMBER, SWAP_NUMBER -> numbers.onSent(sent);
     }
   }
 
@@ -202,7 +202,7 @@ public final class Checker implements Consumer<Event> {
         checkResult(sent, ended);
         registrations.onEnded(sent, ended);
       }
-      case GIVE_NUMBER, RELEASE_NUMBER, QUERY_NUMBER -> {
+      case GIVE_NUMBER, RELEASE_NUMBER, QUERY_NUMBER, SWAP_NUMBER -> {
         checkResult(sent, ended);
         numbers.onEnded(sent, ended);
       }

@@ -17,7 +17,7 @@ final class NumberCheck {
   void onSent(Sent sent) {
     Register holder = holders.computeIfAbsent(sent.subject(), this::atStart);
     switch (sent.procedure()) {
-      case GIVE_NUMBER -> holder.beginWrite(sent, sent.party());
+      case GIVE_NUMBER, SWAP_NUMBER -> holder.beginWrite(sent, sent.party());
       case RELEASE_NUMBER -> holder.beginWrite(sent, Register.MISSING);
       default -> holder.beginRead(sent);
     }
@@ -52,7 +52,8 @@ final class NumberCheck {
           return;
         }
         findings.checked(Promise.ONE_HOLDER);
-        if (!holder.mayHaveHeld(sent, value -> value < 0 || value == sent.party())) {
+        if (sent.procedure() == Procedure.GIVE_NUMBER
+            && !holder.mayHaveHeld(sent, value -> value < 0 || value == sent.party())) {
           fail(holder, sent, ended, "it was given to #" + sent.party() + " while another had it");
         }
         holder.acknowledged(sent, ended.nanos());

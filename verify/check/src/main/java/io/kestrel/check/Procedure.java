@@ -21,5 +21,7 @@ public enum Procedure {
   /** A PUT or DELETE that leaves the party without this MSISDN, which it may have had. */
   RELEASE_NUMBER,
   /** SRR by an MSISDN that moves, to learn whose it is. */
-  QUERY_NUMBER
+  QUERY_NUMBER,
+  /** A SIM swap, which passes this MSISDN to the party without ever freeing it. */
+  SWAP_NUMBER
 }

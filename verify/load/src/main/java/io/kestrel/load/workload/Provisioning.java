@@ -38,6 +38,7 @@ public final class Provisioning implements Workload {
   private final TestSubscribers rule;
   private final Arrivals changes;
   private final Arrivals uses;
+  private final Swaps swaps;
   private final BitSet changing = new BitSet();
   private final BitSet attaching = new BitSet();
 
@@ -48,6 +49,7 @@ public final class Provisioning implements Workload {
     this.sites = sites;
     this.owner = owner;
     rule = new TestSubscribers(seed);
+    swaps = new Swaps(pool, sites, rule, owner, subscriber(touched()));
     changes = new Arrivals(pool, this::change);
     uses = new Arrivals(pool, _ -> use(pool.random().nextInt(touched())));
     // Each re-creation moves the SEQ on, so earlier runs may have left a new SIM far behind.
@@ -59,17 +61,18 @@ public final class Provisioning implements Workload {
   @Override
   public void turn(boolean active) {
     changes.run(active ? scale * CHANGES_PER_SECOND : 0);
+    swaps.turn(active ? scale : 0);
     uses.run(active ? scale * USES_PER_SECOND : 0);
   }
 
   @Override
   public boolean isIdle() {
-    return changing.isEmpty();
+    return changing.isEmpty() && swaps.isIdle();
   }
 
   @Override
   public int touched() {
-    return pool.subscribers().count();
+    return pool.subscribers().count() - GROUP; // The last group is for the swaps.
   }
 
   @Override
@@ -131,16 +134,19 @@ public final class Provisioning implements Workload {
 
   private IntSupplier put(int site, int subscriber, int number) {
     String imsi = TestSubscribers.imsi(subscriber);
-    String keys = HexFormat.of().formatHex(rule.keys(subscriber));
-    var write =
-        SubscriberWrite.of(
-            imsi,
-            TestSubscribers.msisdn(number),
-            keys.substring(0, 32),
-            keys.substring(32),
-            Integer.toHexString(TestSubscribers.AMF),
-            0);
+    SubscriberWrite write = card(rule, subscriber, TestSubscribers.msisdn(number));
     return () -> sites.get(site).put(imsi, write).created() ? CREATED : UPDATED;
+  }
+
+  static SubscriberWrite card(TestSubscribers rule, int subscriber, String msisdn) {
+    String keys = HexFormat.of().formatHex(rule.keys(subscriber));
+    return SubscriberWrite.of(
+        TestSubscribers.imsi(subscriber),
+        msisdn,
+        keys.substring(0, 32),
+        keys.substring(32),
+        Integer.toHexString(TestSubscribers.AMF),
+        0);
   }
 
   private IntSupplier delete(int site, int subscriber) {
@@ -150,7 +156,7 @@ public final class Provisioning implements Workload {
     };
   }
 
-  private static int statusOf(IntSupplier request) {
+  static int statusOf(IntSupplier request) {
     try {
       return request.getAsInt();
     } catch (ApiException e) {
@@ -158,7 +164,7 @@ public final class Provisioning implements Workload {
     }
   }
 
-  private static Outcome outcomeOf(int status) {
+  static Outcome outcomeOf(int status) {
     return switch (status) {
       case UPDATED, CREATED -> Outcome.SUCCESS;
       case ApiException.NOT_FOUND -> Outcome.USER_UNKNOWN;
