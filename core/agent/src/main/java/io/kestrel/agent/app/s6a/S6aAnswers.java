@@ -103,28 +103,9 @@ record S6aAnswers(S6aCommand kind, boolean features, SubscriptionEncoder subscri
 
   private static void putVectors(MessageWriter out, Answer.Vectors vectors) {
     out.beginGroup(Avp.AUTHENTICATION_INFO);
-    byte[] bytes = vectors.bytes();
-    int at = vectors.start();
-    for (int item = 1; item <= vectors.eutranBytes() / Vector.BYTES; item++, at += Vector.BYTES) {
-      beginVector(out, Avp.E_UTRAN_VECTOR, item, bytes, at)
-          .putOctets(Avp.KASME, bytes, at + Vector.KEYS, 32)
-          .endGroup();
-    }
-    for (int item = 1; item <= vectors.utranBytes() / Vector.BYTES; item++, at += Vector.BYTES) {
-      beginVector(out, Avp.UTRAN_VECTOR, item, bytes, at)
-          .putOctets(Avp.CONFIDENTIALITY_KEY, bytes, at + Vector.KEYS, 16)
-          .putOctets(Avp.INTEGRITY_KEY, bytes, at + Vector.KEYS + 16, 16)
-          .endGroup();
-    }
+    VectorTemplate.E_UTRAN.put(out, vectors.bytes(), vectors.start(), vectors.eutranBytes());
+    VectorTemplate.UTRAN.put(
+        out, vectors.bytes(), vectors.start() + vectors.eutranBytes(), vectors.utranBytes());
     out.endGroup();
-  }
-
-  private static MessageWriter beginVector(
-      MessageWriter out, Avp kind, int item, byte[] vectors, int at) {
-    return out.beginGroup(kind)
-        .putInt32(Avp.ITEM_NUMBER, item)
-        .putOctets(Avp.RAND, vectors, at, 16)
-        .putOctets(Avp.XRES, vectors, at + Vector.XRES, 8)
-        .putOctets(Avp.AUTN, vectors, at + Vector.AUTN, 16);
   }
 }
