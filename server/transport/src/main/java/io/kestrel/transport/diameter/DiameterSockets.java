@@ -28,6 +28,7 @@ public final class DiameterSockets {
   private final Reactor reactor;
   private final List<SocketConnection> connections = new ArrayList<>();
   private final byte[] reads = new byte[ReadBudget.READ_BYTES];
+  private final Message view = new Message();
   private final ByteBuffer writes = ByteBuffer.allocateDirect(WRITE_BYTES);
   private final ReadBudget budget = new ReadBudget();
 
@@ -98,7 +99,7 @@ public final class DiameterSockets {
   }
 
   StreamFramer newFramer(Consumer<Message> receiver) {
-    return new StreamFramer(reads, receiver);
+    return new StreamFramer(reads, view, receiver);
   }
 
   private void endTurn() {

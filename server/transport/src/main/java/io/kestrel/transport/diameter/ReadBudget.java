@@ -1,5 +1,9 @@
 package io.kestrel.transport.diameter;
 
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
@@ -10,6 +14,9 @@ final class ReadBudget {
 
   private final ReadShares shares = new ReadShares();
 
+  /** Takes every usual read, and so stays in the cache. Only TLS may keep it beyond a read. */
+  private final ByteBuf shared = Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(READ_BYTES));
+
   /** What a dialled peer sends is mostly answers, which finish work, so it never gives way. */
   RecvByteBufAllocator forConnection(boolean accepted) {
     ReadShares.Share share = shares.new Share();
@@ -18,6 +25,13 @@ final class ReadBudget {
       @SuppressWarnings("deprecation") // Netty's own interface still returns this type.
       public Handle newHandle() {
         return new MaxMessageHandle() {
+          @Override
+          public ByteBuf allocate(ByteBufAllocator allocator) {
+            return guess() == READ_BYTES && shared.refCnt() == 1
+                ? shared.clear().retain()
+                : super.allocate(allocator);
+          }
+
           @Override
           public int guess() {
             return Math.clamp(leftBytes(), ReadShares.LEAST_BYTES, READ_BYTES);

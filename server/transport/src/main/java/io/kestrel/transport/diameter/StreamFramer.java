@@ -18,11 +18,12 @@ final class StreamFramer {
 
   private final byte[] shared;
   private final Consumer<Message> receiver;
-  private final Message view = new Message();
+  private final Message view;
   private byte[] partial = new byte[USUAL_BYTES];
   private int partialBytes;
 
-  StreamFramer(byte[] shared, Consumer<Message> receiver) {
+  StreamFramer(byte[] shared, Message view, Consumer<Message> receiver) {
+    this.view = view;
     this.shared = shared;
     this.receiver = receiver;
   }
