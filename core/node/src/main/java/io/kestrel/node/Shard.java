@@ -202,6 +202,18 @@ public final class Shard implements Core {
   }
 
   @Override
+  public void startWrites() {
+    calls.serve();
+    long sealed = services.log.sealedNumber();
+    if (!vouching) {
+      services.log.endTurn();
+    }
+    if (services.log.sealedNumber() != sealed) {
+      services.checkpoints.endTurn(); // One can begin only between two batches.
+    }
+  }
+
+  @Override
   public void endTurn() {
     calls.serve();
     services.applies.run();
