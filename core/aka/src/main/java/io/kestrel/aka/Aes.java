@@ -1,5 +1,9 @@
 package io.kestrel.aka;
 
+import static io.kestrel.aka.Libcrypto.failure;
+import static io.kestrel.aka.Libcrypto.require;
+import static io.kestrel.aka.Libcrypto.function;
+import static io.kestrel.aka.Libcrypto.LIBRARY;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -23,8 +27,6 @@ final class Aes {
 
   private static final long NULL = 0;
   private static final Cleaner CLEANER = Cleaner.create();
-  private static final SymbolLookup LIBRARY =
-      SymbolLookup.libraryLookup("libcrypto.so.3", Arena.global());
   private static final MethodHandle NEW = function("EVP_CIPHER_CTX_new", JAVA_LONG);
   private static final MethodHandle FREE =
       Linker.nativeLinker()
@@ -87,24 +89,5 @@ final class Aes {
     } catch (Throwable e) {
       throw failure(e);
     }
-  }
-
-  private static void require(boolean succeeded) {
-    if (!succeeded) {
-      throw new IllegalStateException("the call failed");
-    }
-  }
-
-  private static IllegalStateException failure(Throwable cause) {
-    return new IllegalStateException("cannot use OpenSSL's AES", cause);
-  }
-
-  /** The calls are short, so they may read the heap and need not leave Java's thread state. */
-  private static MethodHandle function(String name, MemoryLayout result, MemoryLayout... takes) {
-    return Linker.nativeLinker()
-        .downcallHandle(
-            LIBRARY.findOrThrow(name),
-            FunctionDescriptor.of(result, takes),
-            Linker.Option.critical(true));
   }
 }

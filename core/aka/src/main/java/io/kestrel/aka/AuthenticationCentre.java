@@ -1,5 +1,7 @@
 package io.kestrel.aka;
 
+import java.util.ArrayList;
+import java.util.List;
 import static io.kestrel.codec.BigEndian.getLong;
 import static io.kestrel.codec.BigEndian.putLong;
 
@@ -12,7 +14,7 @@ import java.util.random.RandomGenerator;
 public final class AuthenticationCentre {
   private final RandomGenerator random;
   private final Milenage milenage = new Milenage();
-  private final Kasme kasme = new Kasme();
+  private final List<Kasme> kasmes = new ArrayList<>();
 
   /** RAND comes from {@code random.nextLong}, which must be unpredictable in production. */
   public AuthenticationCentre(RandomGenerator random) {
@@ -31,8 +33,26 @@ public final class AuthenticationCentre {
    *     001/01
    */
   public void eutranVector(long sqn, int amf, int visitedPlmn, byte[] out, int offset) {
-    quintet(sqn, amf | Vector.SEPARATION_BIT, out, offset);
-    kasme.derive(visitedPlmn, sqn ^ milenage.ak(), out, offset + Vector.KEYS);
+    eutranVectors(sqn, 1, amf, visitedPlmn, out, offset);
+  }
+
+  /** Writes several, whose SEQs rise by one. Their hashes overlap. */
+  public void eutranVectors(
+      long firstSqn, int count, int amf, int visitedPlmn, byte[] out, int offset) {
+    while (kasmes.size() < count) {
+      kasmes.add(new Kasme());
+    }
+    for (int i = 0, at = offset; i < count; i++, at += Vector.BYTES) {
+      long sqn = Sqn.of(Sqn.seq(firstSqn) + i, Sqn.ind(firstSqn));
+      quintet(sqn, amf | Vector.SEPARATION_BIT, out, at);
+      kasmes.get(i).hashInner(visitedPlmn, sqn ^ milenage.ak(), out, at + Vector.KEYS);
+    }
+    for (int i = 0; i < count; i++) {
+      kasmes.get(i).hashOuter();
+    }
+    for (int i = 0; i < count; i++) {
+      kasmes.get(i).copyTo(out, offset + i * Vector.BYTES + Vector.KEYS);
+    }
   }
 
   /** Writes a vector with CK and IK. */

@@ -21,18 +21,12 @@ public final class Kasme {
   private static final long IPAD = 0x3636363636363636L;
   private static final long OPAD = 0x5c5c5c5c5c5c5c5cL;
 
-  private final MessageDigest sha256;
-  private final byte[] inner = new byte[BLOCK_BYTES + INPUT_BYTES];
-  private final byte[] outer = new byte[BLOCK_BYTES + BYTES];
+  private final ShortHash inner = new ShortHash(BLOCK_BYTES + INPUT_BYTES);
+  private final ShortHash outer = new ShortHash(BLOCK_BYTES + BYTES);
 
   public Kasme() {
-    try {
-      sha256 = MessageDigest.getInstance("SHA-256");
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
-    Arrays.fill(inner, (byte) IPAD);
-    Arrays.fill(outer, (byte) OPAD);
+    Arrays.fill(inner.message, 0, BLOCK_BYTES, (byte) IPAD);
+    Arrays.fill(outer.message, 0, BLOCK_BYTES, (byte) OPAD);
   }
 
   /**
@@ -42,21 +36,30 @@ public final class Kasme {
    * @param maskedSqn SQN xor AK
    */
   public void derive(int visitedPlmn, long maskedSqn, byte[] keys, int offset) {
+    hashInner(visitedPlmn, maskedSqn, keys, offset);
+    hashOuter();
+    copyTo(keys, offset);
+  }
+
+  /** The first of three steps. Instances that take each step in turn need about half the time. */
+  void hashInner(int visitedPlmn, long maskedSqn, byte[] keys, int offset) {
     for (int at = 0; at < BYTES; at += Long.BYTES) {
       long key = getLong(keys, offset + at);
-      putLong(inner, at, key ^ IPAD);
-      putLong(outer, at, key ^ OPAD);
+      putLong(inner.message, at, key ^ IPAD);
+      putLong(outer.message, at, key ^ OPAD);
     }
     // FC = 0x10, the serving network and its length 3, the masked SQN and its length 6.
-    putLong(inner, BLOCK_BYTES, 0x10L << 56 | (visitedPlmn & 0xffffffL) << 32 | 3 << 16);
-    putLong(inner, BLOCK_BYTES + 6, maskedSqn << 16 | 6);
-    try {
-      sha256.update(inner);
-      sha256.digest(outer, BLOCK_BYTES, BYTES);
-      sha256.update(outer);
-      sha256.digest(keys, offset, BYTES);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("the output has room for a hash", e);
-    }
+    putLong(inner.message, BLOCK_BYTES, 0x10L << 56 | (visitedPlmn & 0xffffffL) << 32 | 3 << 16);
+    putLong(inner.message, BLOCK_BYTES + 6, maskedSqn << 16 | 6);
+    inner.compute();
+  }
+
+  void hashOuter() {
+    inner.copyTo(outer.message, BLOCK_BYTES);
+    outer.compute();
+  }
+
+  void copyTo(byte[] out, int offset) {
+    outer.copyTo(out, offset);
   }
 }

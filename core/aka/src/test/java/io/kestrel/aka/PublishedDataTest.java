@@ -1,5 +1,6 @@
 package io.kestrel.aka;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -61,6 +62,25 @@ class PublishedDataTest {
   void onlyAValidAutsGivesItsSqn(ArgumentsAccessor row) {
     assertThat(centre(bytes(row, 0, 1), new byte[0]).sqnOf(bytes(row, 2)))
         .isEqualTo(row.getBoolean(4) ? number(row, 3) : -1);
+  }
+
+  @Test
+  void vectorsThatAreMadeTogetherAreThoseThatAreMadeAlone() {
+    var random = new Random(1);
+    byte[] keys = new byte[32];
+    for (int count = 0; count <= 5; count++) {
+      byte[] rands = new byte[16 * count];
+      random.nextBytes(keys);
+      random.nextBytes(rands);
+      byte[] together = new byte[count * Vector.BYTES];
+      centre(keys, rands).eutranVectors(Sqn.of(70, 9), count, 1, 0x00f110, together, 0);
+      byte[] alone = new byte[together.length];
+      var centre = centre(keys, rands);
+      for (int i = 0; i < count; i++) {
+        centre.eutranVector(Sqn.of(70 + i, 9), 1, 0x00f110, alone, i * Vector.BYTES);
+      }
+      assertThat(together).isEqualTo(alone);
+    }
   }
 
   @Test

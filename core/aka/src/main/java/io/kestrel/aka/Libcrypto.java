@@ -1,0 +1,34 @@
+package io.kestrel.aka;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.SymbolLookup;
+import java.lang.invoke.MethodHandle;
+
+/** The host's OpenSSL. */
+final class Libcrypto {
+  static final SymbolLookup LIBRARY = SymbolLookup.libraryLookup("libcrypto.so.3", Arena.global());
+
+  private Libcrypto() {}
+
+  /** The calls are short, so they may read the heap and need not leave Java's thread state. */
+  static MethodHandle function(String name, MemoryLayout result, MemoryLayout... takes) {
+    return Linker.nativeLinker()
+        .downcallHandle(
+            LIBRARY.findOrThrow(name),
+            FunctionDescriptor.of(result, takes),
+            Linker.Option.critical(true));
+  }
+
+  static void require(boolean succeeded) {
+    if (!succeeded) {
+      throw new IllegalStateException("the call failed");
+    }
+  }
+
+  static IllegalStateException failure(Throwable cause) {
+    return new IllegalStateException("cannot use OpenSSL", cause);
+  }
+}
