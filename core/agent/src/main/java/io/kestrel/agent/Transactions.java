@@ -26,7 +26,6 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
 import java.util.List;
 import java.util.function.LongFunction;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Serves requests: asks the nodes, and writes each answer the moment that it comes. */
@@ -37,7 +36,7 @@ final class Transactions {
   private static final int MAX_RETRIES = 3;
 
   private final MessageWriter out = new MessageWriter();
-  private final Long2ObjectHashMap<Transaction> updates = new Long2ObjectHashMap<>();
+  private final OpenUpdates updates;
   private final SpareTransactions spare = new SpareTransactions(this);
   private final Peers peers;
   private final NodeClient client;
@@ -50,6 +49,7 @@ final class Transactions {
       Peers peers, NodeClient client, Admission admission, AnswerEncoder answers, Timings timings) {
     this.peers = peers;
     this.client = client;
+    updates = new OpenUpdates(client);
     doorway = new Doorway(peers, client, admission, answers);
     this.admission = admission;
     this.answers = answers;
@@ -135,9 +135,6 @@ final class Transactions {
   private void start(Transaction transaction, RequestFields fields) {
     admission.gate(transaction.asked.work()).enter();
     transaction.link.begin();
-    if (transaction.isUpdate()) {
-      updates.put(joinKey(transaction), transaction);
-    }
     if (fields.has(Avp.RE_SYNCHRONIZATION_INFO)) {
       peers.metrics().count(AgentMetrics.Event.RESYNCHRONISATION);
     }
@@ -149,6 +146,7 @@ final class Transactions {
   }
 
   void callForHolder(Transaction transaction, long msisdn, LongFunction<Request> request) {
+    updates.add(transaction);
     new NumberedCall(client, msisdn) {
       @Override
       protected Request requestFor(long imsi) {
@@ -175,7 +173,7 @@ final class Transactions {
    * stale.
    */
   private boolean joinOriginal(Transaction retry) {
-    Transaction last = updates.get(joinKey(retry));
+    Transaction last = updates.originalOf(retry);
     if (last == null || last.command() != retry.command() || last.subscriber != retry.subscriber) {
       return false;
     }
@@ -195,9 +193,7 @@ final class Transactions {
     long nowNanos = client.nowNanos();
     admission.gate(original.asked.work()).leave();
     original.link.end();
-    if (original.isUpdate()) {
-      updates.remove(joinKey(original));
-    }
+    updates.remove(original);
     if (answer instanceof Answer.Registered
         && nowNanos - original.arrivedNanos >= timings.answerNanos()) {
       // It might arrive after its entry is quiet, and so behind a final cancel.
@@ -247,9 +243,5 @@ final class Transactions {
     }
     link.metrics().record(transaction.command(), result, nowNanos - transaction.readNanos);
     peers.traces().offer(transaction.subscriber, link.host(), false, out.array(), 0);
-  }
-
-  private static long joinKey(Transaction transaction) {
-    return transaction.requestKey() ^ transaction.link.id();
   }
 }

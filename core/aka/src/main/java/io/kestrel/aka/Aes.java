@@ -1,20 +1,17 @@
 package io.kestrel.aka;
 
-import static io.kestrel.aka.Libcrypto.failure;
-import static io.kestrel.aka.Libcrypto.require;
-import static io.kestrel.aka.Libcrypto.function;
 import static io.kestrel.aka.Libcrypto.LIBRARY;
+import static io.kestrel.aka.Libcrypto.failure;
+import static io.kestrel.aka.Libcrypto.function;
+import static io.kestrel.aka.Libcrypto.require;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.ref.Reference.reachabilityFence;
 
-import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.lang.ref.Cleaner;
 

@@ -1,10 +1,10 @@
 package io.kestrel.aka;
 
-import java.util.ArrayList;
-import java.util.List;
 import static io.kestrel.codec.BigEndian.getLong;
 import static io.kestrel.codec.BigEndian.putLong;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**

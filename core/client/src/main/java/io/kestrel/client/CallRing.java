@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -75,13 +76,20 @@ final class CallRing {
 
   List<Call> matching(Predicate<Call> test) {
     List<Call> matches = new ArrayList<>();
-    for (long number = oldest; number < next; number++) {
+    forEachFrom(0, matches::add);
+    matches.removeIf(test.negate());
+    return matches;
+  }
+
+  /** Returns the number that the next call will have. */
+  long forEachFrom(long first, Consumer<Call> action) {
+    for (long number = Math.max(first, oldest); number < next; number++) {
       Call call = calls[slotOf(number)];
-      if (call != null && test.test(call)) {
-        matches.add(call);
+      if (call != null) {
+        action.accept(call);
       }
     }
-    return matches;
+    return next;
   }
 
   private int slotOf(long number) {

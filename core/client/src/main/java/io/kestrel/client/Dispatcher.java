@@ -9,6 +9,7 @@ import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import java.util.ArrayDeque;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -66,31 +67,31 @@ final class Dispatcher {
     calls.fetchExpected();
   }
 
-  void onReply(ShardLink from, ToAgent.Reply reply, long nowNanos) {
-    if (reply.id() == Window.PROBE_ID) {
+  void onReply(ShardLink from, long id, Answer answer, long nowNanos) {
+    if (id == Window.PROBE_ID) {
       from.onTaken(from.probe);
       return;
     }
-    Call call = calls.get(Call.numberOf(reply.id()));
-    if (call != null && call.abandoned && call.isSettledBy(reply.answer())) {
-      settle(call, reply.answer());
+    Call call = calls.get(Call.numberOf(id));
+    if (call != null && call.abandoned && call.isSettledBy(answer)) {
+      settle(call, answer);
       return;
     }
-    if (call == null || call.shard != from || call.attemptId() != reply.id()) {
+    if (call == null || call.shard != from || call.attemptId() != id) {
       // The attempt was abandoned. A late ULA from it might follow its own CLR.
       return;
     }
     from.onTaken(call.position);
     endAttempt(call, from);
-    if (Refusal.NOT_HERE.matches(reply.answer())) {
+    if (Refusal.NOT_HERE.matches(answer)) {
       call.declinedSites |= 1 << from.link.peer().site();
       attempt(call, nowNanos);
-    } else if (call.turnsToStoring(reply.answer())
-        || asksAnotherSite(call, from, reply.answer(), nowNanos)
-        || !order.passes(call, reply.answer())) {
+    } else if (call.turnsToStoring(answer)
+        || asksAnotherSite(call, from, answer, nowNanos)
+        || !order.passes(call, answer)) {
       attempt(call, nowNanos);
     } else {
-      conclude(call, reply.answer(), nowNanos);
+      conclude(call, answer, nowNanos);
     }
   }
 
@@ -155,6 +156,10 @@ final class Dispatcher {
 
   void close() {
     closed = true;
+  }
+
+  long forEachCallSince(long mark, Consumer<Call> action) {
+    return calls.forEachFrom(mark, action);
   }
 
   int inFlight() {

@@ -218,6 +218,11 @@ public final class NodeClient implements Core {
     return overloaded && othersOverloaded;
   }
 
+  /** Shows the unanswered calls that began since a mark, or since 0. Returns the next mark. */
+  public long forEachCallSince(long mark, Consumer<Call> action) {
+    return dispatcher.forEachCallSince(mark, action);
+  }
+
   public int inFlight() {
     return dispatcher.inFlight();
   }
@@ -267,7 +272,7 @@ public final class NodeClient implements Core {
     }
     shard.contact.onMessage();
     switch (ToAgent.decode(message)) {
-      case ToAgent.Reply reply -> dispatcher.onReply(shard, reply, nowNanos);
+      case ToAgent.Reply(long id, Answer answer) -> dispatcher.onReply(shard, id, answer, nowNanos);
       case ToAgent.Deliver deliver -> notices.accept(link, deliver);
       case ToAgent.Retired(long hostKey) -> retired.accept(hostKey);
       case ToAgent.Mend(int partition) -> {

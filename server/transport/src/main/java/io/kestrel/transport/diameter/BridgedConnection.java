@@ -64,7 +64,8 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
   private ChannelFuture lastWrite;
 
   // These belong to the channel's thread.
-  private final StreamFramer framer = new StreamFramer(new byte[READ_BYTES], new Message(), this::handOver);
+  private final StreamFramer framer =
+      new StreamFramer(new byte[READ_BYTES], new Message(), this::handOver);
   private long emptyNanos = System.nanoTime();
   private long tickNanos = emptyNanos;
   private long batchNanos;

@@ -1,12 +1,12 @@
 package io.kestrel.transport.diameter;
 
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
+import java.nio.ByteBuffer;
 
 /** Has Netty read each socket as far as the thread's {@link ReadShares} allow. */
 final class ReadBudget {

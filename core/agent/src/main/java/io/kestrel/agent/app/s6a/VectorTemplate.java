@@ -34,7 +34,9 @@ final class VectorTemplate {
 
   /** Writes the vectors that lie in these bytes, numbered from 1. */
   void put(MessageWriter out, byte[] vectors, int start, int length) {
-    for (int item = 1, at = start; at <= start + length - Vector.BYTES; item++, at += Vector.BYTES) {
+    for (int item = 1, at = start;
+        at <= start + length - Vector.BYTES;
+        item++, at += Vector.BYTES) {
       int base = out.length();
       byte[] message = out.putEncoded(avps).array();
       BigEndian.putInt(message, base + itemAt, item);
