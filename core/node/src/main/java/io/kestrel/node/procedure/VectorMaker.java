@@ -41,12 +41,11 @@ public final class VectorMaker {
 
   /** The answer is valid until the next call. */
   Answer make(Request.Authenticate request, int site, long firstSeq, int ind) {
-    long seq = firstSeq;
-    int at = 0;
-    for (int i = 0; i < request.eutranVectors(); i++, at += Vector.BYTES) {
-      centre.eutranVector(Sqn.of(seq++, ind), amf, request.visitedPlmn(), vectors, at);
-    }
-    int eutranBytes = at;
+    int eutran = request.eutranVectors();
+    centre.eutranVectors(Sqn.of(firstSeq, ind), eutran, amf, request.visitedPlmn(), vectors, 0);
+    int eutranBytes = eutran * Vector.BYTES;
+    long seq = firstSeq + eutran;
+    int at = eutranBytes;
     for (int i = 0; i < request.utranVectors(); i++, at += Vector.BYTES) {
       centre.utranVector(Sqn.of(seq++, ind), amf, vectors, at);
     }
