@@ -15,10 +15,13 @@ import java.util.List;
  * Open-loop credit control through a relay on loopback: gateways on one thread, and two servers on
  * another. Arguments: the port, the number of gateways, and then phases as RATE:SECONDS.
  *
- * <p>A wait counts from when the request was due. Two requests in three name their server.
+ * <p>A wait counts from when the request was due. Two requests in three name their server. With
+ * -DserversPort the servers connect to another site, and with -Ds6a=true the requests are AIRs.
  */
 public final class Traffic {
-  private static final int CCR = 272;
+  private static final boolean S6A = Boolean.getBoolean("s6a");
+  private static final int COMMAND = S6A ? 318 : 272;
+  private static final int APPLICATION = S6A ? 16777251 : 4;
   private static final int PATIENCE_MILLIS = 3000;
   private static final String[] SERVERS = {"one.ocs.example", "two.ocs.example"};
 
@@ -40,22 +43,28 @@ public final class Traffic {
       byte[] session = join(origin, avp(258, 4), avp(416, 2), avp(415, 1));
       byte[] units = join(avp(421, new byte[8]), avp(412, new byte[8]), avp(414, new byte[8]));
       answerTail = join(avp(268, 2001), session, avp(456, join(avp(431, units), avp(432, 1))));
+      var visited = ByteBuffer.allocate(16).putInt(1407).putInt(0xc000000f).putInt(10415);
+      visited.putInt(0x00f11000);
       for (int i = 0; i < requests.length; i++) {
         requests[i] =
             request(
-                0xc0000000 | CCR,
-                4,
+                0xc0000000 | COMMAND,
+                APPLICATION,
                 avp(263, "00000000;1234567890;" + host),
-                session,
+                S6A ? origin : session,
                 avp(283, "ocs.example"),
                 i < SERVERS.length ? avp(293, SERVERS[i]) : new byte[0],
-                avp(461, "32251@3gpp.org"),
-                avp(443, join(avp(450, 0), avp(444, "999000000001"))),
-                avp(443, join(avp(450, 1), avp(444, "001010000000001"))),
-                avp(456, join(avp(437, new byte[0]), avp(446, units), avp(432, 1))));
+                S6A
+                    ? join(avp(1, "208010000000001"), visited.array())
+                    : join(
+                        avp(461, "32251@3gpp.org"),
+                        avp(443, join(avp(450, 0), avp(444, "999000000001"))),
+                        avp(443, join(avp(450, 1), avp(444, "001010000000001"))),
+                        avp(456, join(avp(437, new byte[0]), avp(446, units), avp(432, 1)))));
       }
       byte[] address = avp(257, new byte[] {0, 1, 127, 0, 0, 1});
-      out.put(request(0x80000101, 0, origin, address, avp(266, 0), avp(269, "load"), avp(258, 4)));
+      byte[] offer = join(avp(266, 0), avp(269, "load"), avp(258, APPLICATION));
+      out.put(request(0x80000101, 0, origin, address, offer));
     }
 
     void flush() throws IOException {
@@ -81,7 +90,7 @@ public final class Traffic {
           break;
         } else if (in.get(at + 4) < 0) {
           answer(at);
-        } else if (in.getShort(at + 6) == CCR) {
+        } else if (in.getShort(at + 6) == COMMAND) {
           // A server's answer has the request's number in its Session-Id, and then the result.
           int id = in.getInt(at + 16);
           int result = in.getInt(at + 20 + sessionBytes(at) + 8);
@@ -140,7 +149,7 @@ public final class Traffic {
 
   public static void main(String[] args) throws Exception {
     int port = Integer.parseInt(args[0]);
-    var servers = new Thread(() -> serve(port));
+    var servers = new Thread(() -> serve(Integer.getInteger("serversPort", port)));
     servers.setDaemon(true);
     servers.start();
     Selector selector = Selector.open();

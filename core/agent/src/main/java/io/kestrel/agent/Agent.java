@@ -242,6 +242,7 @@ public final class Agent implements Core {
     long nowNanos = client.nowNanos();
     admission.endTurn(nowNanos);
     client.endTurn();
+    otherAgents.endTurn();
     if (Math.abs(nowNanos - polledNanos) >= POLL_NANOS) {
       polledNanos = nowNanos;
       poll(nowNanos);

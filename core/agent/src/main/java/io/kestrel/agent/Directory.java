@@ -81,7 +81,7 @@ final class Directory {
 
   private void tell(Collection<AgentLinks.Way> others) {
     byte[] parcel = new Encoder().putEnum(OtherAgents.Parcel.LISTING).put(own).toBytes();
-    others.forEach(way -> way.send(parcel));
+    others.forEach(way -> way.send(parcel, false));
   }
 
   private void refresh() {

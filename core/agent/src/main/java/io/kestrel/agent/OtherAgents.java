@@ -77,7 +77,8 @@ final class OtherAgents implements AgentLinks.Listener {
                   | (long) agent.process() << 20
                   | agent.thread() * 2L
                   | (relayed.lastResort ? 1 : 0));
-      if (!relayed.failedHops.contains(attempt) && way.offer(parcelOf(++lastId, kind, relayed))) {
+      if (!relayed.failedHops.contains(attempt) && way.takesNewWork()) {
+        way.send(parcelOf(++lastId, kind, relayed).toBytes(), true);
         away.put(lastId, new Away(lastId, relayed, way, attempt, peers.nowNanos()));
         return true;
       }
@@ -87,6 +88,10 @@ final class OtherAgents implements AgentLinks.Listener {
 
   Map<Endpoint, List<AgentMetrics.OpenPeer>> peers() {
     return directory.peers();
+  }
+
+  void endTurn() {
+    links.endTurn();
   }
 
   void poll(List<AgentMetrics.OpenPeer> open) {
@@ -152,7 +157,7 @@ final class OtherAgents implements AgentLinks.Listener {
     if (answer != null) {
       out.putRaw(answer.bytes(), answer.offset(), answer.length());
     }
-    way.send(out.toBytes());
+    way.send(out.toBytes(), false);
   }
 
   /** One that we have given up is no longer listed. */

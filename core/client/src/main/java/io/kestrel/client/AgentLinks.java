@@ -1,9 +1,9 @@
 package io.kestrel.client;
 
 import io.kestrel.codec.Decoder;
-import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.ParcelQueues;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ public final class AgentLinks {
   }
 
   /** The way to one agent through one shard. It keeps the order of its parcels. */
-  public static final class Way {
+  public final class Way {
     private final ShardLink shard;
     private final Endpoint agent;
     private final long number;
@@ -52,19 +52,14 @@ public final class AgentLinks {
       return agent;
     }
 
-    /** Sends new work, unless it would make calls wait. */
-    public boolean offer(Encoder parcel) {
-      boolean room = shard.link.hasSpareRoom();
-      if (room) {
-        shard.link.send(new ToNode.Pass(number, true, parcel.toBytes()));
-      }
-      return room;
+    public boolean takesNewWork() {
+      return queues.hasRoom(shard.link, true);
     }
 
-    /** Sends anything else. It is dropped where a queue is full. */
-    public void send(byte[] parcel) {
-      if (shard.link.isWritable()) {
-        shard.link.send(new ToNode.Pass(number, false, parcel));
+    /** Where a queue is full, new work comes back, and anything else is dropped. */
+    public void send(byte[] parcel, boolean newWork) {
+      if (!isClosed() && queues.hasRoom(shard.link, false)) {
+        queues.send(shard.link, new ToNode.Pass(number, newWork, parcel), parcel.length);
       }
     }
 
@@ -75,6 +70,7 @@ public final class AgentLinks {
 
   private final IdentityHashMap<ShardLink, Map<Long, Way>> byShard = new IdentityHashMap<>();
   private final List<Way> ways = new ArrayList<>();
+  private final ParcelQueues queues = new ParcelQueues();
   private final Endpoint self;
   private final Listener listener;
   private Map<Endpoint, Way> best = Map.of();
@@ -90,6 +86,10 @@ public final class AgentLinks {
   /** The way to use to each agent in reach. It is a new map after any change. */
   public Map<Endpoint, Way> best() {
     return best;
+  }
+
+  public void endTurn() {
+    queues.endTurn();
   }
 
   void onPresent(ShardLink shard, ToAgent.Present present) {
@@ -120,6 +120,7 @@ public final class AgentLinks {
   }
 
   void onClose(ShardLink shard) {
+    queues.onClose(shard.link);
     Map<Long, Way> known = byShard.remove(shard);
     if (known != null) {
       known.values().forEach(way -> way.state = ToAgent.Present.State.GONE);

@@ -227,6 +227,7 @@ public final class Shard implements Core {
       services.applies.run();
     }
     services.transfers.proceed(context.nowNanos());
+    services.agents.endTurn();
   }
 
   private void start() {

@@ -9,6 +9,7 @@ import io.kestrel.load.Target;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One agent of a cluster that has no running node, with a route to a lab for the lab's realm. */
@@ -55,20 +56,12 @@ public final class Relay {
     DiameterConfig server = DiameterConfig.admitting(hss.hssHost(), Role.HSS);
     var diameter =
         new DiameterConfig(
-            List.of(server.peers().getFirst(), clients.peers().getFirst()),
+            Stream.concat(server.peers().stream(), clients.peers().stream()).toList(),
             List.of(
                 new DiameterConfig.DialEntry(
                     hss.hssHost(), List.of(firstAgent(hss).diameterAddress()), false, false)),
-            List.of(
-                new DiameterConfig.RouteEntry(
-                    "",
-                    hss.realm(),
-                    "",
-                    "",
-                    "",
-                    "",
-                    List.of(DiameterConfig.TargetEntry.named(hss.hssHost())),
-                    null)),
+            // Without the range, it would ask its own nodes about the IMSI of each CLR.
+            List.of(route(hss, hss.realm(), "", ""), route(hss, "", "0", "9")),
             List.of(),
             List.of(),
             clients.limits(),
@@ -83,6 +76,12 @@ public final class Relay {
         plain.rebuildAfterSeconds(),
         plain.sites(),
         diameter);
+  }
+
+  private static DiameterConfig.RouteEntry route(
+      ClusterConfig hss, String realm, String firstImsi, String lastImsi) {
+    var via = List.of(DiameterConfig.TargetEntry.named(hss.hssHost()));
+    return new DiameterConfig.RouteEntry("", realm, firstImsi, lastImsi, "", "", via, null);
   }
 
   private static ClusterConfig.Agent firstAgent(ClusterConfig cluster) {

@@ -267,6 +267,10 @@ public final class Agents {
     }
   }
 
+  public void endTurn() {
+    junction.endTurn();
+  }
+
   public void sendHeartbeats() {
     junction.review();
     boolean overloaded = false;

@@ -2,6 +2,7 @@ package io.kestrel.node.link;
 
 import io.kestrel.codec.Link;
 import io.kestrel.protocol.Contact;
+import io.kestrel.protocol.ParcelQueues;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ final class Junction {
   }
 
   private final Long2ObjectHashMap<Member> byNumber = new Long2ObjectHashMap<>();
+  private final ParcelQueues queues = new ParcelQueues();
   private final List<Member> members = new ArrayList<>();
 
   void join(Link link, long number, Contact contact) {
@@ -43,18 +45,22 @@ final class Junction {
     Member member = byNumber.remove(number);
     if (member != null) {
       members.remove(member);
+      queues.onClose(member.link);
       announce(member, ToAgent.Present.State.GONE);
     }
   }
 
-  /** No parcel joins a full queue, which the answers to that agent's calls need. */
   void pass(Link from, long number, ToNode.Pass pass) {
     Member to = byNumber.get(pass.to());
-    if (to != null && (pass.newWork() ? to.link.hasSpareRoom() : to.link.isWritable())) {
-      to.link.send(new ToAgent.Passed(number, false, pass.parcel()));
-    } else if (pass.newWork()) {
-      from.send(new ToAgent.Passed(pass.to(), true, pass.parcel()));
+    if (to != null && queues.hasRoom(to.link, pass.newWork())) {
+      queues.send(to.link, new ToAgent.Passed(number, false, pass.parcel()), pass.parcel().length);
+    } else if (pass.newWork() && queues.hasRoom(from, false)) {
+      queues.send(from, new ToAgent.Passed(pass.to(), true, pass.parcel()), pass.parcel().length);
     }
+  }
+
+  void endTurn() {
+    queues.endTurn();
   }
 
   void review() {

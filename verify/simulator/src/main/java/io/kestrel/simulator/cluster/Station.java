@@ -162,6 +162,11 @@ final class Station {
     }
 
     @Override
+    public boolean hasSpareRoom() {
+      return !closed && unwrittenBytes + socket.queuedBytes() < mesh.shape().linkBytes() / 4;
+    }
+
+    @Override
     public void close() {
       closed = true;
       loop.write(socket::close);

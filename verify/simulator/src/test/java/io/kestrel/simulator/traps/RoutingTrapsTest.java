@@ -2,6 +2,7 @@ package io.kestrel.simulator.traps;
 
 import static io.kestrel.simulator.traffic.CreditControl.GATEWAY;
 import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
@@ -23,6 +24,7 @@ import io.kestrel.simulator.traffic.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +62,19 @@ class RoutingTrapsTest {
               .extracting(Call::result)
               .containsOnly(Result.SUCCESS);
         }));
+  }
+
+  @Test
+  void aBurstWaitsForTheLinkAndAnAttachGoesAheadOfIt() {
+    tell(s -> {
+      CreditControl gx = connect(s);
+      List<Call> burst = Stream.generate(() -> gx.send(GATEWAY, AT_B)).limit(20_000).toList();
+      s.run(5);
+      s.succeed(s.first.register(ALICE, B));
+      assertThat(burst.getLast().hasEnded()).isFalse();
+      s.run(3000);
+      assertThat(burst).extracting(Call::answeredBy).containsOnly(AT_B);
+    });
   }
 
   @Test
