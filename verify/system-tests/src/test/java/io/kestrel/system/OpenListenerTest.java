@@ -29,7 +29,7 @@ class OpenListenerTest {
       lab.ok("lab start c");
       assertThat(lab.run(FINALIZE).output()).contains("nothing was finalized", REMEDY);
 
-      assertThat(reload(file, open.replaceFirst("( +)roles:", "$1addresses: [127.0.0.0/8]\n$0")))
+      assertThat(reload(file, open.replaceAll("( +)roles:", "$1addresses: [127.0.0.0/8]\n$0")))
           .contains("Reloaded");
       OperatedLab.await("it is finalized", () -> lab.run(FINALIZE).exitCode() == 0);
       Run load = lab.play(1, 90).get();
