@@ -35,6 +35,9 @@ final class EntryLog {
   private final List<Place> pages = new ArrayList<>();
 
   private final Shelf shelf = new Shelf();
+  /** The one that has the last entry. */
+  private @Nullable Page lastPage;
+
   private @Nullable Page spare;
   private @Nullable Shelved lastRead;
   private @Nullable Page lastReadPage;
@@ -100,17 +103,11 @@ final class EntryLog {
   /** Puts an entry at an index, dropping those from there on. */
   void put(long index, Entry entry) {
     check(index > baseIndex && index <= lastIndex + 1, "a log has no gap");
-    int place = placeOf(index);
-    if (place == pages.size()) {
-      addPage();
-    } else if (index <= lastIndex) {
-      Page cut = pageOf(index);
-      cut.bytes.truncate(cut.starts[slotOf(index)]);
-      drop(place, pages.size());
-      spare = null;
-      pages.add(cut);
+    Page page = lastPage;
+    if (page == null || index <= lastIndex || slotOf(index) == 0) {
+      page = endAt(index);
+      lastPage = page;
     }
-    Page page = open(pages.getLast());
     page.starts[slotOf(index)] = page.bytes.size();
     entry.encode(page.bytes);
     if (index <= lastIndex || entry.term() != lastTerm) {
@@ -130,6 +127,7 @@ final class EntryLog {
 
   void reset(Position base) {
     drop(0, pages.size());
+    lastPage = null;
     baseIndex = base.index();
     baseTerm = base.term();
     lastIndex = baseIndex;
@@ -137,7 +135,24 @@ final class EntryLog {
 
   private Page pageOf(long index) {
     check(index > baseIndex && index <= lastIndex, "an entry is read only while it is kept");
-    return open(pages.get(placeOf(index)));
+    return lastPage != null && index >> PAGE_SHIFT == lastIndex >> PAGE_SHIFT
+        ? lastPage
+        : open(pages.get(placeOf(index)));
+  }
+
+  /** Makes the page of this index the last, with nothing from that index on. */
+  private Page endAt(long index) {
+    int place = placeOf(index);
+    if (place == pages.size()) {
+      addPage();
+    } else if (index <= lastIndex) {
+      Page cut = pageOf(index);
+      cut.bytes.truncate(cut.starts[slotOf(index)]);
+      drop(place, pages.size());
+      spare = null;
+      pages.add(cut);
+    }
+    return open(pages.getLast());
   }
 
   private void addPage() {

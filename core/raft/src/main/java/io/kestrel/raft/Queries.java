@@ -1,29 +1,29 @@
 package io.kestrel.raft;
 
-import java.util.ArrayDeque;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads that wait for one round trip. The owner and one follower that agree on the term, after a
  * read began, are a majority that no later owner can have passed by. There are no leases.
  */
 final class Queries {
-  private static final class Waiting {
-    final Query query;
-    final long bornNanos;
-    long probeId;
-    long readIndex;
-
-    Waiting(Query query, long bornNanos) {
-      this.query = query;
-      this.bornNanos = bornNanos;
-    }
-  }
+  private static final int BORN_NANOS = 0;
+  private static final int PROBE_ID = 1;
+  private static final int READ_INDEX = 2;
+  private static final int WORDS = 3;
 
   private final Environment env;
   private final Pace pace;
-  private final ArrayDeque<Waiting> unprobed = new ArrayDeque<>();
-  private final ArrayDeque<Waiting> probed = new ArrayDeque<>();
-  private final ArrayDeque<Waiting> confirmed = new ArrayDeque<>();
+
+  // A ring of the reads, oldest first: those that are confirmed, those that are probed, the rest.
+  private @Nullable Query[] reads = new Query[4];
+  private long[] words = new long[reads.length * WORDS];
+  private long first;
+  private long firstUnconfirmed;
+  private long firstUnprobed;
+  private long end;
 
   /** Starts at random, so that an answer from before a restart confirms nothing. */
   private long probeId;
@@ -37,90 +37,116 @@ final class Queries {
   }
 
   boolean isEmpty() {
-    return unprobed.isEmpty() && probed.isEmpty() && confirmed.isEmpty();
+    return first == end;
   }
 
   void add(Query query, long bornNanos) {
-    if (unprobed.size() + probed.size() + confirmed.size() >= pace.windowEntries()) {
+    if (end - first >= pace.windowEntries()) {
       query.onDone(false);
-    } else {
-      unprobed.add(new Waiting(query, bornNanos));
+      return;
     }
+    if (end - first == reads.length) {
+      resize(2 * reads.length);
+    }
+    reads[slotOf(end)] = query;
+    words[at(end++) + BORN_NANOS] = bornNanos;
   }
 
   /** Whether there are new reads, or the last probe seems lost. */
   boolean needsProbe() {
-    return !unprobed.isEmpty()
-        || (!probed.isEmpty() && env.nowNanos() - probeNanos > 3 * pace.roundTripNanos());
+    return firstUnprobed < end
+        || (firstUnconfirmed < end && env.nowNanos() - probeNanos > 3 * pace.roundTripNanos());
   }
 
   /** A probe for all reads so far. They must apply at least up to {@code readIndex}. */
   Message.Probe probe(long readIndex) {
     probeId++;
     probeNanos = env.nowNanos();
-    for (Waiting read = unprobed.poll(); read != null; read = unprobed.poll()) {
-      read.probeId = probeId;
-      read.readIndex = readIndex;
-      probed.add(read);
+    for (; firstUnprobed < end; firstUnprobed++) {
+      words[at(firstUnprobed) + PROBE_ID] = probeId;
+      words[at(firstUnprobed) + READ_INDEX] = readIndex;
     }
     return new Message.Probe(probeId);
   }
 
   void onConfirmed(Message.Confirmed answer) {
     while (answer.id() <= probeId
-        && !probed.isEmpty()
-        && probed.getFirst().probeId <= answer.id()) {
-      Waiting read = probed.remove();
-      read.readIndex = Math.max(read.readIndex, answer.readIndex());
-      confirmed.add(read);
+        && firstUnconfirmed < firstUnprobed
+        && words[at(firstUnconfirmed) + PROBE_ID] <= answer.id()) {
+      int place = at(firstUnconfirmed++) + READ_INDEX;
+      words[place] = Math.max(words[place], answer.readIndex());
     }
   }
 
   boolean hasConfirmed() {
-    return !confirmed.isEmpty();
+    return first < firstUnconfirmed;
   }
 
   void expectConfirmed(long settledIndex) {
-    for (Waiting read : confirmed) {
-      if (read.readIndex > settledIndex) {
-        return;
-      }
-      read.query.expect();
+    for (long read = first; isReady(read, settledIndex); read++) {
+      Objects.requireNonNull(reads[slotOf(read)]).expect();
     }
   }
 
   void onApplied(long appliedIndex) {
-    while (!confirmed.isEmpty() && confirmed.getFirst().readIndex <= appliedIndex) {
-      confirmed.remove().query.onDone(true);
+    while (isReady(first, appliedIndex)) {
+      take().onDone(true);
     }
   }
 
   /** The owner has changed: every read starts again. */
   void restart() {
-    while (!probed.isEmpty()) {
-      unprobed.addFirst(probed.removeLast());
-    }
-    while (!confirmed.isEmpty()) {
-      unprobed.addFirst(confirmed.removeLast());
-    }
+    firstUnconfirmed = first;
+    firstUnprobed = first;
   }
 
   void expire() {
-    expire(confirmed);
-    expire(probed);
-    expire(unprobed);
+    // The reads are nearly in order of age, and any that is overlooked soon comes first.
+    while (!isEmpty() && env.nowNanos() - words[at(first) + BORN_NANOS] > pace.expiryNanos()) {
+      take().onDone(false);
+    }
+    // A ring that a burst has left large would never be in the cache.
+    if (reads.length > 16 + 8 * (end - first)) {
+      resize(reads.length / 2);
+    }
   }
 
   void failAll() {
     restart();
-    for (int left = unprobed.size(); left > 0 && !unprobed.isEmpty(); left--) {
-      unprobed.remove().query.onDone(false);
+    for (long last = end - 1; first <= last; ) {
+      take().onDone(false);
     }
   }
 
-  private void expire(ArrayDeque<Waiting> reads) {
-    while (!reads.isEmpty() && env.nowNanos() - reads.getFirst().bornNanos > pace.expiryNanos()) {
-      reads.remove().query.onDone(false);
+  private boolean isReady(long read, long index) {
+    return read < firstUnconfirmed && words[at(read) + READ_INDEX] <= index;
+  }
+
+  private Query take() {
+    Query oldest = Objects.requireNonNull(reads[slotOf(first)]);
+    reads[slotOf(first++)] = null;
+    firstUnconfirmed = Math.max(firstUnconfirmed, first);
+    firstUnprobed = Math.max(firstUnprobed, first);
+    return oldest;
+  }
+
+  private void resize(int slots) {
+    @Nullable Query[] movedReads = new Query[slots];
+    long[] movedWords = new long[slots * WORDS];
+    for (long read = first; read < end; read++) {
+      int slot = (int) read & slots - 1;
+      movedReads[slot] = reads[slotOf(read)];
+      System.arraycopy(words, at(read), movedWords, slot * WORDS, WORDS);
     }
+    reads = movedReads;
+    words = movedWords;
+  }
+
+  private int slotOf(long read) {
+    return (int) read & reads.length - 1;
+  }
+
+  private int at(long read) {
+    return slotOf(read) * WORDS;
   }
 }

@@ -7,28 +7,28 @@ final class SeenForwards {
   /** A follower's ids rise by one. Ids further apart than this come from two of its lives. */
   private static final long ONE_LIFE = 1L << 40;
 
+  /** Negative for one that was declined. */
   private final long[] ids = new long[SLOTS];
-  private final boolean[] declined = new boolean[SLOTS];
+  
 
   /** Returns false if the id was seen before, or is too old to tell. */
   boolean add(long id) {
     int slot = (int) (id % SLOTS);
-    long ahead = ids[slot] - id;
+    long ahead = Math.abs(ids[slot]) - id;
     if (ahead >= 0 && ahead < ONE_LIFE) {
       return false;
     }
     ids[slot] = id;
-    declined[slot] = false;
+    
     return true;
   }
 
   /** Call it for the id that was just added. */
   void onDeclined(long id) {
-    declined[(int) (id % SLOTS)] = true;
+    ids[(int) (id % SLOTS)] = -id;
   }
 
   boolean wasDeclined(long id) {
-    int slot = (int) (id % SLOTS);
-    return ids[slot] == id && declined[slot];
+    return ids[(int) (id % SLOTS)] == -id;
   }
 }

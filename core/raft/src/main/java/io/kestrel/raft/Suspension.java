@@ -19,6 +19,10 @@ final class Suspension {
   /** The first is known to be committed. */
   private final List<Change> changes = new ArrayList<>();
 
+  // Those of the last change, which every message asks for.
+  private long lastIndex;
+  private int lastSite;
+
   Suspension() {
     reset(0, NOBODY);
   }
@@ -36,10 +40,14 @@ final class Suspension {
   void reset(long index, int site) {
     changes.clear();
     changes.add(new Change(index, site));
+    noteLast();
   }
 
   /** An entry has replaced all those from its index on. */
   void onPut(long index, long proposalId, long baseIndex) {
+    if (index > lastIndex && proposalId > READMIT_ID) {
+      return;
+    }
     while (changes.getLast().index >= index) {
       changes.removeLast();
     }
@@ -49,6 +57,12 @@ final class Suspension {
       }
       changes.add(new Change(index, (int) (READMIT_ID - 1 - proposalId)));
     }
+    noteLast();
+  }
+
+  private void noteLast() {
+    lastIndex = changes.getLast().index;
+    lastSite = changes.getLast().site;
   }
 
   /** The site that is suspended once the entries up to this one have been applied. */
@@ -62,12 +76,12 @@ final class Suspension {
 
   /** The site that the whole log leaves suspended, committed or not. */
   int latest() {
-    return changes.getLast().site;
+    return lastSite;
   }
 
   /** The log has no Suspend or Readmit after this index. */
   long lastChangeIndex() {
-    return changes.getLast().index;
+    return lastIndex;
   }
 
   boolean isSettled(long committedIndex) {

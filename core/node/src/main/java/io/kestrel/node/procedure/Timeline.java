@@ -99,6 +99,10 @@ public final class Timeline implements Dating {
     private final long[] indexes;
     private long marks;
 
+    // The last mark, which is the one that most requests need.
+    private long lastNanos;
+    private long lastIndex;
+
     Marks(int count, long spanNanos) {
       gapNanos = spanNanos / count;
       times = new long[count];
@@ -107,17 +111,22 @@ public final class Timeline implements Dating {
 
     /** Returns whether it was time for a mark. */
     boolean mark(long nowNanos, long appliedIndex) {
-      if (marks > 0 && nowNanos - times[placeOf(marks - 1)] < gapNanos) {
+      if (marks > 0 && nowNanos - lastNanos < gapNanos) {
         return false;
       }
       int at = placeOf(marks++);
       times[at] = nowNanos;
       indexes[at] = appliedIndex;
+      lastNanos = nowNanos;
+      lastIndex = appliedIndex;
       return true;
     }
 
     /** An index that was committed by the given time. Too low is always safe. */
     long indexAt(long nanos) {
+      if (lastNanos - nanos <= 0) {
+        return lastIndex;
+      }
       long found = 0;
       long low = Math.max(0, marks - times.length);
       long high = marks - 1;

@@ -20,10 +20,10 @@ public final class PeerKeys {
     return new Ids();
   }
 
-  /** From a key to an id. A key that was never put has id 0. */
+  /** From a key to an id of 16 bits. A key that was never put has id 0. */
   public final class Ids {
     private final Long2LongHashMap others = new Long2LongHashMap(0);
-    private int[] byNumber = {};
+    private char[] byNumber = {};
 
     private Ids() {}
 
@@ -48,7 +48,7 @@ public final class PeerKeys {
       if (number >= byNumber.length) {
         byNumber = Arrays.copyOf(byNumber, number + 1 + number / 2);
       }
-      byNumber[number] = id;
+      byNumber[number] = (char) id;
     }
 
     public void remove(long key) {

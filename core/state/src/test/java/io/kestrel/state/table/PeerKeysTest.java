@@ -23,8 +23,9 @@ class PeerKeysTest {
         maps.get(which).remove(key);
         models.get(which).remove(key);
       } else {
-        maps.get(which).put(key, step);
-        models.get(which).put(key, step);
+        int id = 1 + step % Character.MAX_VALUE;
+        maps.get(which).put(key, id);
+        models.get(which).put(key, id);
       }
     }
   }
