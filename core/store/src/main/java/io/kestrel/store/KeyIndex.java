@@ -17,7 +17,7 @@ public final class KeyIndex {
   private static final int PAGE_SHIFT = 14;
   private static final int PAGE_SLOTS = 1 << PAGE_SHIFT;
 
-  private final Rows rows;
+  final Rows rows;
   private final long keyMask;
   private final Memory memory;
   private long[] pages = {};
@@ -50,11 +50,11 @@ public final class KeyIndex {
 
   /** Has {@link Memory#fetchExpected} read the slot at which a look-up of this key begins. */
   void expect(long key) {
-    memory.expect(address((int) hash(key) & mask), Integer.BYTES);
+    memory.expect(address((int) hash(key) & mask));
   }
 
-  /** The same for the row that {@link #find} would nearly always give. It reads no row itself. */
-  void expectRow(long key, int bytes, @Nullable Rows beside) {
+  /** The row that {@link #find} would nearly always give. It reads no row itself. */
+  int likelyRow(long key) {
     long hash = hash(key);
     int tag = tag(hash);
     int slot = (int) hash & mask;
@@ -63,10 +63,7 @@ public final class KeyIndex {
       slot = slot + 1 & mask;
       entry = memory.getInt(address(slot));
     }
-    rows.expect((entry & mask) - 1, bytes);
-    if (beside != null) {
-      beside.expect((entry & mask) - 1, Integer.MAX_VALUE);
-    }
+    return (entry & mask) - 1;
   }
 
   /** Appends a row for a key that has none, and returns it. */

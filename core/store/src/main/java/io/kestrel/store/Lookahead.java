@@ -1,5 +1,6 @@
 package io.kestrel.store;
 
+import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ public final class Lookahead {
   private final @Nullable Rows[] besides = new Rows[CAPACITY];
   private final long[] keys = new long[CAPACITY];
   private final int[] lengths = new int[CAPACITY];
+  private final int[] rows = new int[CAPACITY];
   private int count;
 
   public Lookahead(Memory memory) {
@@ -41,9 +43,14 @@ public final class Lookahead {
   public void fetch() {
     memory.fetchExpected();
     for (int i = 0; i < count; i++) {
-      KeyIndex index = indexes[i];
-      if (index != null) {
-        index.expectRow(keys[i], lengths[i], besides[i]);
+      rows[i] = requireNonNull(indexes[i]).likelyRow(keys[i]);
+    }
+    // A loop of its own, so that the misses in the tables of pages overlap too.
+    for (int i = 0; i < count; i++) {
+      requireNonNull(indexes[i]).rows.expect(rows[i], lengths[i]);
+      Rows beside = besides[i];
+      if (beside != null) {
+        beside.expect(rows[i], Integer.MAX_VALUE);
       }
     }
     memory.fetchExpected();

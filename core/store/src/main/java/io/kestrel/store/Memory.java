@@ -57,14 +57,19 @@ public final class Memory {
    * Notes bytes that will soon be used. A page may be released meanwhile, since it stays mapped.
    */
   void expect(long address, int length) {
-    for (long line = address & -CACHE_LINE_BYTES;
-        line < address + length;
-        line += CACHE_LINE_BYTES) {
-      if (expectedCount == MAX_EXPECTED) {
-        fetchExpected();
-      }
-      expected[expectedCount++] = line;
+    // No branch depends on the address, which may itself be on its way from memory.
+    for (int at = 0; at < length - 1; at += CACHE_LINE_BYTES) {
+      expect(address + at);
     }
+    expect(address + length - 1);
+  }
+
+  /** The same for one byte. */
+  void expect(long address) {
+    if (expectedCount == MAX_EXPECTED) {
+      fetchExpected();
+    }
+    expected[expectedCount++] = address;
   }
 
   /** A page of at most 64 KiB, with any contents. */
