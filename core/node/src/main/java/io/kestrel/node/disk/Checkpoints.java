@@ -33,6 +33,7 @@ public final class Checkpoints {
   private static final long NANOS_PER_BYTE = 200;
 
   private static final long HUNG_NANOS = 5_000_000_000L;
+  private static final long MEASURE_NANOS = 200_000_000;
 
   /** Where a partition's records in the log begin to matter. */
   public record Mark(long batch, long logBytes) {}
@@ -81,8 +82,11 @@ public final class Checkpoints {
   private @Nullable Job job;
   private long rewriteBeforeBatch = -1;
 
-  // As of the last tick.
   private long stateBytes;
+  private int measuredSubjects = -1;
+  private long measuredNanos;
+
+  // As of the last tick.
   private long logBytes;
   private long usualLogBytes;
 
@@ -169,7 +173,10 @@ public final class Checkpoints {
     }
   }
 
-  private void measure() {
+  /** It reads every table of every partition. */
+  private void measureState() {
+    measuredSubjects = subjects.size();
+    measuredNanos = context.nowNanos();
     stateBytes = 0;
     long largestBytes = 0;
     for (Subject subject : subjects) {
@@ -178,6 +185,12 @@ public final class Checkpoints {
       largestBytes = Math.max(largestBytes, bytes);
     }
     store.holdRoom(largestBytes + largestBytes / 4);
+  }
+
+  private void measure() {
+    if (subjects.size() != measuredSubjects || context.nanosSince(measuredNanos) >= MEASURE_NANOS) {
+      measureState();
+    }
     // At its limit the log takes half of the room that it could. The snapshots may need the rest.
     long affordable =
         Math.max(logBytes / 3 + store.freeBytes() / 3, stateBytes / MOST_STATE_PER_LOG);
