@@ -21,6 +21,9 @@ final class EntryLog {
 
   private static final int OPEN_PAGES = 8;
 
+  /** A page that is dropped and made anew lives long enough for the collector to copy it. */
+  private static final int MOST_SPARES = 3;
+
   private sealed interface Place {}
 
   private record Page(Encoder bytes, int[] starts) implements Place {
@@ -38,7 +41,7 @@ final class EntryLog {
   /** The one that has the last entry. */
   private @Nullable Page lastPage;
 
-  private @Nullable Page spare;
+  private final List<Page> spares = new ArrayList<>();
   private @Nullable Shelved lastRead;
   private @Nullable Page lastReadPage;
 
@@ -149,7 +152,7 @@ final class EntryLog {
       Page cut = pageOf(index);
       cut.bytes.truncate(cut.starts[slotOf(index)]);
       drop(place, pages.size());
-      spare = null;
+      spares.remove(cut);
       pages.add(cut);
     }
     return open(pages.getLast());
@@ -162,8 +165,7 @@ final class EntryLog {
       pages.set(old, new Shelved(shelf.put(page.bytes.array(), page.bytes.size())));
       keepAsSpare(page);
     }
-    Page fresh = spare == null ? new Page() : spare;
-    spare = null;
+    Page fresh = spares.isEmpty() ? new Page() : spares.removeLast();
     fresh.bytes.clear();
     pages.add(fresh);
   }
@@ -181,8 +183,8 @@ final class EntryLog {
   }
 
   private void keepAsSpare(Page page) {
-    if (page.bytes.array().length <= 2 * USUAL_PAGE_BYTES) {
-      spare = page;
+    if (spares.size() < MOST_SPARES && page.bytes.array().length <= 2 * USUAL_PAGE_BYTES) {
+      spares.add(page);
     }
   }
 
