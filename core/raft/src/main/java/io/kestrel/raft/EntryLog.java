@@ -38,6 +38,7 @@ final class EntryLog {
   private final List<Place> pages = new ArrayList<>();
 
   private final Shelf shelf = new Shelf();
+
   /** The one that has the last entry. */
   private @Nullable Page lastPage;
 

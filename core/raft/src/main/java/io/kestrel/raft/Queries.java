@@ -1,6 +1,5 @@
 package io.kestrel.raft;
 
-
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -9,7 +9,6 @@ final class SeenForwards {
 
   /** Negative for one that was declined. */
   private final long[] ids = new long[SLOTS];
-  
 
   /** Returns false if the id was seen before, or is too old to tell. */
   boolean add(long id) {
@@ -19,7 +18,7 @@ final class SeenForwards {
       return false;
     }
     ids[slot] = id;
-    
+
     return true;
   }
 

@@ -1,7 +1,6 @@
 package io.kestrel.store;
 
 import io.kestrel.codec.Invariant;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds {@link Rows} by the column with which they begin, with linear probing in a table that is

@@ -1,6 +1,7 @@
 package io.kestrel.store;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class GarbageBudgetTest {
   private static final int ATTACHES = 40_000;
-  private static final long ALLOCATED_BYTES_AN_ATTACH = 8500;
+  private static final long ALLOCATED_BYTES_AN_ATTACH = 7800;
   private static final long SURVIVING_BYTES = 2_300_000;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the allocation.
