@@ -76,7 +76,7 @@ public final class Agent implements Core {
    * Starts with no connections.
    *
    * @param random must differ between threads and between runs: it names the connections
-   * @param wallMillis the time of day, for overload reports and traces alone
+   * @param wallMillis the time of day, for overload reports and for people alone
    */
   public Agent(
       Endpoint self,
@@ -110,7 +110,7 @@ public final class Agent implements Core {
             .toBytes();
     requests = new RequestEncoder(self, settings.hssHost(), origin, random);
     Transactions transactions =
-        new Transactions(peers, client, admission, new AnswerEncoder(origin), timings);
+        new Transactions(peers, client, admission, new AnswerEncoder(origin), timings, wallMillis);
     migration = new Migration(peers, client);
     client.onRetired(this::forget);
     client.deliverTo(new Notices(peers, client, requests)::deliver);

@@ -43,6 +43,9 @@ final class Transaction extends Call implements Handler.Caller {
   Asked asked;
   long subscriber;
 
+  /** An AIR's. */
+  int visitedPlmn;
+
   /** Also set for a request that was held up: its sender may have repeated it another way. */
   boolean retransmitted;
 
@@ -122,7 +125,15 @@ final class Transaction extends Call implements Handler.Caller {
   }
 
   @Override
+  public long wallMillis() {
+    return transactions.wallMillis();
+  }
+
+  @Override
   public void ask(Request request) {
+    if (request instanceof Request.Authenticate air) {
+      visitedPlmn = air.visitedPlmn();
+    }
     transactions.call(this, request);
   }
 

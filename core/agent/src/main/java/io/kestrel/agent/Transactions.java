@@ -1,5 +1,8 @@
 package io.kestrel.agent;
 
+import java.util.function.LongSupplier;
+import io.kestrel.protocol.Visit;
+import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.AnswerEncoder;
 import io.kestrel.agent.messages.RequestFields;
@@ -44,9 +47,11 @@ final class Transactions {
   private final Admission admission;
   private final AnswerEncoder answers;
   private final Timings timings;
+  private final LongSupplier wallMillis;
 
   Transactions(
-      Peers peers, NodeClient client, Admission admission, AnswerEncoder answers, Timings timings) {
+      Peers peers, NodeClient client, Admission admission, AnswerEncoder answers, Timings timings, LongSupplier wallMillis) {
+    this.wallMillis = wallMillis;
     this.peers = peers;
     this.client = client;
     updates = new OpenUpdates(client);
@@ -54,6 +59,10 @@ final class Transactions {
     this.admission = admission;
     this.answers = answers;
     this.timings = timings;
+  }
+
+  long wallMillis() {
+    return wallMillis.getAsLong();
   }
 
   Level level() {
@@ -205,7 +214,18 @@ final class Transactions {
         write(next, next.resultOf(answer), answer);
       }
     }
+    if (Refusal.NO_EPS_SUBSCRIPTION.matches(answer)) {
+      noteDenial(original);
+    }
     spare.offer(original);
+  }
+
+  /** An AIR leaves no trace in the log, where a ULR's refusal is kept for customer care. */
+  private void noteDenial(Transaction denied) {
+    if (denied.command() == Command.AUTHENTICATION_INFORMATION && level().atLeast(Level.V7)) {
+      long visit = Visit.of(wallMillis(), Plmn.digits(denied.visitedPlmn), Visit.NO_RAT);
+      client.call(new Request.NoteDenial(denied.subscriber, denied.host(), visit), client.nowNanos(), _ -> {});
+    }
   }
 
   /** The original's routes decide, since they chose between a look-up and the request itself. */

@@ -1,5 +1,6 @@
 package io.kestrel.agent;
 
+import io.kestrel.protocol.Activity;
 import static io.kestrel.agent.Rig.IMSI;
 import static io.kestrel.agent.Rig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -83,7 +84,7 @@ class MigrationTest {
             Digits.pack(IMSI), Digits.pack(NUMBER), new byte[0], 0, 1, "default", false, List.of());
     rig.reply(
         new Answer.Found(
-            new SubscriberState(stored, 1, List.of(), 0, false, 0, List.of(), List.of())));
+            new SubscriberState(stored, 1, List.of(), 0, false, 0, List.of(), List.of(), Activity.NONE)));
     assertThat(centre.result()).isEqualTo(Result.UNABLE_TO_DELIVER);
   }
 

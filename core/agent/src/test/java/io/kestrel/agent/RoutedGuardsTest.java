@@ -1,5 +1,6 @@
 package io.kestrel.agent;
 
+import io.kestrel.protocol.Activity;
 import static io.kestrel.agent.Rig.IMSI;
 import static io.kestrel.agent.Rig.MS;
 import static io.kestrel.agent.TestPeer.at;
@@ -43,7 +44,7 @@ class RoutedGuardsTest {
               false,
               0,
               List.of(),
-              List.of()));
+              List.of(), Activity.NONE));
   private static final DialledPeer DIALLED =
       new DialledPeer("old.epc.example", List.of("127.0.0.1"), 3868, DialledPeer.Transport.TCP);
   private static final List<PeerRule> RULES =

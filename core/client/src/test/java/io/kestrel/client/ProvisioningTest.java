@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.protocol.Activity;
 import static io.kestrel.client.Provisioning.ALWAYS;
 import static io.kestrel.protocol.Refusal.BUSY;
 import static io.kestrel.protocol.Refusal.CONFLICT;
@@ -43,7 +44,7 @@ class ProvisioningTest {
   private static Provisioning.Condition asRead(long msisdn, int version) {
     return Provisioning.asRead(
         new SubscriberState(
-            subscriber(1, msisdn), version, List.of(), 0, false, 0, List.of(), List.of()));
+            subscriber(1, msisdn), version, List.of(), 0, false, 0, List.of(), List.of(), Activity.NONE));
   }
 
   /** History may be lost between its read and its put. */
@@ -222,7 +223,7 @@ class ProvisioningTest {
         case Provision.Get _ when held == null -> new Answer.Missing(version);
         case Provision.Get _ ->
             new Answer.Found(
-                new SubscriberState(held, version, List.of(), 0, false, 0, List.of(), List.of()));
+                new SubscriberState(held, version, List.of(), 0, false, 0, List.of(), List.of(), Activity.NONE));
         case Request.FindNumber _ -> claim(key);
         case Provision.ClaimNumber wish -> {
           Answer.Claim standing = claim(key);

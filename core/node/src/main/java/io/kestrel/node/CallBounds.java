@@ -78,6 +78,7 @@ public final class CallBounds {
         within("a surcharge", least.seqs(), 0, least.totalSeqs());
       }
       case Request.EnforceBar _,
+          Request.NoteDenial _,
           Request.RegisteredElsewhere _,
           Request.FindNumber _,
           ImsRequest.Authorize _,

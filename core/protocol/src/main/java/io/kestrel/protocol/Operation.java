@@ -34,6 +34,7 @@ public enum Operation {
   PUR(3, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, PeerReport.Purge::decode),
   NOR(4, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, PeerReport.Notify::decode),
   ENFORCE_BAR(22, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Request.EnforceBar::decode),
+  NOTE_DENIAL(101, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Request.NoteDenial::decode),
   RETRANSMITTED_REPORT(
       20, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, Request.Retransmitted::decode),
 

@@ -22,6 +22,7 @@ public sealed interface Request extends Encodable
           UpdateLocation,
           HeldUp,
           EnforceBar,
+          NoteDenial,
           RegisteredElsewhere,
           RouteSms,
           FindNumber,
@@ -79,6 +80,7 @@ public sealed interface Request extends Encodable
   sealed interface EpsChange extends Change
       permits UpdateLocation,
           EnforceBar,
+          NoteDenial,
           RegisteredElsewhere,
           RouteSms,
           Retransmitted,
@@ -148,6 +150,7 @@ public sealed interface Request extends Encodable
    * @param ratRestriction the Access-Restriction-Data bits that bar the request's RAT-Type
    * @param flags {@link #ROAMING}, {@link #IGNORES_BARS}, {@link #KEEPS_SMS}, {@link #REPEATED} and
    *     {@link #missing}
+   * @param device and {@code visit} are for the subscriber's {@link Activity}
    */
   record UpdateLocation(
       long imsi,
@@ -156,15 +159,25 @@ public sealed interface Request extends Encodable
       long connection,
       boolean retransmitted,
       int ratRestriction,
-      int flags)
+      int flags,
+      long device,
+      long visit)
       implements Keyed, EpsChange {
+    private static final int DEVICE = 1;
+    private static final int VISIT = 2;
+
+    /** As it was before level 7. */
+    public UpdateLocation(long imsi, ServingNode mme, long requestKey, long connection, boolean retransmitted, int ratRestriction, int flags) {
+      this(imsi, mme, requestKey, connection, retransmitted, ratRestriction, flags, Digits.NONE, Visit.NONE);
+    }
+
     public static final int ROAMING = 1;
 
     /** The MME has not announced that it enforces bars. */
     public static final int IGNORES_BARS = 2;
 
     public UpdateLocation via(long route) {
-      return new UpdateLocation(imsi, mme, requestKey, route, retransmitted, ratRestriction, flags);
+      return new UpdateLocation(imsi, mme, requestKey, route, retransmitted, ratRestriction, flags, device, visit);
     }
 
     /** It asks for no change in the MME's registration for SMS. */
@@ -186,11 +199,11 @@ public sealed interface Request extends Encodable
 
     public UpdateLocation repeated() {
       return new UpdateLocation(
-          imsi, mme, requestKey, connection, retransmitted, ratRestriction, flags | REPEATED);
+          imsi, mme, requestKey, connection, retransmitted, ratRestriction, flags | REPEATED, device, visit);
     }
 
     public UpdateLocation asRetransmitted() {
-      return new UpdateLocation(imsi, mme, requestKey, connection, true, ratRestriction, flags);
+      return new UpdateLocation(imsi, mme, requestKey, connection, true, ratRestriction, flags, device, visit);
     }
 
     public boolean isRepeated() {
@@ -240,7 +253,9 @@ public sealed interface Request extends Encodable
           in.getLong(),
           in.getBoolean(),
           in.getInt(),
-          in.getShort());
+          in.getShort(),
+          in.getAdded(DEVICE, Digits.NONE),
+          in.getAdded(VISIT, Visit.NONE));
     }
 
     @Override
@@ -253,7 +268,7 @@ public sealed interface Request extends Encodable
           .putLong(connection)
           .putBoolean(retransmitted)
           .putInt(ratRestriction)
-          .putShort(flags);
+          .putShort(flags).putAdded(DEVICE, device, Digits.NONE).putAdded(VISIT, visit, Visit.NONE);
     }
   }
 
@@ -302,6 +317,36 @@ public sealed interface Request extends Encodable
     @Override
     public void encode(Encoder out) {
       operation().begin(out).putLong(imsi).putLong(hostKey);
+    }
+  }
+
+  /**
+   * An AIR has been refused for want of an EPS subscription. Nobody waits for the answer. It needs
+   * level 7.
+   */
+  record NoteDenial(long imsi, Host mme, long visit) implements Keyed, EpsChange {
+    @Override
+    public long key() {
+      return imsi;
+    }
+
+    @Override
+    public Operation operation() {
+      return Operation.NOTE_DENIAL;
+    }
+
+    @Override
+    public Level level() {
+      return Level.V7;
+    }
+
+    static NoteDenial decode(Decoder in) {
+      return new NoteDenial(in.getLong(), Host.decode(in), in.getLong());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putLong(imsi).put(mme).putLong(visit);
     }
   }
 

@@ -20,8 +20,10 @@ public record SubscriberState(
     boolean purged,
     long nextSeq,
     List<Host> noticesOwed,
-    List<ServiceCentre> waitingCentres)
+    List<ServiceCentre> waitingCentres,
+    Activity activity)
     implements Encodable {
+  private static final int ACTIVITY = 9;
 
   public static SubscriberState decode(Decoder in) {
     return new SubscriberState(
@@ -32,7 +34,8 @@ public record SubscriberState(
         in.getBoolean(),
         in.getLong(),
         in.getAll(Host::decode),
-        in.getAll(ServiceCentre::decode));
+        in.getAll(ServiceCentre::decode),
+        in.getAdded(ACTIVITY, Activity::decode, Activity.NONE));
   }
 
   @Override
@@ -45,5 +48,8 @@ public record SubscriberState(
         .putLong(nextSeq)
         .putAll(noticesOwed, out::put)
         .putAll(waitingCentres, out::put);
+    if (!activity.equals(Activity.NONE)) {
+      out.putAdded(ACTIVITY, Encoder.bytesOf(activity));
+    }
   }
 }

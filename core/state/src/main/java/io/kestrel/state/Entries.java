@@ -9,6 +9,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.raft.Overlap;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.Settlement;
+import io.kestrel.state.eps.EpsChanges;
 import java.util.List;
 
 /**
@@ -29,7 +30,7 @@ public final class Entries {
       case Command.Call call ->
           Parts.write(call.request(), level, out.putByte(1).putByte(call.site()));
       case Command.Register ulr ->
-          out.putByte((ulr.flags() & Request.UpdateLocation.NO_ATTACH) != 0 ? 22 : 10)
+          EpsChanges.writeActivity(ulr.device(), ulr.visit(), level, out.putByte((ulr.flags() & Request.UpdateLocation.NO_ATTACH) != 0 ? 22 : 10)
               .putByte(ulr.site())
               .putLong(ulr.imsi())
               .putLong(ulr.mmeFingerprint())
@@ -37,7 +38,7 @@ public final class Entries {
               .putLong(ulr.route())
               .putBoolean(ulr.retransmitted())
               .putInt(ulr.ratRestriction())
-              .putByte(ulr.flags());
+              .putByte(ulr.flags()));
       case Command.Overtaken late ->
           Parts.write(late.request(), level, out.putByte(21).putByte(late.site()));
       case Command.Settle settle -> out.putByte(20).putByte(settle.site()).put(settle.batch());
@@ -91,7 +92,7 @@ public final class Entries {
               in.getLong(),
               in.getBoolean(),
               in.getInt(),
-              in.getByte() | (tag == 22 ? Request.UpdateLocation.NO_ATTACH : 0));
+              in.getByte() | (tag == 22 ? Request.UpdateLocation.NO_ATTACH : 0), EpsChanges.readActivity(in, level), EpsChanges.readActivity(in, level));
       case 20 -> new Command.Settle(in.getByte(), Settlement.decode(in));
       case 21 ->
           new Command.Overtaken(in.getByte(), (Request.UpdateLocation) Parts.read(in, level));

@@ -1,5 +1,6 @@
 package io.kestrel.api;
 
+import io.kestrel.protocol.Activity;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
@@ -41,7 +42,7 @@ public record SubscriberView(
       boolean purged,
       long nextSeq,
       List<String> noticesOwed,
-      List<String> waitingCentres) {}
+      List<String> waitingCentres, @Nullable String imeisv, @Nullable String visitedPlmn, @Nullable String rat, @Nullable String registeredAt, @Nullable LastRefusal lastRefusal) {}
 
   public static Map<String, String> addressesOf(Subscriber subscriber) {
     Map<String, String> addresses = new TreeMap<>();
@@ -54,7 +55,7 @@ public record SubscriberView(
   public static SubscriberView of(SubscriberState state, long boundSeq) {
     Subscriber subscriber = state.subscriber();
     ServingNode mme = state.servingNode().isEmpty() ? null : state.servingNode().getFirst();
-
+    Activity seen = state.activity();
     return new SubscriberView(
         Digits.unpack(subscriber.imsi()),
         subscriber.msisdn() == Digits.NONE ? null : Digits.unpack(subscriber.msisdn()),
@@ -71,6 +72,7 @@ public record SubscriberView(
             state.purged(),
             state.nextSeq(),
             state.noticesOwed().stream().map(Host::name).toList(),
-            state.waitingCentres().stream().map(centre -> centre.host().name()).toList()));
+            state.waitingCentres().stream().map(centre -> centre.host().name()).toList(),
+ seen.device() == Digits.NONE ? null : Digits.unpack(seen.device()), Visits.plmn(seen.visit()), Visits.rat(seen.visit()), Visits.time(seen.visit()), seen.denial().isEmpty() ? null : LastRefusal.of(seen.denial().getFirst())));
   }
 }

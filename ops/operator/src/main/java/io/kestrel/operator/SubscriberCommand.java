@@ -1,5 +1,6 @@
 package io.kestrel.operator;
 
+import io.kestrel.api.LastRefusal;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -136,7 +137,17 @@ public final class SubscriberCommand {
       view.staticAddresses()
           .forEach((apn, address) -> say("Static address " + address + " on " + apn));
       view.attributes().forEach((field, value) -> say("Its own " + field + ": " + value));
+      describe(view.state());
       say("ETag " + etag);
+    }
+
+    private void describe(SubscriberView.State state) {
+      if (state.registeredAt() != null) {
+        say("Last registered at %s, in network %s, by %s, with device %s".formatted(state.registeredAt(), state.visitedPlmn(), state.rat(), requireNonNullElse(state.imeisv(), "unknown")));
+      }
+      if (state.lastRefusal() instanceof LastRefusal last) {
+        say("Last refused at %s, in network %s, through %s: %s (%d)".formatted(last.time(), last.visitedPlmn(), requireNonNullElse(last.mme(), "an MME"), last.reason(), last.result()));
+      }
     }
 
     private static List<Object> row(SubscriberAtSites.Copy copy) {

@@ -1,5 +1,6 @@
 package io.kestrel.admin;
 
+import io.kestrel.protocol.Activity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.api.SubscriberPage;
@@ -95,6 +96,6 @@ class LargeRowsTest {
 
   private static SubscriberState stateOf(long imsi) {
     var stored = new Subscriber(imsi, Digits.NONE, new byte[0], 0, 1, "default", true, List.of());
-    return new SubscriberState(stored, 1, List.of(), 0, false, 0, MMES, List.of());
+    return new SubscriberState(stored, 1, List.of(), 0, false, 0, MMES, List.of(), Activity.NONE);
   }
 }

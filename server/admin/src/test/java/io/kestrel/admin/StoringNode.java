@@ -1,5 +1,6 @@
 package io.kestrel.admin;
 
+import io.kestrel.protocol.Activity;
 import io.kestrel.client.NodeClient;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Item;
@@ -122,7 +123,7 @@ final class StoringNode extends PlayedNode {
         ? new Answer.Missing(0)
         : new Answer.Found(
             new SubscriberState(
-                stored, versions.get(imsi), List.of(), 0, false, 1, List.of(), List.of()));
+                stored, versions.get(imsi), List.of(), 0, false, 1, List.of(), List.of(), Activity.NONE));
   }
 
   private Answer put(Provision.Put put) {

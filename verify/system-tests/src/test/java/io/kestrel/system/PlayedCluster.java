@@ -1,5 +1,6 @@
 package io.kestrel.system;
 
+import io.kestrel.protocol.Activity;
 import io.kestrel.admin.AdminServer;
 import io.kestrel.admin.AdminSettings;
 import io.kestrel.admin.access.Token;
@@ -108,7 +109,7 @@ final class PlayedCluster implements AutoCloseable {
     int version = version(subscriber.imsi()) + 1;
     subscribers.put(
         subscriber.imsi(),
-        new SubscriberState(subscriber, version, List.of(), 0, false, 1, List.of(), List.of()));
+        new SubscriberState(subscriber, version, List.of(), 0, false, 1, List.of(), List.of(), Activity.NONE));
     return new Answer.Stored(version, version == 1);
   }
 

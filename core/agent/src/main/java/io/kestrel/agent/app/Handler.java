@@ -38,6 +38,9 @@ public interface Handler extends RequestFields.Body {
 
     Level level();
 
+    /** The time of day, which is only for people to read. */
+    long wallMillis();
+
     void ask(Request request);
 
     /** Answers without asking the nodes. */

@@ -108,6 +108,8 @@ public final class Procedures {
           read(true, arrivedNanos, reply, () -> log.state().ims.queries.locate(lir));
       case ImsRequest.Challenge mar -> imsAuthentication.serve(mar, arrivedNanos, reply);
       case Request.RegisteredElsewhere ulr -> depart(ulr, arrivedNanos, reply);
+      case Request.NoteDenial note when !log.state().eps.activities.isNews(note) ->
+          reply.accept(Answer.DONE);
       case Request.Change change -> change(change, arrivedNanos, reply);
       case Maintenance.GetStatus _, Maintenance.DrainNode _, Maintenance.Waive _ ->
           reply.accept(Refusal.NOT_HERE.answer());

@@ -47,7 +47,9 @@ public sealed interface Command {
       long route,
       boolean retransmitted,
       int ratRestriction,
-      int flags)
+      int flags,
+      long device,
+      long visit)
       implements Command {
     public Register(int site, Request.UpdateLocation ulr, long route) {
       this(
@@ -58,12 +60,12 @@ public sealed interface Command {
           route,
           ulr.retransmitted(),
           ulr.ratRestriction(),
-          ulr.flags());
+          ulr.flags(), ulr.device(), ulr.visit());
     }
 
     public Request.UpdateLocation from(ServingNode mme) {
       return new Request.UpdateLocation(
-          imsi, mme, requestKey, route, retransmitted, ratRestriction, flags);
+          imsi, mme, requestKey, route, retransmitted, ratRestriction, flags, device, visit);
     }
 
     @Override

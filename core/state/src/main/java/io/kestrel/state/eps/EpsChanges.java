@@ -32,14 +32,18 @@ public final class EpsChanges {
     level.require(change.level());
     return switch (change) {
       case Request.UpdateLocation ulr ->
-          out.putByte(ulr.isNoAttach() ? 72 : 2)
+          writeActivity(ulr.device(), ulr.visit(), level, out.putByte(ulr.isNoAttach() ? 72 : 2)
               .putLong(ulr.imsi())
               .put(ulr.mme())
               .putLong(ulr.requestKey())
               .putLong(ulr.connection())
               .putBoolean(ulr.retransmitted())
               .putInt(ulr.ratRestriction())
-              .putByte(ulr.flags());
+              .putByte(ulr.flags()));
+      case Request.NoteDenial note -> {
+        level.require(Level.V7);
+        yield out.putByte(100).putLong(note.imsi()).put(note.mme()).putLong(note.visit());
+      }
       case PeerReport.Purge pur -> out.putByte(3).putLong(pur.imsi()).putLong(pur.hostKey());
       case Request.RouteSms srr ->
           out.putByte(5)
@@ -142,7 +146,8 @@ public final class EpsChanges {
               in.getLong(),
               in.getBoolean(),
               in.getInt(),
-              in.getByte() | (tag == 72 ? Request.UpdateLocation.NO_ATTACH : 0));
+              in.getByte() | (tag == 72 ? Request.UpdateLocation.NO_ATTACH : 0), readActivity(in, level), readActivity(in, level));
+      case 100 -> new Request.NoteDenial(in.getLong(), Host.decode(in), in.getLong());
       case 5 ->
           new Request.RouteSms(
               in.getLong(), in.getLong(), in.getAll(ServiceCentre::decode), in.getBoolean());
@@ -182,6 +187,15 @@ public final class EpsChanges {
       case 3, 4, 6, 50, 51 -> readReport(tag, in, level);
       default -> null;
     };
+  }
+
+  public static Encoder writeActivity(long device, long visit, Level level, Encoder out) {
+    return level.atLeast(Level.V7) ? out.putLong(device).putLong(visit) : out;
+  }
+
+  /** Reads one of those two. */
+  public static long readActivity(Decoder in, Level level) {
+    return level.atLeast(Level.V7) ? in.getLong() : 0;
   }
 
   private static Encoder write(WriteDate date, Level level, Encoder out) {

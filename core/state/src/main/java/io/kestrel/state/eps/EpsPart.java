@@ -45,6 +45,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
   public final MessageWaiting messageWaiting;
   public final Items items;
   public final Records records = new Records(this);
+  public final Activities activities;
   public final Searches searches = new Searches(this);
   public final Rollbacks rollbacks = new Rollbacks(this);
   public final RecentRegistrations recent = new RecentRegistrations();
@@ -76,9 +77,8 @@ public final class EpsPart implements Part<Request.EpsChange> {
     items = new Items(tables.tariffs);
     plans = new Plans(tables, items);
     cards = new Cards(tables.memory);
-    mmes =
-        new Catalogue<>(
-            ShardTables.MAX_MMES, ServingNode::fingerprint, tables::share, tables.mmeKeys);
+    mmes = newMmes(tables);
+    activities = new Activities(tables, subscribers, newMmes(tables));
   }
 
   public boolean isSweeping() {
@@ -98,6 +98,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
   public Answer apply(Applying entry, Request.EpsChange change) {
     return switch (change) {
       case Request.UpdateLocation update -> registrations.updateLocation(entry, update);
+      case Request.NoteDenial note -> activities.note(note);
       case PeerReport.Purge purge -> registrations.purge(entry, purge);
       case Request.EnforceBar bar -> registrations.enforceBar(entry, bar);
       case PeerReport.Notify notify -> registrations.notify(entry, notify);
@@ -155,6 +156,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
     if (chunks.level().atLeast(V7)) {
       chunks.addRows(FURTHER_CENTRES, messageWaiting.lists.further);
       cards.save(chunks);
+      activities.save(chunks);
     }
   }
 
@@ -178,7 +180,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
       case AWAITED_NUMBERS ->
           in.getAll(AwaitedNumbers.Awaited::decode).forEach(messageWaiting.awaitedNumbers::add);
       default -> {
-        return cards.load(kind, in);
+        return cards.load(kind, in) || activities.load(kind, in);
       }
     }
     return true;
@@ -207,14 +209,20 @@ public final class EpsPart implements Part<Request.EpsChange> {
 
   @Override
   public long bytes() {
-    return messageWaiting.lists.bytes() + cards.bytes() + plans.wideIds.bytes() + items.bytes();
+    return messageWaiting.lists.bytes() + cards.bytes() + activities.bytes() + plans.wideIds.bytes() + items.bytes();
   }
 
   @Override
   public void close() {
     messageWaiting.lists.close();
     cards.close();
+    activities.close();
     plans.wideIds.close();
+  }
+
+  private static Catalogue<ServingNode> newMmes(ShardTables tables) {
+    return new Catalogue<>(
+            ShardTables.MAX_MMES, ServingNode::fingerprint, tables::share, tables.mmeKeys);
   }
 
   private Answer forget(Applying entry, long hostKey) {

@@ -180,7 +180,7 @@ final class Provisioner {
     }
     state.subscribers.provisioned--;
     state.plans.takeFrom(table, row, entry);
-    table.set(row, Flag.PROVISIONED, false);
+    setProvisioned(row, entry, false);
     write(
         row,
         new Subscriber(
@@ -327,6 +327,13 @@ final class Provisioner {
     return restricts && state.registrations.mme(row) == null;
   }
 
+  private void setProvisioned(int row, Applying entry, boolean exists) {
+    state.subscribers.set(row, Flag.PROVISIONED, exists);
+    if (entry.since(V7)) {
+      state.activities.reset(row);
+    }
+  }
+
   private void create(int row, Applying entry, Subscriber wanted) {
     SubscriberTable table = state.subscribers;
     if (table.hasOffset(row)) {
@@ -335,7 +342,7 @@ final class Provisioner {
     table.raiseVersionTo(row, firstVersion(entry));
     state.subscribers.provisioned++;
     state.plans.give(table, row, wanted.plan());
-    table.set(row, Flag.PROVISIONED, true);
+    setProvisioned(row, entry, true);
     write(row, wanted);
   }
 

@@ -1,5 +1,6 @@
 package io.kestrel.state.eps;
 
+import io.kestrel.protocol.Activity;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
@@ -219,7 +220,8 @@ public final class Records {
         table.has(row, Flag.PURGED),
         nextSeq.applyAsLong(row),
         owed,
-        state.messageWaiting.lists.of(row));
+        state.messageWaiting.lists.of(row),
+        withNotices ? state.activities.of(row) : Activity.NONE);
   }
 
   private ServingNode shown(int row, ServingNode mme) {

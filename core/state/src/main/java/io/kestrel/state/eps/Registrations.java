@@ -97,6 +97,9 @@ public final class Registrations {
         && (applied.mayHaveApplied(entry, request) || !denied.add(name, entry.index()))) {
       return Refusal.OLD_COPY.answer();
     }
+    if (answer instanceof Answer.Refused(Refusal reason) && reason.deniesService()) {
+      state.activities.onDenied(row, reason, request.mme().host(), request.visit());
+    }
     return answer;
   }
 
@@ -183,6 +186,7 @@ public final class Registrations {
     boolean smsDenied = entry.since(V5) && !state.profileOf(row).sms();
     boolean offered = keepsSms || request.mme().smsNumber() != Digits.NONE;
     table.setSmsDenied(row, smsDenied && (offered || !entry.since(V6)));
+    state.activities.onRegistered(row, request);
     table.setMissingFeatures(row, request.missingFeatures());
     table.set(row, Flag.PURGED, false);
     table.set(row, Flag.ROAMING, entry.since(V5) && request.roaming());

@@ -82,6 +82,9 @@ public final class SubscriberTable {
   public final Extras extras;
   public final LastWrites lastWrites;
 
+  /** Two longs for each row, which a ULR writes. They lie apart, so that no AIR or SRR fetches them. */
+  public final Rows visits;
+
   /** By IMSI, for the rows that have the flag. */
   public final Map<Long, List<StaticAddress>> staticAddresses = new HashMap<>();
 
@@ -93,6 +96,7 @@ public final class SubscriberTable {
     index = new KeyIndex(rows, IMSI, memory);
     extras = new Extras(memory);
     lastWrites = new LastWrites(memory);
+    visits = new Rows(2 * Long.BYTES, memory);
   }
 
   public int size() {
@@ -115,7 +119,7 @@ public final class SubscriberTable {
   }
 
   public void expectUlr(long imsi, Lookahead lookahead) {
-    lookahead.add(index, imsi, ROW_BYTES, null);
+    lookahead.add(index, imsi, ROW_BYTES, visits);
   }
 
   /** The row of an IMSI, which is added as a tombstone of version 0 if there is none. */

@@ -1,5 +1,6 @@
 package io.kestrel.state.eps;
 
+import io.kestrel.protocol.Visit;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Agreement;
@@ -71,7 +72,8 @@ final class RandomCommands {
   }
 
   private Command ofALane() {
-    return switch (random.nextInt(8)) {
+    return switch (random.nextInt(9)) {
+      case 8 -> new Command.Call(site(), new Request.NoteDenial(imsi(), oneOf(MMES), visit()));
       case 6 -> new Command.CoverWaiver(state.epochs.coveredWaiver + random.nextInt(2));
       case 7 ->
           new Command.Call(
@@ -222,7 +224,11 @@ final class RandomCommands {
         route(),
         rarely(),
         rarely() ? 1 : 0,
-        flags);
+        flags, random.nextLong(3), visit());
+  }
+
+  private long visit() {
+    return Visit.of(random.nextLong(1_000_000), 100_101, 1004);
   }
 
   private PeerReport report() {

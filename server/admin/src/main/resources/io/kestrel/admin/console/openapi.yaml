@@ -624,6 +624,13 @@ components:
             nextSeq: {type: integer, format: int64}
             noticesOwed: {type: array, items: {type: string}}
             waitingCentres: {type: array, items: {type: string}}
+            imeisv: {type: string, description: "16 digits, or 14 if the MME sent no software version"}
+            visitedPlmn: {type: string, description: MCC and MNC}
+            rat: {type: string}
+            registeredAt: {type: string, format: date-time}
+            lastRefusal:
+              type: object
+              properties: {time: {type: string, format: date-time}, result: {type: integer}, reason: {type: string}, mme: {type: string}, visitedPlmn: {type: string}, rat: {type: string}}
     Written:
       type: object
       properties: {imsi: {type: string}, version: {type: integer}, created: {type: boolean}}

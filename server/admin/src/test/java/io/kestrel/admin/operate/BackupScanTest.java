@@ -1,5 +1,6 @@
 package io.kestrel.admin.operate;
 
+import io.kestrel.protocol.Activity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.api.ProfileSpec;
@@ -65,7 +66,7 @@ class BackupScanTest {
             onTrial ? "trial" : "default",
             false,
             List.of());
-    var state = new SubscriberState(row, 1, List.of(), 0, false, 0, List.of(), List.of());
+    var state = new SubscriberState(row, 1, List.of(), 0, false, 0, List.of(), List.of(), Activity.NONE);
     return new Answer.Page(List.of(state), List.of(), -1);
   }
 }

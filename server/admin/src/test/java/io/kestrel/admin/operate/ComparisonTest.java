@@ -1,5 +1,6 @@
 package io.kestrel.admin.operate;
 
+import io.kestrel.protocol.Activity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.api.AuditResult;
@@ -42,7 +43,7 @@ class ComparisonTest {
     var subscriber = new Subscriber(IMSI, 0, keys, 0, version, "default", false, List.of());
     return new Answer.Page(
         List.of(
-            new SubscriberState(subscriber, version, List.of(), 0, false, 0, List.of(), List.of())),
+            new SubscriberState(subscriber, version, List.of(), 0, false, 0, List.of(), List.of(), Activity.NONE)),
         List.of(),
         -1);
   }
@@ -86,7 +87,7 @@ class ComparisonTest {
                     false,
                     0,
                     List.of(),
-                    List.of()))
+                    List.of(), Activity.NONE))
             .toList(),
         List.of(),
         end == 2500 ? -1 : end);
@@ -116,7 +117,7 @@ class ComparisonTest {
             new Answer.Page(
                 List.of(
                     new SubscriberState(
-                        same.subscriber(), 1, List.of(), reading, true, 0, List.of(), List.of())),
+                        same.subscriber(), 1, List.of(), reading, true, 0, List.of(), List.of(), Activity.NONE)),
                 List.of(),
                 -1);
     assertThat(compare(purgedAfterEachUlr))

@@ -1,5 +1,6 @@
 package io.kestrel.agent.app.s6a;
 
+import io.kestrel.protocol.Digits;
 import io.kestrel.agent.messages.DigitAvps;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.aka.Vector;
@@ -30,6 +31,7 @@ final class S6aFields {
   int flags;
   int visitedPlmn;
   int ratType;
+  long device;
   int utranVectors;
   byte[] resynchronisation = new byte[0];
   long smsNumber;
@@ -47,6 +49,7 @@ final class S6aFields {
   void clear() {
     features.clear();
     flags = 0;
+    device = Digits.NONE;
     apn = "";
     contextId = 0;
     emergencyServices = 0;
@@ -62,6 +65,7 @@ final class S6aFields {
       }
       case ULR_FLAGS, PUR_FLAGS, NOR_FLAGS -> flags = common.once(avps).int32();
       case VISITED_PLMN_ID -> visitedPlmn = common.once(avps).int24();
+      case TERMINAL_INFORMATION -> device = Terminal.device(avps);
       case RAT_TYPE -> ratType = common.once(avps).int32();
       case REQUESTED_EUTRAN_AUTHENTICATION_INFO ->
           eutranVectors = readVectorRequest(common.once(avps).group());

@@ -73,15 +73,7 @@ final class S6aHandler implements Handler {
     caller.ask(
         switch (S6aCommand.of(command)) {
           case AIR -> S6aRequests.authenticate(fields, fields.common.originKey());
-          case ULR ->
-              S6aRequests.updateLocation(
-                  fields,
-                  caller.host(),
-                  caller.requestKey(),
-                  caller.mmeConnection(),
-                  caller.isRetransmitted(),
-                  settings,
-                  caller.level());
+          case ULR -> S6aRequests.updateLocation(fields, caller, settings);
           case PUR -> S6aRequests.purge(fields, caller.host().key());
           case NOR -> S6aRequests.notification(fields, caller.host().key());
         });

@@ -1,5 +1,7 @@
 package io.kestrel.agent.app.s6a;
 
+import io.kestrel.protocol.Visit;
+import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.codec.Level;
@@ -45,34 +47,31 @@ final class S6aRequests {
 
   static Request updateLocation(
       S6aFields fields,
-      Host mme,
-      long requestKey,
-      long connection,
-      boolean retransmitted,
-      AgentSettings settings,
-      Level level) {
+      Handler.Caller caller, AgentSettings settings) {
+    long connection = caller.mmeConnection();
     boolean offered = fields.has(Avp.MME_NUMBER_FOR_MT_SMS);
     boolean wanted = wantsSms(fields);
     boolean roaming = ServingNetworks.isRoaming(fields, settings);
     boolean noAttach = fields.rulesOutAttach((fields.flags & ULR_INITIAL_ATTACH) != 0, connection);
-    boolean tariffs = level.atLeast(Level.V7);
+    boolean tariffs = caller.level().atLeast(Level.V7);
     return new Request.UpdateLocation(
         fields.imsi(),
-        mme.asMme(
+        caller.host().asMme(
             wanted && offered ? fields.smsNumber : Digits.NONE,
             tariffs ? fields.features.ofTariffs() : TariffFeatures.NONE,
             tariffs && roaming
                 ? (int) Math.max(NO_PARTNER, Plmn.digits(fields.visitedPlmn))
                 : ServingNode.NO_PLMN),
-        requestKey,
+        caller.requestKey(),
         connection,
-        retransmitted,
+        caller.isRetransmitted(),
         restrictionsOf(fields.ratType),
         (roaming ? Request.UpdateLocation.ROAMING : 0)
             | (fields.features.enforcesBars() ? 0 : Request.UpdateLocation.IGNORES_BARS)
             | (wanted && !offered ? Request.UpdateLocation.KEEPS_SMS : 0)
             | (noAttach ? Request.UpdateLocation.NO_ATTACH : 0)
-            | Request.UpdateLocation.missing(fields.features.missing()));
+            | Request.UpdateLocation.missing(fields.features.missing()),
+ fields.device, Visit.of(caller.wallMillis(), Plmn.digits(fields.visitedPlmn), fields.ratType));
   }
 
   /** A combined node's purge of its SGSN side alone is sent as from nobody, and changes nothing. */

@@ -1,0 +1,45 @@
+package io.kestrel.agent.app.s6a;
+
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.DiameterException;
+import io.kestrel.protocol.Digits;
+
+/** Reads Terminal-Information (TS 29.272 7.3.3). It is only shown, so no fault in it fails a ULR. */
+final class Terminal {
+  private static final int IMEI_DIGITS = 14;
+  private static final int VERSION_DIGITS = 2;
+  private static final int VERSIONS = 100;
+
+  private Terminal() {}
+
+  /** The IMEI without its check digit (7.3.4), and then any software version, behind a 1. */
+  static long device(AvpReader group) {
+    long imei = Digits.NONE;
+    long version = Digits.NONE;
+    try {
+      for (AvpReader members = group.group(); members.next(); ) {
+        if (members.avp() == Avp.IMEI) {
+          imei = digits(members, IMEI_DIGITS);
+        } else if (members.avp() == Avp.SOFTWARE_VERSION) {
+          version = digits(members, VERSION_DIGITS);
+        }
+      }
+    } catch (DiameterException _) {
+      return Digits.NONE;
+    }
+    return imei == Digits.NONE || version == Digits.NONE ? imei : imei * VERSIONS + version % VERSIONS;
+  }
+
+  private static long digits(AvpReader avp, int count) {
+    long packed = 1;
+    for (int i = 0; i < count; i++) {
+      int digit = i < avp.dataLength() ? avp.array()[avp.dataOffset() + i] - '0' : -1;
+      if (digit < 0 || digit > 9) {
+        return Digits.NONE;
+      }
+      packed = packed * 10 + digit;
+    }
+    return packed;
+  }
+}

@@ -1,0 +1,148 @@
+package io.kestrel.state.eps;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.protocol.Activity;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.Visit;
+import io.kestrel.state.part.Chunks;
+import io.kestrel.state.table.Catalogue;
+import io.kestrel.state.table.ShardTables;
+import io.kestrel.state.table.SparseTable;
+import io.kestrel.state.table.SubscriberTable;
+import io.kestrel.store.Column;
+import io.kestrel.store.Rows;
+import java.util.List;
+
+/** Each subscriber's {@link Activity}. No answer to a peer depends on it. */
+public final class Activities {
+  // The kinds of its chunks.
+  private static final int VISITS = 83;
+  private static final int DENIED_MMES = 84;
+  private static final int DENIALS = 85;
+
+  // A row of the visits.
+  private static final int DEVICE = 0;
+  private static final int VISIT = DEVICE + Long.BYTES;
+  private static final int ROW_BYTES = VISIT + Long.BYTES;
+
+  private static final Column DENIED_VISIT = SparseTable.KEY.next(Long.SIZE);
+  private static final Column REASON = DENIED_VISIT.next(Byte.SIZE);
+  private static final Column MME = REASON.next(Catalogue.ID_BITS);
+
+  /** An AIR writes nothing, so a phone that keeps trying must not turn its refusals into writes. */
+  private static final int NEWS_SECONDS = 60;
+
+  private final Rows visits;
+  private final SparseTable denials;
+  private final Catalogue<ServingNode> mmes;
+  private final SubscriberTable subscribers;
+
+  Activities(ShardTables tables, SubscriberTable subscribers, Catalogue<ServingNode> mmes) {
+    this.subscribers = subscribers;
+    this.mmes = mmes;
+    visits = subscribers.visits;
+    denials = new SparseTable(MME, tables.memory);
+  }
+
+  public boolean isNews(Request.NoteDenial note) {
+    int row = subscribers.find(note.imsi());
+    return row != SubscriberTable.NO_ROW
+        && Visit.epochSecond(note.visit()) - Visit.epochSecond(denials.get(row, DENIED_VISIT))
+            >= (denials.get(row, REASON) == Refusal.NO_EPS_SUBSCRIPTION.ordinal() ? NEWS_SECONDS : 0);
+  }
+
+  /** For a new or a deleted subscriber. Its memory is thus first touched by no ULR. */
+  void reset(int row) {
+    visits.growTo(row + 1);
+    visits.putLong(row, DEVICE, Digits.NONE);
+    visits.putLong(row, VISIT, Visit.NONE);
+    denials.put(row, DENIED_VISIT, Visit.NONE);
+    setMme(row, Catalogue.NONE);
+  }
+
+  /** An MME need not name the device in every ULR. */
+  void onRegistered(int row, Request.UpdateLocation ulr) {
+    if (ulr.visit() != Visit.NONE) {
+      visits.growTo(row + 1);
+      visits.putLong(row, VISIT, ulr.visit());
+      if (ulr.device() != Digits.NONE) {
+        visits.putLong(row, DEVICE, ulr.device());
+      }
+    }
+  }
+
+  void onDenied(int row, Refusal reason, Host mme, long visit) {
+    if (row != SubscriberTable.NO_ROW && visit != Visit.NONE) {
+      var named = new ServingNode(mme, Digits.NONE);
+      denials.put(row, DENIED_VISIT, visit);
+      denials.put(row, REASON, reason.ordinal());
+      setMme(row, mmes.hasRoomFor(named) ? mmes.acquire(named) : Catalogue.NONE);
+    }
+  }
+
+  Answer note(Request.NoteDenial note) {
+    if (isNews(note)) {
+      onDenied(subscribers.find(note.imsi()), Refusal.NO_EPS_SUBSCRIPTION, note.mme(), note.visit());
+    }
+    return Answer.DONE;
+  }
+
+  Activity of(int row) {
+    boolean seen = row < visits.size();
+    return new Activity(
+        seen ? visits.getLong(row, DEVICE) : Digits.NONE,
+        seen ? visits.getLong(row, VISIT) : Visit.NONE,
+        denials.get(row, DENIED_VISIT) == Visit.NONE ? List.of() : List.of(denial(row)));
+  }
+
+  void save(Chunks chunks) {
+    chunks.addRows(VISITS, visits);
+    chunks.add(DENIED_MMES, mmes::save);
+    chunks.addRows(DENIALS, denials.rows);
+  }
+
+  boolean load(int kind, Decoder in) {
+    switch (kind) {
+      case VISITS -> visits.load(in);
+      case DENIED_MMES -> mmes.load(in, ServingNode::decode);
+      case DENIALS -> {
+        int first = denials.rows.size();
+        denials.load(in);
+        for (int row = first; row < denials.rows.size(); row++) {
+          mmes.hold((int) denials.rows.get(row, MME));
+        }
+      }
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  long bytes() {
+    return (long) visits.size() * ROW_BYTES + denials.bytes();
+  }
+
+  void close() {
+    visits.close();
+    denials.close();
+  }
+
+  private Activity.Denial denial(int row) {
+    int mme = (int) denials.get(row, MME);
+    return new Activity.Denial(
+        Refusal.values()[(int) denials.get(row, REASON)],
+        denials.get(row, DENIED_VISIT),
+        mme == Catalogue.NONE ? List.of() : List.of(mmes.get(mme).host()));
+  }
+
+  private void setMme(int row, int id) {
+    mmes.release((int) denials.get(row, MME));
+    denials.put(row, MME, id);
+  }
+}
